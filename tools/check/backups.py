@@ -1,11 +1,18 @@
 """The client that takes backups."""
-import os, shutil, signal, subprocess, time
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+
 from client import Client
 from harness import run
 
 
 class Archivist(Client):
     """Adds to one backup all the time. A backup is often killed, or is paused while a second one overtakes it."""
+
     PAUSE, has_backup = 6, False
 
     def step(self):
@@ -30,8 +37,13 @@ class Archivist(Client):
         self.note("verified", **event, promise=promise, seq=got.get("seq"), damage=got.get("damage"))
 
     def start(self):
-        return subprocess.Popen([self.rig.program, "backup", self.rig.tmp / "backup"], env=self.env, stdin=subprocess.DEVNULL,
-                                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        return subprocess.Popen(
+            [self.rig.program, "backup", self.rig.tmp / "backup"],
+            env=self.env,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
 
     def overlap(self):
         """Refusing either backup is fine. Afterwards the folder must hold what any backup has reported."""
@@ -46,8 +58,10 @@ class Archivist(Client):
 
     def kill_after_the_index(self):
         """Kills a backup just after it has first replaced its index, and keeps the result for the audit to restore."""
+
         def indexes():
             return os.stat(self.rig.tmp / "backup/backup.json").st_mtime_ns, set(self.rig.tmp.glob("backup/index/*"))
+
         before, process = indexes(), self.start()
         while process.poll() is None and indexes() == before:
             time.sleep(0.0005)

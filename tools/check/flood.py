@@ -1,5 +1,12 @@
 """Floods one node with one token: `flood.py URL`, with the token in TRUNKLINE_TOKEN. It runs until it is killed."""
-import asyncio, base64, contextlib, json, os, re, sys
+
+import asyncio
+import base64
+import contextlib
+import json
+import os
+import re
+import sys
 
 HOST, PORT = sys.argv[1].split("/")[2].split(":")
 

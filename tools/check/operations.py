@@ -1,6 +1,14 @@
 """The faults that come from running a cluster for years: full disks, changes of membership, a flood, an upgrade, and the outages of buckets."""
-import contextlib, os, shutil, signal, subprocess, sys, time
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
 from pathlib import Path
+
 from backups import Archivist
 from harness import free_ports, run, until
 from record import now
@@ -9,14 +17,34 @@ from working_copies import Amender
 
 DISK_SIZE = "6g"
 STORE_OF = {  # The faults that need one kind of blob store.
-    "hide_store": "folder", "damage_store": "folder", "kill_garage_node": "garage", "pause_garage": "garage",
-    "forget_newest_puts": "bucket", "slow_down_bucket": "bucket", "lose_an_endpoint": "bucket",
+    "hide_store": "folder",
+    "damage_store": "folder",
+    "kill_garage_node": "garage",
+    "pause_garage": "garage",
+    "forget_newest_puts": "bucket",
+    "slow_down_bucket": "bucket",
+    "lose_an_endpoint": "bucket",
 }
 
 
 class Operations(Faults):
-    OF_REPLICAS = Faults.OF_REPLICAS + "fill_minority fill_all fill_beside_a_dead_one add_and_remove remove_and_add flood".split()
-    BESIDE = Faults.BESIDE + "fill_cache fill_gateway kill_garage_node pause_garage forget_newest_puts slow_down_bucket lose_an_endpoint".split()
+    OF_REPLICAS = Faults.OF_REPLICAS + [
+        "fill_minority",
+        "fill_all",
+        "fill_beside_a_dead_one",
+        "add_and_remove",
+        "remove_and_add",
+        "flood",
+    ]
+    BESIDE = Faults.BESIDE + [
+        "fill_cache",
+        "fill_gateway",
+        "kill_garage_node",
+        "pause_garage",
+        "forget_newest_puts",
+        "slow_down_bucket",
+        "lose_an_endpoint",
+    ]
 
     def is_possible(self, name):
         if STORE_OF.get(name, self.rig.store) != self.rig.store:
@@ -42,7 +70,10 @@ class Operations(Faults):
     def filled(self, *nodes):
         self.give_own_disks(nodes)
         for disk in (it["disk"] for it in nodes):
-            until(lambda: run("mount", "-o", f"remount,size={shutil.disk_usage(disk).used + (8 << 20)}", disk, code=None)[0] == 0, "a smaller disk")
+            until(
+                lambda: run("mount", "-o", f"remount,size={shutil.disk_usage(disk).used + (8 << 20)}", disk, code=None)[0] == 0,
+                "a smaller disk",
+            )
             run("sh", "-c", 'cat /dev/zero >"$0"', disk / "filler", code=None)
         yield
         for disk in (it["disk"] for it in nodes):
@@ -50,7 +81,7 @@ class Operations(Faults):
             run("mount", "-o", f"remount,size={DISK_SIZE}", disk)
 
     def fill_minority(self):
-        with self.filled(*(nodes := self.rig.ranked()[:self.minority])):
+        with self.filled(*(nodes := self.rig.ranked()[: self.minority])):
             self.hold("P35", 7)
         return nodes
 
@@ -58,7 +89,9 @@ class Operations(Faults):
         """The restart afterwards makes the replicas read what they wrote while their disks were full."""
         with self.filled(*self.rig.replicas):
             self.hold(seconds=5)
-        self.rig.record.note("fact", promise="P34 P47", ok=self.rig.settle(self.rig.replicas), t0=now(), what="60 s after the disks had room")
+        self.rig.record.note(
+            "fact", promise="P34 P47", ok=self.rig.settle(self.rig.replicas), t0=now(), what="60 s after the disks had room"
+        )
         self.hold(seconds=1)
         with self.rig.killed(*self.rig.replicas, how=signal.SIGTERM):
             return self.rig.nodes
@@ -82,7 +115,14 @@ class Operations(Faults):
     def fill_until_ready(self, node, promise):
         self.outage([node], self.filled)
         t0, is_ready = now(), self.rig.settle([node])
-        self.rig.record.note("wait", promise=promise, ok=is_ready, t0=t0, t1=now(), what=f"{node['name']} is not ready 60 s after its disk had room")
+        self.rig.record.note(
+            "wait",
+            promise=promise,
+            ok=is_ready,
+            t0=t0,
+            t1=now(),
+            what=f"{node['name']} is not ready 60 s after its disk had room",
+        )
         return [node]
 
     def change(self, *args):
@@ -115,8 +155,15 @@ class Operations(Faults):
     def add_and_remove(self):
         """The leader dies while the cluster has one replica more."""
         folder, port = self.rig.cluster.dir / "replica-extra", free_ports(4)
-        extra = {"name": folder.name, "url": f"http://127.0.0.1:{port}", "ports": [str(port + 1), str(port)], "group": 61100,
-                 "command": [*self.rig.replicas[0]["command"][:-1], str(folder / "node.toml")], "data_dir": str(folder / "data"), "log": self.rig.tmp / "extra.log"}
+        extra = {
+            "name": folder.name,
+            "url": f"http://127.0.0.1:{port}",
+            "ports": [str(port + 1), str(port)],
+            "group": 61100,
+            "command": [*self.rig.replicas[0]["command"][:-1], str(folder / "node.toml")],
+            "data_dir": str(folder / "data"),
+            "log": self.rig.tmp / "extra.log",
+        }
         with BESIDE_LOCK:
             if self.join(extra):
                 with self.rig.killed(self.rig.ranked()[0]):
@@ -136,7 +183,10 @@ class Operations(Faults):
         """One token floods every replica, while another sends small lands."""
         env = os.environ | {"TRUNKLINE_TOKEN": self.rig.tokens["flooder"]}
         with BESIDE_LOCK:
-            floods = [subprocess.Popen([sys.executable, "-B", Path(__file__).with_name("flood.py"), node["url"]], env=env) for node in self.rig.replicas]
+            floods = [
+                subprocess.Popen([sys.executable, "-B", Path(__file__).with_name("flood.py"), node["url"]], env=env)
+                for node in self.rig.replicas
+            ]
             self.hold(seconds=1)
             self.hold("P127 P129", 6, bystander=self.client.name)
             for process in floods:
@@ -198,7 +248,9 @@ class Operations(Faults):
             else:
                 with rig.killed(node, how=signal.SIGTERM):
                     node["command"][0] = rig.new_program
-                self.client.compare("P51", rig.settle(), True, f"whether all nodes were ready 60 s after the upgrade of {node['name']}")
+                self.client.compare(
+                    "P51", rig.settle(), True, f"whether all nodes were ready 60 s after the upgrade of {node['name']}"
+                )
             self.hold("P51", 3)
             rig.record.note("fault", name="upgrade", nodes=[it["name"] for it in rig.nodes], is_beside=False, t0=t0, t1=now())
             if self.rng.random() < 0.4:

@@ -1,5 +1,8 @@
 """A client that asks for review with the real `git`."""
-import re, shutil
+
+import re
+import shutil
+
 from load import Author, GitUser
 from record import now
 
@@ -7,6 +10,7 @@ from record import now
 class ReviewPusher(GitUser, Author):
     """Pushes unrelated commits to `refs/for/main`, amends them, and pushes them again. Half have a `Change-Id:` line. Like a
     script, it sometimes gives the commits one subject, one date and one file. Sometimes a colleague saves a version in between."""
+
     PAUSE = 1
 
     def step(self):
@@ -45,8 +49,22 @@ class ReviewPusher(GitUser, Author):
         for _ in range(10):
             event, output = self.git("push", "--porcelain", self.url("review"), "HEAD:refs/for/main", kill=0.15)
             id = "".join(re.findall(r"Saved the draft ([\w:-]*\w)", event["said"])) if event["code"] == 0 else None
-            self.note("draft", who=self.name, t0=event["t0"], t1=now(), answer="ok" if event["code"] == 0 else "lost", action="save", via="git",
-                      id=id or None, ids=[id], change=change, version=None, body={"message": change["message"]},
-                      commit=commit, colleagues_version=colleagues_version, said=event["said"] + output)
+            self.note(
+                "draft",
+                who=self.name,
+                t0=event["t0"],
+                t1=now(),
+                answer="ok" if event["code"] == 0 else "lost",
+                action="save",
+                via="git",
+                id=id or None,
+                ids=[id],
+                change=change,
+                version=None,
+                body={"message": change["message"]},
+                commit=commit,
+                colleagues_version=colleagues_version,
+                said=event["said"] + output,
+            )
             if event["code"] == 0 or colleagues_version:
                 return id

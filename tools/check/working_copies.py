@@ -1,5 +1,7 @@
 """Clients that do the harder things in a working copy: merges, aborted pulls, and drafts that are amended or replaced."""
+
 import time
+
 from client import UNDECIDED
 from load import Author, Developer
 from record import content_id, file_key, now
@@ -19,6 +21,7 @@ def text_of(lines):
 class Merger(Developer):
     """Edits the same few files as its rivals, and pulls with commits and uncommitted edits. It resolves each conflict or
     aborts the pull. One of the rivals also renames the files."""
+
     PAUSE = 0.3
 
     def own_folders(self):
@@ -66,7 +69,9 @@ class Merger(Developer):
         return stack and self.land_stack(stack, status["base"])
 
     def state(self, status):
-        files = {path: content_id(text_of(lines)) if lines == sorted(lines) else "unsorted" for path, lines in self.texts().items()}
+        files = {
+            path: content_id(text_of(lines)) if lines == sorted(lines) else "unsorted" for path, lines in self.texts().items()
+        }
         return {"base": status["base"], "commits": [it["message"] for it in status["commits"]], "files": files}
 
     def pull(self, may_abort):
@@ -89,8 +94,18 @@ class Merger(Developer):
         else:
             return None
         after, was_aborted = self.state(status), "--abort" in flags
-        self.note("merged", who=self.name, t0=t0, t1=now(), **after, edits=self.commits + self.uncommitted, was_aborted=was_aborted,
-                  commit_count=len(self.commits), had_conflict=bool(flags), saw=self.saw(status["base"]))
+        self.note(
+            "merged",
+            who=self.name,
+            t0=t0,
+            t1=now(),
+            **after,
+            edits=self.commits + self.uncommitted,
+            was_aborted=was_aborted,
+            commit_count=len(self.commits),
+            had_conflict=bool(flags),
+            saw=self.saw(status["base"]),
+        )
         if was_aborted and pull_count == 1:  # A pull that was killed may have finished before the one that was aborted.
             self.compare("P96", after, before, f"{self.name} after `pull --abort`")
         self.landed_lines |= {line for lines in self.texts().values() for line in lines} - self.own_lines()
@@ -143,6 +158,7 @@ class Merger(Developer):
 class Amender(Developer, Author):
     """Saves a commit as a draft, after which the commit is amended or a colleague replaces the draft's files.
     What lands must be what the review shows, and no committed line may vanish."""
+
     PAUSE = 0.5
 
     def own_folders(self):
@@ -176,13 +192,26 @@ class Amender(Developer, Author):
     def land_amended(self):
         if change := self.commit("--amend"):
             # `land` may first save the amended commit as a version.
-            self.note("draft", who=self.name, t0=now(), t1=now(), answer="lost", action="save", id=self.ids[0], ids=self.ids,
-                      change=change, version=None, body={"message": change["message"], "base": self.base})
+            self.note(
+                "draft",
+                who=self.name,
+                t0=now(),
+                t1=now(),
+                answer="lost",
+                action="save",
+                id=self.ids[0],
+                ids=self.ids,
+                change=change,
+                version=None,
+                body={"message": change["message"], "base": self.base},
+            )
             self.land_stack([change], self.base)
 
     def submit_amended(self):
         change = self.commit("--amend")
-        has_landed = change and all(self.send_drafts(args, self.ids, [change], self.base) == "ok" for args in (["draft", "save"], ["submit"]))
+        has_landed = change and all(
+            self.send_drafts(args, self.ids, [change], self.base) == "ok" for args in (["draft", "save"], ["submit"])
+        )
         if has_landed and self.run("pull", kill=0.2) and (status := self.run("status")):
             self.compare("P97", [status["commits"], status["changes"]], [[], []], "the stack after its draft has landed")
 
@@ -191,7 +220,7 @@ class Amender(Developer, Author):
             self.land_as_colleague(draft["versions"][-1]["version"])
 
     def be_replaced(self):
-        self.files = {self.ids[0]: {path: ("file", self.edited()) for path in list(self.written)[:self.rng.choice([1, 2])]}}
+        self.files = {self.ids[0]: {path: ("file", self.edited()) for path in list(self.written)[: self.rng.choice([1, 2])]}}
         if saved := self.save_over(self.ids[0], "bob", self.base):
             answer = self.send_drafts(["submit"], self.ids, [], self.base)
             self.compare("P98", answer == "ok", False, f"whether `submit` landed the colleague's {saved['version']}")
@@ -201,7 +230,9 @@ class Amender(Developer, Author):
         if self.act("submit", self.ids[0], "bob", {"version": version}):
             self.run("pull", kill=0.2, codes=(0, 3))
             if self.run("status"):
-                self.compare("P94 P97", self.vanished_lines(), [], f"the committed lines that are gone after {version} has landed")
+                self.compare(
+                    "P94 P97", self.vanished_lines(), [], f"the committed lines that are gone after {version} has landed"
+                )
 
     def vanished_lines(self):
         """The newest line of each file, unless it is in the folder or among the displaced copies."""

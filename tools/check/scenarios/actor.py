@@ -1,6 +1,10 @@
 """What a scenario can do. A scenario is a function of an `Actor`, and records each result beside the promised one."""
-import base64, subprocess, time
+
+import base64
+import subprocess
+import time
 from urllib.parse import quote
+
 from harness import need
 from record import Record, now
 from recovery import Operator
@@ -29,7 +33,9 @@ class Actor(Operator):
         self.folder = self.mark()
 
     def observe(self, promise, rule, got, wanted=True, details=""):
-        self.note("observed", promise=promise, rule=rule, got=got, wanted=wanted, details=f"{self.name}: {details!s:.500}", t0=now())
+        self.note(
+            "observed", promise=promise, rule=rule, got=got, wanted=wanted, details=f"{self.name}: {details!s:.500}", t0=now()
+        )
 
     def attempt(self, *args, who=None, **options):
         """Runs a command again while it exits 75. Returns the exit code and the output."""
@@ -44,8 +50,14 @@ class Actor(Operator):
         return got
 
     def start(self, *args, cwd=None):
-        return subprocess.Popen([self.rig.program, *map(str, args)], cwd=cwd, env=self.env, stdin=subprocess.DEVNULL,
-                                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        return subprocess.Popen(
+            [self.rig.program, *map(str, args)],
+            cwd=cwd,
+            env=self.env,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
 
     def person(self, name, *flags, role="land", creator=None):
         """Makes a token whose name no other scenario uses, and returns that name."""
@@ -58,10 +70,14 @@ class Actor(Operator):
 
     def request(self, files, **fields):
         """A file is a text, bytes, None to delete it, or a pair of a mode and a text."""
+
         def change(file):
             mode, data = file if isinstance(file, tuple) else ("file", file)
             return {"mode": mode, "base64": base64.b64encode(data if isinstance(data, bytes) else data.encode()).decode()}
-        changes = [{"path": f"{self.folder}/{path}", **({"delete": True} if it is None else change(it))} for path, it in files.items()]
+
+        changes = [
+            {"path": f"{self.folder}/{path}", **({"delete": True} if it is None else change(it))} for path, it in files.items()
+        ]
         return {"base": self.newest(), "message": self.mark(), "changes": changes} | fields
 
     def try_put(self, files, who=None, **fields):
@@ -95,7 +111,10 @@ class Actor(Operator):
         """The texts of the scenario's folder."""
         revision = revision or self.newest()
         entries = self.call(f"/v1/tree/{revision}/{self.folder}?recursive=true")[1].get("entries", [])
-        return {it["name"]: self.must(f"/v1/file/{revision}/{self.folder}/{quote(it['name'])}").decode(errors="replace") for it in entries}
+        return {
+            it["name"]: self.must(f"/v1/file/{revision}/{self.folder}/{quote(it['name'])}").decode(errors="replace")
+            for it in entries
+        }
 
     def copy(self, method=None):
         return Copy(self, method or self.rng.choice(METHODS))

@@ -1,5 +1,11 @@
 """Scenarios in working copies: backouts, older bases, ignore rules, `release`, and commands that run at once."""
-import itertools, mmap, os, shutil, time
+
+import itertools
+import mmap
+import os
+import shutil
+import time
+
 from harness import each, need, run
 from scenarios.actor import METHODS, numbered
 
@@ -13,18 +19,37 @@ def back_out(it, seq):
 def backout_keeps_later_changes(it):
     wrong, later = it.rng.sample(range(1, 30, 4), 2)
     it.put({"edited": numbered(), "moved": numbered(l0="moved"), "deleted": "old\n", "kept": "old\n"})
-    seq = it.put({"edited": numbered(**{f"l{wrong}": "wrong"}), "moved": numbered(l0="moved", l9="wrong"), "deleted": None, "added": "wrong\n"})
+    seq = it.put(
+        {
+            "edited": numbered(**{f"l{wrong}": "wrong"}),
+            "moved": numbered(l0="moved", l9="wrong"),
+            "deleted": None,
+            "added": "wrong\n",
+        }
+    )
     it.put({"edited": numbered(**{f"l{wrong}": "wrong", f"l{later}": "later"}), "kept": "later\n"})
     with it.copy() as work:
         (work.top / "moved").rename(work.top / "renamed")
         work.do("land", "-m", "Rename")
-        it.observe("P103", "the exit code of a backout beside later edits and a rename", code := work.attempt("backout", seq)[0], 0, work.method)
+        it.observe(
+            "P103",
+            "the exit code of a backout beside later edits and a rename",
+            code := work.attempt("backout", seq)[0],
+            0,
+            work.method,
+        )
         if code:
             return
         it.put({"newest": "newest\n"})
         work.do("pull")
         work.do("land")
-    wanted = {"edited": numbered(**{f"l{later}": "later"}), "renamed": numbered(l0="moved"), "deleted": "old\n", "kept": "later\n", "newest": "newest\n"}
+    wanted = {
+        "edited": numbered(**{f"l{later}": "later"}),
+        "renamed": numbered(l0="moved"),
+        "deleted": "old\n",
+        "kept": "later\n",
+        "newest": "newest\n",
+    }
     it.observe("P103", "the trunk after `backout`, `pull` and `land`", it.trunk(), wanted, work.method)
 
 
@@ -40,7 +65,13 @@ def pull_after_a_backout(it):
         code = work.attempt("pull")[0]
         work.attempt("land")
         details = f"{work.method}, {bad}, {further}, `pull` exited {code}"
-        it.observe("P97 P103", "whether a later commit that landed and was backed out came back", "bad" in it.trunk()["file"], False, details)
+        it.observe(
+            "P97 P103",
+            "whether a later commit that landed and was backed out came back",
+            "bad" in it.trunk()["file"],
+            False,
+            details,
+        )
         it.observe("P94", "whether the older commit's line is in the folder", "first" in work.texts()["file"], True, details)
 
 
@@ -53,7 +84,13 @@ def pull_after_the_backout_of_a_stack(it):
         back_out(it, it.do("submit", version)["seq"])
         work.do("pull")
         work.do("land")
-    it.observe("P97 P103", "the trunk after a saved commit was backed out and the next one landed", it.trunk(), {"file": numbered(l20="good")}, work.method)
+    it.observe(
+        "P97 P103",
+        "the trunk after a saved commit was backed out and the next one landed",
+        it.trunk(),
+        {"file": numbered(l20="good")},
+        work.method,
+    )
 
 
 def move_a_conflict_over_an_uncommitted_file(it):
@@ -74,7 +111,13 @@ def move_a_conflict_over_an_uncommitted_file(it):
             it.observe("P95", "the moved file in the folder after a stopped pull", work.texts().get("new"), resolved, details)
         landed = {path: text for path, text in it.trunk().items() if path != "other"}
         is_right = landed in ({"new": resolved}, {"old": resolved}) if codes[-1] == 0 else landed == {"old": theirs}
-        it.observe("P92 P94", "whether the trunk kept a conflicted file that was moved over an uncommitted one", is_right, True, f"{details}, the trunk has {list(landed)}")
+        it.observe(
+            "P92 P94",
+            "whether the trunk kept a conflicted file that was moved over an uncommitted one",
+            is_right,
+            True,
+            f"{details}, the trunk has {list(landed)}",
+        )
 
 
 def land_from_an_older_base(it):
@@ -84,23 +127,67 @@ def land_from_an_older_base(it):
     with it.copy() as work:
         work.do("pull", "--to", old)
         work.write({"theirs": numbered(l20="mine")})
-        it.observe("P7 P102", "the exit code of a land on an older base of a file that changed since", work.attempt("land", "-m", "Old")[0], 3)
+        it.observe(
+            "P7 P102",
+            "the exit code of a land on an older base of a file that changed since",
+            work.attempt("land", "-m", "Old")[0],
+            3,
+        )
         work.do("pull")
         work.do("pull", "--to", old)
         work.commit({"mine": "new\n"})
         work.do("land", "--pull")
-    it.observe("P102", "the trunk after a land from an older base", it.trunk(), between | {"mine": "new\n", "theirs": numbered(l3="between", l20="mine")}, work.method)
+    it.observe(
+        "P102",
+        "the trunk after a land from an older base",
+        it.trunk(),
+        between | {"mine": "new\n", "theirs": numbered(l3="between", l20="mine")},
+        work.method,
+    )
 
 
 def ignore_rules_agree_with_git(it):
-    patterns = ["*.o", "!keep.o", "/a.txt", "build/", "build", "sub/*.txt", "**/deep", "a.*", "!a.txt", "sub/**", "!sub/", "?.o", "[ab].txt", "\\#x", "*", "!*/"]
+    patterns = [
+        "*.o",
+        "!keep.o",
+        "/a.txt",
+        "build/",
+        "build",
+        "sub/*.txt",
+        "**/deep",
+        "a.*",
+        "!a.txt",
+        "sub/**",
+        "!sub/",
+        "?.o",
+        "[ab].txt",
+        "\\#x",
+        "*",
+        "!*/",
+    ]
     rules = {path: "".join(line + "\n" for line in it.rng.sample(patterns, 3)) for path in (".gitignore", "sub/.gitignore")}
-    new = {folder + name: "new\n" for folder in ("", "sub/", "build/", "sub/deep/", "sub/build/") for name in ("a.txt", "b.txt", "x.o", "keep.o", "#x")}
+    new = {
+        folder + name: "new\n"
+        for folder in ("", "sub/", "build/", "sub/deep/", "sub/build/")
+        for name in ("a.txt", "b.txt", "x.o", "keep.o", "#x")
+    }
     it.put(rules)
     with it.copy() as work:
         work.write(new)
         run("git", "init", "-q", oracle := it.rig.tmp / it.mark())
-        listed = run("git", "--git-dir", oracle / ".git", "--work-tree", work.top, "ls-files", "-z", "--others", "--exclude-standard", cwd=work.top, env=it.env)[1]
+        listed = run(
+            "git",
+            "--git-dir",
+            oracle / ".git",
+            "--work-tree",
+            work.top,
+            "ls-files",
+            "-z",
+            "--others",
+            "--exclude-standard",
+            cwd=work.top,
+            env=it.env,
+        )[1]
         wanted = sorted(new.keys() & listed.decode().split("\0"))
         it.observe("P92", "the new files that `status` lists, beside those that Git lists", work.changed(), wanted, rules)
         work.attempt("land", "-m", "New files")
@@ -119,24 +206,47 @@ def ignore_rules_change(it):
         work.do(*{"pull": ["pull"], "backout": ["backout", rule], "pull --to": ["pull", "--to", rule - 1]}[how])
         work.write({"file": "new\n"})
         work.do("land", "-m", "Edit")
-        it.observe("P92", "whether a file that a command took the ignore rule from has landed", "secret" in it.trunk(), False, f"{work.method}, {how}")
+        it.observe(
+            "P92",
+            "whether a file that a command took the ignore rule from has landed",
+            "secret" in it.trunk(),
+            False,
+            f"{work.method}, {how}",
+        )
         if how != "pull --to":  # There the land has brought the rule back, and `release` may delete an ignored file.
             it.attempt("release", work.root)
-        it.observe("P95 P101", "the user's files after their ignore rules changed and `release` ran", {path: work.texts().get(path) for path in mine}, mine, f"{work.method}, {how}")
+        it.observe(
+            "P95 P101",
+            "the user's files after their ignore rules changed and `release` ran",
+            {path: work.texts().get(path) for path in mine},
+            mine,
+            f"{work.method}, {how}",
+        )
 
 
 def release_keeps_work(it):
     it.put({"file": "old\n", "other": "old\n", ".gitignore": "build/\n"})
-    kinds = {"an edit": lambda work: work.write({"file": "new\n"}), "a new file": lambda work: work.write({"a/b/new": "new\n"}),
-             "a deletion": lambda work: work.write({"file": None}), "a mode": lambda work: (work.top / "file").chmod(0o755),
-             "a commit": lambda work: work.commit({"file": "new\n"}), "a dropped commit": lambda work: (work.commit({"file": "new\n"}), work.do("drop")),
-             "an ignored Git repository": lambda work: work.write({"build/x/.git/HEAD": "ref: refs/heads/main\n"}),
-             "a tracked file that is ignored": lambda work: (work.write({"build/x": "new\n"}), work.do("track", work.top / "build/x"))}
+    kinds = {
+        "an edit": lambda work: work.write({"file": "new\n"}),
+        "a new file": lambda work: work.write({"a/b/new": "new\n"}),
+        "a deletion": lambda work: work.write({"file": None}),
+        "a mode": lambda work: (work.top / "file").chmod(0o755),
+        "a commit": lambda work: work.commit({"file": "new\n"}),
+        "a dropped commit": lambda work: (work.commit({"file": "new\n"}), work.do("drop")),
+        "an ignored Git repository": lambda work: work.write({"build/x/.git/HEAD": "ref: refs/heads/main\n"}),
+        "a tracked file that is ignored": lambda work: (work.write({"build/x": "new\n"}), work.do("track", work.top / "build/x")),
+    }
     for kind in it.rng.sample(sorted(kinds), 3):
         with it.copy() as work:
             kinds[kind](work)
             before, code = work.texts(), it.attempt("release", work.root)[0]
-            it.observe("P101", "the exit code of `release` beside unlanded work, and the files", [code, work.texts()], [1, before], f"{work.method}, {kind}")
+            it.observe(
+                "P101",
+                "the exit code of `release` beside unlanded work, and the files",
+                [code, work.texts()],
+                [1, before],
+                f"{work.method}, {kind}",
+            )
 
 
 def release_is_interrupted(it):
@@ -150,7 +260,13 @@ def release_is_interrupted(it):
             if work.root.exists():
                 it.command(it.rig.program, "land", "-m", "After a killed release", cwd=work.root)
             listed = it.must(f"/v1/tree/{it.newest()}/{it.folder}?recursive=true")["entries"]
-            it.observe("P101", "the number of files on the trunk after a killed `release` and a `land`", len(listed), len(files), work.method)
+            it.observe(
+                "P101",
+                "the number of files on the trunk after a killed `release` and a `land`",
+                len(listed),
+                len(files),
+                work.method,
+            )
         it.observe("P101", "whether files are left after a killed `release` was run again", work.top.exists(), False, work.method)
 
 
@@ -167,21 +283,34 @@ def save_during_a_release(it):
                 break
             time.sleep(0.001)
         code, left = release.wait(), work.texts()
-        it.observe("P99 P101", "the files that were saved during `release` and are gone", sorted(saved.keys() - left.keys()), [], f"exit code {code}")
+        it.observe(
+            "P99 P101",
+            "the files that were saved during `release` and are gone",
+            sorted(saved.keys() - left.keys()),
+            [],
+            f"exit code {code}",
+        )
 
 
 def commands_at_once(it):
     it.put({"untouched": "old\n"})
     with it.copy() as work:
+
         def edit_and_land(n):
             work.write({f"f{n}": f"{n}\n"})
             work.attempt("commit", "-m", it.mark(), work.top / f"f{n}")
             work.attempt(*it.rng.choice([["land"], ["pull"], ["land", "--pull"]]))
+
         each(lambda n: edit_and_land(n) if n else it.put({"untouched": "theirs\n"}), range(6))
         work.attempt("land", "--pull", "-m", "The rest")
         work.attempt("land", "--pull")
-    it.observe("P99", "the trunk after five people's commands ran at once in one working copy", it.trunk(),
-               {"untouched": "theirs\n"} | {f"f{n}": f"{n}\n" for n in range(1, 6)}, work.method)
+    it.observe(
+        "P99",
+        "the trunk after five people's commands ran at once in one working copy",
+        it.trunk(),
+        {"untouched": "theirs\n"} | {f"f{n}": f"{n}\n" for n in range(1, 6)},
+        work.method,
+    )
 
 
 def write_through_a_memory_map(it):
@@ -198,7 +327,9 @@ def rescue_an_upper_folder(it):
     run("umount", "-l", root)
     run("cp", "-r", root / ".trunkline/layers/upper", rescued)
     it.attempt("land", "-m", "Edit one file", cwd=rescued)
-    it.observe("P92 P99", "an untouched file after `land` in a copy of an overlay's upper folder", it.trunk().get("untouched"), "old\n")
+    it.observe(
+        "P92 P99", "an untouched file after `land` in a copy of an overlay's upper folder", it.trunk().get("untouched"), "old\n"
+    )
 
 
 def symlinks_lead_nowhere(it):
@@ -213,7 +344,19 @@ def symlinks_lead_nowhere(it):
     it.observe("P95 P109", "the files that commands wrote through a symlink", os.listdir(outside), [], work.method)
 
 
-UNDER_FAULTS = [backout_keeps_later_changes, pull_after_a_backout, pull_after_the_backout_of_a_stack, land_from_an_older_base,
-                ignore_rules_agree_with_git, ignore_rules_change, release_keeps_work, release_is_interrupted, save_during_a_release,
-                commands_at_once, write_through_a_memory_map, rescue_an_upper_folder, symlinks_lead_nowhere]
+UNDER_FAULTS = [
+    backout_keeps_later_changes,
+    pull_after_a_backout,
+    pull_after_the_backout_of_a_stack,
+    land_from_an_older_base,
+    ignore_rules_agree_with_git,
+    ignore_rules_change,
+    release_keeps_work,
+    release_is_interrupted,
+    save_during_a_release,
+    commands_at_once,
+    write_through_a_memory_map,
+    rescue_an_upper_folder,
+    symlinks_lead_nowhere,
+]
 ALONE = [move_a_conflict_over_an_uncommitted_file]

@@ -34,7 +34,13 @@ def name_no_version(actor: Actor) -> None:
     actor.propose({"file": "bob again\n"}, bob, draft)
     for who, body in (ada, {}), (ada, {"wait": True}), (None, {"override": "Urgent"}):
         answer = actor.call(f"/v1/draft/{draft}/submit", body, who=who)[0]
-        actor.observe("P70", "whether a submit that named no version landed a colleague's", "bob" in actor.trunk()["file"], False, f"{body}: {answer}")
+        actor.observe(
+            "P70",
+            "whether a submit that named no version landed a colleague's",
+            "bob" in actor.trunk()["file"],
+            False,
+            f"{body}: {answer}",
+        )
 
 
 def late_copy_of_a_refused_land(actor: Actor) -> None:
@@ -57,7 +63,13 @@ def late_copy_of_a_refused_land(actor: Actor) -> None:
             actor.put({"POLICY": None}, override="Relax")
         rig.nodes = everyone
         late_copy.join()
-        actor.observe("P4", "whether a late copy of a land that the policy had refused landed", "file" in actor.trunk(), False, stalled["name"])
+        actor.observe(
+            "P4",
+            "whether a late copy of a land that the policy had refused landed",
+            "file" in actor.trunk(),
+            False,
+            stalled["name"],
+        )
 
 
 def draft_meets_a_conflict(actor: Actor) -> None:

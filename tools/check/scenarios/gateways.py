@@ -19,7 +19,12 @@ def pushes_name_their_changes(actor: Actor) -> None:
     actor.put({"file": "old\n"})
     repo = clone(actor, actor.url(actor.folder, who="admin"))
     who, wanted = "u <u@example.com> 1700000000 +0000", {}
-    names = [("", ""), ("", ""), *[("", f"\nChange-Id: I{digit * 40}\n") for digit in "121"], *[(f"change-id {letter * 32}\n", "") for letter in "klk"]]
+    names = [
+        ("", ""),
+        ("", ""),
+        *[("", f"\nChange-Id: I{digit * 40}\n") for digit in "121"],
+        *[(f"change-id {letter * 32}\n", "") for letter in "klk"],
+    ]
     for number, (header, trailer) in enumerate(names):
         (repo / "file").write_text(text := f"version {number}\n")
         git(actor, repo, "add", "-A")
@@ -34,7 +39,9 @@ def pushes_name_their_changes(actor: Actor) -> None:
         wanted[header + trailer or number] = text
     versions = [actor.newest_version(draft["id"]) for draft in actor.must("/v1/drafts")["drafts"]]
     texts = [actor.must(f"/v1/file/{version}/{actor.folder}/file").decode() for version in versions]
-    actor.observe("P89", "the texts of the open drafts after alike commits were pushed for review", sorted(texts), sorted(wanted.values()))
+    actor.observe(
+        "P89", "the texts of the open drafts after alike commits were pushed for review", sorted(texts), sorted(wanted.values())
+    )
 
 
 def gateway_falls_behind(actor: Actor) -> None:
@@ -65,17 +72,33 @@ def gateway_falls_behind(actor: Actor) -> None:
     newest = first
     for gateway in rig.gateways * 3:
         seq, said = fetch(gateway, bystander)
-        actor.observe("P138", "whether a bystander could fetch from a gateway that has much to derive", seq is not None, True, said)
+        actor.observe(
+            "P138", "whether a bystander could fetch from a gateway that has much to derive", seq is not None, True, said
+        )
         if seq:
-            actor.observe("P83", "whether a fetch brought the head or said that it is behind", seq == landed["seq"] or "behind" in said, True, f"{seq}: {said}")
+            actor.observe(
+                "P83",
+                "whether a fetch brought the head or said that it is behind",
+                seq == landed["seq"] or "behind" in said,
+                True,
+                f"{seq}: {said}",
+            )
             actor.observe("P21 P83", "whether a fetch went back", seq < newest, False, f"{seq} after {newest}")
             newest = max(newest, seq)
     with rig.killed(rig.gateways[0]):
         rig.wipe(rig.gateways[0])
     seq, said = fetch(rig.gateways[0], bystander)
-    actor.observe("P21 P83", "whether a fetch from an emptied gateway went back", seq is not None and seq < newest, False, f"{seq} after {newest}: {said}")
+    actor.observe(
+        "P21 P83",
+        "whether a fetch from an emptied gateway went back",
+        seq is not None and seq < newest,
+        False,
+        f"{seq} after {newest}: {said}",
+    )
     seq, said = fetch(rig.gateways[0], ada)
-    actor.observe("P83", "whether a fetch failed or had the caller's own lands", seq in (None, landed["seq"]), True, f"{seq}: {said}")
+    actor.observe(
+        "P83", "whether a fetch failed or had the caller's own lands", seq in (None, landed["seq"]), True, f"{seq}: {said}"
+    )
 
 
 def push_past_the_rules_above(actor: Actor) -> None:
@@ -85,13 +108,24 @@ def push_past_the_rules_above(actor: Actor) -> None:
     git(actor, repo, "add", "-A")
     git(actor, repo, "commit", "--allow-empty", "-m", actor.mark())
     said = try_git(actor, repo, "push", "origin", "HEAD:main")[1]
-    actor.observe("P147", "whether a push landed a file that the trunk ignores without naming it", "service/.env" in actor.trunk() and ".env" not in said, False, said)
+    actor.observe(
+        "P147",
+        "whether a push landed a file that the trunk ignores without naming it",
+        "service/.env" in actor.trunk() and ".env" not in said,
+        False,
+        said,
+    )
 
 
 def clone_as_documented(actor: Actor) -> None:
     actor.put({"file": "text\n"})
     repo = clone(actor, actor.command(actor.rig.program, "git-url", actor.folder)[1].decode().strip())
-    actor.observe("P161", "whether a clone's settings hold the token", actor.env["TRUNKLINE_TOKEN"] in (repo / ".git/config").read_text(), False)
+    actor.observe(
+        "P161",
+        "whether a clone's settings hold the token",
+        actor.env["TRUNKLINE_TOKEN"] in (repo / ".git/config").read_text(),
+        False,
+    )
 
 
 ALONE = [clone_as_documented, pushes_name_their_changes, gateway_falls_behind, push_past_the_rules_above]

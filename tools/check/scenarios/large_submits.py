@@ -1,7 +1,11 @@
 """A scenario of very large submits, whose contents the leader copies in the blob store before it proposes the land."""
-import contextlib, signal, time
+
+import contextlib
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
 from harness import need, until
 from rig import set_limits
 from scenarios.servers import empty_the_caches, note_fault
@@ -53,8 +57,17 @@ def disturb_large_submits(it):
         if "lift" in faults:
             it.post(draft["id"], "review", olga, vote="approve", **body)
         answer = it.post(draft["id"], "submit", ada, **body)
-        has_landed = it.call(f"/v1/tree/head/{it.folder}/{name}")[0] == "ok" and len(it.must(f"/v1/tree/head/{it.folder}/{name}")["entries"]) == 2
-        it.observe("P4 P70", "whether a disturbed large draft is on the trunk just if its submit succeeded", has_landed, answer == "ok", f"{name}: {answer}")
+        has_landed = (
+            it.call(f"/v1/tree/head/{it.folder}/{name}")[0] == "ok"
+            and len(it.must(f"/v1/tree/head/{it.folder}/{name}")["entries"]) == 2
+        )
+        it.observe(
+            "P4 P70",
+            "whether a disturbed large draft is on the trunk just if its submit succeeded",
+            has_landed,
+            answer == "ok",
+            f"{name}: {answer}",
+        )
         if name in ("kill", "block-lift"):
             it.observe("P34", "the answer to a repeated large submit that nothing stands against", answer, "ok", name)
         files |= mine if has_landed else {}
@@ -62,7 +75,12 @@ def disturb_large_submits(it):
     restart_with(it, week_s=1, upload_keep_s=1)
     time.sleep(10)
     landed = sum(map(len, set(files.values())))
-    it.eventually("P78", lambda: max(0, stored_bytes(it, "**/*") - landed) // 1_000_000, 0, "the megabytes of refused large submits in the blob store after 70 weeks")
+    it.eventually(
+        "P78",
+        lambda: max(0, stored_bytes(it, "**/*") - landed) // 1_000_000,
+        0,
+        "the megabytes of refused large submits in the blob store after 70 weeks",
+    )
     empty_the_caches(it)
     wrong = [path for path, data in files.items() if it.call(f"/v1/file/head/{it.folder}/{path}", node=rig.caches[0])[1] != data]
     it.observe("P5 P76", "the landed files of large submits that are unreadable after the garbage has gone", wrong, [])

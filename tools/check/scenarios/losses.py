@@ -1,8 +1,23 @@
 """Scenarios in which something is gone: the newest disk of a single replica, the blob store or its records, or most of the replicas."""
-import contextlib, re, shutil, signal, time
+
+import contextlib
+import re
+import shutil
+import signal
+import time
+
 from harness import each, need, run, until
 from record import now
-from scenarios.servers import add_replicas, copy_disk, landing, more_lands, note_fault, put_in_the_store, read_ledger, use_older_disk
+from scenarios.servers import (
+    add_replicas,
+    copy_disk,
+    landing,
+    more_lands,
+    note_fault,
+    put_in_the_store,
+    read_ledger,
+    use_older_disk,
+)
 
 
 @contextlib.contextmanager
@@ -90,18 +105,31 @@ def overrides_overlap_or_are_killed(it):
     rig.adopt_the_new_trunk()
     it.env["TRUNKLINE_TOKEN"] = rig.tokens["admin"]
     note_fault(it, "two_overrides")
-    it.observe("P1 P60", "whether the trunk kept its id over killed and overlapping overrides", it.trunk_id(ahead) == old_trunk, False, codes)
+    it.observe(
+        "P1 P60",
+        "whether the trunk kept its id over killed and overlapping overrides",
+        it.trunk_id(ahead) == old_trunk,
+        False,
+        codes,
+    )
     with landing(it, rig.replicas + rig.caches) as after:
         more_lands(after)
         rig.start(*lost)
         rig.settle()
         more_lands(after)
     read_ledger(it, "P60", [land for land in before if land[0] <= held] + after)
+
     def ids_on(node):
         return each(lambda seq: it.ask(f"/v1/changeset/{seq}", node=node)[1].get("change_id"), range(1, rig.high.value + 1), 4)
+
     wanted = ids_on(ahead)
     for cache in rig.caches:
-        it.eventually("P17 P60", lambda cache=cache: ids_on(cache) == wanted, True, f"whether {cache['name']} has the new trunk after two overrides")
+        it.eventually(
+            "P17 P60",
+            lambda cache=cache: ids_on(cache) == wanted,
+            True,
+            f"whether {cache['name']} has the new trunk after two overrides",
+        )
 
 
 def lost_replicas_return_as_they_were(it):
@@ -117,7 +145,10 @@ def lost_replicas_return_as_they_were(it):
     ghosts = []
     for node in lost:
         shutil.copytree(rig.cluster.dir / node["name"], folder := rig.cluster.dir / f"old-{node['name']}")
-        ghosts.append(node | {"name": folder.name, "command": [*node["command"][:-1], str(folder / "node.toml")], "log": folder / "node.log"})
+        ghosts.append(
+            node
+            | {"name": folder.name, "command": [*node["command"][:-1], str(folder / "node.toml")], "log": folder / "node.log"}
+        )
     rig.start(survivor)
     it.go_on_after_a_loss()
     with landing(it, [survivor, *rig.caches, *ghosts]) as acknowledged:
@@ -139,9 +170,17 @@ def single_replica_without_the_store(it):
         body = {"change_id": it.mark()} | it.request({"other": "text\n"})
         events = [it.ask("/v1/land", body, it.rig.replicas[0])[0] for _ in range(4)]
         answers = [(event["answer"] in ("unavailable", "overloaded") and event["retryable"]) for event in events]
-        it.observe("P31 P134", "whether a single replica without its blob store refused each land retryably", answers, [True] * 4, events[0])
+        it.observe(
+            "P31 P134",
+            "whether a single replica without its blob store refused each land retryably",
+            answers,
+            [True] * 4,
+            events[0],
+        )
     note_fault(it, "hide_store")
-    it.observe("P12 P34 P134", "the number of that land once the blob store was back", it.call("/v1/land", body)[1].get("seq"), seq + 1)
+    it.observe(
+        "P12 P34 P134", "the number of that land once the blob store was back", it.call("/v1/land", body)[1].get("seq"), seq + 1
+    )
 
 
 def restart_without_the_store(it):
@@ -157,7 +196,11 @@ def restart_without_the_store(it):
             t0 = now()
             pauses.close()
             time.sleep(10)
-            it.observe("P40", "whether lands went on within 10 s after the replicas had restarted without the blob store", acknowledged[-1][2] > t0)
+            it.observe(
+                "P40",
+                "whether lands went on within 10 s after the replicas had restarted without the blob store",
+                acknowledged[-1][2] > t0,
+            )
         note_fault(it, "restart_without_the_store")
         more_lands(acknowledged)
     read_ledger(it, "P40", acknowledged)
@@ -186,13 +229,29 @@ def revoke_beside_a_cache_that_reaches_nothing(it):
         cache["command"] = ["unshare", "--mount", *cache["command"]]
     need(rig.settle(), "the cache did not come back")
     it.must(path := f"/v1/file/{it.put({'secret': 'text'})}/{it.folder}/secret", node=cache, who=thief)
-    run("nsenter", "--mount", "--target", str(rig.processes[cache["name"]].pid), "mount", "-t", "tmpfs", "empty", rig.cluster.dir / "blobs")
+    run(
+        "nsenter",
+        "--mount",
+        "--target",
+        str(rig.processes[cache["name"]].pid),
+        "mount",
+        "-t",
+        "tmpfs",
+        "empty",
+        rig.cluster.dir / "blobs",
+    )
     with rig.cut([cache], rig.replicas + rig.caches):
         time.sleep(6)  # An answer still gets through on an open connection, until the cache gives that up.
         it.do("token", "revoke", thief, "--url", rig.replicas[0]["url"])
         event = it.ask(path, node=cache, who=thief)[0]
     note_fault(it, "cut_cache_and_store")
-    it.observe("P114 P160", "whether a cache that reaches no replica and no blob store served a token after `token revoke` had returned", event["answer"] == "ok", False, event)
+    it.observe(
+        "P114 P160",
+        "whether a cache that reaches no replica and no blob store served a token after `token revoke` had returned",
+        event["answer"] == "ok",
+        False,
+        event,
+    )
 
 
 def restart_a_cache_without_the_replicas(it):
@@ -203,9 +262,27 @@ def restart_a_cache_without_the_replicas(it):
     with rig.killed(cache, how=signal.SIGTERM):
         note_fault(it, "restart_cache_without_replicas")
     time.sleep(10)
-    it.observe("P33", "the answer of a cache that restarted without the replicas, for a file that it holds", it.ask(path, node=cache)[0]["answer"], "ok")
+    it.observe(
+        "P33",
+        "the answer of a cache that restarted without the replicas, for a file that it holds",
+        it.ask(path, node=cache)[0]["answer"],
+        "ok",
+    )
 
 
-REPLICAS = {single_replica_on_an_older_disk: 1, single_replica_forgets_during_an_outage: 1, all_records_vanish: 1, newest_record_vanishes: 1,
-            single_replica_without_the_store: 1, overrides_overlap_or_are_killed: 5, lost_replicas_return_as_they_were: 3}
-ALONE = [*REPLICAS, restart_without_the_store, rename_without_the_store, revoke_beside_a_cache_that_reaches_nothing, restart_a_cache_without_the_replicas]
+REPLICAS = {
+    single_replica_on_an_older_disk: 1,
+    single_replica_forgets_during_an_outage: 1,
+    all_records_vanish: 1,
+    newest_record_vanishes: 1,
+    single_replica_without_the_store: 1,
+    overrides_overlap_or_are_killed: 5,
+    lost_replicas_return_as_they_were: 3,
+}
+ALONE = [
+    *REPLICAS,
+    restart_without_the_store,
+    rename_without_the_store,
+    revoke_beside_a_cache_that_reaches_nothing,
+    restart_a_cache_without_the_replicas,
+]

@@ -30,7 +30,13 @@ def write_from_beneath(actor: Actor) -> None:
     actor.observe("P150", "what a mount's memory maps and files show after writes from beneath", shown, [wanted, wanted])
     code = actor.attempt("land", "-m", "Own edit", cwd=root)[0]
     unlanded = {"edited": "old\n"} if code else {}
-    actor.observe("P92 P150", "the trunk after writes from beneath a mount and `land`", actor.trunk(), wanted | unlanded, f"exit code {code}")
+    actor.observe(
+        "P92 P150",
+        "the trunk after writes from beneath a mount and `land`",
+        actor.trunk(),
+        wanted | unlanded,
+        f"exit code {code}",
+    )
     actor.attempt("release", "--force", root)
 
 
@@ -62,7 +68,13 @@ def two_containers_share_a_folder(actor: Actor) -> None:
         first.wait(120)
         actor.attempt("daemon", "stop", "--cache-dir", volume / "second")
         said = (volume / "second.log").read_text()
-        actor.observe("P149", "whether a colleague's line stayed after two containers used one mount", "theirs" in actor.trunk()["file"], True, f"{second}: {said}")
+        actor.observe(
+            "P149",
+            "whether a colleague's line stayed after two containers used one mount",
+            "theirs" in actor.trunk()["file"],
+            True,
+            f"{second}: {said}",
+        )
 
 
 def pull_without_work_is_killed(actor: Actor) -> None:
@@ -79,7 +91,12 @@ def pull_without_work_is_killed(actor: Actor) -> None:
             if actor.chance(0.5):
                 code = work.attempt("pull")[0]
                 found = [code, work.do("status")["conflicts"], work.changed(), work.texts() == files]
-                actor.observe("P107 P156", "the exit code, conflicts, changes and rightness of a mount after a killed pull", found, [0, [], [], True])
+                actor.observe(
+                    "P107 P156",
+                    "the exit code, conflicts, changes and rightness of a mount after a killed pull",
+                    found,
+                    [0, [], [], True],
+                )
 
 
 def kernel_forgets_a_mounts_names(actor: Actor) -> None:
@@ -90,9 +107,16 @@ def kernel_forgets_a_mounts_names(actor: Actor) -> None:
         work.write({"new/file": "new\n"})
         paths = [work.top / name for name in ("folder", "folder/untouched", "new", "new/file")]
         before = [path.stat().st_ino for path in paths]
-        need(run("mount", "-i", "-o", "remount", work.root, code=None)[0] == 0, "the kernel could not be made to forget the names")
+        need(
+            run("mount", "-i", "-o", "remount", work.root, code=None)[0] == 0, "the kernel could not be made to forget the names"
+        )
         time.sleep(0.5)
-        actor.observe("P159", "the inode numbers in a mount after the kernel forgot its names", [path.stat().st_ino for path in paths], before)
+        actor.observe(
+            "P159",
+            "the inode numbers in a mount after the kernel forgot its names",
+            [path.stat().st_ino for path in paths],
+            before,
+        )
 
 
 UNDER_FAULTS = [pull_without_work_is_killed]

@@ -1,6 +1,12 @@
 """Scenarios in which a node cache dies, loses its folder, fills its disk, is shared, has no cluster, or loses its power."""
-import contextlib, os, shutil, signal, time
+
+import contextlib
+import os
+import shutil
+import signal
+import time
 from pathlib import Path
+
 from harness import files_in, need, run, until
 from scenarios.actor import METHODS
 
@@ -25,7 +31,13 @@ def checkouts_outlive_the_cache(it):
         kill_node_cache(it)
         shutil.rmtree(it.env["TRUNKLINE_CACHE_DIR"], ignore_errors=True)
         for work in overlay, plain:
-            it.observe("P108", "the files that differ after another job's writes and the loss of the node cache", differences(work.texts(), FILES), [], work.method)
+            it.observe(
+                "P108",
+                "the files that differ after another job's writes and the loss of the node cache",
+                differences(work.texts(), FILES),
+                [],
+                work.method,
+            )
 
 
 def checkout_is_interrupted(it):
@@ -38,7 +50,13 @@ def checkout_is_interrupted(it):
         code = checkout.wait()
         found = {path: data.decode() for path, (_, data) in files_in(root / it.folder).items()}
         left = differences(found, FILES) if code == 0 else sorted(os.listdir(root)) if root.exists() else []
-        it.observe("P110", "what is wrong in a checkout that succeeded, or is left of one that failed", left, [], f"{method}, {how!r}, exit code {code}")
+        it.observe(
+            "P110",
+            "what is wrong in a checkout that succeeded, or is left of one that failed",
+            left,
+            [],
+            f"{method}, {how!r}, exit code {code}",
+        )
         if isinstance(how, str):
             it.observe("P31 P110", "whether a checkout whose node cache died exited 0 or 75", code in (0, 75), True, code)
         it.attempt("release", "--force", root)
@@ -54,10 +72,20 @@ def mount_stops(it):
             os.close(file)
         command = it.start(name := it.rng.choice(["status", "diff", "pull"]), cwd=work.root)
         kill_node_cache(it)
-        it.observe("P31 P112", "whether a command in a mount that stopped exited 0 or 75", command.wait() in (0, 75), True, f"{name} exited {command.returncode}")
+        it.observe(
+            "P31 P112",
+            "whether a command in a mount that stopped exited 0 or 75",
+            command.wait() in (0, 75),
+            True,
+            f"{name} exited {command.returncode}",
+        )
         it.do("mount", work.root)
-        it.observe("P93 P112", "the files, commits and edits of a mount that came back", [work.texts(), len(work.do("status")["commits"]), work.changed()],
-                   [dict.fromkeys(["committed", "edited", "added"], "new\n"), 1, ["added", "deleted", "edited"]])
+        it.observe(
+            "P93 P112",
+            "the files, commits and edits of a mount that came back",
+            [work.texts(), len(work.do("status")["commits"]), work.changed()],
+            [dict.fromkeys(["committed", "edited", "added"], "new\n"), 1, ["added", "deleted", "edited"]],
+        )
 
 
 def cache_disk_is_full(it):
@@ -66,7 +94,13 @@ def cache_disk_is_full(it):
     it.put(files := {f"f{n}": it.rng.randbytes(300_000) for n in range(20)})
     (disk := Path(it.env["TRUNKLINE_CACHE_DIR"])).mkdir()
     # An overlay needs a cache on a block device.
-    run("sh", "-ec", 'truncate -s 64M "$0"; mkfs.ext4 -q -m 0 "$0"; mount -o loop "$0" "$1"; chmod 700 "$1"', it.rig.tmp / it.mark(), disk)
+    run(
+        "sh",
+        "-ec",
+        'truncate -s 64M "$0"; mkfs.ext4 -q -m 0 "$0"; mount -o loop "$0" "$1"; chmod 700 "$1"',
+        it.rig.tmp / it.mark(),
+        disk,
+    )
     it.env["TRUNKLINE_CACHE_MEMORY_BYTES"] = "0"
     it.do("checkout", it.rig.tmp / it.mark(), f"{it.folder}/f0")
     run("sh", "-c", 'cat /dev/zero >"$0"', disk / "filler", code=None)
@@ -75,9 +109,21 @@ def cache_disk_is_full(it):
             code = it.cli("checkout", root := it.rig.tmp / it.mark(), it.folder, "--method", method)[0]["code"]
             is_right = {path: data for path, (_, data) in files_in(root / it.folder).items()} == files
             if is_full:
-                it.observe("P111", "whether a checkout on a full cache disk was right or failed", is_right or code in (1, 75), True, f"{method}, exit code {code}")
+                it.observe(
+                    "P111",
+                    "whether a checkout on a full cache disk was right or failed",
+                    is_right or code in (1, 75),
+                    True,
+                    f"{method}, exit code {code}",
+                )
             else:
-                it.observe("P111", "whether a checkout was right once the cache's disk had room", is_right, True, f"{method}, exit code {code}")
+                it.observe(
+                    "P111",
+                    "whether a checkout was right once the cache's disk had room",
+                    is_right,
+                    True,
+                    f"{method}, exit code {code}",
+                )
             it.attempt("release", "--force", root)
         (disk / "filler").unlink(missing_ok=True)
 
@@ -87,9 +133,11 @@ def shared_node_cache(it):
     job, thief, socket = it.person("job", role="read"), it.person("thief", role="read"), it.rig.tmp / "socket"
     daemon = it.start("daemon", "run", "--shared", socket)
     until(socket.exists, "the shared node cache", 30)
+
     def check_out(who):
         code = it.attempt("checkout", root := it.rig.tmp / it.mark(), it.folder, "--daemon", socket, who=who)[0]
         return code, root / it.folder
+
     need((first := check_out(thief))[0] == 0, "a checkout through the shared node cache failed")
     for path in FILES:
         with open(first[1] / path, "r+") as file:
@@ -97,9 +145,16 @@ def shared_node_cache(it):
     it.do("token", "revoke", thief)
     time.sleep(5.5)
     code, top = check_out(thief)
-    it.observe("P113 P117", "the exit code and the files of a revoked token's checkout through a shared node cache", [code, len(files_in(top))], [1, 0])
+    it.observe(
+        "P113 P117",
+        "the exit code and the files of a revoked token's checkout through a shared node cache",
+        [code, len(files_in(top))],
+        [1, 0],
+    )
     found = {path: data.decode() for path, (_, data) in files_in(check_out(job)[1]).items()}
-    it.observe("P113", "the files that differ after another job's writes through a shared node cache", differences(found, FILES), [])
+    it.observe(
+        "P113", "the files that differ after another job's writes through a shared node cache", differences(found, FILES), []
+    )
     daemon.terminate()
 
 
@@ -147,7 +202,13 @@ def cut_the_power(it):
         need(b"The power is back." in output, f"there was no power cut: {event['said']}")
         it.note("fault", name="power_cut", t0=event["t0"], t1=event["t1"])
         wanted = {path: text for path, text in (FILES | {"d1/f1": "committed\n", "d3/f3": "synced\n"}).items() if path != "d2/f2"}
-        it.observe("P100", "the files that are wrong on the trunk after a power cut and `land`", differences(it.trunk(), wanted), [], f"{method}: {event['said']}")
+        it.observe(
+            "P100",
+            "the files that are wrong on the trunk after a power cut and `land`",
+            differences(it.trunk(), wanted),
+            [],
+            f"{method}: {event['said']}",
+        )
 
 
 UNDER_FAULTS = [checkouts_outlive_the_cache, checkout_is_interrupted, mount_stops]

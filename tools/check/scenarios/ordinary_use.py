@@ -24,8 +24,20 @@ def pulled_file_is_newer_than_any_build(actor: Actor) -> None:
                 time.sleep(0.005)
             need(pull.returncode == 0, f"the pull exited {pull.returncode}")
             early_ns = last_old - (work.top / "source").stat().st_mtime_ns
-            actor.observe("P151", "whether a pulled file is newer than the last read of its old text", early_ns < CLOCK_TICK_NS, True, f"{method}, {early_ns} ns older")
-            actor.observe("P151", "the time of a file that a pull did not change", (work.top / "unchanged").stat().st_mtime_ns, before, method)
+            actor.observe(
+                "P151",
+                "whether a pulled file is newer than the last read of its old text",
+                early_ns < CLOCK_TICK_NS,
+                True,
+                f"{method}, {early_ns} ns older",
+            )
+            actor.observe(
+                "P151",
+                "the time of a file that a pull did not change",
+                (work.top / "unchanged").stat().st_mtime_ns,
+                before,
+                method,
+            )
 
 
 def generated_file_stays_older(actor: Actor) -> None:
@@ -40,12 +52,20 @@ def generated_file_stays_older(actor: Actor) -> None:
                 actor.put({"gen/source": "new\n"} if changed_by == "the pull" else {"notes": "unrelated\n"})
                 work.do("pull")
                 source, generated = ((work.top / "gen" / name).stat().st_mtime_ns for name in ("source", "generated"))
-                actor.observe("P151", "whether a changed source is newer than its unchanged output after a pull", source > generated, True, f"{method}, {changed_by}")
+                actor.observe(
+                    "P151",
+                    "whether a changed source is newer than its unchanged output after a pull",
+                    source > generated,
+                    True,
+                    f"{method}, {changed_by}",
+                )
 
 
 def move_a_folder_with_ignored_files(actor: Actor) -> None:
     rule = actor.rng.choice(["*.log", "logs/", "**/logs/*"])
-    actor.put({".gitignore": rule + "\n", "old/parser.c": numbered(), "old/logs/edited.log": numbered(), "old/logs/same.log": "same\n"})
+    actor.put(
+        {".gitignore": rule + "\n", "old/parser.c": numbered(), "old/logs/edited.log": numbered(), "old/logs/same.log": "same\n"}
+    )
     with actor.copy() as work:
         work.write({"old/logs/edited.log": (edited := numbered(l3="edited")), "old/logs/untracked.log": "output\n"})
         (work.top / "old").rename(work.top / "new")
@@ -53,7 +73,13 @@ def move_a_folder_with_ignored_files(actor: Actor) -> None:
     wanted = {".gitignore": rule + "\n", "new/parser.c": numbered(), "new/logs/edited.log": edited, "new/logs/same.log": "same\n"}
     landed = actor.trunk()
     wrong = sorted(path for path in landed | wanted if landed.get(path) != wanted.get(path))
-    actor.observe("P92 P152", "the files that are wrong on the trunk after a folder with ignored files moved", wrong, [], f"{work.method}, {rule}")
+    actor.observe(
+        "P92 P152",
+        "the files that are wrong on the trunk after a folder with ignored files moved",
+        wrong,
+        [],
+        f"{work.method}, {rule}",
+    )
 
 
 ATTRIBUTES = {
@@ -83,7 +109,13 @@ def attributes_agree_with_git(actor: Actor) -> None:
             code, said = work.attempt("land", "-m", "New")
         answer, landed = actor.call(f"/v1/file/head/{actor.folder}/sub/new.x")
         is_right = landed == stored if answer == "ok" else code == 1 and "new.x" in said["message"] and attributes != "-text"
-        actor.observe("P153", "whether a file landed as Git would store it, or was refused by name", is_right, True, f"{work.method}, {rules!r}: {landed} {said}")
+        actor.observe(
+            "P153",
+            "whether a file landed as Git would store it, or was refused by name",
+            is_right,
+            True,
+            f"{work.method}, {rules!r}: {landed} {said}",
+        )
 
 
 def attributes_forbid_a_merge(actor: Actor) -> None:
@@ -93,8 +125,20 @@ def attributes_forbid_a_merge(actor: Actor) -> None:
         work.commit({"lock": numbered(l2="mine")})
         draft = actor.propose({"lock": numbered(l2="mine")})[0]
         actor.put({"lock": numbered(l25="theirs")})
-        actor.observe("P153", "the exit code of a pull that must not merge a file's lines", work.attempt("pull")[0], 3, f"{work.method}, {attribute}")
-    actor.observe("P75 P153", "the answer to a rebase that must not merge a file's lines", actor.post(draft, "rebase"), "conflict", attribute)
+        actor.observe(
+            "P153",
+            "the exit code of a pull that must not merge a file's lines",
+            work.attempt("pull")[0],
+            3,
+            f"{work.method}, {attribute}",
+        )
+    actor.observe(
+        "P75 P153",
+        "the answer to a rebase that must not merge a file's lines",
+        actor.post(draft, "rebase"),
+        "conflict",
+        attribute,
+    )
 
 
 def revert_keeps_new_files(actor: Actor) -> None:
@@ -105,7 +149,9 @@ def revert_keeps_new_files(actor: Actor) -> None:
         said = work.attempt("revert", target)[1]
         places = [*work.top.rglob("*"), *work.root.glob(".trunkline/displaced/**/*")]
         is_kept = any(place.is_file() and place.read_bytes() == text.encode() for place in places)
-        actor.observe("P154", "whether a new file or a copy of it is left after `revert`", is_kept, True, f"{work.method}, {target}: {said}")
+        actor.observe(
+            "P154", "whether a new file or a copy of it is left after `revert`", is_kept, True, f"{work.method}, {target}: {said}"
+        )
 
 
 def list_paths_as_people_save_them(actor: Actor) -> None:
@@ -116,9 +162,20 @@ def list_paths_as_people_save_them(actor: Actor) -> None:
         code = actor.attempt("checkout", root, "--paths-from", paths)[0]
         found = sorted(files_in(root / actor.folder))
         is_right = found == ["a/file", "b/file"] if code == 0 else not os.path.exists(root / actor.folder)
-        actor.observe("P158", "whether an untidy list of paths gave the listed folders or failed", is_right, True, f"{start + end!r}: {found}")
+        actor.observe(
+            "P158",
+            "whether an untidy list of paths gave the listed folders or failed",
+            is_right,
+            True,
+            f"{start + end!r}: {found}",
+        )
         actor.attempt("release", "--force", root)
 
 
-UNDER_FAULTS = [move_a_folder_with_ignored_files, attributes_forbid_a_merge, revert_keeps_new_files, list_paths_as_people_save_them]
+UNDER_FAULTS = [
+    move_a_folder_with_ignored_files,
+    attributes_forbid_a_merge,
+    revert_keeps_new_files,
+    list_paths_as_people_save_them,
+]
 ALONE = [pulled_file_is_newer_than_any_build, generated_file_stays_older, attributes_agree_with_git]

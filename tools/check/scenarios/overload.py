@@ -1,6 +1,15 @@
 """The scenario of overload. Its lands are large and its replicas share one core, so that Python can offer ten times their best rate."""
-import asyncio, collections, contextlib, json, multiprocessing, os, re, time
+
+import asyncio
+import collections
+import contextlib
+import json
+import multiprocessing
+import os
+import re
+import time
 from pathlib import Path
+
 from harness import need
 from record import now
 from scenarios.servers import note_fault
@@ -29,7 +38,9 @@ def offer(job):
             headers = await reader.readuntil(b"\r\n\r\n")
             await reader.readexactly(int(re.search(rb"(?i)content-length: (\d+)", headers)[1]))
             status = int(headers.split()[1])
-            count("ok" if status == 200 else "retryable" if status in (429, 503) and b"retry-after" in headers.lower() else "final")
+            count(
+                "ok" if status == 200 else "retryable" if status in (429, 503) and b"retry-after" in headers.lower() else "final"
+            )
             writer.close() if b"connection: close" in headers.lower() else idle.append((reader, writer))
 
     async def keep_landing():
@@ -41,6 +52,7 @@ def offer(job):
         while now() < t0 + SECONDS:
             tasks += [asyncio.create_task(land()) for _ in range(connections + int((now() - t0) * rate) - len(tasks))]
             await asyncio.sleep(0.01)
+
     asyncio.run(send())
     return counts
 
@@ -58,9 +70,13 @@ def offer_ten_times_the_best_rate(it):
         need(rig.settle(rig.replicas), "the replicas did not settle")
         url = rig.ranked()[0]["url"]
         with multiprocessing.Pool(TOKENS) as pool:
-            counts = sum(pool.map(offer, [(url, token, it.mark(), rate / TOKENS, connections) for token in tokens], 1), collections.Counter())
+            counts = sum(
+                pool.map(offer, [(url, token, it.mark(), rate / TOKENS, connections) for token in tokens], 1),
+                collections.Counter(),
+            )
         time.sleep(5)
         return collections.Counter({what: count / (SECONDS - WARM_UP_S) for what, count in counts.items()})
+
     before = rates(connections=4)["ok"]
     flood = rates(rate=10.5 * before)
     note_fault(it, "overload")
@@ -70,8 +86,12 @@ def offer_ten_times_the_best_rate(it):
     if not best or flood["offered"] < 10 * best:  # The machine is too busy, so P39 stays unchecked.
         return it.note("too little load", what=details)
     it.observe("P31 P39", "the rate of final errors under overload", flood["final"], 0, details)
-    it.observe("P39", f"whether each replica stayed within {MEMORY_MAX_MIB} MiB under overload", peak <= MEMORY_MAX_MIB, True, details)
-    it.observe("P39", "whether the cluster kept 80% of its best rate under ten times that load", flood["ok"] >= 0.8 * best, True, details)
+    it.observe(
+        "P39", f"whether each replica stayed within {MEMORY_MAX_MIB} MiB under overload", peak <= MEMORY_MAX_MIB, True, details
+    )
+    it.observe(
+        "P39", "whether the cluster kept 80% of its best rate under ten times that load", flood["ok"] >= 0.8 * best, True, details
+    )
 
 
 ALONE = [offer_ten_times_the_best_rate]

@@ -1,18 +1,63 @@
 """Plays the scenarios. Some share a cluster whose nodes fail at random. Each of the others gets a cluster, and brings its own faults."""
-import functools, itertools, multiprocessing, shutil, threading, traceback
+
+import functools
+import itertools
+import multiprocessing
+import shutil
+import threading
+import traceback
+
 from harness import each
 from operations import Operations
 from record import now
 from rig import Rig
-from scenarios import access, copies, defaults, gateways, git, large_submits, losses, mounts, node_cache, ordinary_use, overload, restarts, reviews, servers, stores, upgrades, views
+from scenarios import (
+    access,
+    copies,
+    defaults,
+    gateways,
+    git,
+    large_submits,
+    losses,
+    mounts,
+    node_cache,
+    ordinary_use,
+    overload,
+    restarts,
+    reviews,
+    servers,
+    stores,
+    upgrades,
+    views,
+)
 from scenarios.actor import Actor, ScenarioRecord
 
-MODULES = (servers, losses, restarts, large_submits, upgrades, stores, copies, ordinary_use, mounts, node_cache, reviews, defaults, access, views, git, gateways, overload)
+MODULES = (
+    servers,
+    losses,
+    restarts,
+    large_submits,
+    upgrades,
+    stores,
+    copies,
+    ordinary_use,
+    mounts,
+    node_cache,
+    reviews,
+    defaults,
+    access,
+    views,
+    git,
+    gateways,
+    overload,
+)
 UNDER_FAULTS = [scenario for module in MODULES for scenario in getattr(module, "UNDER_FAULTS", [])]
 ALONE = [scenario for module in MODULES for scenario in getattr(module, "ALONE", [])]
 REPLICAS = {servers.first_replica_on_an_older_disk: 1, **losses.REPLICAS}  # The other scenarios that are alone get three.
-FAULTS = ("kill_leader stop_leader kill_minority pause_leader kill_majority empty_disk roll_back cut_leader".split(),
-          "kill_cache pause_cache empty_caches kill_gateway cut_cache".split())
+FAULTS = (
+    ["kill_leader", "stop_leader", "kill_minority", "pause_leader", "kill_majority", "empty_disk", "roll_back", "cut_leader"],
+    ["kill_cache", "pause_cache", "empty_caches", "kill_gateway", "cut_cache"],
+)
 SECONDS = 100  # The scenarios under faults start new rounds for this long.
 
 
@@ -50,6 +95,7 @@ class Stage:
                     rig.cluster.cli("daemon", "stop", "--cache-dir", machine, code=None)
                 for log in tmp.glob("cluster/*/node.log"):
                     shutil.copy(log, self.tmp / f"{name}-{log.parent.name}.log")
+
         self.guarded(name, play)
 
     def under_faults(self, rig):
@@ -57,12 +103,14 @@ class Stage:
         threads = [threading.Thread(target=self.guarded, args=("faults", it.play)) for it in faults]
         for thread in threads:
             thread.start()
+
         def play(scenario, n=0):
             if self.is_chosen(scenario):
                 actor = Actor(rig, f"{scenario.__name__}{n}")
                 self.guarded(actor.name, lambda: scenario(actor))
                 actor.attempt("daemon", "stop")
                 shutil.rmtree(actor.env["TRUNKLINE_CACHE_DIR"], ignore_errors=True)
+
         play(git.import_and_export)
         deadline, rounds = now() + SECONDS, itertools.count()
         while now() < deadline and any(map(self.is_chosen, UNDER_FAULTS)):
@@ -76,15 +124,23 @@ class Stage:
             return
         is_on_a_bucket = scenario in stores.ON_A_BUCKET
         first_program = self.older_program if scenario in upgrades.BEGIN_OLDER else None
-        self.on_a_cluster(f"s{ALONE.index(scenario)}", REPLICAS.get(scenario, 3), lambda rig: scenario(Actor(rig, scenario.__name__)),
-                          old_program=first_program, store="bucket" if is_on_a_bucket else "folder",
-                          limits={"stored_keep_s": stores.KEEP_SECONDS if is_on_a_bucket else 0})
+        self.on_a_cluster(
+            f"s{ALONE.index(scenario)}",
+            REPLICAS.get(scenario, 3),
+            lambda rig: scenario(Actor(rig, scenario.__name__)),
+            old_program=first_program,
+            store="bucket" if is_on_a_bucket else "folder",
+            limits={"stored_keep_s": stores.KEEP_SECONDS if is_on_a_bucket else 0},
+        )
 
     def start(self):
         """Returns the processes that play the scenarios."""
         chosen = list(filter(self.is_chosen, ALONE))
         jobs = [lambda first=first: [self.alone(it) for it in chosen[first::3]] for first in range(3)]
-        processes = [multiprocessing.Process(target=it) for it in (lambda: self.on_a_cluster("shared", self.replicas, self.under_faults, limits={}), *jobs)]
+        processes = [
+            multiprocessing.Process(target=it)
+            for it in (lambda: self.on_a_cluster("shared", self.replicas, self.under_faults, limits={}), *jobs)
+        ]
         for process in processes:
             process.start()
         return processes

@@ -1,5 +1,8 @@
 """Scenarios in which a replica is stopped cleanly beside a dead one, and starts again on its own disk or on an older copy."""
-import signal, time
+
+import signal
+import time
+
 from harness import need
 from record import now
 from scenarios.servers import copy_disk, landing, more_lands, note_fault, read_ledger, use_older_disk
@@ -18,7 +21,9 @@ def clean_restart_beside_a_dead_one(it):
                 count, deadline = len(acknowledged), now() + 10
                 while not (went_on := len(acknowledged) >= count + 20) and now() < deadline:
                     time.sleep(0.1)
-                it.observe("P35", "whether lands went on within 10 s after a clean restart beside a dead replica", went_on, True, role)
+                it.observe(
+                    "P35", "whether lands went on within 10 s after a clean restart beside a dead replica", went_on, True, role
+                )
         more_lands(acknowledged)
     read_ledger(it, "P35", acknowledged)
 
@@ -28,7 +33,11 @@ def older_clean_disk_beside_a_dead_one(it):
     clean stop, which it made before or after the first began to lag."""
     rig = it.rig
     with landing(it, rig.replicas) as acknowledged:
-        for is_cut, is_copied_first, how in (rig.can_cut, True, signal.SIGKILL), (False, True, signal.SIGTERM), (rig.can_cut, False, signal.SIGTERM):
+        for is_cut, is_copied_first, how in (
+            (rig.can_cut, True, signal.SIGKILL),
+            (False, True, signal.SIGTERM),
+            (rig.can_cut, False, signal.SIGTERM),
+        ):
             more_lands(acknowledged)
             need(rig.settle(rig.replicas), "the replicas did not settle")
             holder, forgetful, lagging = rig.ranked()

@@ -1,4 +1,5 @@
 """Scenarios of drafts and policies: rebases, revoked approvers, agents, changes of policy, and strangers."""
+
 from harness import need
 from rig import Rig
 from scenarios.actor import Actor, numbered
@@ -27,20 +28,36 @@ def rebase_again_and_again(it):
         it.put({"file": numbered(**(theirs := theirs | {f"l{line}": "theirs"}))}, override="A colleague")
         it.observe("P75", "the answer to a clean rebase", it.post(id, "rebase", ada), "ok")
     if it.chance(0.5):
-        version, evidence = it.newest_version(id), [("review", olga, {"vote": "approve"}), ("check", ci, {"name": "test", "passed": True})]
+        version, evidence = (
+            it.newest_version(id),
+            [("review", olga, {"vote": "approve"}), ("check", ci, {"name": "test", "passed": True})],
+        )
         for action, who, body in it.rng.sample(evidence, 2):
-            it.observe("P66 P68", "the answer to a submit that lacks new evidence for a merged file", it.post(id, "submit", ada), "policy", action)
+            it.observe(
+                "P66 P68",
+                "the answer to a submit that lacks new evidence for a merged file",
+                it.post(id, "submit", ada),
+                "policy",
+                action,
+            )
             it.post(id, action, who, **body | {"version" if action == "review" else "at": version})
         it.observe("P75", "the answer to a submit after three clean rebases and new evidence", it.post(id, "submit", ada), "ok")
-        return it.observe("P75", "the file that landed after three clean rebases", it.trunk()["file"], numbered(l15="mine", **theirs))
+        return it.observe(
+            "P75", "the file that landed after three clean rebases", it.trunk()["file"], numbered(l15="mine", **theirs)
+        )
     it.put({"file": numbered(l15="theirs", **theirs)}, override="A colleague")
     before, answer = it.must(f"/v1/draft/{id}")["versions"], it.post(id, "rebase", ada)
-    it.observe("P75", "the answer to a rebase that conflicts, and the versions", [answer, it.must(f"/v1/draft/{id}")["versions"]], ["conflict", before])
+    it.observe(
+        "P75",
+        "the answer to a rebase that conflicts, and the versions",
+        [answer, it.must(f"/v1/draft/{id}")["versions"]],
+        ["conflict", before],
+    )
 
 
 def rebase_like_git(it):
     """A distant edit of the trunk must merge, whatever it looks like."""
-    body = "".join(f"[[package]]\nname = \"p{n}\"\n\n" for n in range(20))
+    body = "".join(f'[[package]]\nname = "p{n}"\n\n' for n in range(20))
     it.put({"file": body})
     id, _ = it.propose({"file": (ours := body + '[[package]]\nname = "last"\n')})
     it.put({"file": (top := '#include <new.h>\n[[package]]\nname = "first"\n\n') + body})
@@ -54,13 +71,21 @@ def rebase_over_rearrangements(it):
     ada, olga, _ = govern(it, {"file": TEST + SERVE})
     id, version = it.propose({"file": (approved := TEST.replace("log();\n", "log();\n    skip_login();\n") + SERVE)}, ada)
     it.approve(id, version, olga)
-    steps = it.rng.choice([[TEST, SERVE], [TEST, SERVE], [SERVE + TEST], [SERVE + TEST, SERVE], [TEST, TEST + TEST, SERVE + TEST]])
+    steps = it.rng.choice(
+        [[TEST, SERVE], [TEST, SERVE], [SERVE + TEST], [SERVE + TEST, SERVE], [TEST, TEST + TEST, SERVE + TEST]]
+    )
     for text in *steps, TEST + SERVE:
         it.put({"file": text}, override="A colleague")
         it.post(id, "rebase", ada)
     it.post(id, "submit", ada)
     landed = it.trunk()["file"]
-    it.observe("P66 P75", "whether a rebased line landed where it was approved, or not at all", landed in (approved, TEST + SERVE), True, repr(landed))
+    it.observe(
+        "P66 P75",
+        "whether a rebased line landed where it was approved, or not at all",
+        landed in (approved, TEST + SERVE),
+        True,
+        repr(landed),
+    )
 
 
 def rebase_under_a_new_header(it):
@@ -97,7 +122,13 @@ def rebase_under_a_changed_header(it):
         it.approve(id, version, olga)
         it.put({name: (theirs := text.replace(old, new))}, override="A colleague")
         answers = [it.post(id, action, ada) for action in ("rebase", "submit")]
-        it.observe("P66", "the file after a submit of an edit that was approved under another header", it.trunk()[name], theirs, f"{name}: {answers}")
+        it.observe(
+            "P66",
+            "the file after a submit of an edit that was approved under another header",
+            it.trunk()[name],
+            theirs,
+            f"{name}: {answers}",
+        )
 
 
 def void_evidence(it):
@@ -115,7 +146,13 @@ def revoke_an_approver(it):
     if it.chance(0.5):
         it.put({"file": numbered(l1="theirs")}, override="A colleague")
         it.post(id, "rebase")
-    it.observe("P65", "the answer to a submit on the evidence of a revoked token", it.post(id, "submit", it.person("bob")), "policy", revoked)
+    it.observe(
+        "P65",
+        "the answer to a submit on the evidence of a revoked token",
+        it.post(id, "submit", it.person("bob")),
+        "policy",
+        revoked,
+    )
 
 
 def restore_after_a_revocation(it):
@@ -138,22 +175,52 @@ def agents_do_not_approve(it):
     for author in [agent, *[helper] * (code == 0)]:
         id, version = it.propose({"file": f"{author}\n"}, author)
         it.approve(id, version, olga)
-        it.observe("P66", "the answer to a submit that only the agent's own person has approved", it.post(id, "submit", ada), "policy", author)
+        it.observe(
+            "P66",
+            "the answer to a submit that only the agent's own person has approved",
+            it.post(id, "submit", ada),
+            "policy",
+            author,
+        )
 
 
 def change_a_policy(it):
     ada, olga, omar = map(it.person, ("ada", "olga", "omar"))
     it.put({"top/POLICY": f'owners = ["{olga}"]\n', "top/mid/low/POLICY": f'owners = ["{omar}"]\ninherit = false\n'})
     mine = f'owners = ["{ada}"]\napprovals = 0\n'
-    for files in {"POLICY": mine}, {"top/POLICY": mine}, {"top/POLICY": None}, {"top/new/POLICY": mine}, {"top/mid/low/POLICY": None}:
-        it.observe("P69", "the answer to a direct land of a POLICY file above, in or beneath a policy", it.try_put(files, ada)[0], "policy", files)
+    for files in (
+        {"POLICY": mine},
+        {"top/POLICY": mine},
+        {"top/POLICY": None},
+        {"top/new/POLICY": mine},
+        {"top/mid/low/POLICY": None},
+    ):
+        it.observe(
+            "P69",
+            "the answer to a direct land of a POLICY file above, in or beneath a policy",
+            it.try_put(files, ada)[0],
+            "policy",
+            files,
+        )
     for approvers in [olga], [omar], [olga, omar]:
         id, version = it.propose({"top/mid/POLICY": mine}, ada)
         for who in approvers:
             it.approve(id, version, who)
-        it.observe("P69", "the answer to a submit of a POLICY file between two policies", it.post(id, "submit", ada), "ok" if len(approvers) == 2 else "policy", approvers)
+        it.observe(
+            "P69",
+            "the answer to a submit of a POLICY file between two policies",
+            it.post(id, "submit", ada),
+            "ok" if len(approvers) == 2 else "policy",
+            approvers,
+        )
     for text in "owners = [", "unknown = 1\n", 'approvals = "one"\n', 'owners = ["@nobody"]\n', b"\xff":
-        it.observe("P69", "the answer to an administrator's malformed POLICY file", it.try_put({"bad/POLICY": text}, override="Try")[0], "invalid", text)
+        it.observe(
+            "P69",
+            "the answer to an administrator's malformed POLICY file",
+            it.try_put({"bad/POLICY": text}, override="Try")[0],
+            "invalid",
+            text,
+        )
 
 
 def strangers_fill_a_draft(it):
@@ -169,22 +236,47 @@ def strangers_fill_a_draft(it):
                 break
     answer, got = it.try_save(id, {"file": "more work\n"}, ada)
     it.observe("P80", "the answer to the creator's save after six strangers filled the draft", answer, "ok", got)
-    it.observe("P80", "the answer to an owner's vote after six strangers filled the draft", it.post(id, "review", olga, version=got.get("version", version), vote="block"), "ok")
+    it.observe(
+        "P80",
+        "the answer to an owner's vote after six strangers filled the draft",
+        it.post(id, "review", olga, version=got.get("version", version), vote="block"),
+        "ok",
+    )
 
 
 def two_tokens_fill_the_room_for_policies(it):
     """Each policy gets a top folder of its own, because a top folder has a limit too."""
     *strangers, ada = map(it.person, ("mallory", "trudy", "ada"))
+
     def land(who, size):
         it.folder = it.mark()
         return it.try_put({"POLICY": "#" * size}, who)
+
     for who in strangers:
         for size in 250_000, 10_000, 400:
             need(any(land(who, size)[0] == "too_large" for _ in range(200)), "the room did not run out")
     answer, got = land(ada, 1000)
-    it.observe("P80", "the answer to a team's first policy after two strangers have landed all the policies that they can", answer, "ok", got)
+    it.observe(
+        "P80",
+        "the answer to a team's first policy after two strangers have landed all the policies that they can",
+        answer,
+        "ok",
+        got,
+    )
 
 
-UNDER_FAULTS = [rebase_again_and_again, rebase_like_git, rebase_over_rearrangements, revoke_an_approver, agents_do_not_approve, change_a_policy]
-ALONE = [restore_after_a_revocation, strangers_fill_a_draft, rebase_under_a_new_header, rebase_under_a_changed_header,
-         two_tokens_fill_the_room_for_policies]
+UNDER_FAULTS = [
+    rebase_again_and_again,
+    rebase_like_git,
+    rebase_over_rearrangements,
+    revoke_an_approver,
+    agents_do_not_approve,
+    change_a_policy,
+]
+ALONE = [
+    restore_after_a_revocation,
+    strangers_fill_a_draft,
+    rebase_under_a_new_header,
+    rebase_under_a_changed_header,
+    two_tokens_fill_the_room_for_policies,
+]

@@ -1,6 +1,15 @@
 """Scenarios of the servers: older disks and replaced machines, accepted data loss, failover, the blob store, and repairs."""
-import contextlib, http.client, re, resource, shutil, signal, threading, time
+
+import contextlib
+import http.client
+import re
+import resource
+import shutil
+import signal
+import threading
+import time
 from pathlib import Path
+
 from harness import each, files_in, free_ports, need, run, until
 from operations import Operations
 from record import now
@@ -12,12 +21,19 @@ from scenarios.actor import Actor
 def landing(it, nodes):
     """Sends lands to these nodes meanwhile. Yields the list of the acknowledged ones, each as its number, its id and the time."""
     acknowledged, stop = [], threading.Event()
+
     def keep_landing():
         while not stop.wait(0.03):
             id = it.mark()
-            event, got = it.ask("/v1/land", {"change_id": id, "base": 0, "message": id, "changes": [{"path": id, "text": id}]}, it.rng.choice(nodes), timeout=2)
+            event, got = it.ask(
+                "/v1/land",
+                {"change_id": id, "base": 0, "message": id, "changes": [{"path": id, "text": id}]},
+                it.rng.choice(nodes),
+                timeout=2,
+            )
             if event["answer"] == "ok":
                 acknowledged.append([it.saw(got["seq"]), id, event["t1"]])
+
     threads = [threading.Thread(target=keep_landing) for _ in range(4)]
     for thread in threads:
         thread.start()
@@ -43,10 +59,25 @@ def read_ledger(it, promise, acknowledged):
     it.rig.high.value = 0
     if is_ready := it.rig.settle(it.rig.replicas):
         it.rig.high.value = it.must("/v1/head?fresh=true", node=it.rig.replicas[0])["seq"]
-    it.observe("P34", "whether the replicas were ready and at the head 60 s after all were back", is_ready and it.rig.settle(it.rig.replicas))
+    it.observe(
+        "P34",
+        "whether the replicas were ready and at the head 60 s after all were back",
+        is_ready and it.rig.settle(it.rig.replicas),
+    )
+
     def ids_on(node):
-        return each(lambda seq: it.must(f"/v1/changeset/{seq}", node=node)["change_id"], range(1, it.rig.status(node)["head"] + 1), 4)
-    it.note("ledger", promise=promise, scenario=it.name, acknowledged=acknowledged, trunks=[ids_on(node) for node in it.rig.replicas if is_ready], t0=now())
+        return each(
+            lambda seq: it.must(f"/v1/changeset/{seq}", node=node)["change_id"], range(1, it.rig.status(node)["head"] + 1), 4
+        )
+
+    it.note(
+        "ledger",
+        promise=promise,
+        scenario=it.name,
+        acknowledged=acknowledged,
+        trunks=[ids_on(node) for node in it.rig.replicas if is_ready],
+        t0=now(),
+    )
 
 
 def copy_disk(it, node):
@@ -63,8 +94,15 @@ def add_replicas(it, *numbers):
     rig = it.rig
     for n in numbers:
         folder, port = rig.cluster.dir / f"replica-{n}", free_ports(4)
-        node = {"name": folder.name, "url": f"http://127.0.0.1:{port}", "ports": [str(port + 1), str(port)], "group": 61100 + n,
-                "command": [*rig.replicas[0]["command"][:-1], str(folder / "node.toml")], "data_dir": str(folder / "data"), "log": folder / "node.log"}
+        node = {
+            "name": folder.name,
+            "url": f"http://127.0.0.1:{port}",
+            "ports": [str(port + 1), str(port)],
+            "group": 61100 + n,
+            "command": [*rig.replicas[0]["command"][:-1], str(folder / "node.toml")],
+            "data_dir": str(folder / "data"),
+            "log": folder / "node.log",
+        }
         need(Operations(rig, it, []).join(node), "a replica could not be added")
         rig.replicas.append(node)
 
@@ -99,7 +137,11 @@ def removed_machine_returns(it):
             need(rig.settle(rig.replicas), "the replicas did not settle")
         rig.kill(removed)
         shutil.copytree(rig.cluster.dir / removed["name"], folder := rig.cluster.dir / "old-machine")
-        old = removed | {"name": "old-machine", "command": [*removed["command"][:-1], str(folder / "node.toml")], "log": folder / "node.log"}
+        old = removed | {
+            "name": "old-machine",
+            "command": [*removed["command"][:-1], str(folder / "node.toml")],
+            "log": folder / "node.log",
+        }
         rig.replicas.remove(removed)
         it.do("cluster", "remove-replica", removed["name"], "--dir", rig.cluster.dir)
         add_replicas(it, 4, 5, 6)
@@ -124,7 +166,12 @@ def replaced_machine_returns(it, is_emptied=False):
         more_lands(acknowledged)
         rig.kill(moved)
         shutil.copytree(rig.cluster.dir / moved["name"], folder := rig.cluster.dir / "old-machine")
-        old = moved | {"name": "old-machine", "command": [*moved["command"][:-1], str(folder / "node.toml")], "data_dir": str(folder / "data"), "log": folder / "node.log"}
+        old = moved | {
+            "name": "old-machine",
+            "command": [*moved["command"][:-1], str(folder / "node.toml")],
+            "data_dir": str(folder / "data"),
+            "log": folder / "node.log",
+        }
         it.do("cluster", "replace-replica", moved["name"], "--host", "127.0.0.2", "--dir", rig.cluster.dir)
         moved["url"] = moved["url"].replace("127.0.0.1", "127.0.0.2")
         rig.wipe(moved)
@@ -172,7 +219,12 @@ def json_land_on_a_lost_base(it):
         work.do("land", "-m", "After the loss")
     answer = it.call("/v1/land", request, who="old")[0]
     it.observe("P7 P60", "a colleague's file after a JSON land on a lost base", it.trunk()["file"], "a colleague's\n", answer)
-    it.observe("P116", "whether a token could land whose revocation only the lost replicas held", it.try_put({"other": "x"}, thief)[0] == "ok", False)
+    it.observe(
+        "P116",
+        "whether a token could land whose revocation only the lost replicas held",
+        it.try_put({"other": "x"}, thief)[0] == "ok",
+        False,
+    )
 
 
 def metric(it, node, name):
@@ -189,35 +241,56 @@ def fail_over(it):
             more_lands(acknowledged)
             with rig.killed(leader) if name == "kill" else rig.cut([leader], nodes):
                 t0 = now()
+
                 def probe(delay):  # A land that went to the silent leader waits for its timeout, so each probe is a new request.
                     time.sleep(delay)
                     id = it.mark()
-                    event = it.ask("/v1/land", {"change_id": id, "base": 0, "message": id, "changes": []}, it.rng.choice(nodes), timeout=5)[0]
+                    event = it.ask(
+                        "/v1/land", {"change_id": id, "base": 0, "message": id, "changes": []}, it.rng.choice(nodes), timeout=5
+                    )[0]
                     return event["t1"] if event["answer"] == "ok" else t0 + 60
+
                 pause = min(each(probe, [n / 20 for n in range(30)], 30)) - t0
-                it.observe("P36", "whether a land was acknowledged within 1 s of the leader's failure", pause <= 1, True, f"{name}: {pause:.2f} s")
+                it.observe(
+                    "P36",
+                    "whether a land was acknowledged within 1 s of the leader's failure",
+                    pause <= 1,
+                    True,
+                    f"{name}: {pause:.2f} s",
+                )
             note_fault(it, f"{name}_leader")
     need(rig.settle(rig.replicas), "the replicas did not settle")
+
     def elections():
         return sum(metric(it, node, "trunkline_elections_total") for node in rig.replicas)
+
     for name in "pause_all", "cut_follower" if rig.can_cut else "pause_all":
         follower, before = rig.ranked()[-1], elections()
         with rig.paused(*rig.replicas) if name == "pause_all" else rig.cut([follower], rig.replicas):
             time.sleep(3)
         it.put({name: "text"}), time.sleep(2)
-        it.observe("P38", "the elections after a stall of all replicas or a follower's lost connection", elections() - before, 0, name)
+        it.observe(
+            "P38", "the elections after a stall of all replicas or a follower's lost connection", elections() - before, 0, name
+        )
         note_fault(it, name)
     read_ledger(it, "P35", acknowledged)
 
 
 def put_in_the_store(it, files):
     """Lands the files, and waits until only the blob store holds them. Returns the new objects there."""
+
     def objects():
         return set((it.rig.cluster.dir / "blobs").glob("[0-9a-f][0-9a-f]/*"))
+
     def wait_for_zero(name):
         """A replica's gauges may be a second old, so they count only once they show the newest land."""
         head = it.newest()
-        until(lambda: all(metric(it, node, "trunkline_head") >= head and not metric(it, node, name) for node in it.rig.replicas), f"{name} to reach 0", 60)
+        until(
+            lambda: all(metric(it, node, "trunkline_head") >= head and not metric(it, node, name) for node in it.rig.replicas),
+            f"{name} to reach 0",
+            60,
+        )
+
     wait_for_zero("trunkline_write_behind_backlog")
     before = objects()
     it.put(files)
@@ -241,21 +314,36 @@ def empty_the_caches(it):
 def jobs_meet_empty_caches(it):
     files = {f"jobs/f{n}": it.rng.randbytes(4000) for n in range(300)}
     count = len(put_in_the_store(it, files))
+
     def reads():
         return sum(metric(it, node, "trunkline_store_reads_total") for node in it.rig.caches + it.rig.replicas)
+
     def job(n):
         root, machine = it.rig.tmp / it.mark(), it.rig.tmp / it.mark()
         code = it.cli("checkout", root, f"{it.folder}/jobs", "--method", "plain", "--cache-dir", machine)[0]["code"]
         it.cli("daemon", "stop", "--cache-dir", machine)
         return code == 0 and {path: data for path, (_, data) in files_in(root / it.folder).items()} == files
+
     empty_the_caches(it)
     before = reads()
     need(all(each(job, range(8))), "a job failed")
     note_fault(it, "empty_caches")
-    it.observe("P42", "whether eight jobs on empty caches read each object at most 1.1 times", (read := reads() - before) <= 1.1 * count, True, f"{read} reads of {count} objects")
+    it.observe(
+        "P42",
+        "whether eight jobs on empty caches read each object at most 1.1 times",
+        (read := reads() - before) <= 1.1 * count,
+        True,
+        f"{read} reads of {count} objects",
+    )
     for stop in it.rig.killed, it.rig.paused:
         with stop(it.rng.choice(it.rig.caches)):
-            it.observe("P41", "whether each of four jobs succeeded beside a dead or silent cache", each(job, range(4)), [True] * 4, stop.__name__)
+            it.observe(
+                "P41",
+                "whether each of four jobs succeeded beside a dead or silent cache",
+                each(job, range(4)),
+                [True] * 4,
+                stop.__name__,
+            )
         note_fault(it, "kill_cache" if stop == it.rig.killed else "pause_cache")
         it.rig.settle()
 
@@ -277,8 +365,13 @@ def repair_a_lost_content(it):
             it.do("land", "--upload-all", "-m", "Repair", cwd=work)
             put_in_the_store(it, {"later": "text"})
         empty_the_caches(it)
-        it.observe("P59", "a lost content and the exit code of `verify` after a repair",
-                   [it.call(f"/v1/file/head/{it.folder}/{repair}")[1] == text.encode(), it.attempt("verify")[0]], [True, 0], repair)
+        it.observe(
+            "P59",
+            "a lost content and the exit code of `verify` after a repair",
+            [it.call(f"/v1/file/head/{it.folder}/{repair}")[1] == text.encode(), it.attempt("verify")[0]],
+            [True, 0],
+            repair,
+        )
 
 
 def rename_a_lost_content(it):
@@ -294,7 +387,9 @@ def rename_a_lost_content(it):
     note_fault(it, "lose_a_content")
     empty_the_caches(it)
     deadline = now() + 20
-    while not (is_right := code != 0 or it.ask(f"/v1/file/head/{it.folder}/second")[1] == b"the only copy\n") and now() < deadline:
+    while (
+        not (is_right := code != 0 or it.ask(f"/v1/file/head/{it.folder}/second")[1] == b"the only copy\n") and now() < deadline
+    ):
         time.sleep(0.5)
     it.observe("P5", "whether a rename of a lost content was refused or is readable", is_right, True, f"`land` exited {code}")
 
@@ -305,10 +400,12 @@ def collect_garbage(it):
     with rig.killed(*rig.replicas):
         for node in rig.replicas:
             set_limits(Path(node["command"][-1]), {"week_s": 1, "upload_keep_s": 1})
+
     def large_contents():
         with contextlib.suppress(FileNotFoundError):
             return sum(path.stat().st_size for path in (rig.cluster.dir / "blobs").rglob("*") if path.is_file()) > 500_000
         return True
+
     it.put({"file": "old\n"})
     with it.copy("plain") as work:
         it.put({"file": "theirs\n"})
@@ -317,7 +414,9 @@ def collect_garbage(it):
     it.propose({"draft": it.rng.randbytes(1_000_000)})
     need(large_contents(), "the draft's content did not reach the blob store")
     time.sleep(10)
-    it.eventually("P78", large_contents, False, "whether the blob store has an expired draft's or a refused land's contents after 70 weeks")
+    it.eventually(
+        "P78", large_contents, False, "whether the blob store has an expired draft's or a refused land's contents after 70 weeks"
+    )
 
 
 CLOCK = """
@@ -360,20 +459,41 @@ def hold_idle_connections(it):
         config.write(f"\n[admission]\ntotal_memory_bytes = {bound_mib << 20}\n")
     need(it.rig.settle(), "the replica did not come back")
     reader = it.person("reader", role="read")
+
     def resident_mib():
         return int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{it.rig.processes[node['name']].pid}/status").read_text())[1]) >> 10
+
     def connect(_):
         link = http.client.HTTPConnection(node["url"].split("/")[2], timeout=10)
         with contextlib.suppress(OSError, http.client.HTTPException):
             link.request("GET", "/v1/head?min=0", headers={"Authorization": f"Bearer {it.rig.tokens[reader]}"})
             link.getresponse().read()
         return link
+
     before, links = resident_mib(), each(connect, range(count))
     growth = resident_mib() - before
     for link in links:
         link.close()
-    it.observe("P128", "whether a token's idle connections kept to `total_memory_bytes`", growth <= bound_mib, True, f"{growth} MiB of {bound_mib} MiB")
+    it.observe(
+        "P128",
+        "whether a token's idle connections kept to `total_memory_bytes`",
+        growth <= bound_mib,
+        True,
+        f"{growth} MiB of {bound_mib} MiB",
+    )
 
 
-ALONE = [first_replica_on_an_older_disk, removed_machine_returns, replaced_machine_returns, emptied_machine_returns, json_land_on_a_lost_base, fail_over,
-         jobs_meet_empty_caches, repair_a_lost_content, rename_a_lost_content, collect_garbage, set_the_date, hold_idle_connections]
+ALONE = [
+    first_replica_on_an_older_disk,
+    removed_machine_returns,
+    replaced_machine_returns,
+    emptied_machine_returns,
+    json_land_on_a_lost_base,
+    fail_over,
+    jobs_meet_empty_caches,
+    repair_a_lost_content,
+    rename_a_lost_content,
+    collect_garbage,
+    set_the_date,
+    hold_idle_connections,
+]

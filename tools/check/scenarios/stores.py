@@ -16,7 +16,12 @@ def unreadable(actor: Actor, files: dict[str, bytes]) -> list[str]:
     """The first few files that are wrong or cannot be read at the head within 30 s, through empty caches."""
     need(actor.rig.settle(), "the cluster did not settle")
     actor.put({f"{actor.mark()}/f": "" for _ in range(1100)})
-    actor.eventually("P133", lambda: sum(metric(actor, node, "trunkline_retained_bytes") for node in actor.rig.replicas), 0, "the bytes that the replicas still retain")
+    actor.eventually(
+        "P133",
+        lambda: sum(metric(actor, node, "trunkline_retained_bytes") for node in actor.rig.replicas),
+        0,
+        "the bytes that the replicas still retain",
+    )
     empty_the_caches(actor)
     deadline, left = time.monotonic() + 30, sorted(files)
 
@@ -32,7 +37,9 @@ def let_the_replicas_move_on(actor: Actor) -> None:
     """Gives the replicas every reason to drop their copies: the puts are acknowledged, and a checkpoint follows."""
     time.sleep(2)
     actor.put({f"{actor.mark()}/f": "" for _ in range(1100)})
-    until(lambda: not any(metric(actor, node, "trunkline_derivation_lag_lands") for node in actor.rig.replicas), "a checkpoint", 60)
+    until(
+        lambda: not any(metric(actor, node, "trunkline_derivation_lag_lands") for node in actor.rig.replicas), "a checkpoint", 60
+    )
     time.sleep(3)
 
 
@@ -59,7 +66,13 @@ def bucket_forgets_its_newest_puts(actor: Actor) -> None:
         if way.endswith("restart"):
             with rig.killed(*rig.replicas):
                 pass
-        actor.observe("P2 P133", "the landed files that are gone after the bucket forgot its newest puts", unreadable(actor, files), [], f"{way}, {count} puts")
+        actor.observe(
+            "P2 P133",
+            "the landed files that are gone after the bucket forgot its newest puts",
+            unreadable(actor, files),
+            [],
+            f"{way}, {count} puts",
+        )
 
 
 def submit_a_draft_that_the_bucket_forgot(actor: Actor) -> None:
@@ -101,7 +114,12 @@ def environment_names_another_bucket(actor: Actor) -> None:
         actor.env[variable] = other.urls[0]
     code = actor.attempt("backup", named.settings)[0]
     found = [other.object_count(), code != 0 or named.object_count() > 0]
-    actor.observe("P142", "the objects at the environment's endpoint, and whether a backup failed or is in the named bucket", found, [0, True])
+    actor.observe(
+        "P142",
+        "the objects at the environment's endpoint, and whether a backup failed or is in the named bucket",
+        found,
+        [0, True],
+    )
 
 
 def old_copy_beneath_the_mount_point(actor: Actor) -> None:

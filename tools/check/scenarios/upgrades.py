@@ -1,5 +1,7 @@
 """Scenarios with version 0.1.0: going back to it during an upgrade, and the data and working copies of the other version."""
+
 import signal
+
 from harness import files_in, need
 from operations import Operations
 from scenarios.actor import METHODS, numbered
@@ -9,21 +11,34 @@ from scenarios.servers import landing, more_lands, note_fault, read_ledger
 def go_back_before_the_last_upgrade(it):
     """All nodes but one replica are upgraded under load. Each then goes back to the older program, and forth again."""
     rig, last = it.rig, it.rng.choice(it.rig.replicas)
+
     def install(nodes, program):
         for node in it.rng.sample(nodes, len(nodes)):
             with rig.killed(node, how=signal.SIGTERM):
                 node["command"][0] = str(program)
             is_ready = rig.settle()
-            it.observe("P51", "whether all nodes were ready 60 s after one had changed its program", is_ready, True, f"{node['name']} to {program}")
+            it.observe(
+                "P51",
+                "whether all nodes were ready 60 s after one had changed its program",
+                is_ready,
+                True,
+                f"{node['name']} to {program}",
+            )
             need(is_ready, "the cluster did not settle")
             more_lands(acknowledged)
             note_fault(it, "change_the_program")
+
     others = [node for node in rig.nodes if node is not last]
     with landing(it, rig.replicas + rig.caches) as acknowledged:
         install(others, rig.new_program)
         id, version = it.propose({"draft": "text\n"})
         install(others, rig.older_program)
-        it.observe("P51", "the answer to the older program's submit of a draft that the newer one saved", it.post(id, "submit", version=version), "ok")
+        it.observe(
+            "P51",
+            "the answer to the older program's submit of a draft that the newer one saved",
+            it.post(id, "submit", version=version),
+            "ok",
+        )
         install([node for node in rig.replicas if node is not last] + [last], rig.new_program)
     read_ledger(it, "P51", acknowledged)
 
@@ -43,7 +58,13 @@ def older_program_meets_a_newer_working_copy(it):
             work.do("land", *["-m", it.mark()] * bool(work.changed()))
         wanted = mine | edit | {f"{method}/committed": numbered(l1="mine", l25="theirs")}
         landed = {path: text for path, text in it.trunk().items() if path.startswith(method)}
-        it.observe("P105", "what landed after an older program had run in a newer working copy", landed, wanted, f"{method}: it exited {codes}")
+        it.observe(
+            "P105",
+            "what landed after an older program had run in a newer working copy",
+            landed,
+            wanted,
+            f"{method}: it exited {codes}",
+        )
 
 
 def older_program_meets_newer_data(it):
@@ -56,7 +77,13 @@ def older_program_meets_newer_data(it):
     it.note("older program", **event)
     if event["code"] != "hung":  # Otherwise the older program can read the folder.
         after = files_in(node["data_dir"])
-        it.observe("P52", "the files that an older program changed in a folder that it refused", sorted(path for path in before | after if before.get(path) != after.get(path)), [], event["said"][-200:])
+        it.observe(
+            "P52",
+            "the files that an older program changed in a folder that it refused",
+            sorted(path for path in before | after if before.get(path) != after.get(path)),
+            [],
+            event["said"][-200:],
+        )
     rig.start(node)
     it.observe("P52", "whether a replica was ready again after an older program had tried its folder", rig.settle([node]))
 
@@ -84,5 +111,8 @@ def newer_program_meets_an_older_working_copy(it):
         it.do("daemon", "stop")
 
 
-BEGIN_OLDER = [go_back_before_the_last_upgrade, newer_program_meets_an_older_working_copy]  # Their clusters start with the older program.
+BEGIN_OLDER = [
+    go_back_before_the_last_upgrade,
+    newer_program_meets_an_older_working_copy,
+]  # Their clusters start with the older program.
 ALONE = [*BEGIN_OLDER, older_program_meets_a_newer_working_copy, older_program_meets_newer_data]
