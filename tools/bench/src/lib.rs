@@ -16,11 +16,13 @@
 pub mod check;
 pub mod cluster;
 pub mod content;
+pub mod cores;
 pub mod drafts;
 pub mod folder;
 pub mod generate;
 mod git;
 pub mod load;
+pub mod prepared;
 mod random;
 pub mod record;
 pub mod replay;

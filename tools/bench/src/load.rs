@@ -9,11 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::cores::TICKS_PER_S;
 use crate::replay::now_us;
 
 const SAMPLE_GAP_US: u64 = 1_000_000;
-/// The unit of times in /proc, on every Linux.
-pub(crate) const TICKS_PER_S: f64 = 100.0;
 const SECTOR_BYTES: f64 = 512.0;
 
 /// One machine's samples.

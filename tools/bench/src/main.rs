@@ -8,7 +8,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::commands::{damage, drafts, generate, merge, monitor, read, replay, run, slice, warm};
+use crate::commands::{
+    damage, drafts, enter, generate, job_cost, merge, monitor, prepare, read, replay, run, slice,
+    warm,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,6 +21,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version)]
 enum Command {
     Run(run::Args),
+    Prepare(prepare::Args),
+    JobCost(job_cost::Args),
+    Enter(enter::Args),
     Generate(generate::Args),
     Replay(replay::Args),
     Warm(warm::Args),
@@ -33,6 +39,9 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Run(args) => block_on(args.run()),
+        Command::Prepare(args) => block_on(args.run()),
+        Command::JobCost(args) => block_on(args.run()),
+        Command::Enter(args) => block_on(args.run()),
         Command::Generate(args) => args.run(),
         Command::Replay(args) => block_on(args.run()),
         Command::Warm(args) => block_on(args.run()),

@@ -153,7 +153,7 @@ pub struct JobRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Target {
-    /// The number of the land that it follows.
+    /// The number of the land that it follows, or the number that the trace gives it.
     At(u64),
     /// The head, which was known to be at least `seen`.
     Head {
@@ -171,6 +171,9 @@ pub struct JobRead {
     pub seq: u64,
     /// What the checkout said it fetched.
     pub fetched_bytes: u64,
+    /// How the checkout said it put the files in place.
+    #[serde(default)]
+    pub method: String,
     /// What the reader found.
     pub found: Fingerprint,
     /// From the due time until the number to read was known.
@@ -181,6 +184,20 @@ pub struct JobRead {
     pub read_us: u64,
     /// How long `trunkline release` took afterwards.
     pub release_us: u64,
+    /// The CPU time of its processes.
+    #[serde(default)]
+    pub cpu: JobCpu,
+}
+
+/// The CPU time of a job's own processes, without the node cache. Jobs in containers have zeros.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct JobCpu {
+    /// `trunkline checkout`.
+    pub checkout_s: f64,
+    /// The reader.
+    pub read_s: f64,
+    /// `trunkline release`.
+    pub release_s: f64,
 }
 
 impl JobRead {
@@ -217,7 +234,8 @@ pub struct ProbeRead {
 /// What one process, or one group of them, used.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
-    /// `replica`, `cache`, `node_cache`, `job` or `replayer`.
+    /// `replica`, `cache`, `node_cache`, `job` or `replayer`. The real size adds `machine` for the CI
+    /// machines' cores, `wire` for the regional caches' connections, and `prewarm`.
     pub role: String,
     /// The region of a regional cache.
     pub region: Option<usize>,

@@ -96,7 +96,7 @@ impl Land {
 }
 
 /// A CI job, which checks out some paths and reads them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
     /// When it is due.
     pub at_ms: u64,
@@ -108,8 +108,19 @@ pub struct Job {
     /// The change id of the land whose number it reads; without one, it reads the head.
     #[serde(default)]
     pub after: Option<String>,
+    /// The trunk number of an imported commit, which it reads instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at: Option<u64>,
+    /// About how many files it reads, which decides its time limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files: Option<u64>,
     /// Files and folders; none means everything.
     pub paths: Vec<String>,
+}
+
+/// How many times the usual time a job of this many files may take.
+pub fn size_allowance(files: u64) -> f64 {
+    (files as f64 / 60_000.0).max(1.0)
 }
 
 #[derive(Deserialize)]
@@ -140,6 +151,11 @@ pub struct Trace {
 impl Trace {
     /// Reads a trace file.
     pub fn read(path: &Path) -> Result<Self> {
+        Self::read_with_paths_of(path, |_| true)
+    }
+
+    /// Reads a trace file, but keeps the paths of only some jobs. Build graphs' paths take gigabytes.
+    pub fn read_with_paths_of(path: &Path, is_wanted: impl Fn(&Job) -> bool) -> Result<Self> {
         let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
         let (mut trace, mut hasher) = (Self::default(), Xxh3::new());
         for (index, line) in BufReader::new(file).lines().enumerate() {
@@ -151,7 +167,8 @@ impl Trace {
             let place = || format!("{}, line {}", path.display(), index + 1);
             match serde_json::from_str(&line).with_context(place)? {
                 Line::Land(land) => trace.lands.push(land),
-                Line::Checkout(job) => trace.jobs.push(job),
+                Line::Checkout(job) if is_wanted(&job) => trace.jobs.push(job),
+                Line::Checkout(job) => trace.jobs.push(Job { paths: Vec::new(), ..job }),
             }
         }
         let events = trace.lands.len() + trace.jobs.len();

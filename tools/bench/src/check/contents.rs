@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::model::Source;
+use crate::generate::History;
 use crate::git;
 
 /// Roughly how a store would hold a content: compressed in pieces of this size.
@@ -23,6 +24,36 @@ pub struct Measured {
 impl Measured {
     pub fn of(bytes: &[u8]) -> Result<Self> {
         scan(bytes, &mut zstd::bulk::Compressor::new(ZSTD_LEVEL)?)
+    }
+}
+
+/// The measurements of each file that a generated history writes, in order. They spare each run's
+/// check from generating 30 GB again.
+pub struct Measurements(pub(super) Vec<Measured>);
+
+impl Measurements {
+    /// Generates and measures every file.
+    pub fn of(history: &History) -> Result<Self> {
+        let files = (0..history.commits()).flat_map(|commit| history.files(commit));
+        let sources = Vec::from_iter(files.map(|file| Source::Made(file.content)));
+        measure(&sources, &vec![true; sources.len()], None).map(Self)
+    }
+
+    /// Writes them to a file.
+    pub fn write(&self, file: &Path) -> Result<()> {
+        let words = self.0.iter().flat_map(|measured| [measured.hash, measured.compressed_bytes]);
+        std::fs::write(file, Vec::from_iter(words.flat_map(u64::to_le_bytes)))
+            .with_context(|| format!("writing {}", file.display()))
+    }
+
+    /// Reads what [`Measurements::write`] wrote.
+    pub fn read(file: &Path) -> Result<Self> {
+        let bytes = std::fs::read(file).with_context(|| format!("reading {}", file.display()))?;
+        let pairs = bytes.as_chunks::<8>().0.as_chunks::<2>().0.iter();
+        let pairs = pairs.map(|pair| pair.map(u64::from_le_bytes));
+        Ok(Self(
+            pairs.map(|[hash, compressed_bytes]| Measured { hash, compressed_bytes }).collect(),
+        ))
     }
 }
 

@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 pub(crate) use self::contents::Measured;
+pub use self::contents::Measurements;
 pub use self::reads::{Amount, Demand, Warmth};
 pub use self::start::Start;
 use crate::record::{Audit, JobRecord, LandRecord, Record};

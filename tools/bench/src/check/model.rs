@@ -14,7 +14,7 @@ pub enum Source {
     Made(Content),
     /// From the Git blob with this id.
     Git(Box<str>),
-    /// Nowhere: an earlier run landed them, and only their measurements are known.
+    /// Nowhere, but they have been measured before.
     Measured(Measured),
 }
 
@@ -29,7 +29,7 @@ pub struct File {
 /// Oldest first. `None` is a deletion.
 type Versions = Vec<(u64, Option<File>)>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Model {
     paths: BTreeMap<Vec<u8>, Versions>,
     pub sources: Vec<Source>,

@@ -45,6 +45,10 @@ pub struct Demand {
     /// For each job that finished, by its index: how warm its machine was, and the compressed bytes
     /// that no finished job had brought there.
     pub jobs: HashMap<usize, (Warmth, u64)>,
+    /// For each scored job, the share of its bytes that finished jobs had brought to its machine.
+    pub held_shares: Vec<f64>,
+    /// The compressed size of the contents that scored jobs were the first to read on their machines.
+    pub distinct_lacked_bytes: u64,
     /// For each region, what it lacked of what was read there.
     pub read: Vec<Amount>,
     /// For each region, that and all else that landed, which a region may fetch ahead.
@@ -138,7 +142,9 @@ impl<'a> Reads<'a> {
 
     fn objection(&self, job: &'a Job, target: Target, read: &JobRead) -> Option<(Kind, String)> {
         let allowed = match target {
-            Target::At(seq) => seq == read.seq && self.number_of_land_before(job) == Some(seq),
+            Target::At(seq) => {
+                seq == read.seq && job.at.or(self.number_of_land_before(job)) == Some(seq)
+            }
             Target::Head { seen, .. } => (seen..=self.run.audit.head).contains(&read.seq),
         };
         if !allowed {
@@ -207,7 +213,11 @@ impl<'a> Reads<'a> {
             demand.read.push(count(&mut read.chain(probed.map(|file| file.source))));
             demand.read_or_landed.push(count(&mut self.landed.iter().copied()));
         }
-        demand.jobs = machines.into_iter().flat_map(|(_, machine)| machine.jobs).collect();
+        for (_, machine) in machines {
+            demand.jobs.extend(machine.jobs);
+            demand.held_shares.extend(machine.held_shares);
+            demand.distinct_lacked_bytes += machine.distinct_lacked_bytes;
+        }
         demand
     }
 
@@ -218,17 +228,22 @@ impl<'a> Reads<'a> {
         let mut first_done_us = u64::MAX;
         for (job, record, read) in jobs {
             let done_us = record.due_us + read.took_us();
+            let is_scored = self.run.is_scored(job.at_ms);
             let (mut lacked, mut compressed, mut lacked_compressed) = (0, 0, 0);
             for file in self.files(job, read.seq).into_values() {
                 let content = self.measured[file.source];
-                let since_us = held_since_us.entry(content.hash).or_insert(done_us);
+                let since_us = held_since_us.entry(content.hash).or_insert_with(|| {
+                    demand.distinct_lacked_bytes +=
+                        if is_scored { content.compressed_bytes } else { 0 };
+                    done_us
+                });
                 if *since_us > record.due_us {
                     lacked += file.size;
                     lacked_compressed += content.compressed_bytes;
                 }
                 *since_us = done_us.min(*since_us);
                 compressed += content.compressed_bytes;
-                match self.run.is_scored(job.at_ms) {
+                match is_scored {
                     true => demand.scored.insert(file.source),
                     false => demand.unscored.insert(file.source),
                 };
@@ -244,6 +259,8 @@ impl<'a> Reads<'a> {
             } else {
                 Warmth::Partial
             };
+            let held_share = 1.0 - lacked as f64 / read.found.bytes.max(1) as f64;
+            demand.held_shares.extend(is_scored.then_some(held_share));
             first_done_us = first_done_us.min(done_us);
             demand.jobs.push((record.job, (warmth, lacked_compressed)));
         }
@@ -254,6 +271,8 @@ impl<'a> Reads<'a> {
 #[derive(Default)]
 struct MachineDemand {
     jobs: Vec<(usize, (Warmth, u64))>,
+    held_shares: Vec<f64>,
+    distinct_lacked_bytes: u64,
     scored: HashSet<usize>,
     unscored: HashSet<usize>,
 }

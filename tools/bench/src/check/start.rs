@@ -4,14 +4,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use super::contents::Measured;
+use super::contents::{Measured, Measurements};
 use super::model::{Model, Source};
+use crate::generate::History;
 use crate::git;
 use crate::record::Audit;
 use crate::trace::Mode;
 
 /// The tree that was imported. The default is an empty trunk.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Start {
     model: Model,
     repo: Option<PathBuf>,
@@ -39,8 +40,32 @@ impl Start {
         Ok(Self { model, repo: Some(repo.to_owned()), commits })
     }
 
+    /// Every commit of a generated repository, so that jobs may read older numbers too.
+    pub fn from_history(history: &History, measurements: Option<Measurements>) -> Result<Self> {
+        let mut measurements = measurements.map(|all| all.0.into_iter());
+        let mut model = Model::default();
+        for commit in 0..history.commits() {
+            for file in history.files(commit) {
+                let source = match &mut measurements {
+                    Some(known) => Source::Measured(
+                        known.next().context("the measurements are cut short; prepare again")?,
+                    ),
+                    None => Source::Made(file.content),
+                };
+                let written = (file.mode, file.content.size, source);
+                model.set(commit as u64 + 1, file.path.as_bytes(), Some(written));
+            }
+        }
+        Ok(Self { model, repo: None, commits: history.commits() as u64 })
+    }
+
+    /// The head after the import.
+    pub fn head(&self) -> u64 {
+        self.commits
+    }
+
     /// The head that importing a repository gives.
-    pub fn commits_in(repo: &Path) -> Result<u64> {
+    fn commits_in(repo: &Path) -> Result<u64> {
         let count = git::output(repo, &["rev-list", "--count", "--first-parent", "HEAD"])?;
         Ok(str::from_utf8(&count)?.trim().parse()?)
     }

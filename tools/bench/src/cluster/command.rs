@@ -4,8 +4,12 @@ use std::path::PathBuf;
 use std::process::{Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::de::DeserializeOwned;
+use tokio::io::AsyncReadExt;
 use tokio::process::Command;
+
+use crate::cores::{Cores, command_on, cpu_seconds};
 
 /// The `trunkline` program.
 #[derive(Clone, Debug, clap::Args)]
@@ -16,11 +20,21 @@ pub struct Trunkline {
 }
 
 impl Trunkline {
-    /// The program with `--json`, ready for a subcommand.
-    pub fn command(&self) -> Command {
+    /// The program's path, or its name on the PATH.
+    pub fn program(&self) -> PathBuf {
         let beside = std::env::current_exe().map(|own| own.with_file_name("trunkline"));
         let program = self.program.clone().or_else(|| beside.ok().filter(|path| path.is_file()));
-        let mut command = Command::new(program.unwrap_or_else(|| "trunkline".into()));
+        program.unwrap_or_else(|| "trunkline".into())
+    }
+
+    /// The program with `--json`, ready for a subcommand.
+    pub fn command(&self) -> Command {
+        self.command_on(None)
+    }
+
+    /// Like [`Trunkline::command`], but pinned to the given cores.
+    pub fn command_on(&self, cores: Option<&Cores>) -> Command {
+        let mut command = command_on(cores, self.program());
         command.arg("--json");
         command
     }
@@ -52,10 +66,29 @@ pub async fn run_json<T: DeserializeOwned>(command: Command) -> Result<T> {
     finish(&name, child.wait_with_output().await?)
 }
 
+/// Like [`run_json`], but also returns the CPU seconds that the command used.
+pub async fn run_json_with_cpu<T: DeserializeOwned>(command: Command) -> Result<(T, f64)> {
+    let (name, mut child) = spawn(command).await?;
+    let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
+    let mut pipes = child.stdout.take().zip(child.stderr.take()).expect("both are piped");
+    tokio::try_join!(pipes.0.read_to_end(&mut stdout), pipes.1.read_to_end(&mut stderr))?;
+    let id = child.id().expect("it has not been waited for");
+    let cpu_s = tokio::task::spawn_blocking(move || {
+        // The kernel keeps a process's times until the process is reaped.
+        let pid = Pid::from_raw(id as i32).expect("a child's id is not 0");
+        let ended = || waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
+        rustix::io::retry_on_intr(ended)?;
+        let (own_s, children_s) = cpu_seconds(id);
+        anyhow::Ok(own_s + children_s)
+    });
+    let cpu_s = cpu_s.await??;
+    Ok((finish(&name, Output { status: child.wait().await?, stdout, stderr })?, cpu_s))
+}
+
 /// Starts a command with its output piped, and returns a name for it too.
 pub(crate) async fn spawn(mut command: Command) -> Result<(String, tokio::process::Child)> {
     let words = command.as_std().get_args().map(|word| word.to_string_lossy());
-    let name = words.take(3).collect::<Vec<_>>().join(" ");
+    let name = words.take(5).collect::<Vec<_>>().join(" ");
     let program = PathBuf::from(command.as_std().get_program());
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
     // Starting a process blocks until it has been loaded, which must not delay the lands.

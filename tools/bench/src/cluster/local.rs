@@ -1,5 +1,6 @@
 //! A cluster on this machine, for the length of one run.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -46,22 +47,31 @@ impl LocalCluster {
     /// Starts the nodes. Call [`LocalCluster::down`] afterwards, even if this fails.
     pub async fn up(&self, options: &LocalOptions) -> Result<Cluster> {
         let &LocalOptions { replicas, caches, regions, no_tls, ref store } = options;
+        let counts =
+            [("port", 0), ("replicas", replicas), ("caches", caches), ("regions", regions)];
+        let mut flags =
+            Vec::from_iter(counts.map(|(flag, value)| OsString::from(format!("--{flag}={value}"))));
+        flags.extend((!no_tls).then(|| "--tls".into()));
+        flags.extend(store.iter().flat_map(|store| ["--store".into(), store.into()]));
+        self.up_with(flags).await
+    }
+
+    /// Like [`LocalCluster::up`], with the flags of `trunkline up`. An existing cluster needs none.
+    pub async fn up_with(&self, flags: Vec<OsString>) -> Result<Cluster> {
         let mut up = self.trunkline.command();
-        up.args(["up", "--detach", "--port=0", "--dir"])
-            .arg(&self.dir)
-            .args((!no_tls).then_some("--tls"));
-        for (flag, value) in [("replicas", replicas), ("caches", caches), ("regions", regions)] {
-            up.arg(format!("--{flag}={value}"));
-        }
-        if let Some(store) = store {
-            up.arg("--store").arg(store);
-        }
+        up.args(["up", "--detach", "--dir"]).arg(&self.dir).args(flags);
         run_json::<IgnoredAny>(up).await?;
         Cluster::new(Address::read(&self.dir.join("cluster.json"))?, self.trunkline.clone())
     }
 
     /// Starts the regional caches again with nothing, since they fetch ahead during an import.
     pub async fn empty_caches(&self, cluster: &Cluster, options: &LocalOptions) -> Result<Cluster> {
+        self.remove_caches(cluster).await?;
+        self.up(options).await
+    }
+
+    /// Kills the regional caches, and deletes their data.
+    pub async fn remove_caches(&self, cluster: &Cluster) -> Result<()> {
         for cache in cluster.address.nodes.iter().filter(|node| node.role == "cache") {
             let pid = cache.pid.context("cluster.json gives no process id")?;
             kill_process(Pid::from_raw(pid as i32).context("a process id is 0")?, Signal::KILL)?;
@@ -70,7 +80,7 @@ impl LocalCluster {
             }
             tokio::fs::remove_dir_all(&cache.data_dir).await?;
         }
-        self.up(options).await
+        Ok(())
     }
 
     /// Stops the nodes.

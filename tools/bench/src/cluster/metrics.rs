@@ -18,6 +18,10 @@ pub mod names {
     pub const UPSTREAM_OBJECTS: &str = "trunkline_cache_upstream_objects_total";
     /// Their bytes.
     pub const UPSTREAM_BYTES: &str = "trunkline_cache_upstream_bytes_total";
+    /// Bytes on the wire. The replayer counts these itself.
+    pub const SENT_BYTES: &str = "sent_bytes_total";
+    /// 1 once a regional cache holds its share of the head.
+    pub const WARM: &str = "trunkline_cache_warm";
     /// Objects that a replica sent.
     pub const SERVED_OBJECTS: &str = "trunkline_objects_served_total";
     /// Reads that a node sent to the blob store.
@@ -42,6 +46,11 @@ pub fn total(series: &BTreeMap<String, f64>, name: &str, values: &[&str]) -> Opt
 /// What a node has yet to write to the blob store.
 pub(super) fn backlog(text: &str) -> f64 {
     total(&parse(text), names::BACKLOG, &[]).unwrap_or(0.0)
+}
+
+/// Whether a regional cache holds its share of the head.
+pub(super) fn is_warm(text: &str) -> bool {
+    total(&parse(text), names::WARM, &[]) == Some(1.0)
 }
 
 /// Every series but the details of histograms.

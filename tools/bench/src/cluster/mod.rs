@@ -12,10 +12,12 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 pub(crate) use self::command::spawn;
-pub use self::command::{Exited, Trunkline, run_json};
+pub use self::command::{Exited, Trunkline, run_json, run_json_with_cpu};
 pub use self::http::{Backoff, Line, Pool, Reply, escape};
 pub use self::local::{LocalCluster, LocalOptions, peak_resident_bytes};
 pub use self::metrics::{Tally, names, total};
+
+const WARM_TIMEOUT: Duration = Duration::from_secs(1_800);
 
 /// Where a cluster is. `trunkline up` writes this as `cluster.json`.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -110,10 +112,37 @@ impl Cluster {
     /// `trunkline` with the settings of a machine in `region` whose node cache is in `cache_dir`.
     pub fn command(&self, region: usize, cache_dir: &Path) -> tokio::process::Command {
         let mut command = self.trunkline.command();
+        self.configure(&mut command, region, cache_dir);
+        command
+    }
+
+    /// Gives any command those settings, and the path of `trunkline` as `TRUNKLINE_BIN`.
+    pub fn configure(
+        &self,
+        command: &mut tokio::process::Command,
+        region: usize,
+        cache_dir: &Path,
+    ) {
+        command.env("TRUNKLINE_BIN", self.trunkline.program());
         command.env("TRUNKLINE_URL", self.address.regions[region].join(","));
         command.env("TRUNKLINE_TOKEN", &self.address.token).env("TRUNKLINE_CACHE_DIR", cache_dir);
         command.envs(self.address.ca.iter().map(|ca| ("TRUNKLINE_CA", ca)));
-        command
+    }
+
+    /// Waits until every regional cache, which must have the setting `warm`, holds its share of the head.
+    pub async fn wait_until_warm(&self) -> Result<()> {
+        let warmed = async {
+            for url in self.address.regions.iter().flatten() {
+                let cache = self.node(url)?;
+                while !metrics::is_warm(&cache.get("/metrics").await?.text()) {
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                }
+            }
+            Ok(())
+        };
+        tokio::time::timeout(WARM_TIMEOUT, warmed)
+            .await
+            .context("a regional cache did not get warm")?
     }
 
     /// The most objects that any node has yet to write to the blob store. `None` if no node answers.

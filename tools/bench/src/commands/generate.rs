@@ -1,8 +1,9 @@
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use trunkline_bench::generate::{Generated, Manifest, Name, Options, Workload, write_repo};
-use trunkline_bench::replay::now_us;
+use anyhow::{Result, ensure};
+use trunkline_bench::generate::{
+    Generated, Manifest, Name, Options, Repository, Workload, write_repo,
+};
 
 /// Writes a workload: DIR/repo.git, DIR/trace.jsonl and DIR/workload.json
 #[derive(clap::Args)]
@@ -29,7 +30,7 @@ impl Args {
 #[derive(clap::Args)]
 pub struct WorkloadFlags {
     /// The workload
-    name: Name,
+    pub name: Name,
     /// Decides all of the data [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -41,9 +42,27 @@ pub struct WorkloadFlags {
 }
 
 impl WorkloadFlags {
+    /// The workload that the flags describe.
+    pub fn workload(&self) -> Result<Workload> {
+        Workload::new(self.name, &self.options)
+    }
+
+    /// Draws the workload for this repository, which is imported already.
+    pub fn use_repository(&mut self, repository: Repository) -> Result<()> {
+        ensure!(
+            self.name.is_real_size(),
+            "{} has its own repository; leave out --prepared",
+            self.name
+        );
+        let is_open = self.options.files.is_none() && self.repo_seed.is_none();
+        ensure!(is_open, "--prepared decides --files and --repo-seed; leave them out");
+        (self.options.files, self.repo_seed) = (Some(repository.files), Some(repository.seed));
+        Ok(())
+    }
+
     pub fn generate(&self, out: &Path, with_repo: bool) -> Result<Manifest> {
-        let workload = Workload::new(self.name, &self.options)?;
-        let seed = self.seed.unwrap_or_else(|| now_us() % 1_000_000_000);
+        let workload = self.workload()?;
+        let seed = self.seed.unwrap_or_else(super::new_seed);
         let generated = Generated::new(&workload, seed, self.repo_seed.unwrap_or(seed));
         let Generated { layout, trace, .. } = &generated;
         super::progress(format!(

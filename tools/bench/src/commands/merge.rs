@@ -1,7 +1,6 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use trunkline_bench::check::Start;
 use trunkline_bench::generate::Manifest;
 use trunkline_bench::load::Load;
 use trunkline_bench::record::Record;
@@ -13,9 +12,9 @@ use super::ReportFlags;
 /// Checks the records of all slices of one run together. It needs no cluster
 #[derive(clap::Args)]
 pub struct Args {
-    /// The Git repository that the cluster had imported
+    /// The Git repository that the cluster had imported. A real-size workload needs none
     #[arg(long, value_name = "GITDIR")]
-    repo: PathBuf,
+    repo: Option<PathBuf>,
     /// The trace that the slices played
     #[arg(long, value_name = "FILE")]
     trace: PathBuf,
@@ -33,7 +32,8 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let records = self.records.iter().map(|file| Record::read(file));
         let (records, trace) = (records.collect::<Result<Vec<_>>>()?, Trace::read(&self.trace)?);
-        let (start, manifest) = (Start::from_git(&self.repo)?, Manifest::beside(&self.trace)?);
+        let manifest = Manifest::beside(&self.trace)?;
+        let start = super::start_of(self.repo.as_deref(), manifest.as_ref())?;
         let loads = self.loads.iter().map(|file| Load::read(file)).collect::<Result<Vec<_>>>()?;
         self.report.publish(Report::new(&trace, &records, &loads, start, manifest)?)
     }

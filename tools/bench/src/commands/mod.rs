@@ -2,9 +2,12 @@
 
 pub mod damage;
 pub mod drafts;
+pub mod enter;
 pub mod generate;
+pub mod job_cost;
 pub mod merge;
 pub mod monitor;
+pub mod prepare;
 pub mod read;
 pub mod replay;
 pub mod run;
@@ -12,19 +15,33 @@ pub mod slice;
 pub mod warm;
 
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use trunkline_bench::check::Start;
 use trunkline_bench::cluster::{Address, Cluster, Node, Trunkline};
+use trunkline_bench::generate::{History, Manifest};
 use trunkline_bench::report::Report;
 
 /// Says which step begins, and how long after the first.
 fn progress(step: impl Display) {
     static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
     eprintln!("[{:5.1} s] {step}", FIRST.elapsed().as_secs_f64());
+}
+
+/// The model of what was imported. A real-size workload's is generated, since jobs read its history.
+fn start_of(repo: Option<&Path>, manifest: Option<&Manifest>) -> Result<Start> {
+    match manifest.and_then(|manifest| manifest.repository) {
+        Some(repository) => Start::from_history(&History::new(&repository.layout()?), None),
+        None => Start::from_git(repo.context("give --repo, the repository that was imported")?),
+    }
+}
+
+fn new_seed() -> u64 {
+    trunkline_bench::replay::now_us() % 1_000_000_000
 }
 
 /// Says where a running cluster is.

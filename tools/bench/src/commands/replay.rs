@@ -34,25 +34,26 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let cluster = self.cluster.cluster()?;
+        let start = super::start_of(Some(&self.repo), Manifest::beside(&self.trace)?.as_ref())?;
         let report =
-            replay_and_check(cluster, &self.repo, &self.trace, self.warm_up_ms, self.limits, || ());
+            replay_and_check(cluster, start, &self.trace, self.warm_up_ms, self.limits, || ());
         self.report.publish(report.await?)
     }
 }
 
 pub async fn replay_and_check(
     cluster: Arc<Cluster>,
-    repo: &Path,
+    start: Start,
     trace_file: &Path,
     warm_up_ms: u64,
     limits: Limits,
     when_replayed: impl FnOnce(),
 ) -> Result<Report> {
     let (trace, manifest) = (Arc::new(Trace::read(trace_file)?), Manifest::beside(trace_file)?);
-    let plan = Plan::whole(Start::commits_in(repo)?, warm_up_ms, limits.or_from(manifest.as_ref()));
+    let plan = Plan::whole(start.head(), warm_up_ms, limits.or_from(manifest.as_ref()));
     progress(format!("replaying for {} s", trace.end_ms().div_ceil(1_000)));
     let record = replay(cluster, Arc::clone(&trace), plan).await?;
     when_replayed();
     progress("checking");
-    Report::new(&trace, &[record], &[], Start::from_git(repo)?, manifest)
+    Report::new(&trace, &[record], &[], start, manifest)
 }

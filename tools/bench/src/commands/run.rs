@@ -1,11 +1,14 @@
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::OptionFuture;
+use trunkline_bench::check::Start;
 use trunkline_bench::cluster::{Cluster, LocalCluster, LocalOptions, Trunkline};
+use trunkline_bench::cores::Cores;
 use trunkline_bench::drafts::{ReviewLoad, Reviews};
 use trunkline_bench::generate::Manifest;
+use trunkline_bench::prepared::{CopyOptions, Prepared, enter_namespaces};
 use trunkline_bench::replay::{Limits, warm_regions};
 use trunkline_bench::report::{Import, Report};
 
@@ -19,12 +22,17 @@ pub struct Args {
     /// Keep the workload, and the stopped cluster with its logs
     #[arg(long)]
     keep: bool,
+    /// Run a real-size workload on a private copy of this folder, which `prepare` has made. It needs root
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["keep", "LocalOptions", "ReviewLoad"])]
+    prepared: Option<PathBuf>,
     #[command(flatten)]
     trunkline: Trunkline,
     #[command(flatten)]
     workload: WorkloadFlags,
     #[command(flatten)]
     cluster: LocalOptions,
+    #[command(flatten)]
+    copy: CopyOptions,
     #[command(flatten)]
     limits: Limits,
     #[command(flatten)]
@@ -35,6 +43,15 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
+        if let Some(dir) = &self.prepared {
+            let prepared = Prepared::open(dir)?;
+            return self.run_prepared(prepared).await;
+        }
+        let name = self.workload.name;
+        ensure!(
+            !name.is_real_size(),
+            "{name} needs --prepared; see `trunkline-bench prepare --help`"
+        );
         let mut scratch = self.limits.scratch()?;
         scratch.disable_cleanup(self.keep);
         let dir = scratch.path();
@@ -48,6 +65,35 @@ impl Args {
         let stopped = local.down().await;
         let report = report?;
         stopped?;
+        self.publish(report)
+    }
+
+    async fn run_prepared(mut self, prepared: Prepared) -> Result<()> {
+        self.workload.use_repository(prepared.repository)?;
+        if let (None, Some(count)) = (&self.limits.job_cores, self.workload.workload()?.job_cores())
+        {
+            self.limits.job_cores = Some(Cores::own()?.last(count).with_context(|| {
+                format!("the CI machines need {count} cores, and the servers more; lower --machines, or give --job-cores")
+            })?);
+        }
+        let Some(scratch) = enter_namespaces(&self.limits).await? else { return Ok(()) };
+        self.limits.work_dir = Some(self.copy.machines_folder(&scratch).await?);
+        let manifest = self.workload.generate(&scratch, false)?;
+        progress("starting the cluster, and filling its regional cache");
+        let cluster = prepared.start_copy(
+            &scratch,
+            self.trunkline.clone(),
+            &self.copy,
+            manifest.regions_warm,
+        );
+        let (cluster, start) = (Arc::new(cluster.await?), prepared.start()?);
+        let (trace, limits) = (scratch.join("trace.jsonl"), self.limits.clone());
+        let report =
+            replay_and_check(cluster, start, &trace, manifest.warm_up_ms, limits, || ()).await?;
+        self.publish(report)
+    }
+
+    fn publish(self, report: Report) -> Result<()> {
         let failed = report.failed;
         self.report.publish(report)?;
         ensure!(failed == 0, "{failed} lands and jobs failed");
@@ -78,8 +124,9 @@ impl Args {
             }
         };
         let (warm_up_ms, limits) = (manifest.warm_up_ms, self.limits.clone());
+        let start = Start::from_git(&repo)?;
         let report =
-            replay_and_check(cluster, &repo, &trace, warm_up_ms, limits, || drop(is_over)).await;
+            replay_and_check(cluster, start, &trace, warm_up_ms, limits, || drop(is_over)).await;
         let drafts = OptionFuture::from(saver).await.transpose()?.transpose();
         let mut report = report?;
         report.drafts = drafts?;

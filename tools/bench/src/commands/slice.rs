@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use trunkline_bench::generate::Manifest;
 use trunkline_bench::record::Answer;
 use trunkline_bench::replay::{LargeLands, Limits, Plan, Share, now_us, replay};
-use trunkline_bench::trace::Trace;
+use trunkline_bench::trace::{Job, Trace};
 
 use super::ClusterFlags;
 
@@ -49,7 +49,9 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let (trace, manifest) = (Trace::read(&self.trace)?, Manifest::beside(&self.trace)?);
+        let is_own = |job: &Job| self.machines.is_some_and(|share| share.has(job.machine));
+        let trace = Trace::read_with_paths_of(&self.trace, is_own)?;
+        let manifest = Manifest::beside(&self.trace)?;
         let start_at_us = (self.start_at * 1e6) as u64;
         let late_s = now_us() as f64 / 1e6 - self.start_at;
         ensure!(late_s < 60.0, "--start-at was {late_s:.0} s ago; give a time in the future");

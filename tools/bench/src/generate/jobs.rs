@@ -27,7 +27,7 @@ pub fn add_all(trace: &mut Trace, workload: &Workload, layout: &Layout, seed: u6
     let mut reader = Reader::new(workload, layout, seed);
     let mut add = |at_ms: u64, host: usize, after: Option<&String>, paths: Vec<String>| {
         let machine = machines[burst_starts.partition_point(|&start| start <= at_ms)][host];
-        trace.jobs.push(Job { at_ms, job: 0, machine, after: after.cloned(), paths });
+        trace.jobs.push(Job { at_ms, machine, after: after.cloned(), paths, ..Job::default() });
     };
 
     let shift = if fleet.warms_other_projects { layout.shape.projects / 2 } else { 0 };
@@ -103,7 +103,7 @@ impl<'a> Reader<'a> {
         Self {
             workload,
             layout,
-            by_popularity: Random::stream(layout.seed, "projects", 0).permutation(projects),
+            by_popularity: layout.projects_by_popularity(),
             popularity: Zipf::new(projects, PROJECT_POPULARITY),
             random: Random::stream(seed, "jobs", 0),
         }

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use super::distributions::{self as real, Zipf};
+use super::history::MostRead;
 use super::layout::{Layout, project_folder};
 use super::workloads::{Mix, Trigger, Workload};
 use crate::content::INCOMPRESSIBLE_BYTES;
@@ -24,11 +25,11 @@ pub fn add_steady(trace: &mut Trace, workload: &Workload, layout: &Layout, seed:
     let swept = swept_projects(layout, seed).into_iter().filter(|_| is_sweep);
     let left_alone = swept.chain(layout.vendored_projects());
     let left_alone: HashSet<_> = left_alone.flat_map(|project| layout.files_of(project)).collect();
-    let mut by_popularity =
-        Random::stream(layout.seed, "popularity", 0).permutation(layout.files());
+    let mut by_popularity = layout.files_by_popularity();
     by_popularity.retain(|file| !left_alone.contains(file));
     let mut editor = Editor {
         layout,
+        most_read: MostRead::new(layout),
         popularity: Zipf::new(by_popularity.len(), real::PATH_POPULARITY),
         by_popularity,
         deleted: HashSet::new(),
@@ -43,7 +44,7 @@ pub fn add_steady(trace: &mut Trace, workload: &Workload, layout: &Layout, seed:
             Mix::Wide => vec![editor.wide()],
             Mix::OldBases => {
                 base_lag = if number % 2 == 0 { 1 } else { OLD_BASE_LAG };
-                let path = editor.new_path();
+                let (path, _) = editor.new_path();
                 vec![Change::write(path, Mode::File, SMALL_FILE_BYTES, editor.random.seed())]
             }
         };
@@ -136,6 +137,7 @@ fn swept_projects(layout: &Layout, seed: u64) -> Vec<usize> {
 
 struct Editor<'a> {
     layout: &'a Layout,
+    most_read: MostRead<'a>,
     /// The files that may be changed, the most popular first.
     by_popularity: Vec<usize>,
     popularity: Zipf,
@@ -154,8 +156,8 @@ impl Editor<'_> {
         for _ in 0..count {
             let kind = self.random.unit();
             if kind < real::ADD_SHARE {
-                let path = self.new_path();
-                changes.push(self.write(path, Mode::File));
+                let (path, neighbour) = self.new_path();
+                changes.push(self.write(path, Mode::File, neighbour));
                 continue;
             }
             let deletes = kind > 1.0 - real::DELETE_SHARE && self.deleted.len() < files / 2;
@@ -163,7 +165,7 @@ impl Editor<'_> {
                 // Deleting by popularity would soon leave no popular files.
                 let file = match deletes {
                     true => self.any_file(),
-                    false => self.by_popularity[self.popularity.draw(&mut self.random)],
+                    false => self.popular_file(),
                 };
                 if !self.deleted.contains(&file) && touched.insert(file) {
                     break file;
@@ -173,7 +175,7 @@ impl Editor<'_> {
                 self.deleted.insert(file);
                 changes.push(Change::delete(self.layout.path(file)));
             } else {
-                changes.push(self.write(self.layout.path(file), self.layout.mode(file)));
+                changes.push(self.write(self.layout.path(file), self.layout.mode(file), file));
             }
         }
         changes
@@ -192,24 +194,31 @@ impl Editor<'_> {
 
     fn wide(&mut self) -> Change {
         let file = self.layout.project_files() + self.random.below(self.layout.shape.wide_files);
-        self.write(self.layout.path(file), Mode::File)
+        self.write(self.layout.path(file), Mode::File, file)
     }
 
     fn any_file(&mut self) -> usize {
         self.by_popularity[self.random.below(self.by_popularity.len())]
     }
 
-    fn new_path(&mut self) -> String {
-        let folder = self.layout.folder(self.any_file());
-        format!("{folder}new{:x}.rs", self.random.seed())
+    fn popular_file(&mut self) -> usize {
+        let most_read = self.most_read.draw(&mut self.random);
+        most_read.unwrap_or_else(|| self.by_popularity[self.popularity.draw(&mut self.random)])
     }
 
-    fn write(&mut self, path: String, mode: Mode) -> Change {
+    /// A new path, and a file in its folder.
+    fn new_path(&mut self) -> (String, usize) {
+        let neighbour = self.any_file();
+        (format!("{}new{:x}.rs", self.layout.folder(neighbour), self.random.seed()), neighbour)
+    }
+
+    fn write(&mut self, path: String, mode: Mode, neighbour: usize) -> Change {
         if self.random.chance(real::DUPLICATE_SHARE) {
             let twin = self.layout.content(self.random.below(self.layout.files()));
             return Change::write(path, mode, twin.size, twin.seed);
         }
-        Change::write(path, mode, real::file_size(&mut self.random), self.random.seed())
+        let content = self.layout.new_content(neighbour, &mut self.random);
+        Change::write(path, mode, content.size, content.seed)
     }
 }
 

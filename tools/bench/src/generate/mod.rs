@@ -1,22 +1,45 @@
 //! Makes a workload from a seed: a Git repository, a trace, and a note of how to run them.
 
 mod distributions;
+mod history;
 mod jobs;
 mod lands;
 mod layout;
+mod real_size;
 mod repo;
+mod selections;
 mod workloads;
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::distributions::file_size;
+pub use self::history::History;
 pub use self::layout::{File, Layout};
-pub use self::repo::write_repo;
+pub use self::repo::{Commits, create_repo, write_repo};
 pub use self::workloads::{Name, Options, Workload};
 use crate::trace::Trace;
+
+/// Names a repository of the real-size workloads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Repository {
+    /// How many files it has.
+    pub files: usize,
+    /// The seed that it is drawn from.
+    pub seed: u64,
+}
+
+impl Repository {
+    const FILES_MIN: usize = 1_600;
+
+    /// Its files.
+    pub fn layout(self) -> Result<Layout> {
+        ensure!(self.files >= Self::FILES_MIN, "--files must be at least {}", Self::FILES_MIN);
+        Ok(Layout::lifelike(self.files, self.seed))
+    }
+}
 
 /// What a replay should know about a generated trace. It lies beside it as `workload.json`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,7 +55,7 @@ pub struct Manifest {
     /// When the last event is due.
     #[serde(default)]
     pub end_ms: u64,
-    /// The limit for each node cache: a tenth of the head's bytes.
+    /// The limit for each node cache: a tenth of the head's bytes. The real size has the product's default.
     pub node_cache_bytes: Option<u64>,
     /// Machines whose numbers differ by a multiple of this succeed each other on one host.
     pub machine_stride: usize,
@@ -41,6 +64,12 @@ pub struct Manifest {
     /// Whether each job runs in a container of its own.
     #[serde(default)]
     pub containers: bool,
+    /// The repository of a real-size workload, from which the checker makes its model.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repository: Option<Repository>,
+    /// The memory in which each node cache may keep files, if the workload limits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node_cache_memory_bytes: Option<u64>,
     /// The bursts, in order.
     #[serde(default)]
     pub bursts: Vec<Burst>,
@@ -94,7 +123,9 @@ impl Generated {
         let layout = Layout::new(workload.repo, repo_seed);
         let mut trace = Trace::default();
         lands::add_steady(&mut trace, workload, &layout, seed);
-        let bursts = jobs::add_all(&mut trace, workload, &layout, seed);
+        let is_real_size = workload.name.is_real_size();
+        let add_jobs = if is_real_size { real_size::add_all } else { jobs::add_all };
+        let bursts = add_jobs(&mut trace, workload, &layout, seed);
         trace.sort();
         for (number, job) in trace.jobs.iter_mut().enumerate() {
             job.job = number as u64;
@@ -105,7 +136,9 @@ impl Generated {
             repo_seed,
             warm_up_ms: workload.fleet.warm_up_ms(),
             end_ms: trace.end_ms(),
-            node_cache_bytes: Some(layout.bytes() / 10),
+            node_cache_bytes: (!is_real_size).then(|| layout.bytes() / 10),
+            node_cache_memory_bytes: workload.node_cache_memory_bytes(),
+            repository: is_real_size.then(|| Repository { files: layout.files(), seed: repo_seed }),
             machine_stride: workload.fleet.stride(),
             regions_warm: workload.regions_warm,
             containers: workload.name == Name::Unprivileged,

@@ -10,6 +10,10 @@ use super::layout::Shape;
 /// A region without replicas, if the cluster has more than one region.
 const FAR_REGION: usize = 1;
 
+/// The load of each CI machine at the real size: 10,000 jobs in a burst and 290 a second, on 1,000.
+const BURST_JOBS_FOR_EACH_MACHINE: usize = 10;
+const BACKGROUND_PER_S_FOR_EACH_MACHINE: f64 = 0.29;
+
 /// A named workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Name {
@@ -53,6 +57,21 @@ pub enum Name {
     Unprivileged,
     /// 2,000 lands a second for 20 s, on stale bases
     Surge,
+    /// The real size: five bursts on five machines of 4 cores, with 3 million files and jobs of 60,000
+    Halyard,
+    /// One host runs 30 jobs of the real size in 10 s, and then 60
+    Dense,
+    /// Two bursts of the real size, in which every job has a new machine
+    SingleUse,
+    /// Jobs of the real size start together on one machine. The command `job-cost` runs a series of these
+    JobCost,
+}
+
+impl Name {
+    /// Whether the workload runs on the repository that `prepare` makes.
+    pub fn is_real_size(self) -> bool {
+        matches!(self, Self::Halyard | Self::Dense | Self::SingleUse | Self::JobCost)
+    }
 }
 
 impl fmt::Display for Name {
@@ -101,9 +120,18 @@ pub struct Options {
     /// Files that a job reads
     #[arg(long)]
     pub job_files: Option<usize>,
-    /// The share of jobs that name scattered files instead of projects
-    #[arg(long)]
+    /// The share of jobs that name scattered files, or at the real size a build graph, instead of projects
+    #[arg(long, visible_alias = "graphs")]
     pub scattered: Option<f64>,
+    /// At the real size, the jobs whose files a warm machine has read
+    #[arg(long)]
+    pub past_jobs: Option<usize>,
+    /// At the real size, how long separate machines get to warm up. One machine takes as long as it needs
+    #[arg(long)]
+    pub warm_up_s: Option<u64>,
+    /// In `job-cost`, the share of the jobs' bytes that the machine holds
+    #[arg(long)]
+    pub held: Option<f64>,
     /// The size of the file that `big-file` or `asset` lands
     #[arg(long)]
     pub big_file_bytes: Option<u64>,
@@ -170,6 +198,10 @@ pub(super) struct Fleet {
     /// Unscored jobs that each machine runs first.
     pub warm_up_jobs: usize,
     pub warm_up_gap_ms: u64,
+    /// At the real size, the jobs that a warm machine has behind it.
+    pub past_jobs: usize,
+    /// In `job-cost`, the share of the jobs' bytes that the machine holds.
+    pub held_share: f64,
     /// The warm-up reads other projects than the bursts do.
     pub warms_other_projects: bool,
     pub background_per_s: f64,
@@ -240,6 +272,16 @@ impl Workload {
         let fewest = 10 * repo.files_in_project;
         ensure!(!needs_projects || repo.projects >= 10, "--files must be at least {fewest}");
         ensure!(fleet.job_files <= most, "--job-files must be at most {most} for so few --files");
+        let is_share = |share: f64| (0.0..=1.0).contains(&share);
+        ensure!(
+            is_share(fleet.scattered_share) && is_share(fleet.held_share),
+            "--scattered and --held are shares from 0 to 1"
+        );
+        let has_other_data = options.small_files || options.big_file_bytes.is_some();
+        ensure!(
+            !(name.is_real_size() && has_other_data),
+            "{name} takes neither --small-files nor --big-file-bytes"
+        );
         Ok(workload)
     }
 
@@ -252,6 +294,8 @@ impl Workload {
             scattered_share: 0.05,
             warm_up_jobs: 4,
             warm_up_gap_ms: 3_000,
+            past_jobs: 0,
+            held_share: 0.0,
             warms_other_projects: false,
             background_per_s: 17.0,
             bursts: 5,
@@ -268,12 +312,7 @@ impl Workload {
         let once = Fleet { bursts: 1, burst_ms: 0, replaced_share: 0.0, ..idle };
         let lands = Self {
             name,
-            repo: Shape {
-                projects: 500,
-                files_in_project: 400,
-                wide_files: 0,
-                has_small_files: false,
-            },
+            repo: Shape::even(500, 400),
             mix: Mix::Realistic,
             lands_per_s: 80.0,
             writers: 2_000,
@@ -303,14 +342,40 @@ impl Workload {
             replaced_share: 0.25,
             ..tenth
         };
+        let halyard = Fleet {
+            machines: 5,
+            job_files: 60_000,
+            scattered_share: 0.5,
+            warm_up_jobs: 1,
+            warm_up_gap_ms: 60_000,
+            past_jobs: 400,
+            spacing_ms: 30_000,
+            ..burst
+        };
+        // One of the 30 regional caches has this share of the writers.
+        let real = |fleet| Self {
+            repo: Shape::lifelike(3_000_000),
+            writers: 770,
+            regions_warm: true,
+            ..with(fleet)
+        };
+        let one_host = Fleet { machines: 1, background_per_s: 0.0, replaced_share: 0.0, ..halyard };
         match name {
+            Name::Halyard => real(halyard),
+            Name::Dense => {
+                real(Fleet { bursts: 2, burst_jobs: 30, spacing_ms: 45_000, ..one_host })
+            }
+            Name::SingleUse => {
+                let fleet =
+                    Fleet { bursts: 2, background_per_s: 0.0, replaced_share: 1.0, ..halyard };
+                real(Fleet { warm_up_jobs: 0, past_jobs: 0, ..fleet })
+            }
+            Name::JobCost => {
+                let fleet = Fleet { bursts: 0, burst_jobs: 1, held_share: 0.95, ..one_host };
+                Self { lands_per_s: 0.0, ..real(fleet) }
+            }
             Name::Smoke => Self {
-                repo: Shape {
-                    projects: 40,
-                    files_in_project: 20,
-                    wide_files: 0,
-                    has_small_files: false,
-                },
+                repo: Shape::even(40, 20),
                 mix: Mix::Awkward,
                 lands_per_s: 25.0,
                 writers: 12,
@@ -402,7 +467,9 @@ impl Workload {
         let fleet = &mut self.fleet;
         if let Some(files) = options.files {
             let projects = files / self.repo.files_in_project;
-            fleet.job_files = (fleet.job_files * projects).div_ceil(self.repo.projects);
+            if !self.name.is_real_size() {
+                fleet.job_files = (fleet.job_files * projects).div_ceil(self.repo.projects);
+            }
             self.repo.projects = projects;
         }
         self.lands_per_s = options.rate.unwrap_or(self.lands_per_s);
@@ -424,13 +491,55 @@ impl Workload {
             fleet.trigger = Trigger::BigFile { bytes };
         }
         if options.cold {
-            (self.regions_warm, fleet.warm_up_jobs) = (false, 0);
+            (self.regions_warm, fleet.warm_up_jobs, fleet.past_jobs) = (false, 0, 0);
         }
         if self.ends_after_bursts && fleet.bursts > 0 && fleet.background_per_s > 0.0 {
             let tail_ms = fleet.burst_ms + fleet.burst_offset_ms(0);
             self.duration_ms = fleet.burst_offset_ms(fleet.bursts - 1) + tail_ms;
         }
+        if self.name.is_real_size() {
+            self.apply_real_size(options);
+        }
         self.duration_ms = options.seconds.map_or(self.duration_ms, milliseconds);
+    }
+
+    /// Each machine keeps its load, however many machines there are.
+    fn apply_real_size(&mut self, options: &Options) {
+        let fleet = &mut self.fleet;
+        if matches!(self.name, Name::Halyard | Name::SingleUse) {
+            fleet.burst_jobs =
+                options.burst_jobs.unwrap_or(BURST_JOBS_FOR_EACH_MACHINE * fleet.machines);
+        }
+        if self.name == Name::Halyard {
+            fleet.background_per_s = BACKGROUND_PER_S_FOR_EACH_MACHINE * fleet.machines as f64;
+        }
+        if fleet.warm_up_jobs > 0 {
+            fleet.past_jobs = options.past_jobs.unwrap_or(fleet.past_jobs);
+            // The warm-up lasts for three gaps.
+            fleet.warm_up_gap_ms = options
+                .warm_up_s
+                .map_or(fleet.warm_up_gap_ms, |seconds| seconds.max(1) * 1_000 / 3);
+        }
+        fleet.held_share = options.held.unwrap_or(fleet.held_share);
+        let last_ms =
+            self.burst_start_ms(self.fleet.bursts.saturating_sub(1)) - self.fleet.warm_up_ms();
+        self.duration_ms = last_ms + 2 * self.fleet.burst_ms;
+    }
+
+    /// When a burst of the real size starts. Before the first, new machines have time to prewarm.
+    pub(super) fn burst_start_ms(&self, burst: usize) -> u64 {
+        let first_ms = if self.name == Name::Halyard { 12_000 } else { 3_000 };
+        self.fleet.warm_up_ms() + first_ms + burst as u64 * self.fleet.spacing_ms
+    }
+
+    /// The cores that the CI machines need for themselves, if the workload says.
+    pub fn job_cores(&self) -> Option<usize> {
+        matches!(self.name, Name::Halyard | Name::SingleUse).then_some(4 * self.fleet.machines)
+    }
+
+    /// Such a CI machine has 16 GiB, of which a node cache takes a quarter by default.
+    pub(super) fn node_cache_memory_bytes(&self) -> Option<u64> {
+        self.job_cores().map(|_| 4 << 30)
     }
 
     /// Arrival times of a Poisson process that starts after the warm-up.

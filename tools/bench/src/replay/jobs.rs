@@ -10,21 +10,31 @@ use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::process::Command;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::container::Containers;
-use super::machine::{CLEAN_UP_TIMEOUT, Checkout, Machine};
+use super::machine::{CLEAN_UP_TIMEOUT, Checkout, Machine, Setup};
 use super::news::News;
 use super::{Stage, clock, now_us};
-use crate::cluster::run_json;
+use crate::cluster::run_json_with_cpu;
 use crate::folder::{Fingerprint, damage_a_file};
-use crate::record::{JobRead, JobRecord, Target, Usage};
+use crate::record::{JobCpu, JobRead, JobRecord, Target, Usage};
 
 /// One job in this many damages a file of its own afterwards, which no later job may see.
 const DAMAGE_EVERY: usize = 8;
+/// At the real size, a machine's warm-up jobs are all due at once, and run this many at a time.
+const WARM_UP_JOBS_AT_ONCE: usize = 2;
+/// Node caches get this long for the work that they put off, so that it counts where it belongs.
+const SETTLE_TIME: Duration = Duration::from_secs(2);
 
 struct Hosted {
     machine: Machine,
+    first_job_ms: u64,
+    /// The outcome of `--new-machine-command`.
+    started: OnceCell<Result<(), String>>,
+    warm_up_turns: Semaphore,
+    /// With `--keep-folders`, the folders of finished jobs.
+    idle_folders: Mutex<Vec<PathBuf>>,
     jobs_left: AtomicUsize,
 }
 
@@ -45,14 +55,34 @@ impl Jobs {
     pub fn new(stage: &Arc<Stage>) -> Result<Self> {
         let Stage { cluster, trace, plan, .. } = &**stage;
         let scratch = plan.limits.scratch()?;
+        let limits = &plan.limits;
+        let host_of =
+            |machine: usize| limits.machine_stride.map_or(machine, |stride| machine % stride);
+        let hosts = BTreeSet::from_iter(plan.jobs(trace).map(|(_, job)| host_of(job.machine)));
+        let shares =
+            limits.job_cores.as_ref().map(|cores| cores.divide(hosts.len().max(1))).transpose()?;
+        let cores_of_host =
+            BTreeMap::from_iter(hosts.into_iter().zip(shares.into_iter().flatten()));
         let (mut machines, mut last_arrival_ms) = (BTreeMap::new(), 0);
         for (_, job) in plan.jobs(trace) {
             let hosted = machines.entry(job.machine).or_insert_with(|| {
                 last_arrival_ms = job.at_ms;
                 let dir = scratch.path().join(format!("machine{}", job.machine));
                 let region = job.machine % cluster.regions();
-                let machine = Machine::new(cluster, region, dir, plan.limits.node_cache_bytes);
-                Hosted { machine, jobs_left: 0.into() }
+                let setup = Setup {
+                    cores: cores_of_host.get(&host_of(job.machine)).cloned(),
+                    cache_bytes: limits.node_cache_bytes,
+                    cache_memory_bytes: limits.node_cache_memory_bytes,
+                    checkout_flags: limits.checkout_flag.clone(),
+                };
+                Hosted {
+                    machine: Machine::new(cluster, region, dir, setup),
+                    first_job_ms: job.at_ms,
+                    started: OnceCell::new(),
+                    warm_up_turns: Semaphore::new(WARM_UP_JOBS_AT_ONCE),
+                    idle_folders: Mutex::default(),
+                    jobs_left: 0.into(),
+                }
             });
             *hosted.jobs_left.get_mut() += 1;
         }
@@ -75,6 +105,55 @@ impl Jobs {
         self.machines.keys().map(|machine| machine % self.stage.cluster.regions()).collect()
     }
 
+    /// The machines that run `--new-machine-command`, each with the time at which it starts to.
+    pub fn new_machines(&self) -> impl Iterator<Item = (u64, usize)> {
+        let plan = &self.stage.plan;
+        let new =
+            self.machines.iter().filter(|(_, hosted)| self.new_machine_command(hosted).is_some());
+        new.map(|(&number, hosted)| {
+            let start_ms =
+                hosted.first_job_ms.saturating_sub(plan.limits.new_machine_lead_s * 1_000);
+            (start_ms.max(plan.warm_up_ms), number)
+        })
+    }
+
+    fn new_machine_command(&self, hosted: &Hosted) -> Option<&str> {
+        let plan = &self.stage.plan;
+        plan.limits
+            .new_machine_command
+            .as_deref()
+            .filter(|_| hosted.first_job_ms >= plan.warm_up_ms)
+    }
+
+    /// Runs `--new-machine-command` on a new machine once, and waits for it.
+    pub async fn start_machine(&self, number: usize) -> Result<()> {
+        let hosted = &self.machines[&number];
+        let Some(script) = self.new_machine_command(hosted) else { return Ok(()) };
+        let start = async || {
+            let prewarm = hosted.machine.prewarm(script);
+            let usage = tokio::time::timeout(CLEAN_UP_TIMEOUT, prewarm).await;
+            let usage = usage.context("the new machine's command timed out").flatten();
+            usage.map(|usage| self.retired.lock().push(usage)).map_err(|error| format!("{error:#}"))
+        };
+        hosted.started.get_or_init(start).await.clone().map_err(|why| anyhow!(why))
+    }
+
+    /// At the real size, lets the node caches finish what they have put off.
+    pub async fn settle(&self) {
+        if self.stage.plan.limits.is_real_size {
+            tokio::time::sleep(SETTLE_TIME).await;
+        }
+    }
+
+    /// At the real size, writes out the warm-up's gigabytes, which would otherwise delay the lands' syncs.
+    pub async fn flush(&self) -> Result<()> {
+        if self.stage.plan.limits.is_real_size {
+            let folder = std::fs::File::open(self.scratch.path())?;
+            tokio::task::spawn_blocking(move || rustix::fs::syncfs(folder)).await??;
+        }
+        Ok(())
+    }
+
     pub async fn start_counting(&self) {
         self.retired.lock().clear();
         let machines = stream::iter(self.machines.values());
@@ -84,24 +163,36 @@ impl Jobs {
     /// Stops and deletes the node caches that are left, and returns the usage of all.
     pub async fn retire_all(&self) -> Vec<Usage> {
         let machines = stream::iter(self.machines.values());
-        machines.for_each_concurrent(8, |hosted| self.retire(&hosted.machine)).await;
+        machines.for_each_concurrent(8, |hosted| self.retire(hosted)).await;
         std::mem::take(&mut self.retired.lock())
     }
 
-    async fn retire(&self, machine: &Machine) {
+    async fn retire(&self, Hosted { machine, idle_folders, .. }: &Hosted) {
+        let folders = std::mem::take(&mut *idle_folders.lock());
+        for folder in folders {
+            // Whatever cannot be removed here is tried again with the whole scratch folder.
+            let _ = machine.release(&folder).await;
+        }
         let usage = machine.retire().await;
         self.retired.lock().extend(usage);
     }
 
-    pub async fn run(&self, index: usize, due_us: u64, news: &News) -> JobRecord {
-        let job = &self.stage.trace.jobs[index];
-        let Hosted { machine, jobs_left } = &self.machines[&job.machine];
-        let dir = self.scratch.path().join(format!("job{index}"));
+    pub async fn run(&self, index: usize, mut due_us: u64, news: &News) -> JobRecord {
+        let (job, plan) = (&self.stage.trace.jobs[index], &self.stage.plan);
+        let hosted @ Hosted { machine, jobs_left, .. } = &self.machines[&job.machine];
+        let mut _turn = None;
+        if plan.limits.is_real_size && job.at_ms < plan.warm_up_ms {
+            _turn = hosted.warm_up_turns.acquire().await.ok();
+            due_us = now_us();
+        }
+        let idle_folder = hosted.idle_folders.lock().pop();
+        let dir = idle_folder.unwrap_or_else(|| self.scratch.path().join(format!("job{index}")));
 
         let target = news.target(job, due_us).await;
-        let timeout = Duration::from_secs(self.stage.plan.limits.job_timeout_s);
+        let timeout = plan.job_timeout(job);
         let (damages_a_file, mut container) = (index.is_multiple_of(DAMAGE_EVERY), None);
         let timed = async {
+            self.start_machine(job.machine).await?;
             let known_at_us = now_us().max(due_us);
             let at = if let Target::At(seq) = target { Some(seq) } else { None };
             let checkout: Checkout = match &self.containers {
@@ -113,18 +204,20 @@ impl Jobs {
                 None => machine.checkout(&dir, at, &job.paths).await?,
             };
             let checked_out_at_us = now_us();
-            let found = match &mut container {
-                Some(container) => container.next_step().await?,
-                None => self.read(&dir).await?,
+            let (found, read_s) = match &mut container {
+                Some(container) => (container.next_step().await?, 0.0),
+                None => self.read(machine, &dir).await?,
             };
             Ok(JobRead {
                 seq: checkout.seq,
                 fetched_bytes: checkout.fetched_bytes,
+                method: checkout.method,
                 found,
                 wait_us: known_at_us - due_us,
                 checkout_us: checked_out_at_us - known_at_us,
                 read_us: now_us() - checked_out_at_us,
                 release_us: 0,
+                cpu: JobCpu { checkout_s: checkout.cpu_s, read_s, release_s: 0.0 },
             })
         };
         let read = tokio::time::timeout_at(clock::deadline(due_us, timeout), timed).await;
@@ -142,24 +235,31 @@ impl Jobs {
                 let ended = tokio::time::timeout(CLEAN_UP_TIMEOUT, container.finish()).await;
                 // Whatever cannot be removed here is tried again with the whole scratch folder.
                 let _ = tokio::fs::remove_dir_all(&dir).await;
-                ended.context("cleaning up timed out").flatten()
+                ended.context("cleaning up timed out").flatten().map(|()| 0.0)
+            }
+            None if plan.limits.keep_folders && outcome.is_ok() => {
+                hosted.idle_folders.lock().push(dir);
+                Ok(0.0)
             }
             None => machine.release(&dir).await,
         };
         let release_us = now_us() - read_at_us;
-        let outcome = outcome.and_then(|read| released.map(|()| JobRead { release_us, ..read }));
+        let outcome = outcome.and_then(|read| {
+            Ok(JobRead { release_us, cpu: JobCpu { release_s: released?, ..read.cpu }, ..read })
+        });
 
         // A host's next machine takes this one's place, and should have its disk and memory.
         if jobs_left.fetch_sub(1, Ordering::Relaxed) == 1 && job.at_ms < self.last_arrival_ms {
-            self.retire(machine).await;
+            tokio::time::sleep(Duration::from_secs(plan.limits.machine_linger_s)).await;
+            self.retire(hosted).await;
         }
         JobRecord { job: index, due_us, target, outcome: outcome.map_err(|it| format!("{it:#}")) }
     }
 
-    async fn read(&self, dir: &Path) -> Result<Fingerprint> {
-        let mut reader = Command::new(&self.reader);
+    async fn read(&self, machine: &Machine, dir: &Path) -> Result<(Fingerprint, f64)> {
+        let mut reader = machine.program(&self.reader);
         // The allocator would clear a huge page for the few kilobytes that the reader needs.
         reader.arg("read").arg(dir).env("MIMALLOC_ALLOW_THP", "0");
-        run_json(reader).await
+        run_json_with_cpu(reader).await
     }
 }

@@ -1,5 +1,6 @@
 //! One CI machine of the trace: a node cache, and the commands that use it.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -15,7 +16,8 @@ use tokio::process::Command;
 use tokio::sync::OnceCell;
 
 use super::now_us;
-use crate::cluster::{Backoff, Cluster, Exited, Tally, peak_resident_bytes, run_json};
+use crate::cluster::{Backoff, Cluster, Exited, Tally, peak_resident_bytes, run_json_with_cpu};
+use crate::cores::{Cores, command_on};
 use crate::record::Usage;
 
 pub const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -25,13 +27,26 @@ pub const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Checkout {
     pub seq: u64,
     pub fetched_bytes: u64,
+    #[serde(default)]
+    pub method: String,
+    #[serde(skip)]
+    pub cpu_s: f64,
+}
+
+/// How a machine differs from the defaults.
+#[derive(Default)]
+pub struct Setup {
+    pub cores: Option<Cores>,
+    pub cache_bytes: Option<u64>,
+    pub cache_memory_bytes: Option<u64>,
+    pub checkout_flags: Vec<String>,
 }
 
 pub struct Machine {
     cluster: Arc<Cluster>,
     region: usize,
     cache_dir: PathBuf,
-    cache_bytes: Option<u64>,
+    setup: Setup,
     tally: parking_lot::Mutex<Tally>,
     shared: OnceCell<SharedDaemon>,
 }
@@ -61,14 +76,44 @@ impl Drop for SharedDaemon {
 }
 
 impl Machine {
-    pub fn new(cluster: &Arc<Cluster>, region: usize, dir: PathBuf, bytes: Option<u64>) -> Self {
+    pub fn new(cluster: &Arc<Cluster>, region: usize, dir: PathBuf, setup: Setup) -> Self {
         let (cluster, tally) = (Arc::clone(cluster), Tally::new("node_cache", None).into());
-        Self { cluster, region, cache_dir: dir, cache_bytes: bytes, tally, shared: OnceCell::new() }
+        Self { cluster, region, cache_dir: dir, setup, tally, shared: OnceCell::new() }
+    }
+
+    /// Any program, on the machine's cores.
+    pub fn program(&self, program: impl AsRef<OsStr>) -> Command {
+        command_on(self.setup.cores.as_ref(), program)
+    }
+
+    fn configure(&self, command: &mut Command) {
+        self.cluster.configure(command, self.region, &self.cache_dir);
+        let Setup { cache_bytes, cache_memory_bytes, .. } = self.setup;
+        command.envs(cache_bytes.map(|bytes| ("TRUNKLINE_CACHE_BYTES", bytes.to_string())));
+        command.envs(
+            cache_memory_bytes.map(|bytes| ("TRUNKLINE_CACHE_MEMORY_BYTES", bytes.to_string())),
+        );
+    }
+
+    /// Runs a shell command, and returns what the node cache had used when the command ended.
+    pub async fn prewarm(&self, script: &str) -> Result<Usage> {
+        let mut command = self.program("sh");
+        self.configure(command.args(["-c", script]).kill_on_drop(true));
+        let output = command.output().await.context("starting sh")?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(
+            output.status.success(),
+            "the new machine's command ended with {}: {complaint}",
+            output.status
+        );
+        let mut tally = Tally::new("prewarm", None);
+        tally.add(&self.metrics().await.unwrap_or_default(), now_us());
+        Ok(tally.usage)
     }
 
     fn command(&self, words: &[&str]) -> Command {
-        let mut command = self.cluster.command(self.region, &self.cache_dir);
-        command.envs(self.cache_bytes.map(|bytes| ("TRUNKLINE_CACHE_BYTES", bytes.to_string())));
+        let mut command = self.cluster.trunkline.command_on(self.setup.cores.as_ref());
+        self.configure(&mut command);
         command.envs(self.shared.get().map(|daemon| ("TRUNKLINE_DAEMON", &daemon.socket)));
         command.args(words);
         command
@@ -127,22 +172,23 @@ impl Machine {
         loop {
             let mut command = self.command(&["checkout"]);
             command.arg(dir).args(at.map(|seq| format!("--at={seq}")));
+            command.args(&self.setup.checkout_flags);
             if !listed.is_empty() {
                 command.arg("--paths-from").arg(list.path());
             }
             command.arg("--").args(&arguments);
-            match run_json(command).await {
+            match run_json_with_cpu(command).await {
                 Err(error) if Exited::is_retryable(&error) => backoff.wait().await,
-                outcome => return outcome,
+                outcome => return outcome.map(|(checkout, cpu_s)| Checkout { cpu_s, ..checkout }),
             }
         }
     }
 
-    /// Removes a job's folder, which may be a mount.
-    pub async fn release(&self, dir: &Path) -> Result<()> {
+    /// Removes a job's folder, which may be a mount. Returns the command's CPU seconds.
+    pub async fn release(&self, dir: &Path) -> Result<f64> {
         let mut command = self.command(&["release", "--force"]);
         command.arg(dir);
-        run_untimed::<IgnoredAny>(command).await.map(drop)
+        run_untimed::<IgnoredAny>(command).await.map(|(_, cpu_s)| cpu_s)
     }
 
     /// Leaves what the node cache has done so far out of its usage.
@@ -172,7 +218,7 @@ impl Machine {
             metrics: String,
         }
         let command = self.cache_dir.exists().then(|| self.command(&["daemon", "status"]))?;
-        Some(run_untimed::<Status>(command).await.ok()?.metrics)
+        Some(run_untimed::<Status>(command).await.ok()?.0.metrics)
     }
 }
 
@@ -183,8 +229,8 @@ pub fn split_paths(paths: &[String]) -> (Vec<&str>, Vec<&str>) {
 }
 
 /// Runs a command that is outside any job's clock.
-async fn run_untimed<T: serde::de::DeserializeOwned>(command: Command) -> Result<T> {
-    tokio::time::timeout(CLEAN_UP_TIMEOUT, run_json(command))
+async fn run_untimed<T: serde::de::DeserializeOwned>(command: Command) -> Result<(T, f64)> {
+    tokio::time::timeout(CLEAN_UP_TIMEOUT, run_json_with_cpu(command))
         .await
         .context("cleaning up timed out")?
 }

@@ -17,6 +17,7 @@ mod news;
 mod plan;
 mod usage;
 mod warm;
+mod wire;
 mod writers;
 
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use anyhow::{Result, ensure};
 use tokio::task::JoinHandle;
 
 pub use self::clock::now_us;
-pub use self::plan::{LargeLands, Limits, Plan, Share};
+pub use self::plan::{JOB_CORES_VARIABLE, LargeLands, Limits, Plan, Share};
 pub use self::warm::warm_regions;
 use self::{jobs::Jobs, news::News, usage::Meter, writers::Writers};
 use crate::cluster::Cluster;
@@ -50,11 +51,13 @@ struct Stage {
 enum Event {
     Land(usize),
     Job(usize),
+    NewMachine(usize),
 }
 
 enum Played {
     Land(LandRecord),
     Job(JobRecord),
+    NewMachine,
 }
 
 /// Plays the events that `plan` selects, and returns what happened. An interrupt ends it early and
@@ -101,13 +104,19 @@ impl Player {
         let mut played = Vec::new();
         match plan.start_at_us {
             Some(_) => clock::sleep_until((origin_us + warm_up_us) - METER_LEAD_US).await,
-            None => played = finish(std::mem::take(&mut running)).await?,
+            None if running.is_empty() => {}
+            None => {
+                played = finish(std::mem::take(&mut running)).await?;
+                self.jobs.settle().await;
+                self.jobs.flush().await?;
+            }
         }
         self.jobs.start_counting().await;
         let meter = Meter::start(&self.stage).await?;
         let origin_us = plan.start_at_us.unwrap_or_else(|| now_us() - warm_up_us);
         running.extend(self.launch(scored, origin_us).await?);
         played.extend(finish(running).await?);
+        self.jobs.settle().await;
 
         // Other slices' lands still need probes, and their jobs still load the servers.
         let observes = plan.audit_from.is_some() || plan.writers.is_some();
@@ -133,7 +142,7 @@ impl Player {
             probes,
             stream_faults,
             writers_connected: self.writers.connected(),
-            usage: meter.finish().await,
+            usage: meter.finish().await?,
             ..Record::default()
         };
         record.usage.extend(self.jobs.retire_all().await);
@@ -141,6 +150,7 @@ impl Player {
             match event {
                 Played::Land(land) => record.lands.push(land),
                 Played::Job(job) => record.jobs.push(job),
+                Played::NewMachine => {}
             }
         }
         if let Some(catch_up) = catch_up {
@@ -158,7 +168,9 @@ impl Player {
         let Stage { trace, plan, .. } = &*self.stage;
         let lands = plan.lands(trace).map(|(index, land)| (land.at_ms, Event::Land(index)));
         let jobs = plan.jobs(trace).map(|(index, job)| (job.at_ms, Event::Job(index)));
-        let mut events: Vec<_> = lands.chain(jobs).collect();
+        let machines =
+            self.jobs.new_machines().map(|(at_ms, number)| (at_ms, Event::NewMachine(number)));
+        let mut events: Vec<_> = machines.chain(lands).chain(jobs).collect();
         events.sort_by_key(|(at_ms, _)| *at_ms);
         events
     }
@@ -190,6 +202,11 @@ impl Player {
     async fn one(self: Arc<Self>, event: Event, due_us: u64) -> Played {
         match event {
             Event::Land(index) => Played::Land(self.writers.land(index, due_us, &self.news).await),
+            Event::NewMachine(number) => {
+                // If this fails, each of the machine's jobs fails with the reason.
+                let _ = self.jobs.start_machine(number).await;
+                Played::NewMachine
+            }
             Event::Job(index) => {
                 Played::Job(Box::pin(self.jobs.run(index, due_us, &self.news)).await)
             }

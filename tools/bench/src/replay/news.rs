@@ -131,6 +131,9 @@ impl News {
     /// If neither another slice's land nor a notice of its refusal appears before its writer would
     /// have given up, the job reads the head. The checker counts it as failed if the land was accepted.
     pub async fn target(&self, job: &Job, due_us: u64) -> Target {
+        if let Some(seq) = job.at {
+            return Target::At(seq);
+        }
         let head = |gave_up| Target::Head { seen: self.newest(), gave_up };
         let Some(awaited) = job.after.as_ref().and_then(|id| self.shared.awaited.get(id)) else {
             return head(false);

@@ -4,8 +4,12 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use crate::cores::Cores;
 use crate::generate::Manifest;
-use crate::trace::{Job, Land, Trace};
+use crate::trace::{Job, Land, Trace, size_allowance};
+
+/// Stands for `--job-cores`.
+pub const JOB_CORES_VARIABLE: &str = "TRUNKLINE_BENCH_JOB_CORES";
 
 /// The machines or writers whose number leaves this remainder, written `remainder/modulus`.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +61,35 @@ pub struct Limits {
     /// The limit of each node cache [default: a generated workload's, or else the product's]
     #[arg(long, value_name = "B")]
     pub node_cache_bytes: Option<u64>,
+    /// The memory in which each node cache may keep files [default: a generated workload's, or else the product's]
+    #[arg(long, value_name = "B")]
+    pub node_cache_memory_bytes: Option<u64>,
+    /// Pin the CI machines to equal shares of these cores, such as 12-31 [default for `run halyard` and
+    /// `run single-use`: the last 4 cores for each machine]
+    #[arg(long, env = JOB_CORES_VARIABLE, value_name = "LIST", conflicts_with = "containers")]
+    pub job_cores: Option<Cores>,
+    /// A flag for every `trunkline checkout`, as in --checkout-flag=--method=volatile. It may be repeated
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, conflicts_with = "containers")]
+    pub checkout_flag: Vec<String>,
+    /// Check out into an earlier job's folder where one is idle, and release the folders only with their machine
+    #[arg(long, conflicts_with = "containers")]
+    pub keep_folders: bool,
+    /// A shell command that each new machine runs, and that its jobs wait for. It has the machine's
+    /// settings, and TRUNKLINE_BIN. What it fetches is reported as fetched ahead
+    #[arg(long, value_name = "COMMAND", conflicts_with = "containers")]
+    pub new_machine_command: Option<String>,
+    /// How long before its first job a new machine starts that command
+    #[arg(long, default_value_t = 10)]
+    pub new_machine_lead_s: u64,
+    /// How long a machine that will be replaced keeps its node cache running after its last job
+    #[arg(long, default_value_t = 0)]
+    pub machine_linger_s: u64,
+    /// Machines whose numbers differ by a multiple of this succeed each other on one host.
+    #[arg(skip)]
+    pub(super) machine_stride: Option<usize>,
+    /// Whether the workload is of the real size.
+    #[arg(skip)]
+    pub(super) is_real_size: bool,
     /// Run each job in a container, as a user who is not root, with a shared node cache. It needs bubblewrap
     #[arg(long)]
     pub containers: bool,
@@ -66,7 +99,7 @@ pub struct Limits {
     /// A land with no verdict after this long has failed. One too large for JSON gets ten times it
     #[arg(long, default_value_t = 30)]
     pub land_timeout_s: u64,
-    /// A job that has not read its files after this long has failed
+    /// A job that has not read its files after this long has failed. The limit grows above 60,000 files
     #[arg(long, default_value_t = 120)]
     pub job_timeout_s: u64,
     /// How long to wait after the run for the blob store to catch up
@@ -83,7 +116,16 @@ impl Limits {
     pub fn or_from(self, manifest: Option<&Manifest>) -> Self {
         let node_cache_bytes = self.node_cache_bytes.or_else(|| manifest?.node_cache_bytes);
         let containers = self.containers || manifest.is_some_and(|it| it.containers);
-        Self { node_cache_bytes, containers, ..self }
+        Self {
+            node_cache_bytes,
+            node_cache_memory_bytes: self
+                .node_cache_memory_bytes
+                .or_else(|| manifest?.node_cache_memory_bytes),
+            containers,
+            machine_stride: manifest.map(|manifest| manifest.machine_stride),
+            is_real_size: manifest.is_some_and(|manifest| manifest.repository.is_some()),
+            ..self
+        }
     }
 
     /// A fresh folder in the work folder, which goes away when it is dropped.
@@ -146,6 +188,12 @@ impl Plan {
     pub(super) fn jobs<'a>(&self, trace: &'a Trace) -> impl Iterator<Item = (usize, &'a Job)> {
         let plays = |machine| self.machines.is_some_and(|share| share.has(machine));
         trace.jobs.iter().enumerate().filter(move |(_, job)| plays(job.machine))
+    }
+
+    /// How long a job may take.
+    pub(super) fn job_timeout(&self, job: &Job) -> Duration {
+        Duration::from_secs(self.limits.job_timeout_s)
+            .mul_f64(size_allowance(job.files.unwrap_or(0)))
     }
 
     /// How long a land may take.

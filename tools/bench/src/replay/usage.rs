@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Deserialize;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
+use super::wire::WireMeter;
 use super::{Stage, now_us};
 use crate::cluster::{Pool, Tally, names, peak_resident_bytes};
-use crate::load::TICKS_PER_S;
+use crate::cores::{Cores, cpu_seconds};
 use crate::record::{Host, Usage};
 
 /// Nodes are read all along, so that one which dies is counted up to about its death.
@@ -21,6 +22,10 @@ pub struct Meter {
     children_cpu_s: f64,
     stop: watch::Sender<bool>,
     nodes: JoinSet<Usage>,
+    /// At the real size: the CI machines' cores, and their CPU time at the start.
+    machines: Option<(MachineCores, f64)>,
+    /// At the real size: the bytes that the regional caches on this machine send.
+    wire: Option<JoinHandle<Result<u64>>>,
 }
 
 impl Meter {
@@ -40,23 +45,45 @@ impl Meter {
         {
             nodes.spawn(keep_reading(pool, tally, stop.subscribe()));
         }
-        let (own_cpu_s, children_cpu_s) = cpu_seconds();
-        Ok(Self { own_cpu_s, children_cpu_s, stop, nodes })
+        let (mut machines, mut wire) = (None, None);
+        if stage.plan.limits.is_real_size {
+            let local =
+                address.nodes.iter().filter(|node| node.role == "cache" && node.pid.is_some());
+            let local = Vec::from_iter(local.map(|node| &node.url));
+            if !local.is_empty() && stage.plan.audit_from.is_some() {
+                let meter = WireMeter::start(local.into_iter()).await?;
+                wire = Some(tokio::spawn(meter.sent_until(stop.subscribe())));
+            }
+            if stage.plan.machines.is_some() {
+                let cores = MachineCores::new(stage)?;
+                let cpu_s = cores.cpu_s();
+                machines = Some((cores, cpu_s));
+            }
+        }
+        let (own_cpu_s, children_cpu_s) = cpu_seconds(std::process::id());
+        Ok(Self { own_cpu_s, children_cpu_s, stop, nodes, machines, wire })
     }
 
-    pub async fn finish(self) -> Vec<Usage> {
-        let (own_cpu_s, children_cpu_s) = cpu_seconds();
+    pub async fn finish(self) -> Result<Vec<Usage>> {
+        let (own_cpu_s, children_cpu_s) = cpu_seconds(std::process::id());
         let process = |role: &str, cpu_s: f64| {
             let counters = [(names::CPU.to_owned(), cpu_s)].into();
             Usage { role: role.into(), counters, ..Usage::default() }
         };
+        let machines =
+            self.machines.map(|(cores, cpu_s)| process("machine", cores.cpu_s() - cpu_s));
         let mut replayer = process("replayer", own_cpu_s - self.own_cpu_s);
         let peak_bytes = peak_resident_bytes(std::process::id());
         replayer.peaks.extend(peak_bytes.map(|bytes| (names::PEAK_MEMORY.into(), bytes as f64)));
         self.stop.send_replace(true);
         let mut usage = self.nodes.join_all().await;
         usage.extend([replayer, process("job", children_cpu_s - self.children_cpu_s)]);
-        usage
+        usage.extend(machines);
+        if let Some(wire) = self.wire {
+            let counters = [(names::SENT_BYTES.to_owned(), wire.await?? as f64)].into();
+            usage.push(Usage { role: "wire".into(), counters, ..Usage::default() });
+        }
+        Ok(usage)
     }
 }
 
@@ -93,16 +120,27 @@ async fn read(pool: &Pool, path: &str) -> Option<String> {
     reply.status.is_success().then(|| reply.text())
 }
 
-/// The CPU time of this process, and of its children that have ended.
-fn cpu_seconds() -> (f64, f64) {
-    let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
-    let fields = stat.rsplit(')').next().unwrap_or("").split_whitespace();
-    let ticks: Vec<f64> = fields.skip(11).take(4).filter_map(|field| field.parse().ok()).collect();
-    match ticks[..] {
-        [user, system, child_user, child_system] => {
-            ((user + system) / TICKS_PER_S, (child_user + child_system) / TICKS_PER_S)
-        }
-        _ => (0.0, 0.0),
+/// The CPU time of the CI machines' cores, which includes the kernel's threads.
+struct MachineCores {
+    cores: Cores,
+    /// The replayer and the servers, if they run on those cores too.
+    guests: Vec<u32>,
+}
+
+impl MachineCores {
+    fn new(stage: &Stage) -> Result<Self> {
+        let own = Cores::own()?;
+        let cores = stage.plan.limits.job_cores.clone().unwrap_or_else(|| own.clone());
+        let servers = stage.cluster.address.nodes.iter().filter_map(|node| node.pid);
+        let is_shared = own.without(&cores).is_none();
+        Ok(Self {
+            cores,
+            guests: servers.chain([std::process::id()]).filter(|_| is_shared).collect(),
+        })
+    }
+
+    fn cpu_s(&self) -> f64 {
+        self.cores.busy_s() - self.guests.iter().map(|&pid| cpu_seconds(pid).0).sum::<f64>()
     }
 }
 

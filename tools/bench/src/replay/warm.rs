@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::Deserialize;
 
-use super::machine::Machine;
+use super::machine::{Machine, Setup};
 use super::plan::Limits;
 use crate::cluster::{Cluster, escape};
 
@@ -23,11 +23,12 @@ pub async fn warm_regions(
     let (names, scratch) = (top_names(cluster, head).await?, limits.scratch()?);
     let warm = async |region: usize| {
         let dir = |name: String| scratch.path().join(format!("region{region}-{name}"));
-        let machine = Machine::new(cluster, region, dir("cache".into()), Some(NODE_CACHE_BYTES));
+        let setup = Setup { cache_bytes: Some(NODE_CACHE_BYTES), ..Setup::default() };
+        let machine = Machine::new(cluster, region, dir("cache".into()), setup);
         let read = async |(index, name): (usize, &String)| {
             let dir = dir(index.to_string());
             machine.checkout(&dir, Some(head), std::slice::from_ref(name)).await?;
-            machine.release(&dir).await
+            machine.release(&dir).await.map(drop)
         };
         let reads = stream::iter(names.iter().enumerate()).map(read);
         let outcome = reads.buffer_unordered(CHECKOUTS_AT_ONCE).try_collect::<()>().await;

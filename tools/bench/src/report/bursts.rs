@@ -44,6 +44,10 @@ pub struct Burst {
     /// The part of `land_ms` in which the sender staged the files, if the land is too large for JSON.
     pub land_staged_ms: Option<f64>,
     pub land_retries: u32,
+    /// Its finished jobs, over the time from its land until its last job ended.
+    pub jobs_per_s: Option<f64>,
+    /// The time of each job of more than 60,000 files is divided by its size over 60,000.
+    pub scaled_jobs: Latency,
     #[serde(flatten)]
     pub jobs: Latency,
 }
@@ -91,6 +95,11 @@ impl Bursts {
                 land_ms: land.took().map(millis),
                 land_staged_ms: land.record.and_then(|it| it.staged_us).map(millis),
                 land_retries: land.record.map_or(0, |it| it.retries),
+                jobs_per_s: ratio(
+                    Some(own.iter().filter(|job| job.read.is_ok()).count() as f64),
+                    (end_ms - land.land.at_ms) as f64 / 1e3,
+                ),
+                scaled_jobs: own.iter().map(|job| job.scaled_took()).collect(),
                 jobs: own.iter().map(|job| job.took()).collect(),
             });
             jobs.extend(own);

@@ -3,6 +3,7 @@
 mod bursts;
 mod costs;
 mod latency;
+mod real_size;
 mod summary;
 mod timings;
 
@@ -15,6 +16,7 @@ use serde::Serialize;
 use self::bursts::{Bursts, Rate};
 use self::costs::{Role, Store, Traffic};
 pub use self::latency::Latency;
+pub use self::real_size::RealSize;
 use self::timings::{Jobs, Lands, Second, Timings};
 use crate::check::{self, Run, Start, Wrong};
 use crate::drafts::DraftTimings;
@@ -55,6 +57,9 @@ pub struct Report {
     /// The drafts that were saved beside the run, if any were.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub drafts: Option<DraftTimings>,
+    /// The figures of the real size's targets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub real_size: Option<RealSize>,
     machines: Vec<Machines>,
     /// Lands of earlier runs on the same cluster, which the checker took on trust.
     inherited_lands: u64,
@@ -119,6 +124,8 @@ impl Report {
         let store = Store::new(records, burst_lands.last().map(|(_, record)| *record));
         let machine_timeline = machine_timeline(&timings, loads);
         let roles = costs::roles(records, lands.accepted, jobs.all.count);
+        let is_real_size = workload.as_ref().is_some_and(|workload| workload.repository.is_some());
+        let real_size = is_real_size.then(|| RealSize::new(&timings, &findings.demand, &roles));
         let job_roles = ["node_cache", "job"].map(|role| roles.get(role)?.cpu_ms_per_job);
         let cpu_ms_per_job = job_roles.into_iter().sum::<Option<f64>>().map(rounded);
         let (wrong, failed) = (findings.wrong.len(), failures.len());
@@ -135,6 +142,7 @@ impl Report {
             workload,
             import: None,
             drafts: None,
+            real_size,
             machines: hosts.into_iter().map(machines).collect(),
             inherited_lands: run.audit.start - run.audit.imported,
             traffic: Traffic::new(records, &findings.demand),

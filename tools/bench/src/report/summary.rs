@@ -17,12 +17,7 @@ fn shown(value: Option<impl Display>) -> String {
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        for wrong in self.wrong_examples.iter().take(EXAMPLES_SHOWN) {
-            writeln!(out, "WRONG {wrong}")?;
-        }
-        for failure in self.failure_examples.iter().take(EXAMPLES_SHOWN) {
-            writeln!(out, "FAILED {failure}")?;
-        }
+        out.write_str(&self.examples())?;
         let workload = self.workload.as_ref();
         let (name, seed) = (shown(workload.map(|it| &it.name)), shown(workload.map(|it| it.seed)));
         writeln!(out, "run workload={name} seed={seed} commit={}", shown(self.commit.as_ref()))?;
@@ -42,13 +37,32 @@ impl Display for Report {
         for (name, burst) in [("beside", &self.beside), ("burst", &self.burst)] {
             burst.as_ref().map_or(Ok(()), |burst| bursts(out, name, burst))?;
         }
+        self.real_size(out)?;
         write!(out, "result wrong={} failed={}", self.wrong, self.failed)
     }
 }
 
 impl Report {
+    /// A line for each of the first few wrong answers and failures.
+    pub fn examples(&self) -> String {
+        let wrong = self.wrong_examples.iter().map(|wrong| format!("WRONG {wrong}\n"));
+        let failures = self.failure_examples.iter().map(|failure| format!("FAILED {failure}\n"));
+        wrong.take(EXAMPLES_SHOWN).chain(failures.take(EXAMPLES_SHOWN)).collect()
+    }
+
+    fn real_size(&self, out: &mut Formatter) -> fmt::Result {
+        let Some(figures) = &self.real_size else { return Ok(()) };
+        write!(out, "{figures}")?;
+        for (number, burst) in self.burst.iter().flat_map(|bursts| &bursts.each).enumerate() {
+            let (jobs, scaled, rate) = (burst.jobs, burst.scaled_jobs, shown(burst.jobs_per_s));
+            write!(out, "real.burst.{number} count={} p99_ms={} ", jobs.count, jobs.p99_ms)?;
+            writeln!(out, "scaled_p99_ms={} jobs_per_s={rate}", scaled.p99_ms)?;
+        }
+        writeln!(out, "real.lands {}", self.lands.all)
+    }
+
     fn costs(&self, out: &mut Formatter) -> fmt::Result {
-        for (name, role) in &self.roles {
+        for (name, role) in self.roles.iter().filter(|(name, _)| *name != "wire") {
             write!(out, "role.{name} cpu_s={}", shown(role.cpu_s))?;
             let figures = [
                 ("ms_per_land", role.cpu_ms_per_land),

@@ -8,7 +8,7 @@ use super::latency::{Latency, Millis, Took};
 use super::{ratio, rounded};
 use crate::check::{Findings, Run, Warmth};
 use crate::record::{Answer, JobRead, LandRecord};
-use crate::trace::{Job, Land};
+use crate::trace::{Job, Land, size_allowance};
 
 const SMALL_LAND_BYTES_MAX: u64 = 100_000;
 const HUGE_LAND_BYTES_MIN: u64 = 16 << 20;
@@ -95,6 +95,11 @@ pub struct TimedJob<'a> {
 impl TimedJob<'_> {
     pub fn took(&self) -> Took {
         self.read.ok().map(JobRead::took_us)
+    }
+
+    /// The time that the job would have taken with at most 60,000 files, if time grew with size.
+    pub fn scaled_took(&self) -> Took {
+        self.read.ok().map(|read| (read.took_us() as f64 / size_allowance(read.found.files)) as u64)
     }
 
     pub fn is_scattered(&self) -> bool {

@@ -50,7 +50,7 @@ fn files_from_earlier_runs_count_among_the_bytes_that_a_machine_lacked() {
     let file = Some((Mode::File, SIZE, content(1).hash()));
     let inherited = vec![Inherited { path: "a".into(), file, compressed_bytes: 1234 }];
     record.audit = Some(Audit { start: 1, head: 1, inherited, ..Audit::default() });
-    trace.jobs.push(Job { at_ms: 0, job: 0, machine: 0, after: None, paths: vec!["a".into()] });
+    trace.jobs.push(Job { paths: vec!["a".into()], ..Job::default() });
     let outcome = Ok(JobRead { seq: 1, checkout_us: 9_000, ..JobRead::default() });
     record.jobs.push(JobRecord { job: 0, due_us: 0, target: Target::At(1), outcome });
     let report = Report::new(&trace, &[record], &[], Start::default(), None).unwrap();
@@ -98,7 +98,7 @@ impl Story {
         record.audit = Some(Audit { head: 4, read_at_us: u64::MAX, log, ..Audit::default() });
 
         let paths = ["a/", "a/x", "b", "absent"].map(String::from).into();
-        trace.jobs.push(Job { at_ms: 4_000, job: 0, machine: 0, after: Some("c4".into()), paths });
+        trace.jobs.push(Job { at_ms: 4_000, after: Some("c4".into()), paths, ..Job::default() });
         let outcome = Ok(JobRead { seq: 3, checkout_us: 9_000, ..JobRead::default() });
         record.jobs.push(JobRecord {
             job: 0,

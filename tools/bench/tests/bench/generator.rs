@@ -5,7 +5,7 @@ use std::process::Command;
 
 use clap::ValueEnum;
 use trunkline_bench::content::{Content, INCOMPRESSIBLE_BYTES};
-use trunkline_bench::generate::{Generated, Manifest, Name, Options, Workload, write_repo};
+use trunkline_bench::generate::{Generated, Layout, Manifest, Name, Options, Workload, write_repo};
 use trunkline_bench::trace::{Job, Land, Trace};
 
 fn generate(name: Name, options: Options, seed: u64) -> Generated {
@@ -64,6 +64,41 @@ fn content_compresses_like_source_and_no_better() {
     assert!(packed_bytes(&large.bytes(), 9) >= large.size as f64);
     let target = Content { size: 200, seed: 1, printable: true }.bytes();
     assert!(target.len() == 200 && target.iter().all(u8::is_ascii_graphic));
+}
+
+#[test]
+fn lifelike_neighbours_resemble_each_other_as_source_code_does() {
+    let layout = Layout::lifelike(20_000, 3);
+    let files: Vec<_> = (0..1_500).map(|index| layout.file(index).content.bytes()).collect();
+    let together = files.concat();
+    let one_by_one: f64 = files.iter().map(|file| packed_bytes(file, 7)).sum();
+    let in_blocks: f64 = together.chunks(1 << 20).map(|block| packed_bytes(block, 7)).sum();
+    let (ratio, saved) = (together.len() as f64 / one_by_one, 1.0 - in_blocks / one_by_one);
+    assert!((3.0..=4.0).contains(&ratio), "a file alone compresses {ratio} times");
+    assert!((0.25..=0.37).contains(&saved), "compressing neighbours together saves {saved}");
+    let paths: HashSet<_> = (0..layout.files()).map(|index| layout.file(index).path).collect();
+    assert_eq!(paths.len(), 20_000);
+}
+
+#[test]
+fn halyard_replaces_one_machine_in_five_and_reads_older_numbers() {
+    let options = Options {
+        files: Some(20_000),
+        job_files: Some(400),
+        past_jobs: Some(20),
+        ..Options::default()
+    };
+    let Generated { trace, manifest, .. } = generate(Name::Halyard, options, 4);
+    let (warm_up, scored): (Vec<_>, Vec<_>) =
+        trace.jobs.iter().partition(|job| job.at_ms < manifest.warm_up_ms);
+    let machines = |jobs: &[&Job]| BTreeSet::from_iter(jobs.iter().map(|job| job.machine));
+    assert_eq!(machines(&warm_up).len(), 4);
+    assert_eq!(machines(&scored).len(), 4 + 5);
+    let (bursts, background): (Vec<&Job>, Vec<&Job>) =
+        scored.iter().partition(|job| job.after.is_some());
+    assert_eq!(bursts.len(), 5 * 50);
+    let old = background.iter().filter(|job| job.at.is_some()).count();
+    assert_near(old as f64 / background.len() as f64, 1.0 / 3.0, 0.25);
 }
 
 #[test]
@@ -213,6 +248,8 @@ fn every_workload_survives_its_file_and_follows_its_seed() {
             files: Some(20_000),
             scale: Some(0.01),
             seconds: Some(0.5),
+            job_files: name.is_real_size().then_some(400),
+            past_jobs: Some(20),
             ..Options::default()
         };
         let trace = generate(name, small(), 5).trace;

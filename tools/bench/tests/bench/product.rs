@@ -52,6 +52,38 @@ fn assert_all_played_and_right(report: &Path) -> Value {
 }
 
 #[test]
+fn runs_share_a_prepared_cluster_and_leave_it_unchanged() {
+    let mut probe = Command::new("unshare");
+    if !probe.args(["--net", "--mount", "true"]).status().is_ok_and(|status| status.success()) {
+        assert!(std::env::var_os("CI").is_none(), "this test needs root and namespaces");
+        return;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    bench(dir.path(), "prepare prepared --files 2000 --replicas 1 --seed 1");
+    let listing = || {
+        let mut find = Command::new("find");
+        find.arg(dir.path().join("prepared")).args(["-printf", "%p %s %T@\n"]);
+        succeed(find.output().unwrap())
+    };
+    let before = listing();
+    let common = "--prepared prepared --work-dir work --job-files 300 --seed 1";
+    let cost = start(BENCH, dir.path(), &format!("job-cost {common} --held 65 --kinds graphs"));
+    let dense = format!(
+        "run dense {common} --bursts 1 --burst-jobs 4 --past-jobs 14 --seconds 2 --writers 5 \
+         --report report.json"
+    );
+    let summary = bench(dir.path(), &dense);
+    let cost = succeed(cost.wait_with_output().unwrap());
+    assert!(summary.ends_with("result wrong=0 failed=0\n"), "{summary}");
+    assert!(cost.starts_with("graphs.65.x1 ") && cost.ends_with("wrong=0 failed=0\n"), "{cost}");
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(dir.path().join("report.json")).unwrap()).unwrap();
+    assert_eq!(report["real_size"]["groups"][0]["measured"]["count"], 4);
+    assert!(report["real_size"]["per_job"]["regional_mb"].as_f64() > Some(0.0), "{report:#}");
+    assert_eq!(listing(), before);
+}
+
+#[test]
 fn smoke_runs_with_no_wrong_answer_and_a_full_report() {
     let dir = tempfile::tempdir().unwrap();
     let summary = bench(dir.path(), "run smoke --seed 1 --report report.json");

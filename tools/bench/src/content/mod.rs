@@ -1,8 +1,11 @@
 //! File contents, made from a size and a seed alone.
 //!
-//! Below 1 MiB a file is text that compresses 3 to 4 times, as source code does: fresh letters
-//! alternate with copies of the file's own recent past. Files share nothing with each other, so no
-//! dictionary or batching does better. From 1 MiB up a file is random bytes.
+//! Below 1 MiB a file is text that compresses 3 to 4 times, as source code does. With a plain seed,
+//! fresh letters alternate with copies of the file's own recent past, and files share nothing with
+//! each other. The seeds of [`source_code`] give text that also resembles its neighbours. From 1 MiB
+//! up a file is random bytes.
+
+pub(crate) mod source_code;
 
 use std::io::{self, Read};
 
@@ -45,6 +48,9 @@ impl Content {
             left -= length as u64;
             (length > 0).then(|| match (self.printable, self.is_text()) {
                 (true, _) => (0..length).map(|_| LETTERS[random.below(26)]).collect(),
+                (false, true) if source_code::is_selected_by(self.seed) => {
+                    source_code::text(self.seed, &mut random, length)
+                }
                 (false, true) => text(&mut random, length),
                 (false, false) => noise(&mut random, length),
             })

@@ -1,0 +1,36 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use trunkline_bench::cluster::Trunkline;
+use trunkline_bench::generate::Repository;
+use trunkline_bench::prepared::Prepared;
+
+use super::{new_seed, progress};
+
+/// Generates and imports the repository of the real-size workloads once, for `run --prepared`
+#[derive(clap::Args)]
+pub struct Args {
+    /// A new folder. 3 million files need about 26 GB
+    dir: PathBuf,
+    /// Files in the repository
+    #[arg(long, default_value_t = 3_000_000)]
+    files: usize,
+    /// Replicas. Each takes 3 GB for 3 million files
+    #[arg(long, default_value_t = 3)]
+    replicas: u16,
+    /// Decides all of the data [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    #[command(flatten)]
+    trunkline: Trunkline,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let repository = Repository { files: self.files, seed: self.seed.unwrap_or_else(new_seed) };
+        progress(format!("preparing {} files from seed {}", repository.files, repository.seed));
+        Prepared::create(&self.dir, repository, self.replicas, self.trunkline, progress).await?;
+        progress("prepared");
+        Ok(())
+    }
+}
