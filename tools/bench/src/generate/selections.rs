@@ -8,10 +8,10 @@ use super::layout::{Layout, project_folder};
 use crate::random::Random;
 
 /// The Zipf exponent of how early a job takes a project.
-const PROJECT_POPULARITY: f64 = 2.1;
+const PROJECT_POPULARITY: f64 = 2.3;
 /// A folder without subfolders can be one target if it has at most this many files.
-const TARGET_FILES_MAX: usize = 24;
-const WHOLE_FOLDER_SHARE: f64 = 0.9;
+const TARGET_FILES_MAX: usize = 32;
+const WHOLE_FOLDER_SHARE: f64 = 0.95;
 /// The least and the most of a project that a build graph takes.
 const REACH: (f64, f64) = (0.45, 0.95);
 /// How much two build graphs disagree about how much a target is needed.
@@ -164,7 +164,6 @@ mod tests {
         };
         let (one, five, graph) =
             (shared_with(1), shared_with(5), entries_for_each_file(Kind::Graph));
-        eprintln!("XX {one} {five} {graph}");
         assert!((0.36..0.71).contains(&one), "{one}");
         assert!((0.76..0.97).contains(&five), "{five}");
         assert!((0.45..0.55).contains(&graph), "{graph}");

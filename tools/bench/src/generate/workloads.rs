@@ -108,6 +108,9 @@ pub struct Options {
     /// Put all CI machines in region 1. With --scale 0.3337, `burst` is then one region at full size
     #[arg(long)]
     pub one_region: bool,
+    /// The share of machines that are new at each burst
+    #[arg(long)]
+    pub replaced: Option<f64>,
     /// Bursts of jobs
     #[arg(long)]
     pub bursts: Option<usize>,
@@ -274,8 +277,10 @@ impl Workload {
         ensure!(fleet.job_files <= most, "--job-files must be at most {most} for so few --files");
         let is_share = |share: f64| (0.0..=1.0).contains(&share);
         ensure!(
-            is_share(fleet.scattered_share) && is_share(fleet.held_share),
-            "--scattered and --held are shares from 0 to 1"
+            [fleet.scattered_share, fleet.held_share, fleet.replaced_share]
+                .into_iter()
+                .all(is_share),
+            "--scattered, --held and --replaced are shares from 0 to 1"
         );
         let has_other_data = options.small_files || options.big_file_bytes.is_some();
         ensure!(
@@ -476,6 +481,7 @@ impl Workload {
         self.writers = options.writers.unwrap_or(scaled(self.writers));
         self.base_lag_mean = options.base_lag.unwrap_or(self.base_lag_mean);
         fleet.machines = options.machines.unwrap_or(scaled(fleet.machines));
+        fleet.replaced_share = options.replaced.unwrap_or(fleet.replaced_share);
         fleet.in_one_region |= options.one_region;
         fleet.background_per_s = match fleet.background_per_s * scale {
             rate if rate > 1.0 => rate.round(),
