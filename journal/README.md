@@ -24,6 +24,9 @@ section "What holds today", and leave the rest.
 | [112](112-times-and-numbers-in-a-mount.md) | A mount keeps the times of changed files in a journal, and derives inode numbers from names |
 | [113](113-mapped-writes-in-a-mount.md) | `syncfs` tells a mount which files have been written through memory maps |
 | [128](128-confirmed-revocations.md) | `token revoke` waits until every node has confirmed |
+| 132 | [Generated files that resemble their neighbours](132-generated-source-code.md) |
+| 133 | [Jobs of the real size, and machines that are warm in a minute](133-warm-machines-and-real-jobs.md) |
+| 134 | [One import of 3 million files for many runs](134-one-import-for-many-runs.md) |
 
 ## Landing
 
