@@ -28,6 +28,9 @@ Only the last option was built. The others fail by argument.
   It is derived before it is recorded, or any writer could make all readers wait by pushing one commit behind a flood. The price is that a push still waits for a gateway that is behind.
 - **A first clone would have got an ancient commit** after 3 s of a long history. A repository without a row waits for the head. That rule also covers the upgrade, since 0.1.0 recorded nothing.
 - **Git has no place for a message in a list of refs,** and a client that has the offered commit asks for no pack. So the gateway lists a branch whose name says how far behind it is.
+- **That branch was not enough.** The independent check ran `git fetch URL main` in a clone that had the offered commit, and got exit 0 at land 277 of 421 without a word. Such a request now needs a commit that
+  was never offered, so that a pack carries the warning. In a flood that takes milliseconds. While a gateway hashes one huge land, such a fetch still waits, as does any fetch in protocol version 0.
+  A redirect, for which Git prints a warning, was not tried, because it would have to come before the caller has shown a token.
 - **A request's work ends with the request.** A folder whose land takes longer than 3 s to hash would never have advanced, so the background takes over two such folders at a time.
 
 ## The cost

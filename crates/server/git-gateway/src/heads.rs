@@ -36,11 +36,22 @@ pub(crate) struct Lag {
     pub(crate) head: Seq,
 }
 
+/// How a client can learn that its head is late. Git shows no message with a list of refs, and asks for
+/// nothing more if it has the offered commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LagNotice {
+    /// The client lists all branches, and so names a new one. Or it takes no head from this request.
+    InBranch,
+    /// Only a message with a pack reaches the client. So a late head must be a commit that no client
+    /// has yet.
+    InPack,
+}
+
 impl Lag {
-    /// Git shows no message with a list of refs, and asks for nothing more if it has the offered
-    /// commit. But it does name a new branch.
+    pub(crate) const BRANCH_PREFIX: &str = "refs/heads/gateway-is-behind/";
+
     pub(crate) fn branch(self) -> String {
-        format!("refs/heads/gateway-is-behind/at-land-{}-of-{}", self.through, self.head)
+        format!("{}at-land-{}-of-{}", Self::BRANCH_PREFIX, self.through, self.head)
     }
 
     pub(crate) fn warning(self) -> String {
@@ -59,12 +70,18 @@ impl GitGateway {
         payer: &Payer,
         name: &RepositoryName,
         caller: &Caller,
+        notice: LagNotice,
     ) -> Result<OfferedHead> {
-        let (repository, head) = self.open_recent(payer, name, caller).await?;
+        let (repository, head) = self.wait_for_head(payer, name, caller, notice).await?;
         let (through, tip) = repository.through_and_tip();
         self.record_offer(&repository, tip.as_ref().map_or(Seq::ZERO, |tip| tip.seq)).await?;
         let lag = (through < head).then_some(Lag { through, head });
         counter!("trunkline_git_late_heads_total").increment(lag.is_some().into());
+        match (&tip, lag) {
+            (Some(tip), Some(lag)) => self.late_heads.insert(tip.id, lag),
+            (Some(tip), None) => drop(self.late_heads.remove(&tip.id)),
+            (None, _) => {}
+        }
         Ok(OfferedHead { repository, tip, lag })
     }
 
@@ -82,13 +99,24 @@ impl GitGateway {
         self.record_offer(repository, seq).await
     }
 
-    /// Gives a repository and the trunk's confirmed head. If the repository does not reach that head
-    /// soon, it has only every land that was offered before this call, and the caller's own lands.
+    /// A repository that has every commit which the caller can know of.
     pub(crate) async fn open_recent(
         &self,
         payer: &Payer,
         name: &RepositoryName,
         caller: &Caller,
+    ) -> Result<Arc<Repository>> {
+        Ok(self.wait_for_head(payer, name, caller, LagNotice::InBranch).await?.0)
+    }
+
+    /// Gives a repository and the trunk's confirmed head. If the repository does not reach that head
+    /// soon, it has only every land that was offered before this call, and the caller's own lands.
+    async fn wait_for_head(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        caller: &Caller,
+        notice: LagNotice,
     ) -> Result<(Arc<Repository>, Seq)> {
         let head = self.trunk.confirmed_head(&payer.client).await?;
         let repository = self.open(payer, name).await?;
@@ -101,6 +129,9 @@ impl GitGateway {
             let known = offered.max(repository.through());
             let own = newest_own_land(payer, name, caller, known, head).await?;
             repository.reach(own.unwrap_or(offered).min(head)).await;
+            if notice == LagNotice::InPack {
+                repository.pass(offered).await;
+            }
             Ok(())
         };
         let either = async {

@@ -41,13 +41,15 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::Budget;
 use trunkline_client::Client;
+use trunkline_git_format::GitId;
 use trunkline_model::{RepoPath, TrunkId};
 use trunkline_protocol::{Caller, Result};
 use trunkline_repo::RequestContext;
 
+use crate::heads::Lag;
 use crate::limits::{
-    CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, OVERDUE_FOLDERS_MAX, REPOSITORIES_OPEN_MAX,
-    UPSTREAM_RETRY_FOR,
+    CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, LATE_HEADS_MAX, OVERDUE_FOLDERS_MAX,
+    REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
 };
 use crate::repository::{OverdueFolder, Repository, RepositoryName};
 use crate::store::{Store, is_disk_full};
@@ -73,6 +75,8 @@ pub struct GitGateway {
     /// Each folder in this queue holds one of `overdue_places`, which bounds the queue.
     overdue_folders: mpsc::UnboundedSender<OverdueFolder>,
     overdue_places: Arc<Semaphore>,
+    /// The commits that were last offered as late heads. A pack for one of them carries a warning.
+    late_heads: Cache<GitId, Lag>,
 }
 
 /// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
@@ -142,6 +146,7 @@ impl GitGateway {
             trunk_repository: OnceLock::new(),
             trunk_is_used: Notify::new(),
             overdue_folders,
+            late_heads: Cache::new(LATE_HEADS_MAX),
             overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });
         if config.warm || matches!(gateway.store.tip(RepositoryName::Trunk.key()), Ok(Some(_))) {

@@ -317,6 +317,12 @@ impl Repository {
         let _ = self.progress.subscribe().wait_for(|progress| progress.through >= seq).await;
     }
 
+    /// Waits until the newest commit is of a later land than this.
+    pub(crate) async fn pass(&self, seq: Seq) {
+        let is_past = |progress: &Progress| progress.tip.as_ref().is_some_and(|tip| tip.seq > seq);
+        let _ = self.progress.subscribe().wait_for(is_past).await;
+    }
+
     /// Waits until the repository has made no progress for a while.
     async fn stall(&self) {
         let mut progress = self.progress.subscribe();

@@ -60,6 +60,12 @@ fn it_offers_its_newest_commit_and_says_so_but_never_goes_back_or_omits_the_call
         let said = cluster.shell(&fetch).ok();
         assert!(said.contains("gateway-is-behind/at-land-1-of-2"), "{said}");
 
+        // These would see neither a message nor that branch, so they must wait.
+        for git in ["git", "git -c protocol.version=0"] {
+            let fetch = format!("cd {number}; timeout 1 {git} fetch origin main; echo $?");
+            assert_eq!(cluster.shell(&format!("set +e; {fetch}")).ok(), "124\n");
+        }
+
         let main_at = |url: &str| format!("git ls-remote {url}/{name} refs/heads/main | cut -f1");
         let silent_for_now = |url| format!("timeout 1 git ls-remote {url}/{name} || true");
         assert_eq!(cluster.shell(&silent_for_now("$GIT")).ok(), "");

@@ -18,7 +18,7 @@ use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
 use self::history::CommitSelection;
 use self::objects::{PackList, Wants};
-use crate::heads::{Lag, OfferedHead};
+use crate::heads::{Lag, LagNotice, OfferedHead};
 use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
 use crate::{FetchLimits, GitGateway, Payer};
 
@@ -85,7 +85,7 @@ impl GitGateway {
         if *name != RepositoryName::Trunk || is_library(user_agent) {
             return Ok(false);
         }
-        let (repository, _) = self.open_recent(payer, name, caller).await?;
+        let repository = self.open_recent(payer, name, caller).await?;
         Ok(repository.tip().is_some_and(|tip| tip.boundary > 0))
     }
 
@@ -96,7 +96,9 @@ impl GitGateway {
         name: &RepositoryName,
         caller: &Caller,
     ) -> Result<Vec<u8>> {
-        let OfferedHead { repository, tip, lag } = self.offer_head(payer, name, caller).await?;
+        // This version does not tell which branches the client will look at.
+        let OfferedHead { repository, tip, lag } =
+            self.offer_head(payer, name, caller, LagNotice::InPack).await?;
         let names = ["HEAD".into(), MAIN_BRANCH.into()].into_iter().chain(lag.map(Lag::branch));
         let refs = names.filter_map(|name| Some((tip.as_ref()?.id, name)));
         let mut out = Vec::new();
@@ -115,11 +117,13 @@ impl GitGateway {
         caller: &Caller,
         request: ListRefs,
     ) -> Result<Vec<u8>> {
-        let OfferedHead { tip, lag, .. } = self.offer_head(payer, name, caller).await?;
-        let mut out = Vec::new();
         let is_wanted = |name: &str| {
             request.prefixes.is_empty() || request.prefixes.iter().any(|it| name.starts_with(it))
         };
+        let notice =
+            if is_wanted(Lag::BRANCH_PREFIX) { LagNotice::InBranch } else { LagNotice::InPack };
+        let OfferedHead { tip, lag, .. } = self.offer_head(payer, name, caller, notice).await?;
+        let mut out = Vec::new();
         let id = tip.as_ref().map_or("unborn".to_owned(), |tip| tip.id.to_string());
         if is_wanted("HEAD") && (tip.is_some() || request.shows_unborn) {
             let target = request.shows_symrefs.then(|| format!(" symref-target:{MAIN_BRANCH}"));
@@ -156,8 +160,8 @@ impl GitGateway {
             answer => answer?,
         };
         let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
-        if pack.is_some() && has_side_band && repository.is_overdue() {
-            let lag = Lag { through: repository.through(), head: self.trunk.head() };
+        let lag = request.wants.iter().find_map(|id| self.late_heads.get(id));
+        if let Some(lag) = lag.filter(|_| pack.is_some() && has_side_band) {
             put_band(&mut opening, Band::Message, lag.warning().as_bytes());
         }
         let pack = pack.map(|list| send::pack(repository, payer.clone(), list, has_side_band));

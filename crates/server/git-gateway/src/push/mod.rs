@@ -53,7 +53,7 @@ impl GitGateway {
                 "this token may only read; ask for one with the role land",
             ));
         }
-        let (repository, _) = self.open_recent(payer, name, caller).await?;
+        let repository = self.open_recent(payer, name, caller).await?;
         let token_name = caller.grant.name.clone();
         let list = move || {
             let mut ids =
@@ -89,7 +89,7 @@ impl GitGateway {
             // A push that lands must wait for its own commit anyway. If it waits first, a push that
             // runs out of time has landed nothing.
             let repository = match is_for_review {
-                true => self.open_recent(payer, name, caller).await?.0,
+                true => self.open_recent(payer, name, caller).await?,
                 false => self.open_current(payer, name).await?,
             };
             let (budget, pack, pushed_to) =
