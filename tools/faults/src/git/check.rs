@@ -19,7 +19,8 @@ pub enum Promise {
     Durable,
     /// An edit that was only ever refused does not land, and a refusal names a real conflict.
     Verdicts,
-    /// A head is in the final history, and covers every earlier head and every acknowledged land.
+    /// A head is in the final history, and covers every earlier head and every acknowledged land. If
+    /// its client was told that it is late, it covers the earlier heads and pushes of its repository.
     Head,
     /// Each gateway has one commit for each land, with that land's files, under the same id.
     SameHistory,
@@ -209,32 +210,43 @@ fn check_heads(
     let numbers: HashMap<&str, u64> = numbers.collect();
     let mut own_lands = Vec::from_iter(numbers.values().copied());
     own_lands.sort_unstable();
-    // `floors` holds when some client learned of a trunk number.
-    let (mut floors, mut heads) = (Vec::new(), Vec::<(Span, u64)>::new());
+    // `floors` holds when some client learned of a trunk number, and whether that binds a late head.
+    let (mut floors, mut heads) = (Vec::new(), Vec::<(Span, u64, bool)>::new());
     for event in events {
         match event {
             Event::Sent { span, outcome: Outcome::Landed(seq), .. } => {
-                floors.push((span.done_us, *seq))
+                floors.push((span.done_us, *seq, false))
             }
-            Event::Head { span, repository: own, id } if own == repository => {
-                findings.count("heads from clones and pulls");
+            Event::Pushed { span, repository: own, seq } if own == repository => {
+                floors.push((span.done_us, *seq, true))
+            }
+            Event::Head { span, repository: own, id }
+            | Event::LateHead { span, repository: own, id }
+                if own == repository =>
+            {
+                let is_late = matches!(event, Event::LateHead { .. });
+                findings.count(if is_late { "late heads" } else { "heads from clones and pulls" });
                 let seq = numbers.get(&**id).copied();
                 findings.expect(seq.is_some(), Promise::Head, || {
                     format!("the head {id} is not in the final history of {repository:?}")
                 });
-                floors.extend(seq.map(|seq| (span.done_us, seq)));
-                heads.extend(seq.map(|seq| (*span, seq)));
+                floors.extend(seq.map(|seq| (span.done_us, seq, true)));
+                heads.extend(seq.map(|seq| (*span, seq, is_late)));
             }
             _ => {}
         }
     }
     floors.sort_unstable();
-    heads.sort_unstable_by_key(|(span, _)| span.sent_us);
-    let (mut floors, mut floor) = (floors.into_iter().peekable(), 0);
-    for (span, seq) in heads {
-        while let Some((_, known)) = floors.next_if(|(done_us, _)| *done_us < span.sent_us) {
-            floor = floor.max(known);
+    heads.sort_unstable_by_key(|(span, ..)| span.sent_us);
+    let (mut floors, mut acknowledged, mut offered) = (floors.into_iter().peekable(), 0, 0);
+    for (span, seq, is_late) in heads {
+        while let Some((_, known, binds_all)) =
+            floors.next_if(|(done_us, ..)| *done_us < span.sent_us)
+        {
+            acknowledged = acknowledged.max(known);
+            offered = if binds_all { offered.max(known) } else { offered };
         }
+        let floor = if is_late { offered } else { acknowledged };
         let next = own_lands.get(own_lands.partition_point(|own| *own <= seq));
         findings.expect(next.is_none_or(|next| *next > floor), Promise::Head, || {
             format!("{repository:?} ended at land {seq} at {span:?}, after land {floor} was known")

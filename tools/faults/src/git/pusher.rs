@@ -95,10 +95,11 @@ impl<'a> Pusher<'a> {
             _ => &[],
         };
         let clone = [&["clone", "-q", "--template=", &url, "."], flags].concat();
-        if !self.git.run(gateway, &clone).await?.is_ok {
+        let output = self.git.run(gateway, &clone).await?;
+        if !output.is_ok {
             return Ok(false);
         }
-        self.record_head(sent_us).await?;
+        self.record_head(sent_us, &output).await?;
         // A rebase then puts the local lines after the lines that others have appended.
         fs::create_dir_all(self.git.folder.join(".git/info"))?;
         fs::write(self.git.folder.join(".git/info/attributes"), "* merge=union\n")?;
@@ -106,10 +107,16 @@ impl<'a> Pusher<'a> {
         Ok(!flags.contains(&"--sparse") || self.git.run(gateway, &widen).await?.is_ok)
     }
 
-    async fn record_head(&mut self, sent_us: u64) -> Result<()> {
+    async fn record_head(&mut self, sent_us: u64, output: &Output) -> Result<()> {
         let (span, gateway) = (self.clients.since(sent_us), self.gateway());
         let id = self.git.expect(gateway, &["rev-parse", "origin/main"]).await?.trim().to_owned();
-        self.clients.add(Event::Head { span, repository: self.repository.into(), id });
+        let notices = self.git.folder.join(".git/refs/remotes/origin/gateway-is-behind");
+        let is_late = fs::remove_dir_all(notices).is_ok() || output.stderr.contains("is behind");
+        let repository = self.repository.into();
+        self.clients.add(match is_late {
+            true => Event::LateHead { span, repository, id },
+            false => Event::Head { span, repository, id },
+        });
         Ok(())
     }
 
@@ -151,6 +158,9 @@ impl<'a> Pusher<'a> {
                 Outcome::Unknown("killed".into())
             }
         };
+        if let Outcome::Landed(seq) = outcome {
+            self.clients.add(Event::Pushed { span, repository: self.repository.into(), seq });
+        }
         let edits = self.chain.clone();
         self.clients.add(Event::Sent { span, by_git: true, edits, outcome: outcome.clone() });
         Ok(outcome)
@@ -178,7 +188,7 @@ impl<'a> Pusher<'a> {
         let (gateway, sent_us) = (self.gateway(), self.clients.now_us());
         let output = self.git.run(gateway, &["pull", "-q", "--rebase"]).await?;
         if output.is_ok {
-            self.record_head(sent_us).await?;
+            self.record_head(sent_us, &output).await?;
             let local = ["log", "--reverse", "--format=%s", "origin/main..HEAD"];
             self.chain = self.git.expect(gateway, &local).await?.lines().map(Into::into).collect();
         } else if output.stderr.contains("promisor") {

@@ -64,6 +64,10 @@ pub enum Event {
     Sent { span: Span, by_git: bool, edits: Vec<String>, outcome: Outcome },
     /// A clone or a pull got this head.
     Head { span: Span, repository: String, id: String },
+    /// A clone or a pull got this head, and was told that the gateway is behind.
+    LateHead { span: Span, repository: String, id: String },
+    /// Git was told that its push to this repository has landed with this number.
+    Pushed { span: Span, repository: String, seq: u64 },
     /// A fault began.
     Fault { at_us: u64, name: String },
     /// A client or a node did not recover, or a command failed without a reason.

@@ -21,6 +21,10 @@ fn head(sent_us: u64, id: &str) -> Event {
     Event::Head { span: span(sent_us), repository: "app".into(), id: id.into() }
 }
 
+fn late_head(sent_us: u64, id: &str) -> Event {
+    Event::LateHead { span: span(sent_us), repository: "app".into(), id: id.into() }
+}
+
 /// Each land is an edit's name, the file to which it appends, and that file's text afterwards.
 type Land = (&'static str, &'static str, &'static str);
 
@@ -92,6 +96,7 @@ fn a_wrong_answer_is_found() {
         // The first head lacks an acknowledged push, and the second is older than an earlier head.
         (head(46, "id-a"), Promise::Head),
         (head(90, "id-b"), Promise::Head),
+        (late_head(90, "id-b"), Promise::Head),
         (head(90, "id-withdrawn"), Promise::Head),
         (history("git-2", &LANDS, "other-"), Promise::SameHistory),
         (history("git-2", &[LANDS[0], LANDS[1], ("d", "app/g", "")], "id-"), Promise::SameHistory),
