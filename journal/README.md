@@ -27,6 +27,8 @@ section "What holds today", and leave the rest.
 | 132 | [Generated files that resemble their neighbours](132-generated-source-code.md) |
 | 133 | [Jobs of the real size, and machines that are warm in a minute](133-warm-machines-and-real-jobs.md) |
 | 134 | [One import of 3 million files for many runs](134-one-import-for-many-runs.md) |
+| 107 | [A move across an ignore rule is refused, not guessed](107-moves-across-ignore-rules.md) |
+| 108 | [Working copies convert nothing, and refuse what Git would convert](108-attributes.md) |
 
 ## Landing
 

@@ -27,6 +27,15 @@ Bugs with one cause share a file.
 - [A push with a lease is always stale (open)](git-push-with-a-lease-is-always-stale.md)
 - [Pacing writers for the Git gateways raced with the log, and refused stacks for ever](git-pacing-for-gateways-raced.md)
 - [A node that was cut off served a token after `token revoke` had returned](read-cut-off-node-serves-a-revoked-token-for-a-minute.md)
+- [A move across an ignore rule lost a tracked file, or landed an ignored one](wc-moved-folder-loses-its-tracked-ignored-files.md)
+- [`revert` destroyed the only copy of new and edited files](wc-revert-deletes-a-new-file-without-a-copy.md)
+- [Working copies never read `.gitattributes`](wc-attributes-were-never-read.md)
+- [A pulled file had the time and the group of its staging](wc-pulled-files-kept-what-staging-gave-them.md)
+- [`land -m` with nothing to land reported the previous land](wc-land-of-nothing-gives-the-previous-number.md)
+- [The hints for a stack led to discarding the fix to its lower draft](wc-hints-for-a-stack-discard-the-fix.md)
+- [Two hints for conflicts did not work](wc-hints-for-conflicts-stop-short.md)
+- [CRLF, a byte-order mark and `~` in typed files were taken literally](use-typed-files-were-taken-literally.md)
+
 ## Found by testing commit a0f6f1e from outside
 
 Each bug has a file of its own, which says how it showed, its cause, its fix, its test and what the fix costs. A *case* is the script that first showed

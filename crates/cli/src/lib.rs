@@ -20,6 +20,7 @@ mod help;
 mod render;
 mod settings;
 mod signals;
+mod typed_text;
 mod ui;
 mod working_copy;
 

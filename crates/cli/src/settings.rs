@@ -146,7 +146,8 @@ impl Settings {
 }
 
 impl SettingsFile {
-    /// `None` if there is no such file. Relative paths in it start at its folder.
+    /// `None` if there is no such file. Relative paths in it start at its folder, and `~` is the
+    /// home folder.
     pub(crate) fn read(path: &Path) -> Result<Option<Self>> {
         let unusable = |cause: &dyn std::fmt::Display| {
             CommandError::usage(format!("cannot use the settings in {}: {cause}", path.display()))
@@ -159,7 +160,13 @@ impl SettingsFile {
         };
         let mut file: SettingsFile = toml::from_str(&text).map_err(|e| unusable(&e.message()))?;
         for named in [&mut file.cache_dir, &mut file.daemon, &mut file.ca].into_iter().flatten() {
-            *named = path.parent().unwrap_or(path).join(&named);
+            *named = match named.strip_prefix("~") {
+                Ok(rest) => {
+                    let unknown = || unusable(&"a path starts with `~`, but HOME is not set");
+                    env::home_dir().ok_or_else(unknown)?.join(rest)
+                }
+                Err(_) => path.parent().unwrap_or(path).join(&named),
+            };
         }
         Ok(Some(file))
     }

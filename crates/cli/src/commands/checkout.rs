@@ -13,6 +13,8 @@ use crate::daemon;
 use crate::error::{CommandError, Result};
 use crate::flags::{AtRevision, repo_path};
 use crate::render::{count, harmless, with_revision};
+use crate::typed_text;
+use crate::working_copy::paths_json;
 
 const WARNINGS_MAX: usize = 10;
 
@@ -35,6 +37,8 @@ pub struct Args {
     #[command(flatten)]
     at: AtRevision,
     /// Also check out the paths in this file, one per line; `-` is standard input
+    ///
+    /// Spaces around a path and empty lines are left out.
     #[arg(long, value_name = "FILE")]
     paths_from: Option<PathBuf>,
     /// How the files are put in place
@@ -80,7 +84,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     if let Some(more @ 1..) = absent.len().checked_sub(WARNINGS_MAX) {
         context.ui.note(format_args!("warning: {more} more paths are left out too"));
     }
-    let body = json!({"files": files, "fetched_bytes": fetched_bytes, "method": method});
+    let mut body = json!({"files": files, "fetched_bytes": fetched_bytes, "method": method});
+    if !absent.is_empty() {
+        body["absent"] = paths_json(&absent);
+    }
     context.ui.result(
         &with_revision(body, revision.trunk_seq(), revision.version()),
         format_args!(
@@ -116,7 +123,11 @@ fn read_paths(list: &Path) -> Result<Vec<RepoPath>> {
         true => io::stdin().read_to_end(&mut text),
         false => fs::File::open(list).and_then(|mut file| file.read_to_end(&mut text)),
     };
-    read.map_err(|cause| CommandError::usage(format!("cannot read {}: {cause}", list.display())))?;
-    let lines = text.split(|&byte| byte == b'\n').filter(|line| !line.is_empty());
+    let unreadable = |cause: &dyn std::fmt::Display| {
+        CommandError::usage(format!("cannot read {}: {cause}", list.display()))
+    };
+    read.map_err(|cause| unreadable(&cause))?;
+    let lines = typed_text::lines(&text).map_err(|cause| unreadable(&cause))?;
+    let lines = lines.map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
     Ok(lines.map(RepoPath::file_or_folder).collect::<Result<_, _>>()?)
 }

@@ -103,8 +103,11 @@ pub fn run(context: &Context, args: Args) -> Result {
             seq.0 + 1 - commit_count as u64
         ),
     };
-    let body =
+    let mut body =
         if args.pull { json!({"seq": seq, "pulls": pull_count}) } else { json!({"seq": seq}) };
+    if commit_count == 0 {
+        body["already_landed"] = json!(true);
+    }
     ui.result(&body, text)
 }
 

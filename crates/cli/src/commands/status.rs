@@ -13,7 +13,10 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::render::named;
 use crate::ui::Ui;
-use crate::working_copy::{CurrentWorkingCopy, commit_json, commit_line, paths_json, stopped_at};
+use crate::working_copy::{
+    CurrentWorkingCopy, commit_json, commit_line, doubtful_move_hints, doubtful_move_line,
+    paths_json, stopped_at,
+};
 
 /// Show your local commits and uncommitted changes
 ///
@@ -31,8 +34,15 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let (ui, current) = (&context.ui, CurrentWorkingCopy::here(context)?);
     let working_copy = current.open_to_read()?;
-    let WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules } =
-        working_copy.status(&current.select_known(&working_copy, &args.paths)?)?;
+    let WorkingCopyStatus {
+        edits,
+        unresolved,
+        resolutions,
+        filled_links,
+        nested,
+        lacks_rules,
+        doubtful_moves,
+    } = working_copy.status(&current.select_known(&working_copy, &args.paths)?)?;
     let (base, revision) = (working_copy.origin().base, working_copy.origin().revision());
     let draft = |commit: &NewChangeset| working_copy.draft_status(commit);
     let displaced = working_copy.displaced();
@@ -44,6 +54,11 @@ pub fn run(context: &Context, args: Args) -> Result {
     if lacks_rules {
         ui.note("warning: a `.gitignore` cannot be fetched, so ignored files may show as added");
     }
+    let shown = current.path_writer()?;
+    for moved in &doubtful_moves {
+        ui.note(format_args!("warning: {}", doubtful_move_line(moved, &shown)));
+    }
+    doubtful_move_hints(&doubtful_moves).into_iter().for_each(|hint| ui.note(hint));
     working_copy.unlock()?;
     let is_cut_short =
         matches!(working_copy.land_status(), LandStatus::Unanswered | LandStatus::Acknowledged(_));
@@ -75,7 +90,6 @@ pub fn run(context: &Context, args: Args) -> Result {
         }
         return ui.json(&body);
     }
-    let shown = current.path_writer()?;
     let is_plain =
         |it: &FileEdit| !unresolved.contains_key(&it.path) && !resolutions.contains(&it.path);
     let edits = Vec::from_iter(edits.into_iter().filter(is_plain));

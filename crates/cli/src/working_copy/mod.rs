@@ -27,7 +27,8 @@ pub use editor::ask_for_message;
 pub use host::NodeHost;
 pub use paths::{locate, select};
 pub use report::{
-    commit_json, commit_line, conflicts, path_text, paths_json, print_patch, stopped_at,
+    commit_json, commit_line, conflicts, doubtful_move_hints, doubtful_move_line, path_text,
+    paths_json, print_patch, stopped_at, take_command,
 };
 
 /// The root of the working copy that holds the current folder, even if that is a mount that has died.
@@ -47,6 +48,11 @@ pub fn mark_conflicts_reported(paths: &[RepoPath]) {
     {
         let _ = trunkline_working_copy::mark_conflicts_reported(root, paths);
     }
+}
+
+/// An absolute path as it would be typed in the current folder.
+pub fn folder_text(folder: &Path) -> String {
+    paths::from_here(folder, current_folder().unwrap_or(Path::new(""))).display().to_string()
 }
 
 /// A working copy whose files can be reached: a mount that had gone has been brought back.
@@ -199,8 +205,7 @@ impl<'a> CurrentWorkingCopy<'a> {
     /// Says where the versions are that commits have had to give up, if there are any.
     pub fn note_displaced(&self, folder: Option<PathBuf>) {
         if let Some(folder) = folder {
-            let folder = paths::from_here(&folder, current_folder().unwrap_or(Path::new("")));
-            let folder = folder.display();
+            let folder = folder_text(&folder);
             self.context
                 .ui
                 .note(format_args!("Versions that have left your commits are kept in {folder}."));

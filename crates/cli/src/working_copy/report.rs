@@ -1,11 +1,13 @@
 //! How local commits, diffs and a working copy's errors look.
 
+use std::collections::BTreeSet;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use console::{Style, style};
 use serde_json::{Value, json};
-use trunkline_model::RepoPath;
+use trunkline_model::{ChangeId, RepoPath};
 use trunkline_protocol::{ErrorCode, NewChangeset};
-use trunkline_working_copy::{Error, UnfinishedPull, short_id};
+use trunkline_working_copy::{DoubtfulMove, Error, NeededConversion, UnfinishedPull, short_id};
 
 use crate::error::{CommandError, Result};
 use crate::render::{count, harmless};
@@ -76,7 +78,8 @@ pub fn conflicts(
     };
     let mut error = listing(message, paths)
         .hint("edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one")
-        .hint("or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)");
+        .hint("or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines")
+        .hint("or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too");
     error.lists_local_conflicts = true;
     if let Some(UnfinishedPull { set_aside, .. }) = pull {
         error = error
@@ -95,6 +98,74 @@ pub fn stopped_at(pull: &UnfinishedPull) -> Option<String> {
     let subject = harmless(pull.commit.as_ref()?.message.lines().next().unwrap_or_default());
     let total = pull.replayed_count + pull.waiting_count;
     Some(format!("commit {} of {total}, \"{subject}\"", pull.replayed_count))
+}
+
+/// The command that takes a draft by its id, which may be any text.
+pub fn take_command(id: &ChangeId) -> String {
+    let id = harmless(id.as_str());
+    let separator = if id.starts_with('-') { "-- " } else { "" };
+    format!("trunkline draft take {separator}{}", shlex::try_quote(&id).unwrap_or_default())
+}
+
+/// Says what is in doubt about a move, with paths as `shown` writes them.
+pub fn doubtful_move_line(moved: &DoubtfulMove, shown: impl Fn(&RepoPath) -> String) -> String {
+    match moved {
+        DoubtfulMove::NowIgnored { from, to } => {
+            format!("{} is gone, and {} is ignored", shown(from), shown(to))
+        }
+        DoubtfulMove::NoLongerIgnored { from, to } => {
+            format!("{} counts as new, but was ignored as {}", shown(to), shown(from))
+        }
+    }
+}
+
+/// How to decide about these moves.
+pub fn doubtful_move_hints(moves: &[DoubtfulMove]) -> BTreeSet<&'static str> {
+    let hint = |moved: &DoubtfulMove| match moved {
+        DoubtfulMove::NowIgnored { .. } => {
+            "keep a moved file with `trunkline track NEW_PATH`, or confirm its deletion with `trunkline commit -m MESSAGE OLD_PATH`"
+        }
+        DoubtfulMove::NoLongerIgnored { .. } => {
+            "name the new file in a `.gitignore`, or confirm it with `trunkline commit -m MESSAGE NEW_PATH`"
+        }
+    };
+    moves.iter().map(hint).collect()
+}
+
+fn unconverted(
+    message: String,
+    files: &[(RepoPath, NeededConversion)],
+    commit: Option<String>,
+) -> CommandError {
+    let line = |(path, conversion): &(RepoPath, NeededConversion)| {
+        format!("{} {}", path_text(path), harmless(&conversion.to_string()))
+    };
+    let hint = |(_, conversion): &(RepoPath, NeededConversion)| match conversion {
+        NeededConversion::Filter(_) => {
+            "commit a filtered file in a Git clone that has the filter, and push it; `trunkline git-url` gives the URL"
+        }
+        NeededConversion::Encoding(_) => "convert the encoding with `iconv -f ENCODING -t UTF-8`",
+        NeededConversion::Ident => r"shorten the ids with `sed -i 's/\$Id:[^$]*\$/$Id$/g' FILE`",
+        NeededConversion::LineEnds => r"convert the line ends with `sed -i 's/\r$//' FILE`",
+    };
+    let hints = BTreeSet::from_iter(files.iter().map(hint));
+    let error =
+        hints.into_iter().fold(with_lines(message, files.iter().map(line)), CommandError::hint);
+    match commit {
+        Some(subject) => error.hint(format!(
+            "they are in your commit \"{}\"; `trunkline drop` turns the newest commit back into edits",
+            harmless(&subject)
+        )),
+        None => error,
+    }
+}
+
+/// An error that has a line for each of some files.
+fn with_lines(message: String, lines: impl ExactSizeIterator<Item = String>) -> CommandError {
+    let left_out = lines.len().saturating_sub(NOTED_PATHS_MAX);
+    let last = (left_out > 0).then(|| format!("and {left_out} more"));
+    let lines = lines.take(NOTED_PATHS_MAX).chain(last).map(|line| format!("\n- {line}"));
+    CommandError::failed(format!("{message}:{}", String::from_iter(lines)))
 }
 
 fn listing(message: impl Into<String>, paths: Vec<RepoPath>) -> CommandError {
@@ -184,6 +255,12 @@ impl From<Error> for CommandError {
                     .hint("if they are not meant to land, remove them or name them in a `.gitignore`")
                     .hint("otherwise commit them by name first: `trunkline commit -m MESSAGE PATH...`");
             }
+            Error::DoubtfulMoves(moves) => {
+                let lines = moves.iter().map(|moved| doubtful_move_line(moved, path_text));
+                let hints = doubtful_move_hints(&moves).into_iter();
+                return hints.fold(with_lines(message, lines), CommandError::hint);
+            }
+            Error::Unconverted { files, commit } => return unconverted(message, &files, commit),
             Error::UnlandedWork(_) => "see it with `trunkline status`; land it, or pass --force",
             Error::HoldsSoleCopies(_) => {
                 "it may exist nowhere else; copy what you need and remove that folder, or pass --force"
@@ -229,11 +306,18 @@ impl From<Error> for CommandError {
                     .hint(format!("to work on the draft, run `trunkline draft take {version}` in a working copy of the trunk"))
                     .hint("`trunkline diff` shows the edits that you have made here");
             }
-            Error::SavedElsewhere(newest) => {
+            Error::SavedElsewhere { newest, above } => {
                 let version = newest.number;
+                let remedy = match above {
+                    Some(id) => format!(
+                        "`{}` puts the drafts above it onto that version",
+                        take_command(&id)
+                    ),
+                    None => format!("`trunkline draft take {version}` continues from it"),
+                };
                 return CommandError::from(trunkline_protocol::Error::new(ErrorCode::Stale, message))
-                    .hint(format!("`trunkline draft diff {version}` shows that version, and `trunkline draft take {version}` continues from it"))
-                    .hint("`trunkline draft save --force` replaces it with yours");
+                    .hint(format!("`trunkline draft diff {version}` shows that version, and {remedy}"))
+                    .hint("if you have unsaved work here, take the draft in another working copy, and copy your edits there");
             }
             Error::UnsavedWork => {
                 "save it with `trunkline draft save`, land it, or take the draft in another working copy"

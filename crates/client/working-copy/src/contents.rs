@@ -271,7 +271,8 @@ impl<'a> ContentStore<'a> {
         self.packed(id)?.unpack().map_err(|_| Error::Damaged(display_path(&self.path(id))))
     }
 
-    fn folder(&self) -> &PathBuf {
+    /// Where the local contents are, until [`Self::clear`] removes all that is there.
+    pub(crate) fn folder(&self) -> &PathBuf {
         self.folder.as_ref().expect("only a working copy's contents are local")
     }
 

@@ -4,7 +4,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
-use trunkline_model::{DraftVersion, InvalidChanges, InvalidPath, RepoPath, Seq, VersionNumber};
+use trunkline_git_format::attributes::NeededConversion;
+use trunkline_model::{
+    ChangeId, DraftVersion, InvalidChanges, InvalidPath, RepoPath, Seq, VersionNumber,
+};
 use trunkline_protocol::NewChangeset;
 
 use crate::limits::{NEW_FILE_BYTES_MAX, RULES_BYTES_MAX};
@@ -73,6 +76,19 @@ pub enum Error {
     /// Committing everything would take very large new files that may be there by accident.
     #[error("these new files are larger than {} MiB", NEW_FILE_BYTES_MAX >> 20)]
     LargeNewFiles(Vec<RepoPath>),
+    /// Committing these moves might delete a tracked file, or land an ignored one.
+    #[error("these files seem to have moved across an ignore rule, so nothing was committed")]
+    DoubtfulMoves(Vec<DoubtfulMove>),
+    /// Git would convert these files before it stored them, and Trunkline stores files as they are.
+    #[error(
+        "`.gitattributes` asks for a conversion of these files, and Trunkline converts nothing"
+    )]
+    Unconverted {
+        /// Each file, with what Git would do to it.
+        files: Vec<(RepoPath, NeededConversion)>,
+        /// The subject of the commit that has these files, unless they are uncommitted.
+        commit: Option<String>,
+    },
     /// A pull was asked for a number that has not landed.
     #[error("there is no land {seq}; the head is {head}")]
     BeyondHead {
@@ -149,8 +165,13 @@ pub enum Error {
     #[error("this working copy shows the draft version {0}, and is only for reading and testing")]
     ShowsDraft(VersionNumber),
     /// Saving would replace a version that this working copy has never held.
-    #[error("{} has saved {} of this draft from another working copy", .0.actor.name, .0.number)]
-    SavedElsewhere(Box<DraftVersion>),
+    #[error("{} has saved {}, which is newer than the version of that draft in your stack", .newest.actor.name, .newest.number)]
+    SavedElsewhere {
+        /// The version that would be replaced.
+        newest: Box<DraftVersion>,
+        /// The highest draft of the stack, if the version belongs to a draft beneath it.
+        above: Option<ChangeId>,
+    },
     /// Taking a draft would lose changes or local commits.
     #[error("this working copy holds work that has neither landed nor been saved as a draft")]
     UnsavedWork,
@@ -266,6 +287,35 @@ pub(crate) fn display_path(path: &Path) -> PathBuf {
     let descriptor = path.ancestors().find(|it| it.parent() == Some(Path::new(DESCRIPTORS)));
     let resolve = |link: &Path| Some(link.read_link().ok()?.join(path.strip_prefix(link).ok()?));
     descriptor.and_then(resolve).unwrap_or_else(|| path.to_owned())
+}
+
+/// A file that seems to have moved across an ignore rule.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DoubtfulMove {
+    /// The tracked file `from` is gone, and the ignored file `to` may be that file.
+    NowIgnored {
+        /// The tracked name.
+        from: RepoPath,
+        /// The ignored name.
+        to: RepoPath,
+    },
+    /// The new file `to` was ignored as `from`, if it has moved along with its folder.
+    NoLongerIgnored {
+        /// The ignored name.
+        from: RepoPath,
+        /// The name that counts as new.
+        to: RepoPath,
+    },
+}
+
+impl DoubtfulMove {
+    /// The path whose change would be committed: a deletion or an addition.
+    pub fn changed_path(&self) -> &RepoPath {
+        match self {
+            DoubtfulMove::NowIgnored { from, .. } => from,
+            DoubtfulMove::NoLongerIgnored { to, .. } => to,
+        }
+    }
 }
 
 /// A pull that met conflicts, and can still be continued or aborted.

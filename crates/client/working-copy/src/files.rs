@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Encode};
 use trunkline_model::{FileChange, FileEntry, Mode, RepoPath};
 
+use crate::error::Result;
 use crate::limits::TEXT_BYTES_MAX;
 
 /// A file's old path, and its new one.
@@ -93,6 +94,12 @@ impl FileList {
     pub(crate) fn has_folder(&self, path: &RepoPath) -> bool {
         self.under(path).first().is_some_and(|(first, _)| first != path)
     }
+}
+
+/// The name that `path` gets when `from`, which is `path` or a folder above it, moves to `to`.
+pub(crate) fn moved_with(path: &RepoPath, from: &RepoPath, to: &RepoPath) -> Result<RepoPath> {
+    let names = Vec::from_iter(to.elements().chain(path.elements().skip(from.elements().count())));
+    Ok(RepoPath::new(names.join(&b'/'))?)
 }
 
 pub(crate) fn can_be_text(file: &FileEntry) -> bool {

@@ -16,8 +16,9 @@
 //! | `working_copy` | The commands: commit, land, save and take drafts, pull, resolve and release |
 //! | `rebase` | Replays commits on a new base |
 //! | `scan`, `merge`, `renames`, `patch` | Compare the working files with a tree, and files with each other |
+//! | `moves` | Finds the moves that cross an ignore rule, and those of submodule links |
 //! | `staging` | The new files of a plan, and the record of which steps were made |
-//! | `checked_files` | The files that a release may remove |
+//! | `checked_files`, `reverted` | The files that a release may remove; those that `revert` has taken away |
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
 //! | `state` | What is stored under `.trunkline`, and its format |
 //! | `contents`, `lock` | File contents that have not landed; the lock that each command holds |
@@ -37,10 +38,12 @@ mod lock;
 mod mapped_writes;
 mod merge;
 mod mount_table;
+mod moves;
 mod parallel;
 mod patch;
 mod rebase;
 mod renames;
+mod reverted;
 mod scan;
 mod staging;
 mod state;
@@ -49,7 +52,7 @@ mod working_copy;
 pub use checked_files::CheckedFiles;
 pub use contents::ContentStore;
 pub use disk::STATE_FOLDER;
-pub use error::{Error, Result, UnfinishedPull};
+pub use error::{DoubtfulMove, Error, Result, UnfinishedPull};
 pub use files::{FileEdit, Rename};
 pub use host::{ChangedPaths, WorkingCopyHost, edits_between};
 pub use limits::TEXT_BYTES_MAX;
@@ -62,9 +65,10 @@ pub use state::{
     LandConditions, LandStatus, Layout, MOUNT_UPPER, Origin, Unsynced, create, has_signpost,
     origin, signpost,
 };
+pub use trunkline_git_format::attributes::NeededConversion;
 pub use working_copy::{
     ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
-    PowerCutRecovery, PullOutcome, SaveOptions, SaveOutcome, WorkingCopy, WorkingCopyStatus,
-    find_root, has_unlanded_work, mark_as_overlay, mark_conflicts_reported, mark_unsynced,
-    mark_untrusted, reattach,
+    PowerCutRecovery, PullOutcome, RevertOutcome, SaveOptions, SaveOutcome, WorkingCopy,
+    WorkingCopyStatus, find_root, has_unlanded_work, mark_as_overlay, mark_conflicts_reported,
+    mark_unsynced, mark_untrusted, reattach,
 };

@@ -3,6 +3,7 @@
 use gix_imara_diff::{Algorithm, InternedInput};
 use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
+use trunkline_git_format::attributes::MergeDriver;
 use trunkline_model::{FileEntry, Mode};
 
 use crate::contents::ContentStore;
@@ -38,14 +39,25 @@ pub(crate) struct Merger<'a> {
 }
 
 impl Merger<'_> {
-    /// Combines what both sides did to the ancestor. `labels` is called only for a conflict.
+    /// Like [`Self::merge_with`], whatever the file's attributes are. This is for comparing changes.
     pub(crate) fn merge(self, versions: Versions, labels: impl Fn() -> Labels) -> Result<Merged> {
+        self.merge_with(versions, || Ok(MergeDriver::Text), labels)
+    }
+
+    /// Combines what both sides did to the ancestor. `driver` is called only if both have changed the
+    /// content, and `labels` only for a conflict.
+    pub(crate) fn merge_with(
+        self,
+        versions: Versions,
+        driver: impl Fn() -> Result<MergeDriver>,
+        labels: impl Fn() -> Labels,
+    ) -> Result<Merged> {
         let Versions { ancestor, ours, theirs } = versions;
         if let Some(file) = changed_side(ancestor, ours, theirs) {
             return Ok(Merged::Clean(file));
         }
         let (Some(our_file), Some(their_file)) = (ours, theirs) else {
-            return self.oppose(ours, theirs, labels);
+            return self.oppose(ours, theirs, driver()?, labels);
         };
         let all = [ancestor, ours, theirs];
         if !all.iter().flatten().all(|file| matches!(file.mode, Mode::File | Mode::Exec)) {
@@ -62,11 +74,16 @@ impl Merger<'_> {
         if let Some(id) = changed_side(old_id, our_id, their_id) {
             return Ok(clean(if id == our_id { our_file } else { their_file }));
         }
+        let overlaps = match driver()? {
+            MergeDriver::Text => text::Conflict::default(),
+            MergeDriver::Union => text::Conflict::ResolveWithUnion,
+            MergeDriver::Manual => return Ok(Merged::Impossible),
+        };
         let Some([old, our, their]) = self.read_texts(all)? else { return Ok(Merged::Impossible) };
         let (mut input, mut merged) = (InternedInput::default(), Vec::new());
         let merge = text::Merge::new(&mut input, &our, &old, &their, Algorithm::Myers);
         let mode = mode.flatten().unwrap_or(our_file.mode);
-        if merge.run(&mut merged, Default::default(), Default::default()) == Resolution::Complete {
+        if merge.run(&mut merged, Default::default(), overlaps) != Resolution::Conflict {
             return self.store(&merged, mode).map(clean);
         }
         let titles = marker_titles(labels());
@@ -80,8 +97,12 @@ impl Merger<'_> {
         self,
         ours: Option<FileEntry>,
         theirs: Option<FileEntry>,
+        driver: MergeDriver,
         labels: impl Fn() -> Labels,
     ) -> Result<Merged> {
+        if driver == MergeDriver::Manual {
+            return Ok(Merged::Impossible);
+        }
         let mode = ours.or(theirs).expect("one side has the file").mode;
         let Some(mut sides) = self.read_texts([ours, theirs])? else {
             return Ok(Merged::Impossible);

@@ -11,12 +11,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use trunkline_git_format::attributes::MergeDriver;
 use trunkline_model::{Change, ChangeId, Changes, FileEntry, Name, RepoPath, Selection, Seq};
 use trunkline_protocol::{NewChangeset, PathRevision};
 
 use crate::disk::DiskEntry;
 use crate::error::{Error, Result};
-use crate::files::{FileEdit, FileList, Rename};
+use crate::files::{FileEdit, FileList, Rename, moved_with};
 use crate::host::WorkingCopyHost;
 use crate::merge::{Labels, Merged, Merger, Versions};
 use crate::state::{Layout, Origin, Rebase, RebasedPath};
@@ -49,9 +50,13 @@ pub(crate) enum UnmergedKind {
     OtherName,
 }
 
+/// Tells how the attributes of the new base want a file to be merged.
+type FindMergeDriver<'a> = dyn Fn(&RepoPath) -> Result<MergeDriver> + 'a;
+
 /// What a rebase needs from its working copy.
 pub(crate) struct Replayer<'a> {
     pub(crate) merger: Merger<'a>,
+    pub(crate) merge_driver: Box<FindMergeDriver<'a>>,
     /// With the new base.
     pub(crate) origin: &'a Origin,
     /// Paths that the trunk is about to write, beyond those that the rebase follows.
@@ -69,8 +74,9 @@ impl Rebase {
         stack: Vec<NewChangeset>,
         old_files: &FileList,
     ) -> Self {
-        let (paths, waiting, set_aside, since_lands, older_files) = Default::default();
-        let mut rebase = Rebase { old_base, paths, waiting, set_aside, since_lands, older_files };
+        let (paths, waiting, set_aside, since_lands, older_files, is_restack) = Default::default();
+        let mut rebase =
+            Rebase { old_base, paths, waiting, set_aside, since_lands, older_files, is_restack };
         for FileEdit { path, old, new } in incoming {
             rebase.include(path, *old, *new);
         }
@@ -380,7 +386,10 @@ impl Replayer<'_> {
                 ([ours, lands], Some(_)) => [ours, format!("renamed to {place} in {lands}")],
                 ([ours, lands], None) => [ours, format!("{from} deleted in {lands}")],
             };
-            return self.merger.oppose(change.file, None, labels).map(Some);
+            return self
+                .merger
+                .oppose(change.file, None, (self.merge_driver)(to)?, labels)
+                .map(Some);
         }
         let versions = Versions { ancestor, ours: change.file, theirs };
         let merged = self.merge(rebase, to, versions, labels)?;
@@ -407,7 +416,9 @@ impl Replayer<'_> {
         let labels = || self.labels(rebase, label, &path);
         let merged = match (moved, change.file) {
             // We have deleted a file that the trunk has renamed, perhaps without changing it.
-            (Some(_), None) => self.merger.oppose(None, theirs, labels)?,
+            (Some(_), None) => {
+                self.merger.oppose(None, theirs, (self.merge_driver)(&path)?, labels)?
+            }
             (_, ours) => {
                 self.merge(rebase, &change.path, Versions { ancestor, ours, theirs }, labels)?
             }
@@ -430,7 +441,8 @@ impl Replayer<'_> {
         let unchanged = rebase.state(&outcome.path).rebased;
         let merge = |ours| {
             let versions = Versions { ancestor: edit.old, ours, theirs: edit.new };
-            self.merger.merge(versions, || self.labels(rebase, label, &outcome.path))
+            let driver = || (self.merge_driver)(&outcome.path);
+            self.merger.merge_with(versions, driver, || self.labels(rebase, label, &outcome.path))
         };
         (outcome.merged, outcome.proposed) = match outcome.merged {
             // The land may have this change in another file, and may be backed out later.
@@ -474,7 +486,7 @@ impl Replayer<'_> {
         labels: impl Fn() -> Labels,
     ) -> Result<Merged> {
         let Versions { ancestor, ours, theirs } = versions;
-        let merged = self.merger.merge(versions, labels)?;
+        let merged = self.merger.merge_with(versions, || (self.merge_driver)(path), labels)?;
         if let Merged::Clean(file) = merged
             && self.is_going_back(rebase)
         {
@@ -490,6 +502,9 @@ impl Replayer<'_> {
 
     /// Names the lands that changed the file. A merge does not fail for want of a label.
     fn labels(&self, rebase: &Rebase, ours: &str, path: &RepoPath) -> Labels {
+        if rebase.is_restack.is_some() {
+            return [ours.to_owned(), "the drafts beneath it".to_owned()];
+        }
         let path = rebase.state(path).trunk_path.as_ref().unwrap_or(path);
         let (host, base) = (self.merger.contents.host, self.origin.base);
         let history = host.history(path, base, LABEL_LANDS_MAX as u32 + 1).unwrap_or_default();
@@ -540,11 +555,6 @@ pub(crate) fn aside_name(
         }
     }
     unreachable!("a folder holds finitely many names")
-}
-
-/// Where `path` is after `from`, which covers it, has been moved to `to`.
-pub(crate) fn moved_with(path: &RepoPath, from: &RepoPath, to: &RepoPath) -> Result<RepoPath> {
-    Ok(RepoPath::new([to.as_bytes(), &path.as_bytes()[from.as_bytes().len()..]].concat())?)
 }
 
 /// The start of a local commit's change id, by which people name the commit. Control characters are

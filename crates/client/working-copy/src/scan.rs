@@ -15,6 +15,7 @@ use crate::files::{FileEdit, FileList};
 use crate::hash_cache::{self, Rechunker};
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
+use crate::moves::moved_links;
 use crate::state::{Layout, State};
 
 /// How the files differ from a tree.
@@ -91,9 +92,14 @@ impl Scan<'_> {
                 self.visit(root.clone(), self.disk.stat(root)?)?;
             }
         }
+        let mut new_empty_folders = Vec::new();
         while let Some(path) = self.folders_left.pop() {
             let Some(folder) = self.disk.folder(&path)? else { continue };
-            for name in folder.names()? {
+            let names = folder.names()?;
+            if names.is_empty() && self.tree.under(&path).is_empty() {
+                new_empty_folders.push(path.clone());
+            }
+            for name in names {
                 let inner = path.join(&name)?;
                 self.visit(inner, folder.stat(&name)?)?;
             }
@@ -109,6 +115,7 @@ impl Scan<'_> {
         }
         let added = |(path, new)| FileEdit { path, old: None, new: Some(new) };
         edits.extend(now.into_iter().map(added));
+        edits.extend(moved_links(&edits, new_empty_folders));
         edits.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         let mut filled_links = Vec::new();
         for link in self.gitlinks {

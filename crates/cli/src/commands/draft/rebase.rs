@@ -4,6 +4,7 @@ use trunkline_protocol::{Draft, DraftAction, ErrorCode};
 use crate::context::Context;
 use crate::drafts::{DraftArg, NamedDraft, actor_text, readiness, what_to_read};
 use crate::error::{CommandError, Result};
+use crate::working_copy::take_command;
 
 /// Merge a draft, and the drafts beneath it, onto the head
 ///
@@ -20,11 +21,11 @@ pub fn run(context: &Context, args: Args) -> Result {
     let named = args.draft.find(context)?;
     let known = named.version();
     refuse_later_save(&named.draft, known)?;
-    let before = named.draft.newest().number;
+    let (before, take) = (named.draft.newest().number, take_command(&named.draft.id));
     let draft = named.update(context, DraftAction::Rebase).map_err(|error| match error.code() {
         Some(ErrorCode::Conflict) => error.hint(format!(
-            "in a working copy, run `trunkline draft take {before}` and `trunkline pull`, resolve \
-             the conflicts, and run `trunkline draft save`"
+            "in a working copy, run `{take}` and `trunkline pull`, resolve the conflicts that \
+             each reports, and run `trunkline draft save`"
         )),
         _ => error,
     })?;

@@ -400,7 +400,7 @@ fn a_draft_is_taken_over_on_another_machine_and_no_save_is_overwritten_unseen() 
     Hint: save it with `trunkline draft save`, land it, or take the draft in another working copy
     [exit 1]
     $ there revert later; there draft take d2; there status; (cd ../there; echo $(find * | sort))
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
     Based on trunk 1, with these commits:
       d1 First
       d2 Second
@@ -415,9 +415,9 @@ fn a_draft_is_taken_over_on_another_machine_and_no_save_is_overwritten_unseen() 
     Saved d1 First
     Saved d3 Second
     $ trunkline draft save
-    Error: admin has saved d3 of this draft from another working copy
+    Error: admin has saved d3, which is newer than the version of that draft in your stack
     Hint: `trunkline draft diff d3` shows that version, and `trunkline draft take d3` continues from it
-    Hint: `trunkline draft save --force` replaces it with yours
+    Hint: if you have unsaved work here, take the draft in another working copy, and copy your edits there
     [exit 3]
     $ trunkline draft take d3; cat dir/b
     Based on trunk 1, with these commits:
@@ -559,7 +559,7 @@ fn every_read_takes_a_draft_and_names_the_paths_that_keep_it_off_a_number() {
     [exit 3]
     $ trunkline draft rebase d2
     Error: the draft no longer fits the trunk: "new/c" lies beneath the file "new"; delete that too
-    Hint: in a working copy, run `trunkline draft take d2` and `trunkline pull`, resolve the conflicts, and run `trunkline draft save`
+    Hint: in a working copy, run `trunkline draft take <id>` and `trunkline pull`, resolve the conflicts that each reports, and run `trunkline draft save`
     [exit 3]
     $ trunkline draft rebase d1; trunkline cat a --at d3 | paste -s
     Rebased d1 onto trunk 3 as d3.
@@ -720,9 +720,9 @@ fn a_submit_without_a_name_lands_only_versions_that_this_working_copy_has_held()
     Saved d2 Upper
     $ trunkline checkout ../bob >/dev/null; bob() (cd ../bob; as bob draft take $1; echo bob > $2; as bob draft save) >/dev/null 2>&1
     $ bob d2 b; trunkline submit
-    Error: bob has saved d3 of this draft from another working copy
+    Error: bob has saved d3, which is newer than the version of that draft in your stack
     Hint: `trunkline draft diff d3` shows that version, and `trunkline draft take d3` continues from it
-    Hint: `trunkline draft save --force` replaces it with yours
+    Hint: if you have unsaved work here, take the draft in another working copy, and copy your edits there
     [exit 3]
     $ trunkline draft save --force; bob d1 a; trunkline draft rebase; trunkline submit --wait
     Saved d1 Lower
@@ -730,9 +730,9 @@ fn a_submit_without_a_name_lands_only_versions_that_this_working_copy_has_held()
     warning: d6 also has the changes of d5, which bob has saved beneath it; read them and `trunkline draft diff d6` and each draft beneath it before you approve or submit it
     Rebased d4 onto trunk 1 as d6.
     The draft needs nothing more; `trunkline submit d6` lands it.
-    Error: bob has saved d5 of this draft from another working copy
-    Hint: `trunkline draft diff d5` shows that version, and `trunkline draft take d5` continues from it
-    Hint: `trunkline draft save --force` replaces it with yours
+    Error: bob has saved d5, which is newer than the version of that draft in your stack
+    Hint: `trunkline draft diff d5` shows that version, and `trunkline draft take <id>` puts the drafts above it onto that version
+    Hint: if you have unsaved work here, take the draft in another working copy, and copy your edits there
     [exit 3]
     $ trunkline draft save --force; elsewhere 'echo c > c' 2>/dev/null; trunkline draft rebase
     Saved d7 Lower

@@ -4,6 +4,7 @@ use rustix::process::Signal;
 use trunkline_client::HeadFloor;
 use trunkline_model::Seq;
 
+use super::interrupted::{killer, was_killed};
 use super::{Kind, elsewhere};
 use crate::harness::{Cluster, Running, wait_until};
 
@@ -78,14 +79,16 @@ fn copies_of_a_lost_land_are_refused_and_keep_their_work_while_others_go_on() {
 
 #[test]
 fn a_lost_land_that_its_working_copy_has_not_moved_past_lands_again() {
+    if !crate::harness::needs::programs(&["strace"]) {
+        return;
+    }
     let cluster = before_a_loss();
     Kind::Plain.make(&cluster, "work");
-    // The land is acknowledged, but `land` cannot read the list of files that it must then move.
     cluster.shell("cd work; echo mine > a; trunkline commit -m Mine").ok();
-    cluster.shell("cp work/.trunkline/base-0 list; : > work/.trunkline/base-0").ok();
-    let cut_short = cluster.run_in("work", "land").to_string();
-    assert!(cut_short.contains("Landed as 2"), "{cut_short}");
-    cluster.shell("cp list work/.trunkline/base-0").ok();
+    // `land` saves its state before it sends, when it is acknowledged, and when it has moved.
+    assert!(was_killed(&cluster, &killer("rename", 3), "land"));
+    assert_eq!(cluster.run("cat a").ok(), "mine\n");
+    assert_eq!(cluster.run_in("work", "status --json").json()["base"], 1);
     let _survivor = lose_later_lands(&cluster);
     cluster
         .shell("trunkline checkout other --at 1; cd other; echo new > b; trunkline land -m New")

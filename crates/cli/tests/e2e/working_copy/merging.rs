@@ -72,7 +72,8 @@ fn markers_stop_everything_until_they_are_gone() {
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       list
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)
+    Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
+    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ xargs < list
@@ -147,7 +148,7 @@ fn deletions_and_binary_files_conflict_too() {
     >>>>>>> theirs (land 2 by admin: Elsewhere)
     ours
     $ rm list; trunkline revert lib/other; echo merged > both; trunkline status
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
     Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:

@@ -1,5 +1,6 @@
 //! Working in checkouts and mounts.
 
+mod attributes;
 mod drafts;
 mod git_habits;
 mod habits;
@@ -12,6 +13,7 @@ mod mapped;
 mod merging;
 mod model;
 mod mount;
+mod moved_folders;
 mod neighbours;
 mod nothing_lost;
 mod plans;
@@ -23,8 +25,10 @@ mod random;
 mod rebasing;
 mod releasing;
 mod renames;
+mod restacking;
 mod restored;
 mod tutorial;
+mod typed_files;
 mod uncommitted;
 mod watching;
 mod workflow;

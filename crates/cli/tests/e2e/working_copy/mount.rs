@@ -342,7 +342,8 @@ fn a_bypassed_folder_shows_the_tracked_files_that_come_into_it() {
     Error: moved to trunk 2, but these files did not merge
       bin~local
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)
+    Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
+    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     bin:1
     bin~local/a:built
@@ -350,7 +351,7 @@ fn a_bypassed_folder_shows_the_tracked_files_that_come_into_it() {
     lib/out/keep:1
     lib/out/sub/gone:1
     $ echo 2 > lib/out/keep; trunkline revert lib/out/keep; cat lib/out/keep
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
     1
     $ echo 3 > lib/out/keep; rm -r lib/out/sub; trunkline land -m Edited; trunkline cat lib/out/keep
     Landed as 3.

@@ -79,7 +79,8 @@ fn the_version_of_an_earlier_commit_is_kept_too() {
       list
     [exit 3]
     $ trunkline revert list; grep -rI first .
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    ./.trunkline/reverted/1/list:first
     ./.trunkline/displaced/2/<id>/list:first
     "#);
 }
@@ -245,10 +246,7 @@ fn the_advice_for_a_conflict_in_an_uncommitted_rename_takes_the_trunks_file() {
     elsewhere(&cluster, "echo theirs >> list");
     let stopped = cluster.run_in("work", "pull");
     assert_eq!(stopped.code(), 3, "{stopped}");
-    assert!(
-        stopped.to_string().contains("revert the old name too, but only if nothing is there"),
-        "{stopped}"
-    );
+    assert!(stopped.to_string().contains("revert that name too"), "{stopped}");
 
     let advice = "trunkline revert list moved; trunkline pull --continue";
     cluster.shell(&format!("set -e; cd work; {advice}; trunkline cat list | cmp - list")).ok();
@@ -264,11 +262,12 @@ fn the_advice_for_a_conflict_in_an_uncommitted_rename_keeps_new_files_at_the_old
     elsewhere(&cluster, "echo theirs >> list");
     let stopped = cluster.run_in("work", "pull");
     assert_eq!(stopped.code(), 3, "{stopped}");
-    assert!(stopped.to_string().contains("only if nothing is there"), "{stopped}");
+    assert!(stopped.to_string().contains("move away whatever is at the old name"), "{stopped}");
 
-    let advice = "trunkline revert moved; test -e list || trunkline revert list";
-    let script =
-        format!("set -e; cd work; {advice}; trunkline pull --continue; grep new list/part");
+    let advice = "trunkline revert moved; mv list aside; trunkline revert list";
+    let script = format!(
+        "set -e; cd work; {advice}; trunkline pull --continue; grep new aside/part; grep theirs list"
+    );
     cluster.shell(&script).ok();
 }
 
@@ -393,7 +392,7 @@ fn an_emptied_commit_takes_an_amend_and_never_lands_empty() {
     $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
     [exit 3]
     $ trunkline revert list; echo top > top; trunkline commit --amend
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
     Amended <id> Top (1 file).
     $ rm top; trunkline commit --amend; trunkline status
     Amended <id> Top (empty).
@@ -454,12 +453,13 @@ fn reverting_a_conflict_and_dropping_a_commit_keep_what_was_committed() {
     $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
     [exit 3]
     $ trunkline revert --all; rm new; trunkline drop
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
     Versions that have left your commits are kept in .trunkline/displaced/2.
     Dropped <id> Ours (1 file). The files are as they were.
     $ grep -rI 'precious\|dear' . | sort
     ./.trunkline/displaced/2/<id>-dropped/new:dear
     ./.trunkline/displaced/2/<id>/list:precious
+    ./.trunkline/reverted/1/list:precious
     ");
 }
 
@@ -583,7 +583,7 @@ fn a_large_file_in_other_chunks_is_not_modified() {
     Not committed:
       modified large
     $ trunkline revert large; trunkline pull; tail -c 5 large
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
     At trunk 2; 1 file changed.
     tail
     ");

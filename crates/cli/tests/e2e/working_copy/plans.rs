@@ -624,3 +624,43 @@ fn a_mount_can_hold_a_symlink_that_looks_like_a_stub() {
     let expected = format!("{target}\n{}\nBased on trunk 3.\nNothing to commit.\n", target.len());
     assert_eq!(printed(&cluster, script), expected);
 }
+
+#[test]
+fn a_pulled_file_is_newer_than_what_was_built_during_the_pull() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > source; echo same > other");
+    elsewhere(&cluster, "echo new > source");
+    // The pauses outlast one tick of the file system's clock.
+    let script = "quietly pull --to 1; touch ../built
+        if ($killer trunkline pull) > /dev/null 2>&1; then exit; fi
+        if grep -q old source; then sleep 0.02; touch ../built; sleep 0.02; fi
+        quietly pull; find source other -newer ../built; echo done";
+    assert_eq!(at_every_kill(&cluster, script), ["source\ndone\n"]);
+}
+
+#[test]
+fn a_pulled_file_gets_the_group_of_a_folder_that_passes_it_on() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir site; echo old > site/index");
+    elsewhere(&cluster, "echo new | tee site/index > site/more");
+    let script = "chgrp 61003 site; chmod g+s site; quietly pull; stat -c %g site/*";
+    assert_eq!(printed(&cluster, script), "61003\n61003\n");
+}
+
+#[test]
+fn a_revert_that_is_killed_anywhere_keeps_what_it_takes_away() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster("mkdir app; echo old > app/main");
+        let script = "rm -rf .trunkline/reverted; echo edit > app/main; echo new > app/notes
+            if ($killer trunkline revert app) > /dev/null 2>&1; then exit; fi
+            quietly revert app; cat app/* .trunkline/reverted/*/app/*";
+        assert_eq!(at_every_kill(&cluster, script), ["old\nedit\nnew\n"], "{kind:?}");
+    }
+}

@@ -376,7 +376,8 @@ fn a_checkout_is_widened_and_narrowed() {
     Error: these files have conflicts that are not resolved in commit 1 of 1, "Outside the paths"
       src/main.c
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
-    Hint: or keep a file as it is with `trunkline resolve PATH`, or take the trunk's with `trunkline revert PATH` (after an uncommitted rename, revert the old name too, but only if nothing is there)
+    Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
+    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline revert src/main.c; trunkline land

@@ -333,6 +333,24 @@ impl Disk {
         }
     }
 
+    /// Gives a staged file that has just arrived at `path` the time and the group that it would have if
+    /// it had been written there now. It is then newer than all that was built from the old file.
+    ///
+    /// Failures are ignored, because the file may already be gone, or be another user's.
+    pub(crate) fn mark_as_written_here(&self, path: &RepoPath) {
+        let Ok(Some((folder, name))) = self.open_parent(path) else { return };
+        let (name, flags) = (name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW);
+        let now = fs::Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
+        let times = fs::Timestamps { last_access: now, last_modification: now };
+        let _ = fs::utimensat(&folder.fd, name, &times, flags);
+        if let Ok(stat) = fs::fstat(&folder.fd)
+            && fs::Mode::from_raw_mode(stat.st_mode).contains(fs::Mode::SGID)
+        {
+            let _ =
+                fs::chownat(&folder.fd, name, None, Some(fs::Gid::from_raw(stat.st_gid)), flags);
+        }
+    }
+
     /// Finishes or undoes a swap that has not come to its end. If another file has taken the place of
     /// the old one, this gives the path at which the old one is left.
     pub(crate) fn settle_swap(&self, staged: &Path, path: &RepoPath) -> Result<Option<PathBuf>> {

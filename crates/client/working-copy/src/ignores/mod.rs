@@ -10,6 +10,7 @@ use std::collections::{BTreeSet, HashMap};
 use gix_ignore::glob::pattern::Case;
 use gix_ignore::glob::{Pattern, wildmatch};
 use rustix::io::Errno;
+use trunkline_git_format::attributes::attributes_path;
 use trunkline_model::{Mode, Name, RepoPath};
 
 use crate::disk::{Disk, DiskEntry, folders_above};
@@ -18,14 +19,14 @@ use crate::host::WorkingCopyHost;
 use crate::limits::{FILE_ATTEMPTS_MAX, RULES_BYTES_MAX};
 use crate::state::Origin;
 
-pub(crate) use self::outer::OuterIgnores;
+pub(crate) use self::outer::OuterFiles;
 
 const RULES_FILE: &str = ".gitignore";
 
 pub(crate) struct Ignores<'a> {
     disk: &'a Disk,
     origin: &'a Origin,
-    outer: OuterIgnores<'a>,
+    outer: OuterFiles<'a>,
     /// Files and folders that count as ignored, whatever the rules say.
     hidden: Option<&'a BTreeSet<RepoPath>>,
     host: Option<&'a dyn WorkingCopyHost>,
@@ -55,7 +56,7 @@ impl<'a> Ignores<'a> {
         Ignores {
             disk,
             origin,
-            outer: OuterIgnores::new(disk, origin, host),
+            outer: OuterFiles::new(disk, origin, host),
             hidden: None,
             host,
             global: None,
@@ -75,14 +76,15 @@ impl<'a> Ignores<'a> {
         Ignores { hidden, ..self }
     }
 
-    /// The paths of the rules that a scan would read from the base, because they lie outside a
-    /// checkout's paths: in the folders above those, and in other folders that are on disk.
+    /// The paths of the rules and attributes that would be read from the base, because they lie outside
+    /// a checkout's paths: in the folders above those, and in other folders that are on disk.
     pub(crate) fn outer_paths(&mut self) -> Vec<RepoPath> {
         let selection = &self.origin.selection;
         let above = folders_above(selection.paths().iter());
         let (mut left, mut paths) = (Vec::from_iter(above), Vec::new());
         while let Some(folder) = left.pop() {
-            paths.extend(rules_path(&folder).filter(|path| !selection.covers(path)));
+            let files = [rules_path(&folder), attributes_path(&folder)].into_iter().flatten();
+            paths.extend(files.filter(|path| !selection.covers(path)));
             for inner in self.disk.subfolders(&folder) {
                 // Where a rule cannot be read, a scan fails and does not enter the folder.
                 if !selection.overlaps(&inner) && !self.is_ignored(&inner, true).unwrap_or(true) {

@@ -1,4 +1,4 @@
-//! The base's `.gitignore` files outside a checkout's paths, which are not on disk.
+//! The base's `.gitignore` and `.gitattributes` files outside a checkout's paths, which are not on disk.
 //!
 //! They are fetched when a scan first needs them, and cached under the id of their base. So a pull
 //! that fails or is killed cannot leave the rules of another base in force.
@@ -8,6 +8,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use minicbor::bytes::ByteVec;
+use trunkline_git_format::attributes::attributes_path;
 use trunkline_model::{ChangesetId, RepoPath};
 
 use super::rules_path;
@@ -28,7 +29,7 @@ type Texts = BTreeMap<RepoPath, ByteVec>;
 /// The texts of the base, and of the base that a pull has come from or is moving to.
 type Cache = Vec<(ChangesetId, Texts)>;
 
-pub(crate) struct OuterIgnores<'a> {
+pub(crate) struct OuterFiles<'a> {
     disk: &'a Disk,
     origin: &'a Origin,
     host: Option<&'a dyn WorkingCopyHost>,
@@ -37,13 +38,13 @@ pub(crate) struct OuterIgnores<'a> {
     has_failed: bool,
 }
 
-impl<'a> OuterIgnores<'a> {
+impl<'a> OuterFiles<'a> {
     pub(crate) fn new(
         disk: &'a Disk,
         origin: &'a Origin,
         host: Option<&'a dyn WorkingCopyHost>,
     ) -> Self {
-        OuterIgnores { disk, origin, host, texts: None, has_failed: false }
+        OuterFiles { disk, origin, host, texts: None, has_failed: false }
     }
 
     /// Whether some rules could not be fetched. No more are fetched then, because each attempt would
@@ -61,6 +62,11 @@ impl<'a> OuterIgnores<'a> {
         if !self.texts().contains_key(path) && !self.has_failed {
             self.has_failed = self.host.is_none() || self.fetch(self.needed_with(path)).is_err();
         }
+        self.cached_text(path)
+    }
+
+    /// The text at `path`, which is empty unless it has been fetched.
+    pub(crate) fn cached_text(&mut self, path: &RepoPath) -> Vec<u8> {
         self.texts().get(path).map(|text| text.to_vec()).unwrap_or_default()
     }
 
@@ -106,7 +112,11 @@ impl<'a> OuterIgnores<'a> {
             folders.push(folder);
         }
         folders.extend(folders_above(selection.paths().iter()));
-        folders.iter().filter_map(rules_path).collect()
+        folders
+            .iter()
+            .flat_map(|folder| [rules_path(folder), attributes_path(folder)])
+            .flatten()
+            .collect()
     }
 
     fn texts(&mut self) -> &mut Texts {

@@ -169,6 +169,9 @@ pub(crate) struct Plan {
     /// because a pull has stopped at an earlier commit.
     #[n(5)]
     pub(crate) sets_work_aside: Option<bool>,
+    /// The number of the folder in `reverted` that gets the files which the steps replace.
+    #[n(6)]
+    pub(crate) revert_number: Option<u64>,
 }
 
 /// The move of a mount to the state's base. The mount changes its untouched files itself.
@@ -259,6 +262,9 @@ pub(crate) struct Rebase {
     /// than empty.
     #[n(5)]
     pub(crate) older_files: Option<Vec<FileChange>>,
+    /// Set if the commits move onto newer versions of the drafts beneath them, and not onto lands.
+    #[n(6)]
+    pub(crate) is_restack: Option<bool>,
 }
 
 #[derive(Debug, Clone, Default, Encode, Decode)]
@@ -567,8 +573,8 @@ impl Origin {
 
 impl Plan {
     pub(crate) fn new(steps: Vec<FileEdit>, label: String) -> Self {
-        let (mount_move, move_back, is_staged, sets_work_aside) = Default::default();
-        Plan { steps, mount_move, label, move_back, is_staged, sets_work_aside }
+        let (mount_move, move_back, is_staged, sets_work_aside, revert_number) = Default::default();
+        Plan { steps, mount_move, label, move_back, is_staged, sets_work_aside, revert_number }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Changing the stack of local commits, and undoing edits and lands.
 
 use std::collections::{BTreeMap, HashSet};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use trunkline_model::{
@@ -12,19 +13,28 @@ use super::WorkingCopy;
 use super::plan::FoundFiles;
 use crate::contents::DROPPED;
 use crate::disk::{DiskEntry, SyncMethod};
-use crate::error::{Error, Result, WithPath};
+use crate::error::{Error, Result, WithPath, display_path};
 use crate::files::{FileEdit, FileList};
 use crate::host::{WorkingCopyHost, edits_between};
 use crate::ignores::is_rules_path;
 use crate::limits::NEW_FILE_BYTES_MAX;
 use crate::rebase::{deleted_by_lands, later_names, short_id};
 use crate::state::{LandStatus, OpenWhile, Plan};
-use crate::{parallel, renames};
+use crate::{parallel, renames, reverted};
 
 /// An editor may save by moving the old file away and then writing a new one. A tracked file that
 /// vanishes during a commit gets this many more looks before it counts as deleted.
 const REAPPEAR_LOOKS_MAX: usize = 20;
 const REAPPEAR_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The outcome of a revert.
+#[derive(Debug, Clone)]
+pub struct RevertOutcome {
+    /// The files that differed from the tip.
+    pub paths: Vec<RepoPath>,
+    /// The folder that holds the edited and the new files as they were, if there were any.
+    pub kept_in: Option<PathBuf>,
+}
 
 impl WorkingCopy<'_> {
     /// The new files that this command has committed, leaving out renamed ones.
@@ -144,6 +154,7 @@ impl WorkingCopy<'_> {
     pub(super) fn committable_edits(&self, selection: &Selection) -> Result<Vec<FileEdit>> {
         let found = self.differences(&Selection::everything())?;
         self.refuse_possibly_ignored(&found, selection)?;
+        self.refuse_doubtful_moves(&found, selection)?;
         let mut edits = found.edits;
         let selected = edits.iter().filter(|edit| selection.covers(&edit.path));
         let written = FileList::of_manifest(selected.map(FileEdit::outcome).collect());
@@ -152,14 +163,14 @@ impl WorkingCopy<'_> {
         Ok(edits)
     }
 
-    /// Stores the edits' contents, and fails if they add conflict markers. Every edit passes
-    /// through here on its way into a commit.
+    /// Stores the edits' contents, and fails if they add conflict markers, or if Git would convert
+    /// them. Every edit passes through here on its way into a commit.
     pub(super) fn prepare_edits(&mut self, edits: Vec<FileEdit>) -> Result<Vec<FileEdit>> {
         let mut edits = self.store_contents(edits)?;
         edits.retain(|edit| edit.old != edit.new);
         let marked = self.adding_markers(&edits, |_, file| self.contents.read(file))?;
         if marked.is_empty() {
-            return Ok(edits);
+            return self.refuse_unconverted_edits(&edits).map(|()| edits);
         }
         marked.iter().for_each(|path| self.state.note_conflict(path, OpenWhile::HasMarkers, None));
         self.save()?;
@@ -241,9 +252,10 @@ impl WorkingCopy<'_> {
         Ok(Changes::new(edits.into_iter().map(change).collect())?)
     }
 
-    /// Restores the selected files to their versions at the tip, and names those that differed.
-    /// Added files are deleted, and ignored files are left alone.
-    pub fn revert(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
+    /// Restores the selected files to their versions at the tip. The edited and the new files move to
+    /// a folder under `.trunkline/reverted`, and ignored files are left alone.
+    pub fn revert(&mut self, selection: &Selection) -> Result<RevertOutcome> {
+        let number = reverted::next_number(&self.disk)?;
         let found = self.differences(selection)?;
         self.refuse_possibly_ignored(&found, selection)?;
         // Which files are ignored is known only once the rules are the tip's again. An added
@@ -258,7 +270,7 @@ impl WorkingCopy<'_> {
                 let goes_now =
                     |it: &mut FileEdit| is_due(it) || is_tracked && rules.overlaps(&it.path);
                 let first = Vec::from_iter(edits.extract_if(.., goes_now));
-                paths.extend(self.undo_edits(first)?);
+                paths.extend(self.undo_edits(first, number)?);
                 edits = self.without_ignored(edits)?;
             }
         }
@@ -275,18 +287,20 @@ impl WorkingCopy<'_> {
                 _ => {}
             }
         }
-        paths.extend(self.undo_edits(edits)?);
+        paths.extend(self.undo_edits(edits, number)?);
         if self.forget_gone_force_tracked(selection) {
             self.save()?;
         }
         paths.sort_unstable();
-        Ok(paths)
+        let folder = reverted::folder(&self.disk, number);
+        Ok(RevertOutcome { paths, kept_in: folder.exists().then(|| display_path(&folder)) })
     }
 
-    fn undo_edits(&mut self, edits: Vec<FileEdit>) -> Result<Vec<RepoPath>> {
+    fn undo_edits(&mut self, edits: Vec<FileEdit>, number: u64) -> Result<Vec<RepoPath>> {
         let paths = edits.iter().map(|edit| edit.path.clone()).collect();
         let steps = edits.into_iter().map(FileEdit::reversed).collect();
-        self.apply(Plan::new(steps, "reverted".to_owned())).map(|()| paths)
+        let plan = Plan { revert_number: Some(number), ..Plan::new(steps, "reverted".to_owned()) };
+        self.apply(plan).map(|()| paths)
     }
 
     /// Leaves out the added files that the present rules hide.
@@ -319,6 +333,7 @@ impl WorkingCopy<'_> {
         self.note_files_at_risk_of_being_ignored(&Vec::from_iter(
             steps.iter().map(FileEdit::outcome),
         ))?;
+        self.note_taken_from_cluster(steps.iter().filter_map(|step| step.new))?;
         let restored = steps.iter().filter(|step| step.new.is_some());
         self.state.force_tracked.extend(restored.map(|step| step.path.clone()));
         self.apply(Plan::new(steps, format!("before land {seq}")))?;

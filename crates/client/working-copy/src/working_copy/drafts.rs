@@ -12,7 +12,8 @@ use trunkline_protocol::{Draft, NewChangeset, SaveRequest, new_retry_id};
 
 use super::WorkingCopy;
 use crate::error::{Error, Result};
-use crate::state::{LandStatus, Plan, SavedDraft};
+use crate::files::FileList;
+use crate::state::{BeforePull, LandStatus, Plan, Rebase, SavedDraft};
 
 /// How to save the stack as drafts.
 #[derive(Debug, Clone, Copy, Default)]
@@ -79,6 +80,7 @@ impl WorkingCopy<'_> {
         self.finish_resolving()?;
         // This comes before the edits are committed, so that a refusal changes nothing.
         let replaces = self.versions_to_replace(options.is_forced)?;
+        self.prefetch_attributes();
         let (amended_count, left_out_count) = self.commit_for_save(options)?;
         self.select_committed_paths()?;
         let stack = Vec::from_iter(self.state.commits_to_land().cloned());
@@ -89,6 +91,7 @@ impl WorkingCopy<'_> {
                 (true, None) => Error::NoCommit,
             });
         }
+        self.refuse_unconverted_commits()?;
         let objects =
             self.with_objects(&self.local_objects()?, |objects| self.host.stage_drafts(objects))?;
 
@@ -182,7 +185,10 @@ impl WorkingCopy<'_> {
             // The server refuses to save a landed draft, and says so.
             if !self.draft_entry(&draft.id).owns_newest(&draft) && !is_forced && draft.seq.is_none()
             {
-                return Err(Error::SavedElsewhere(Box::new(newest.clone())));
+                let highest =
+                    self.state.commits_to_land().filter(|sent| self.was_sent(sent)).last();
+                let above = highest.map(|top| top.change_id.clone()).filter(|id| *id != draft.id);
+                return Err(Error::SavedElsewhere { newest: Box::new(newest.clone()), above });
             }
             replaces.push(newest.number);
         }
@@ -247,8 +253,56 @@ impl WorkingCopy<'_> {
         self.select(&changes().map(|change| change.path.clone()).collect())?;
         self.finish_resolving()?;
         self.contents.copy_from_cluster(&self.disk, changes().filter_map(|change| change.file))?;
+        self.note_taken_from_cluster(changes().filter_map(|change| change.file))?;
         self.replace_stack(drafts)?;
         self.finish_resolving().map(drop)
+    }
+
+    /// Replays `drafts` on the stack, as a pull replays commits. They were written on the version
+    /// `parent`, whose base is `parent_base`. A conflict stops the replay as it stops a pull.
+    pub fn restack_drafts(
+        &mut self,
+        (parent, parent_base): (VersionNumber, Seq),
+        drafts: &[(NewChangeset, VersionNumber)],
+    ) -> Result<()> {
+        let changes = || drafts.iter().flat_map(|(commit, _)| commit.changes.iter());
+        let paths = changes().map(|change| change.path.clone()).collect();
+        self.select(&paths)?;
+        self.finish_resolving()?;
+        let old_files =
+            self.host.manifest_between(Revision::Draft(parent), Revision::EMPTY, &paths)?;
+        let old_files = FileList::of_manifest(old_files.items);
+        // The merges may come after a stop, when the old version has expired.
+        let ancestors = changes().filter_map(|change| old_files.get(&change.path));
+        let files = || changes().filter_map(|change| change.file);
+        self.contents.copy_from_cluster(&self.disk, files().chain(ancestors))?;
+        self.note_taken_from_cluster(files())?;
+
+        let waiting = drafts.iter().map(|(commit, _)| commit.clone()).collect();
+        let mut rebase = Rebase::new(self.state.origin.base, &[], waiting, &old_files);
+        rebase.is_restack = Some(true);
+        // The stack may now have a file above or beneath one of the drafts' files.
+        for change in self.state.stack_changes() {
+            rebase.include(&change.path, old_files.get(&change.path), change.file);
+        }
+        self.state.before_pull = Some(BeforePull {
+            origin: self.state.origin.clone(),
+            stack: self.state.stack.clone(),
+            force_tracked: self.state.force_tracked.clone(),
+            uncommitted: Vec::new(),
+            moved_aside: Vec::new(),
+            drafts: self.state.drafts.clone(),
+            formerly_ignored: self.state.formerly_ignored.clone(),
+        });
+        for (commit, number) in drafts {
+            self.draft_entry(&commit.change_id).record(*number, commit.clone(), parent_base);
+        }
+        self.resume_rebase(rebase)?;
+        let conflicts = self.conflicts_just_met()?;
+        if conflicts.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Unresolved(conflicts, self.unfinished_pull().map(Box::new)))
     }
 
     fn refuse_unsaved_work(&mut self) -> Result<()> {

@@ -16,6 +16,8 @@ use crate::parallel;
 use crate::state::file::{encode, read_cache};
 use crate::state::{LandConditions, LandStatus};
 
+const SENT_MESSAGES: &str = "sent-messages";
+
 /// The outcome of a land that the trunk accepted.
 #[derive(Debug)]
 pub struct LandOutcome {
@@ -45,6 +47,7 @@ impl WorkingCopy<'_> {
         let settled = self.settle_land()?;
         self.finish_resolving()?;
         if let Some(message) = message {
+            self.prefetch_attributes();
             self.commit_edits(message, self.committable_edits(&Selection::everything())?)?;
         }
         if self.state.stack.is_empty() {
@@ -59,6 +62,9 @@ impl WorkingCopy<'_> {
             };
             if message.is_none() && settled.is_none() && self.has_unlanded_work()? {
                 return Err(Error::NoCommit);
+            }
+            if settled.is_none() && message.is_some_and(|message| !self.was_last_sent(message)) {
+                return Err(Error::NothingChanged);
             }
             let commit_count = settled.map_or(0, |_| unsettled_count);
             return Ok(LandOutcome { seq, commit_count, base_move: Ok(Vec::new()) });
@@ -77,10 +83,26 @@ impl WorkingCopy<'_> {
         if !conditions.unchanged.is_empty() || changes.any(|it| it.path.is_policy_file()) {
             self.require_policies()?;
         }
+        self.refuse_unconverted_commits()?;
         self.save_amended_drafts()?;
+        self.note_sent_messages(message);
         let seq = self.upload_and_send(&conditions)?;
         let base_move = self.move_base(seq).map(|pulled| pulled.unresolved);
         Ok(LandOutcome { seq, commit_count, base_move })
+    }
+
+    /// Notes the messages with which the land that is about to be sent may be repeated.
+    fn note_sent_messages(&self, given: Option<&str>) {
+        let newest = self.state.stack.last().map(|commit| commit.message.as_str());
+        let messages = Vec::from_iter(given.into_iter().chain(newest));
+        let _ = std::fs::write(self.disk.state_folder().join(SENT_MESSAGES), encode(&messages));
+    }
+
+    /// Whether `land` with this message may repeat the last land. Any other message asks for a new
+    /// land, and must not get the old number. Without the note, every message may be a repeat.
+    fn was_last_sent(&self, message: &str) -> bool {
+        let noted: Option<Vec<String>> = read_cache(&self.disk.state_folder().join(SENT_MESSAGES));
+        noted.is_none_or(|messages| messages.iter().any(|sent| sent == message))
     }
 
     /// Fails unless the trunk can judge policies and `unchanged` paths. A trunk never loses that

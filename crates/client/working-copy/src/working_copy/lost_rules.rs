@@ -13,8 +13,8 @@ use trunkline_protocol::Manifest;
 use super::WorkingCopy;
 use crate::disk::DiskEntry;
 use crate::error::{Error, Result};
-use crate::ignores::{Ignores, OuterIgnores, is_rules_path};
-use crate::rebase::moved_with;
+use crate::files::moved_with;
+use crate::ignores::{Ignores, OuterFiles, is_rules_path};
 use crate::state::Origin;
 
 impl WorkingCopy<'_> {
@@ -117,11 +117,11 @@ impl WorkingCopy<'_> {
         let changed = BTreeSet::from_iter(changed.map(|change| change.path));
         if !changed.is_empty() {
             // Without the old rules, nothing would be known to be at risk.
-            OuterIgnores::new(&self.disk, &origin, Some(self.host)).fetch(outer_paths.clone())?;
+            OuterFiles::new(&self.disk, &origin, Some(self.host)).fetch(outer_paths.clone())?;
             self.note_files_at_risk_of_losing_their_rule(&origin, changed.iter())?;
         }
         outer_paths.retain(|path| !changed.contains(path));
-        OuterIgnores::new(&self.disk, &origin, None).share_with(manifest.at_id, &outer_paths);
+        OuterFiles::new(&self.disk, &origin, None).share_with(manifest.at_id, &outer_paths);
         Ok(manifest)
     }
 

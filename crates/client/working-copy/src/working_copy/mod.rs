@@ -2,6 +2,7 @@
 //!
 //! Each submodule adds one group of commands to [`WorkingCopy`].
 
+mod attributes;
 mod commit;
 mod conflicts;
 mod drafts;
@@ -25,18 +26,20 @@ use trunkline_protocol::{Freshness, NewChangeset};
 
 use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
 use crate::disk::{Disk, STATE_FOLDER, folders_above};
-use crate::error::{Error, Result, display_path};
+use crate::error::{DoubtfulMove, Error, Result, display_path};
 use crate::files::{FileEdit, FileList, Rename};
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
 use crate::lock::WorkingCopyLock;
 use crate::merge::Merger;
+use crate::moves::MoveSearch;
 use crate::rebase::short_id;
 use crate::scan::{Differences, compare};
 use crate::staging::Staging;
 use crate::state::{LandStatus, Layout, Origin, Plan, State, hide_from_git};
 use crate::{checked_files, renames};
 
+pub use self::commit::RevertOutcome;
 pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision};
@@ -80,6 +83,8 @@ pub struct WorkingCopyStatus {
     pub nested: Vec<RepoPath>,
     /// Whether some ignore rules could not be fetched, so that an added file may be an ignored one.
     pub lacks_rules: bool,
+    /// The files that seem to have moved across an ignore rule.
+    pub doubtful_moves: Vec<DoubtfulMove>,
 }
 
 /// The root of the working copy that holds the folder `start`.
@@ -253,12 +258,46 @@ impl<'a> WorkingCopy<'a> {
 
     /// What has not been committed among the selected files, and all conflicts.
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
-        let Differences { edits, filled_links, nested, lacks_rules, .. } =
-            self.differences(selection)?;
+        let found = self.differences(selection)?;
+        let doubtful_moves = self.doubtful_moves(&found)?;
+        let Differences { edits, filled_links, nested, lacks_rules, .. } = found;
         let (unresolved, awaited) = (self.open_conflicts()?, self.resolutions_among(&edits).edits);
         let awaited = awaited.into_iter().map(|edit| edit.path);
         let resolutions = awaited.filter(|path| !unresolved.contains_key(path)).collect();
-        Ok(WorkingCopyStatus { edits, unresolved, resolutions, filled_links, nested, lacks_rules })
+        Ok(WorkingCopyStatus {
+            edits,
+            unresolved,
+            resolutions,
+            filled_links,
+            nested,
+            lacks_rules,
+            doubtful_moves,
+        })
+    }
+
+    fn doubtful_moves(&self, found: &Differences) -> Result<Vec<DoubtfulMove>> {
+        let search = MoveSearch {
+            disk: &self.disk,
+            ignores: self.ignores(),
+            edits: &found.edits,
+            ignored: &found.ignored,
+            find_renames: &|edits| self.renames_without_waiting(edits),
+        };
+        let mut moves = search.doubtful_moves()?;
+        // The user has already asked for such a new file.
+        moves.retain(|moved| !self.state.force_tracked.contains(moved.changed_path()));
+        Ok(moves)
+    }
+
+    /// Fails if a selected change may come from a move across an ignore rule, unless it is selected
+    /// by its own name.
+    fn refuse_doubtful_moves(&self, found: &Differences, selection: &Selection) -> Result<()> {
+        let mut moves = self.doubtful_moves(found)?;
+        moves.retain(|moved| {
+            let path = moved.changed_path();
+            selection.covers(path) && selection.paths().binary_search(path).is_err()
+        });
+        if moves.is_empty() { Ok(()) } else { Err(Error::DoubtfulMoves(moves)) }
     }
 
     /// Whether there are local commits or changed files.

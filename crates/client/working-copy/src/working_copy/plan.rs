@@ -11,20 +11,21 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use rustix::io::Errno;
+use trunkline_git_format::attributes::MergeDriver;
 use trunkline_model::{FileChange, FileEntry, Mode, RepoPath, Selection};
 
 use super::WorkingCopy;
 use crate::contents::{OVERWRITTEN, displaced_folder, move_to_displaced};
 use crate::disk::{DiskEntry, Stat, SyncMethod, folders_above};
 use crate::error::{Error, Result, WithPath};
-use crate::files::{FileEdit, FileList};
+use crate::files::{FileEdit, FileList, moved_with};
 use crate::hash_cache::Rechunker;
 use crate::limits::FILE_ATTEMPTS_MAX;
 use crate::merge::{Merged, Versions};
-use crate::parallel;
-use crate::rebase::{aside_name, moved_with};
+use crate::rebase::aside_name;
 use crate::staging::{Slot, new_file};
 use crate::state::{Layout, MountMove, OpenWhile, Plan};
+use crate::{parallel, reverted};
 
 /// Most file systems give a file its room in blocks of this size.
 const BLOCK_BYTES: u64 = 4096;
@@ -176,6 +177,11 @@ impl WorkingCopy<'_> {
         due_steps(&plan).into_iter().try_for_each(|it| self.settle_swap(it)).map_err(blocked)?;
         self.reopen_unreported_conflicts().map_err(blocked)?;
         let progress = self.recover_progress(&mut plan).map_err(blocked)?;
+        // The kill may have come just after a file had arrived.
+        let arrived = |path| progress.made.contains(path) || progress.uncertain.contains(path);
+        for step in due_steps(&plan).into_iter().filter(|step| arrived(&step.path)) {
+            self.disk.mark_as_written_here(&step.path);
+        }
         // The rules that are still to change may hide files that were made since the plan was saved.
         let noted = self.state.formerly_ignored.clone();
         let steps = due_steps(&plan).into_iter().map(|step| &step.path);
@@ -293,7 +299,7 @@ impl WorkingCopy<'_> {
                 Some(_) => {}
             }
         }
-        self.keep_overwritten_edits(&plan.steps)?;
+        self.keep_overwritten_edits(&plan)?;
         for (path, aside) in plan.move_back.iter().rev() {
             self.disk.move_back(aside, path)?;
         }
@@ -313,14 +319,21 @@ impl WorkingCopy<'_> {
         self.save()
     }
 
-    /// Looks at the replaced files once more, and removes them. A file that a program has written to
-    /// since its step read it goes to the `displaced` folder instead, and becomes a conflict.
-    fn keep_overwritten_edits(&mut self, steps: &[FileEdit]) -> Result<()> {
+    /// Looks at the replaced files once more, and removes them, unless the plan is a `revert`.
+    /// A file that a program has written to since its step read it goes to the `displaced` folder
+    /// instead, and becomes a conflict.
+    fn keep_overwritten_edits(&mut self, plan: &Plan) -> Result<()> {
+        let steps = &plan.steps;
         let slots = Vec::from_iter(steps.iter().zip(self.staging().read(steps)?));
         let holding = |wanted| slots.iter().filter(move |it| it.1 == wanted).map(|it| it.0);
         self.staging().mark_all_made()?;
-        // This comes first, because in an overlay these files may have filled the disk.
-        self.staging().empty(&Vec::from_iter(holding(Slot::Old)))?;
+        if let Some(number) = plan.revert_number {
+            let files = holding(Slot::Old).map(|step| (self.staging().slot(step), &step.path));
+            reverted::keep(&self.disk, number, &Vec::from_iter(files))?;
+        } else {
+            // This comes first, because in an overlay these files may have filled the disk.
+            self.staging().empty(&Vec::from_iter(holding(Slot::Old)))?;
+        }
         for step in holding(Slot::Changed) {
             self.keep_overwritten(step, &self.staging().slot(step))?;
         }
@@ -494,7 +507,9 @@ impl WorkingCopy<'_> {
     ) -> Result<Option<FileEntry>> {
         let versions = Versions { ancestor: step.old, ours, theirs: step.new };
         let labels = || ["working file".to_owned(), label.to_owned()];
-        let merged = match self.merger().merge(versions, labels) {
+        // A plan must be able to finish without the trunk, and a conflict loses nothing.
+        let driver = || Ok(self.merge_driver(&step.path, &[]).unwrap_or(MergeDriver::Manual));
+        let merged = match self.merger().merge_with(versions, driver, labels) {
             // A step that discards an edit starts from a content that was never stored.
             Err(Error::Trunk(cause)) if cause.is_missing_object() => Merged::Impossible,
             other => other?,
@@ -582,11 +597,15 @@ impl WorkingCopy<'_> {
         }
         let done = parallel::map(&files, 16, |(step, seen)| {
             let (slot, path) = (self.staging().slot(step), &step.path);
-            match seen {
-                _ if !self.is_as_seen(step, *seen)? => Ok(false),
-                Some(_) => self.disk.swap(&slot, path),
-                None => self.disk.put_new(&slot, path),
+            let has_arrived = match seen {
+                _ if !self.is_as_seen(step, *seen)? => false,
+                Some(_) => self.disk.swap(&slot, path)?,
+                None => self.disk.put_new(&slot, path)?,
+            };
+            if has_arrived {
+                self.disk.mark_as_written_here(path);
             }
+            Ok(has_arrived)
         })?;
         self.sync_folders_of(all, self.disk.sync_method_for(all.len()))?;
         for ((step, _), is_done) in files.into_iter().zip(done) {

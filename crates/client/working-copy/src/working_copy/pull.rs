@@ -14,9 +14,9 @@ use super::plan::FoundFiles;
 use crate::contents::ABORTED;
 use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
-use crate::files::{FileEdit, FileList};
+use crate::files::{FileEdit, FileList, moved_with};
 use crate::parallel;
-use crate::rebase::{Replayer, Unmerged, UnmergedKind, moved_with, short_id};
+use crate::rebase::{Replayer, Unmerged, UnmergedKind, short_id};
 use crate::state::{
     BeforePull, Conflict, LandStatus, Layout, MountMove, OpenWhile, Origin, Plan, Rebase,
 };
@@ -298,7 +298,7 @@ impl WorkingCopy<'_> {
 
         let contested = incoming.iter().filter(|edit| committed_paths.contains(&edit.path));
         self.contents.prefetch(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
-        let mut replayer = self.replayer(changes.iter().map(|it| it.path.clone()).collect());
+        let mut replayer = self.replayer(changes);
         let mut discovered =
             replayer.find_trunk_renames(&mut rebase, &committed_paths, &committed_paths)?;
         rebase.since_lands = undoings.filter(|it| !it.is_empty());
@@ -350,7 +350,7 @@ impl WorkingCopy<'_> {
             &self.base_at(&rebase.paths().cloned().collect())?.with(self.state.stack_changes()),
         );
         let (files, mut stack) = (rebase.rebased_tree(), self.state.stack.clone());
-        let mut replayer = self.replayer(BTreeSet::new());
+        let mut replayer = self.replayer(&[]);
         let unmerged = replayer.replay_commits(&mut rebase, &mut stack)?;
         let plan = self.record_replay(Replay::finish(replayer, rebase, files, stack, unmerged)?)?;
         // A file stops being force-tracked while it is set aside, because it is then gone.
@@ -360,11 +360,12 @@ impl WorkingCopy<'_> {
         self.forget_files_that_stayed_unignored()
     }
 
-    fn replayer(&self, incoming: BTreeSet<RepoPath>) -> Replayer<'_> {
+    fn replayer<'r>(&'r self, incoming: &'r [FileChange]) -> Replayer<'r> {
         Replayer {
             merger: self.merger(),
             origin: &self.state.origin,
-            incoming,
+            merge_driver: Box::new(|path| self.merge_driver(path, incoming)),
+            incoming: incoming.iter().map(|change| change.path.clone()).collect(),
             followed: BTreeMap::new(),
         }
     }

@@ -1,9 +1,13 @@
 //! The workflow in a real folder, over a trunk that is held in memory.
 
+mod attributes;
 mod formats;
 mod interruptions;
+mod moves;
 mod own_versions;
 mod rebasing;
+mod repeated_lands;
 mod resolutions;
+mod reverting;
 mod sandbox;
 mod trunk;

@@ -23,6 +23,10 @@ pub fn numbers(first: usize) -> String {
     (first..first + 9).map(|number| format!("{number}\n")).collect()
 }
 
+pub fn select(path: &str) -> Selection {
+    vec![path.parse().unwrap()].into()
+}
+
 impl Sandbox {
     /// A checkout of land 1, which adds `files`.
     pub fn new(files: &[(&str, &str)]) -> Self {

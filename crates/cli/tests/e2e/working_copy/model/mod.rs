@@ -29,7 +29,7 @@ use hands::{Hands, NAMES, Words, is_marker, removed_words, words_in, words_of, w
 use seen::{Patches, Seen, is_binary, patches, signed};
 
 /// The only ways in which a command may fail here with the exit code 1.
-const REFUSALS: [&str; 8] = [
+const REFUSALS: [&str; 9] = [
     "nothing has changed",
     "there is no local commit",
     "the local commits change nothing",
@@ -38,7 +38,9 @@ const REFUSALS: [&str; 8] = [
     "a mount always holds the whole tree",
     UNKNOWN_PATH,
     RENAMED_ONTO_ANOTHER,
+    DOUBTFUL_MOVES,
 ];
+const DOUBTFUL_MOVES: &str = "Error: these files seem to have moved across an ignore rule";
 const UNKNOWN_PATH: &str = "Error: there is no file or folder";
 const RENAMED_ONTO_ANOTHER: &str = "Error: a file of that land has been renamed to ";
 

@@ -304,9 +304,13 @@ impl Merger<'_> {
         }
         if !conflicts.is_empty() {
             let message = format!(
-                "the draft {:?} does not merge cleanly with the trunk; take it into a working copy, \
-                 pull, resolve the conflicts and save it again",
-                draft.reviewed.record.id.as_str()
+                "the draft {:?} does not merge cleanly with {}; take it by its id into a working \
+                 copy, pull, resolve the conflicts and save it again",
+                draft.reviewed.record.id.as_str(),
+                match draft.reviewed.version.parent {
+                    Some(_) => "what now lies beneath it, in drafts or on the trunk",
+                    None => "the trunk",
+                }
             );
             return Err(Error { paths: conflicts, ..Error::new(ErrorCode::Conflict, message) });
         }

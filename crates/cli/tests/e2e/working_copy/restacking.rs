@@ -1,0 +1,85 @@
+//! A stack of drafts whose lower draft has been saved again.
+
+use insta::assert_snapshot;
+
+use super::{Kind, printed, transcript};
+use crate::harness::Cluster;
+
+/// d1 adds a line, d2 adds one after it, and d3 changes the line of d1. `$TOP` is the id of d2.
+fn with_a_fix_at_the_bottom() -> (Cluster, &'static str) {
+    let cluster = Kind::Plain.in_new_cluster("echo zero > lib");
+    let script =
+        "echo one >> lib; quietly draft save -m One; echo two >> lib; quietly draft save -m Two
+        trunkline draft show d2 --json | grep -oE '[0-9a-f]{32}' | head -n1 > ../top-id
+        quietly draft take d1; sed -i s/one/fixed/ lib; quietly draft save";
+    printed(&cluster, script);
+    (cluster, "TOP=$(cat ../top-id)")
+}
+
+#[test]
+fn the_hints_for_a_conflict_with_the_draft_beneath_keep_both_changes() {
+    let (cluster, top) = with_a_fix_at_the_bottom();
+    let script = format!(
+        r"{top}
+        trunkline draft rebase d2
+        trunkline draft take d2 > /dev/null; trunkline draft save
+        trunkline draft take $TOP
+        cat lib; printf 'zero\nfixed\ntwo\n' > lib
+        trunkline pull; trunkline draft save
+        trunkline submit; trunkline cat lib --at 2; trunkline cat lib"
+    );
+    assert_snapshot!(transcript(&cluster, "work", &script), @r#"
+    $ TOP=$(cat ../top-id)
+    $ trunkline draft rebase d2
+    Error: the draft "<id>" does not merge cleanly with what now lies beneath it, in drafts or on the trunk; take it by its id into a working copy, pull, resolve the conflicts and save it again
+      lib
+    Hint: in a working copy, run `trunkline draft take <id>` and `trunkline pull`, resolve the conflicts that each reports, and run `trunkline draft save`
+    [exit 3]
+    $ trunkline draft take d2 > /dev/null; trunkline draft save
+    warning: d2 needs a rebase, because d1 beneath it has been replaced; run `trunkline draft rebase`, and take the new version
+    Error: admin has saved d3, which is newer than the version of that draft in your stack
+    Hint: `trunkline draft diff d3` shows that version, and `trunkline draft take <id>` puts the drafts above it onto that version
+    Hint: if you have unsaved work here, take the draft in another working copy, and copy your edits there
+    [exit 3]
+    $ trunkline draft take $TOP
+    Moving 1 draft onto d3, the newest version beneath. Run `trunkline draft save` afterwards.
+    Error: these files have conflicts that are not resolved in commit 2 of 2, "Two"
+      lib
+    Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
+    Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
+    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
+    Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
+    [exit 3]
+    $ cat lib; printf 'zero\nfixed\ntwo\n' > lib
+    zero
+    <<<<<<< ours (commit 2 of 2: Two)
+    one
+    two
+    =======
+    fixed
+    >>>>>>> theirs (the drafts beneath it)
+    $ trunkline pull; trunkline draft save
+    At trunk 1; 0 files changed.
+    Saved d3 One
+    Saved d4 Two
+    $ trunkline submit; trunkline cat lib --at 2; trunkline cat lib
+    Landed as 3.
+    zero
+    fixed
+    zero
+    fixed
+    two
+    "#);
+}
+
+#[test]
+fn a_restack_can_be_aborted_and_merges_distant_changes() {
+    let (cluster, top) = with_a_fix_at_the_bottom();
+    let script = format!(
+        "{top}; code draft take $TOP; quietly pull --abort; xargs < lib
+        sed -i 's/fixed/one/; 1i first' lib; quietly draft save
+        code draft take $TOP; xargs < lib; code draft save; code submit; trunkline cat lib | xargs"
+    );
+    let merged = "first zero one two";
+    assert_eq!(printed(&cluster, &script), format!("3\nzero fixed\n0\n{merged}\n0\n0\n{merged}\n"));
+}

@@ -1,0 +1,190 @@
+//! Moves that take a file across an ignore rule, and moves of submodule links.
+//!
+//! `mv` leaves no record. A tracked file that moves to an ignored name looks deleted, and an ignored
+//! file whose folder moves away from its rule looks new. The first would leave the trunk, and the
+//! second may be a secret. Either could also be a coincidence of names, so this module only finds
+//! the doubtful cases, and the user decides.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use trunkline_model::{BLOB_BYTES_MAX, Mode, RepoPath};
+
+use crate::disk::{Disk, DiskEntry, folders_above};
+use crate::error::{DoubtfulMove, Result};
+use crate::files::{FileEdit, Rename, moved_with};
+use crate::ignores::Ignores;
+
+/// The result of a scan, in which to look for moves.
+pub(crate) struct MoveSearch<'a> {
+    pub(crate) disk: &'a Disk,
+    pub(crate) ignores: Ignores<'a>,
+    pub(crate) edits: &'a [FileEdit],
+    /// The files and folders that the scan has left out.
+    pub(crate) ignored: &'a [RepoPath],
+    /// Finds the renames among some edits.
+    pub(crate) find_renames: &'a dyn Fn(&[FileEdit]) -> Vec<Rename>,
+}
+
+impl MoveSearch<'_> {
+    pub(crate) fn doubtful_moves(mut self) -> Result<Vec<DoubtfulMove>> {
+        let deleted = Vec::from_iter(self.edits.iter().filter(|edit| edit.new.is_none()));
+        let mut gone_folders = BTreeSet::new();
+        for folder in folders_above(deleted.iter().map(|edit| &edit.path)) {
+            if self.disk.stat(&folder)? != Some(DiskEntry::Folder) {
+                gone_folders.insert(folder);
+            }
+        }
+        let mut hidden = self.moved_under_the_same_name(&deleted);
+        hidden.extend(self.folders_renamed_in_place(&deleted, &gone_folders));
+        hidden.extend(self.files_renamed_in_place(&deleted)?);
+        if hidden.is_empty() && gone_folders.is_empty() {
+            return Ok(Vec::new());
+        }
+        let renames = (self.find_renames)(self.edits);
+        for (from, _) in &renames {
+            hidden.remove(from);
+        }
+        let hidden = hidden.into_iter().map(|(from, to)| DoubtfulMove::NowIgnored { from, to });
+        Ok(hidden.chain(self.uncovered_files(&renames, &gone_folders)?).collect())
+    }
+
+    /// The deleted files that exist again in an ignored file or folder with the name of the file, or
+    /// of one of its folders.
+    fn moved_under_the_same_name(&self, deleted: &[&FileEdit]) -> BTreeMap<RepoPath, RepoPath> {
+        let by_name = group_by(self.ignored, RepoPath::name);
+        let mut moves = BTreeMap::new();
+        for FileEdit { path, .. } in deleted {
+            for source in std::iter::once(path.clone()).chain(path.parents()) {
+                for target in by_name.get(&source.name()).into_iter().flatten() {
+                    if !moves.contains_key(path) {
+                        let found = self.file_after_move(path, &source, target);
+                        moves.extend(found.map(|to| (path.clone(), to)));
+                    }
+                }
+            }
+        }
+        moves
+    }
+
+    /// The files of each folder that is gone, if an ignored folder beside it has them all.
+    fn folders_renamed_in_place(
+        &self,
+        deleted: &[&FileEdit],
+        gone_folders: &BTreeSet<RepoPath>,
+    ) -> Vec<Rename> {
+        let (by_folder, mut moves) = (group_by(self.ignored, RepoPath::parent), Vec::new());
+        for source in gone_folders {
+            let rest = &deleted[deleted.partition_point(|edit| edit.path < *source)..];
+            for target in by_folder.get(&source.parent()).into_iter().flatten() {
+                let moved = |edit: &&FileEdit| {
+                    let found = self.file_after_move(&edit.path, source, target)?;
+                    Some((edit.path.clone(), found))
+                };
+                let files = rest.iter().take_while(|edit| source.covers(&edit.path));
+                let all: Option<Vec<_>> = files.map(moved).collect();
+                moves.extend(all.into_iter().flatten());
+            }
+        }
+        moves
+    }
+
+    /// The deleted files that were tracked despite a rule, and resemble an ignored file beside them.
+    /// Other files are left out, because editors keep ignored backups beside them.
+    fn files_renamed_in_place(&mut self, deleted: &[&FileEdit]) -> Result<Vec<Rename>> {
+        let by_folder = group_by(self.ignored, RepoPath::parent);
+        let (mut edits, mut sizes, mut folders) = (Vec::new(), HashSet::new(), HashSet::new());
+        for edit in deleted.iter().filter(|edit| by_folder.contains_key(&edit.path.parent())) {
+            if self.ignores.is_ignored(&edit.path, false)? {
+                edits.push((*edit).clone());
+                sizes.extend(edit.old.map(|file| file.size));
+                folders.insert(edit.path.parent());
+            }
+        }
+        for path in folders.iter().flat_map(|folder| &by_folder[folder]) {
+            // A large file is recognized only if it is unchanged.
+            if let Some(DiskEntry::File(stat)) = self.disk.stat(path)?
+                && (stat.size <= BLOB_BYTES_MAX as u64 || sizes.contains(&stat.size))
+                && let Ok(file) = self.disk.identify(path, stat.mode)
+            {
+                edits.push(FileEdit { path: (*path).clone(), old: None, new: Some(file) });
+            }
+        }
+        Ok((self.find_renames)(&edits))
+    }
+
+    /// The new files in moved folders that a rule hid under their old names.
+    fn uncovered_files(
+        &mut self,
+        renames: &[Rename],
+        gone_folders: &BTreeSet<RepoPath>,
+    ) -> Result<BTreeSet<DoubtfulMove>> {
+        let mut old_names: HashMap<_, BTreeSet<_>> = HashMap::new();
+        for (from, to) in renames {
+            let folders = from.parents().zip(to.parents());
+            for (old, new) in folders.take_while(|(old, _)| gone_folders.contains(old)) {
+                let has_kept_its_name = old.name() == new.name();
+                old_names.entry(new).or_default().insert(old);
+                if !has_kept_its_name {
+                    break;
+                }
+            }
+        }
+        let renamed = HashSet::<_>::from_iter(renames.iter().map(|(_, to)| to));
+        let was_tracked =
+            |path: &_| self.edits.binary_search_by(|edit| edit.path.cmp(path)).is_ok();
+        let added = self.edits.iter().filter(|edit| edit.old.is_none()).map(|edit| &edit.path);
+        let mut moves = BTreeSet::new();
+        for path in added.filter(|path| !renamed.contains(path)) {
+            for folder in path.parents() {
+                for old_folder in old_names.get(&folder).into_iter().flatten() {
+                    let Ok(from) = moved_with(path, &folder, old_folder) else { continue };
+                    if !was_tracked(&from) && self.ignores.is_ignored(&from, false)? {
+                        moves.insert(DoubtfulMove::NoLongerIgnored { from, to: path.clone() });
+                    }
+                }
+            }
+        }
+        Ok(moves)
+    }
+
+    /// The name that `path` has if `source` has moved to `target`, if a file has that name.
+    fn file_after_move(
+        &self,
+        path: &RepoPath,
+        source: &RepoPath,
+        target: &RepoPath,
+    ) -> Option<RepoPath> {
+        let moved = moved_with(path, source, target).ok()?;
+        // An ignored folder that cannot be read must not keep the user from committing.
+        matches!(self.disk.stat(&moved), Ok(Some(DiskEntry::File(_)))).then_some(moved)
+    }
+}
+
+fn group_by<Key: Eq + std::hash::Hash>(
+    paths: &[RepoPath],
+    key: impl Fn(&RepoPath) -> Key,
+) -> HashMap<Key, Vec<&RepoPath>> {
+    let mut groups: HashMap<_, Vec<_>> = HashMap::new();
+    paths.iter().for_each(|path| groups.entry(key(path)).or_default().push(path));
+    groups
+}
+
+/// The additions of the submodule links that have moved. A link is only an empty folder on disk, so a
+/// deleted link has moved if one of the new `empty_folders` has its name. If several have, the link
+/// goes to the folder whose path ends most like its own.
+pub(crate) fn moved_links(edits: &[FileEdit], mut empty_folders: Vec<RepoPath>) -> Vec<FileEdit> {
+    let is_link = |edit: &&FileEdit| edit.old.is_some_and(|file| file.mode == Mode::Gitlink);
+    empty_folders.sort_unstable();
+    let mut added = Vec::new();
+    for link in edits.iter().filter(|edit| edit.new.is_none()).filter(is_link) {
+        let shared_names = |at: &usize| {
+            let names = link.path.elements().rev().zip(empty_folders[*at].elements().rev());
+            names.take_while(|(old, new)| old == new).count()
+        };
+        let best = (0..empty_folders.len()).rev().max_by_key(shared_names);
+        if let Some(at) = best.filter(|at| shared_names(at) > 0) {
+            added.push(FileEdit { path: empty_folders.remove(at), old: None, new: link.old });
+        }
+    }
+    added
+}

@@ -1,0 +1,92 @@
+//! Moves that take a file across an ignore rule.
+
+use std::fs;
+
+use trunkline_model::{Selection, Seq};
+use trunkline_working_copy::{DoubtfulMove, Error};
+
+use crate::sandbox::{Sandbox, numbers, select};
+
+fn with_ignored_files() -> Sandbox {
+    Sandbox::new(&[
+        (".gitignore", "*.log\n*~\nbuild/\n/app/.env\n"),
+        ("app/main.c", &numbers(10)),
+        ("old/build/rules", "rules"),
+        ("old/expected.log", &numbers(1)),
+        ("src/only.c", "only"),
+    ])
+}
+
+fn rename(sandbox: &Sandbox, from: &str, to: &str) {
+    fs::rename(sandbox.path(from), sandbox.path(to)).unwrap();
+}
+
+/// The old and the new names for which `land` is refused.
+fn refused_moves(sandbox: &Sandbox) -> Vec<String> {
+    let Err(Error::DoubtfulMoves(moves)) = sandbox.open().land(Some("Move")) else {
+        panic!("the land was not refused");
+    };
+    assert_eq!(sandbox.open().status(&Selection::everything()).unwrap().doubtful_moves, moves);
+    let names = |moved| match moved {
+        DoubtfulMove::NowIgnored { from, to } | DoubtfulMove::NoLongerIgnored { from, to } => {
+            format!("{from} {to}")
+        }
+    };
+    moves.into_iter().map(names).collect()
+}
+
+#[test]
+fn a_tracked_file_that_moves_to_an_ignored_name_lands_once_it_is_tracked() {
+    let cases = [
+        (
+            "old",
+            "new",
+            &["old/build/rules new/build/rules", "old/expected.log new/expected.log"][..],
+        ),
+        ("old/expected.log", "app/expected.log", &["old/expected.log app/expected.log"]),
+        ("old/expected.log", "old/wanted.log", &["old/expected.log old/wanted.log"]),
+        ("old/build", "app/build", &["old/build/rules app/build/rules"]),
+        ("src", "build", &["src/only.c build/only.c"]),
+    ];
+    for (from, to, expected) in cases {
+        let sandbox = with_ignored_files();
+        sandbox.replace("old/expected.log", "4", "my edit");
+        rename(&sandbox, from, to);
+        assert_eq!(refused_moves(&sandbox), expected);
+        sandbox.open().track(&select(to)).unwrap();
+        sandbox.open().land(Some("Move")).unwrap();
+        assert_eq!(sandbox.trunk.texts_at(Seq(2)), sandbox.texts());
+    }
+}
+
+#[test]
+fn a_deletion_that_looks_like_a_move_is_committed_by_name() {
+    let sandbox = with_ignored_files();
+    rename(&sandbox, "old/expected.log", "app/expected.log");
+    sandbox.open().commit("Delete", &select("old/expected.log")).unwrap();
+    sandbox.open().land(None).unwrap();
+    assert!(sandbox.trunk.texts_at(Seq(2)).keys().all(|path| !path.ends_with(".log")));
+}
+
+#[test]
+fn a_backup_or_a_built_copy_does_not_hold_up_a_deletion() {
+    let sandbox = with_ignored_files();
+    sandbox.write("app/other.c", "other");
+    sandbox.write("build/main.c", &numbers(10));
+    rename(&sandbox, "app/main.c", "app/main.c~");
+    sandbox.open().land(Some("Delete")).unwrap();
+}
+
+#[test]
+fn an_ignored_file_does_not_land_because_its_folder_has_left_its_rule() {
+    let sandbox = with_ignored_files();
+    sandbox.write("app/.env", "secret");
+    sandbox.replace("app/main.c", "14", "edited");
+    rename(&sandbox, "app", "service");
+    sandbox.write("service/new.c", "new");
+    assert_eq!(refused_moves(&sandbox), ["app/.env service/.env"]);
+    sandbox.replace(".gitignore", "/app/", "/service/");
+    sandbox.open().land(Some("Move")).unwrap();
+    let landed = sandbox.trunk.texts_at(Seq(2));
+    assert!(landed.contains_key("service/new.c") && !landed.contains_key("service/.env"));
+}

@@ -1,0 +1,11 @@
+# A move across an ignore rule lost a tracked file, or landed an ignored one
+
+Tier 1.
+
+**How it showed.** The trunk tracked `old/expected.log` despite `*.log`. After `mv old new`, the land deleted the file from the trunk without a word, and `release` deleted the edited copy. A moved submodule link was deleted too. In the other direction, a `.env` under the rule `/app/.env` landed once its folder had moved.
+
+**Cause.** A scan judged each file by its present path alone.
+
+**Fix.** `moves.rs` looks for such moves after the scan. A commit is refused until the user has decided, and a link follows its empty folder. [Entry 107](../107-moves-across-ignore-rules.md) has the options.
+
+**Test.** `crates/client/working-copy/tests/working_copy/moves.rs` and `crates/cli/tests/e2e/working_copy/moved_folders.rs`.
