@@ -35,6 +35,8 @@ Bugs with one cause share a file.
 - [The hints for a stack led to discarding the fix to its lower draft](wc-hints-for-a-stack-discard-the-fix.md)
 - [Two hints for conflicts did not work](wc-hints-for-conflicts-stop-short.md)
 - [CRLF, a byte-order mark and `~` in typed files were taken literally](use-typed-files-were-taken-literally.md)
+- [Lists and commands each guessed a draft's status](draft-status-was-guessed-by-each-reader.md)
+- [A page of the web view did something else than it showed](web-page-and-session-drifted-apart.md)
 
 ## Found by testing commit a0f6f1e from outside
 

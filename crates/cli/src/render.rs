@@ -68,7 +68,7 @@ pub fn summary_line(summary: &Summary) -> impl Display {
 /// A landed change as JSON, without its files.
 pub fn summary_json(summary: &Summary) -> Value {
     let Summary { seq, id, header, change_count } = summary;
-    json!({
+    let mut body = json!({
         "seq": seq,
         "id": id,
         "change_id": header.change_id,
@@ -77,7 +77,11 @@ pub fn summary_json(summary: &Summary) -> Value {
         "time": header.time,
         "message": header.message,
         "change_count": change_count,
-    })
+    });
+    if let Some(reason) = header.extensions.text(trunkline_model::Extensions::POLICY_OVERRIDE) {
+        body["override"] = reason.into();
+    }
+    body
 }
 
 /// Rows whose columns line up. Cells may be coloured.

@@ -1,26 +1,35 @@
 use std::collections::HashSet;
+use std::time::Duration;
 
 use console::style;
 use serde_json::{Value, json};
-use trunkline_model::{Change, RepoPath, Revision, RevisionName, Selection, Seq};
-use trunkline_protocol::{Error, Freshness, LogRequest, NewChangeset, Summary};
+use tokio::time::timeout;
+use trunkline_model::{
+    Change, CheckReport, Extensions, RepoPath, Review, Revision, RevisionName, Selection, Seq, Vote,
+};
+use trunkline_protocol::{Draft, Error, ErrorCode, Freshness, LogRequest, NewChangeset, Summary};
 use trunkline_working_copy::{
     ContentStore, FileEdit, edits_between, recorded_renames, renames_in_commit,
 };
 
 use super::diff::{Detail, print_stored};
 use crate::context::Context;
-use crate::drafts::{SHORT_ID_BYTES, find_commit};
+use crate::drafts::{SHORT_ID_BYTES, actor_text, find_commit};
 use crate::error::{CommandError, Result};
 use crate::flags::resolve_number;
 use crate::render::{self, harmless, named, summary_json};
 use crate::ui::Ui;
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json, path_text};
 
+/// How long `show` waits for the review of a land.
+const REVIEW_WAIT: Duration = Duration::from_secs(5);
 /// Git abbreviates an id to no fewer digits than this by default.
 const GIT_ID_DIGITS: std::ops::RangeInclusive<usize> = 7..=40;
 
 /// Show the author, message and files of a landed change or a local commit
+///
+/// For a landed change, it also shows the approvals and checks of its draft, and the reason for any
+/// override of the policy.
 #[derive(clap::Args)]
 pub struct Args {
     /// A trunk number, `head`, or the start of a local commit's id or of a Git commit id [default: the newest
@@ -108,16 +117,51 @@ fn show_land(context: &Context, seq: Seq, patch: bool) -> Result {
     let summary =
         found.first().ok_or_else(|| Error::not_found("0 is the empty tree, not a land"))?;
     let changes = context.block_on(client.changes(seq))?;
-    describe(&context.ui, &header_lines(summary), &summary.header.message, &changes)?;
+    let (mut header, mut body) = (header_lines(summary), summary_json(summary));
+    // A draft is read through a quorum, and a land must stay readable without one.
+    match context.block_on(async {
+        timeout(REVIEW_WAIT, client.draft(summary.header.change_id.clone())).await
+    }) {
+        Ok(Ok(draft)) => add_review(&draft, &mut header, &mut body),
+        Ok(Err(error)) if error.code == ErrorCode::NotFound => {}
+        Ok(Err(_)) | Err(_) => {
+            context
+                .ui
+                .note("warning: the replicas did not answer, so no approvals or checks are shown");
+            body["review_unavailable"] = true.into();
+        }
+    }
+    describe(&context.ui, &header, &summary.header.message, &changes)?;
     let host = NodeHost::new(context);
     let edits = patch.then(|| edits_between(&host, Seq(seq.0 - 1), seq, &Selection::everything()));
-    finish(
-        context,
-        summary_json(summary),
-        &changes,
-        edits.transpose()?,
-        &ContentStore::landed(&host),
-    )
+    finish(context, body, &changes, edits.transpose()?, &ContentStore::landed(&host))
+}
+
+/// Adds the approvals and results that stood when a draft landed.
+fn add_review(draft: &Draft, header: &mut Vec<String>, body: &mut Value) {
+    let landed = draft.newest().number;
+    let is_approval = |review: &&Review| {
+        review.vote == Vote::Approve
+            && !review.actor.names().any(|name| draft.authors.contains(name))
+    };
+    let approvals = Vec::from_iter(draft.reviews.iter().filter(is_approval));
+    let checks = Vec::from_iter(draft.checks.iter().filter(|report| draft.result_holds(report)));
+    header.push(format!("Draft:     {landed}"));
+    for Review { actor, version, .. } in &approvals {
+        let earlier = if *version == landed { "" } else { ", an earlier version" };
+        header.push(format!("Approved:  by {}, in {version}{earlier}", actor_text(actor)));
+    }
+    for CheckReport { actor, result, .. } in &checks {
+        let (name, outcome) =
+            (harmless(&result.name), if result.passed { "passed" } else { "failed" });
+        header.push(format!(
+            "Check:     {name} {outcome} at {}, says {}",
+            result.at,
+            actor_text(actor)
+        ));
+    }
+    (body["version"], body["approvals"], body["checks"]) =
+        (json!(landed), json!(approvals), json!(checks));
 }
 
 pub fn commit_header(commit: &NewChangeset) -> Vec<String> {
@@ -134,6 +178,8 @@ pub fn header_lines(Summary { seq, header, .. }: &Summary) -> Vec<String> {
         lines.push(format!("Landed by: {}", harmless(&header.landed_by)));
     }
     lines.push(format!("Date:      {} UTC", render::time(header.time)));
+    let reason = header.extensions.text(Extensions::POLICY_OVERRIDE);
+    lines.extend(reason.map(|reason| format!("Override:  {}", harmless(&reason))));
     lines
 }
 

@@ -80,18 +80,19 @@ pub fn run(context: &Context, args: Args) -> Result {
     let needs = |error: &Error, kind| {
         error.needs.iter().flat_map(|needs| &needs.0).any(|need| need.kind == kind)
     };
-    let submitted = submitted.map_err(|error| match error.code {
+    let explain = |error: Error| match error.code {
         ErrorCode::Policy if needs(&error, NeedKind::Rebase) => {
-            CommandError::from(error).hint(rebase_hint)
+            CommandError::from(error).hint(&rebase_hint)
         }
         // No submit can wait for that, because a reopened parent has a new version.
         ErrorCode::Policy if needs(&error, NeedKind::Reopen) => error.into(),
         ErrorCode::Policy if !wait => CommandError::from(error).hint(format!(
             "`trunkline submit {version} --wait` lands it once nothing more is needed"
         )),
-        ErrorCode::Conflict => CommandError::from(error).hint(rebase_hint),
+        ErrorCode::Conflict => CommandError::from(error).hint(&rebase_hint),
         _ => error.into(),
-    })?;
+    };
+    let submitted = submitted.map_err(explain)?;
     let seq = match &submitted {
         Submitted::Landed { seq } => *seq,
         Submitted::Waiting { needs } => {
@@ -103,7 +104,7 @@ pub fn run(context: &Context, args: Args) -> Result {
                 return ui.result(&submitted, text);
             }
             ui.note(text);
-            follow(context, &id, version)?
+            follow(context, &id, version)?.map_err(explain)?
         }
     };
     ui.result(&Submitted::Landed { seq }, format_args!("Landed as {seq}."))
@@ -158,18 +159,28 @@ fn require_own_stack(context: &Context, named: &NamedDraft) -> Result<Option<Ver
     Ok(held)
 }
 
-/// Waits for the outcome of a waiting submit, through any outage of the cluster.
-fn follow(context: &Context, id: &ChangeId, version: VersionNumber) -> Result<Seq> {
+/// Waits for the outcome of a waiting submit, through any outage of the cluster. The inner error is
+/// the refusal that a new submit would get.
+fn follow(context: &Context, id: &ChangeId, version: VersionNumber) -> Result<Result<Seq, Error>> {
     let client = context.client()?;
+    // Neither a later version nor the need of a rebase can pass, so the submit below never waits.
+    let is_decided = |draft: &Draft| {
+        draft.seq.is_some()
+            || draft.newest().number != version
+            || draft.needs.iter().any(|need| need.kind == NeedKind::Rebase)
+    };
     loop {
         match context.block_on(client.draft(id.clone())) {
-            // Another version may have landed. The answer to a submit of a landed draft tells.
-            Ok(draft) if draft.seq.is_some() => {
-                let request =
-                    SubmitRequest { version: Some(version), ..SubmitRequest::new(id.clone()) };
+            // The answer to a submit tells which version has landed, or why this one cannot.
+            Ok(draft) if is_decided(&draft) => {
+                let request = SubmitRequest {
+                    version: Some(version),
+                    wait: true,
+                    ..SubmitRequest::new(id.clone())
+                };
                 match context.block_on(client.submit_draft(request)) {
-                    Ok(Submitted::Landed { seq }) => return Ok(seq),
-                    Err(error) if !error.is_retryable() => return Err(error.into()),
+                    Ok(Submitted::Landed { seq }) => return Ok(Ok(seq)),
+                    Err(error) if !error.is_retryable() => return Ok(Err(error)),
                     _ => std::thread::sleep(FOLLOW_INTERVAL),
                 }
             }

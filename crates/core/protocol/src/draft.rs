@@ -188,6 +188,14 @@ pub struct Draft {
     #[n(10)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting: Option<Actor>,
+    /// The reviewers of an open draft whose approval has lapsed for a file that they may approve.
+    #[n(11)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lapsed_approvals: Option<Vec<String>>,
+    /// The reviewers of an open draft who have approved it, but own none of its files.
+    #[n(12)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub approvals_without_ownership: Option<Vec<String>>,
 }
 
 impl Draft {
@@ -205,6 +213,24 @@ impl Draft {
         Err(crate::Error::new(crate::ErrorCode::Stale, message))
     }
 
+    /// Whether a file that this reviewer has approved has changed since.
+    pub fn has_lapsed_approval(&self, reviewer: &Actor) -> bool {
+        self.lapsed_approvals.iter().flatten().any(|name| *name == reviewer.name)
+    }
+
+    /// Whether a check's result holds for the newest version.
+    pub fn result_holds(&self, CheckReport { result, version, .. }: &CheckReport) -> bool {
+        let newest = self.newest();
+        let has_same_files =
+            |tested: &DraftVersion| tested.number == *version && tested.digest == newest.digest;
+        // A result also lapses with the drafts beneath, which only the needs tell.
+        let is_needed =
+            |need: &Need| need.id == self.id.as_str() && need.check.as_ref() == Some(&result.name);
+        newest.is_rebase_of(*version)
+            && self.versions.iter().any(has_same_files)
+            && !(result.passed && self.needs.iter().any(is_needed))
+    }
+
     /// Tells a person why a vote on an open draft has no effect, although it seems that it should.
     pub fn why_ignored(&self, Review { actor, vote, .. }: &Review) -> Option<&'static str> {
         let is_this_block = |need: &Need| {
@@ -216,6 +242,16 @@ impl Draft {
             _ if self.state != DraftState::Open => None,
             Vote::Approve if actor.names().any(|name| self.authors.contains(name)) => {
                 Some("an author's approval does not count")
+            }
+            Vote::Approve if self.has_lapsed_approval(actor) => Some("files have changed since"),
+            Vote::Approve
+                if self
+                    .approvals_without_ownership
+                    .iter()
+                    .flatten()
+                    .any(|name| *name == actor.name) =>
+            {
+                Some("only an owner's approval counts")
             }
             Vote::Block if !self.needs.iter().any(is_this_block) => {
                 Some("only an owner's block keeps a draft from landing")
@@ -373,6 +409,9 @@ pub struct DraftQuery {
     /// The last page's `next`.
     #[n(4)]
     pub after: Option<VersionNumber>,
+    /// Only those of the `reviewer`'s drafts that wait for that reviewer.
+    #[n(5)]
+    pub only_awaiting: Option<bool>,
 }
 
 /// One page of the answer to a [`DraftQuery`].
@@ -408,12 +447,29 @@ pub struct DraftSummary {
     /// The newest vote of each reviewer.
     #[n(4)]
     pub reviews: Vec<Review>,
-    /// What this draft itself needs by the policy. The drafts beneath it may need more.
+    /// What this draft and those beneath it need before they can land.
     #[n(5)]
     pub needs: Vec<NeedKind>,
-    /// Whether the draft waits for an approval that the query's `reviewer` can give.
+    /// Whether the draft waits for the query's `reviewer`: for an approval, or to lift a block
+    /// after a new save.
     #[n(6)]
     pub awaits_reviewer: bool,
+    /// The reviewers of an open draft whose approval counts.
+    #[n(7)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub approvers: Option<Vec<String>>,
+    /// The checks that it needs, and whose last run has failed.
+    #[n(8)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failed_checks: Option<Vec<String>>,
+    /// Whose submit is waiting for the needs.
+    #[n(9)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waiting: Option<Actor>,
+    /// Why a waiting submit was cancelled, if that has happened lately and after the last save.
+    #[n(10)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub submit_cancelled: Option<String>,
 }
 
 /// Consecutive events from the feed of all drafts.

@@ -28,6 +28,6 @@ mod set;
 pub use file::{InvalidPolicy, Policy, is_misnamed_policy, policy_folder, simplified_name};
 pub use growth::{TooManyPolicies, Writer};
 pub use limits::{NEEDS_MAX, POLICY_BYTES_MAX};
-pub use needs::{DraftReview, Evidence, paths_need};
+pub use needs::{DraftReview, Evidence, Standing, paths_need};
 pub use rules::{Exemptions, Governed, TouchedFile};
 pub use set::Policies;

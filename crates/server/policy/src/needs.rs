@@ -11,7 +11,7 @@ use crate::limits::{
     LISTED_MEMBERS_MAX, LISTED_OWNERS_MAX, NEED_PATHS_MAX, NEEDS_MAX, POLICY_EDITS_MAX,
 };
 use crate::rules::Rule;
-use crate::{Governed, policy_folder};
+use crate::{Governed, TouchedFile, policy_folder};
 
 /// What speaks for a change.
 #[derive(Clone, Copy)]
@@ -41,6 +41,19 @@ impl DraftReview<'_> {
     pub fn is_author(&self, actor: &Actor) -> bool {
         actor.names().any(|name| self.authors.contains(name))
     }
+}
+
+/// What one reviewer's approval is worth.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// It covers each file that the reviewer may approve.
+    Counts,
+    /// One of those files has changed since.
+    Lapsed,
+    /// The reviewer owns none of the files that need an approval.
+    NotAnOwner,
+    /// The reviewer is an author, or an author's agent.
+    Author,
 }
 
 /// A need without its paths. Files with equal lacks share one need.
@@ -133,13 +146,41 @@ impl<'a> Governed<'a> {
         lacks.0.into_iter().map(describe).collect()
     }
 
+    /// What an approval of the draft with these `files` is worth. If no file needs an approval,
+    /// anyone's is advice about all of them.
+    pub fn standing(
+        &self,
+        approval: &Review,
+        draft: DraftReview<'_>,
+        files: &[TouchedFile],
+    ) -> Standing {
+        let rules = Vec::from_iter(self.rules_in_use().filter(|rule| self.approvals(rule) > 0));
+        let own =
+            Vec::from_iter(rules.iter().filter(|rule| self.may_approve(rule, &approval.actor)));
+        let is_newer = |file: &TouchedFile| file.approvable_since > approval.version;
+        if draft.is_author(&approval.actor) {
+            Standing::Author
+        } else if own.is_empty() && !rules.is_empty() {
+            Standing::NotAnOwner
+        } else if own.iter().flat_map(|rule| rule.files()).any(is_newer)
+            || rules.is_empty() && files.iter().any(is_newer)
+        {
+            Standing::Lapsed
+        } else {
+            Standing::Counts
+        }
+    }
+
+    fn may_approve(&self, rule: &Rule<'a>, reviewer: &Actor) -> bool {
+        self.owners(rule).next().is_none() || self.is_owner(rule, &reviewer.name)
+    }
+
     /// The approvals that count under a rule, for the files that are old enough.
     fn approvers(&self, rule: &Rule<'a>, draft: DraftReview<'a>) -> Vec<&'a Review> {
-        let has_owners = self.owners(rule).next().is_some();
         let counts = |review: &&Review| {
             review.vote == Vote::Approve
                 && !draft.is_author(&review.actor)
-                && (!has_owners || self.is_owner(rule, &review.actor.name))
+                && self.may_approve(rule, &review.actor)
         };
         draft.reviews.iter().filter(counts).collect()
     }

@@ -53,12 +53,17 @@ function cardOf(path) {
   return document.querySelector(`[data-path="${CSS.escape(path)}"]`)?.closest(".card");
 }
 
+// The fields that hold text which has not been sent.
+function typedFields() {
+  return [...document.querySelectorAll("form.write textarea")].filter((field) => field.value.trim());
+}
+
 // Shows the page anew. It keeps what the reader has typed into other forms, and the folded files.
 async function showAgain() {
   const answer = await fetch(location.href, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!answer.ok) throw new Error("the page could not be read");
   const page = await parse(answer);
-  const typed = [...document.querySelectorAll("form.write textarea")].filter((field) => field.value);
+  const typed = typedFields();
   const folded = [...document.querySelectorAll(".card:not([open]) > [data-path]")];
   document.querySelector("main").replaceWith(page.querySelector("main"));
   for (const { dataset } of folded) cardOf(dataset.path)?.removeAttribute("open");
@@ -69,11 +74,12 @@ async function showAgain() {
     const button = card?.querySelector(`[data-line="${line}"]${side}`);
     const form = button ? openLineComment(button) : formWithKey(old.dataset.key);
     if (form) form.elements.text.value = value;
+    else document.querySelector("[data-act]").prepend(old);
   }
 }
 
-async function send(form, button) {
-  if (form.ariaBusy || (button.dataset.confirm && !confirm(button.dataset.confirm))) return;
+// Sends one form. Gives the address to show next, which may be empty, or null after a failure.
+async function post(form, button) {
   const body = new URLSearchParams(new FormData(form, button));
   // The same request keeps its id until it is decided, so that it takes effect only once.
   if (form.dataset.sent !== `${body}`) {
@@ -81,23 +87,46 @@ async function send(form, button) {
     form.dataset.retryId = crypto.getRandomValues(new Uint32Array(4)).join();
   }
   body.set("retry_id", form.dataset.retryId);
+  body.set("shown_name", document.querySelector(".who").dataset.name);
   const headers = { [WRITE_KEY]: localStorage.getItem(WRITE_KEY) };
   const request = { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) };
-  form.ariaBusy = true;
   const answer = await fetch(form.closest("[data-act]").dataset.act, request).catch(() => null);
-  const output = form.querySelector("output");
-  if (answer?.ok) {
-    if (form.elements.text) form.elements.text.value = "";
-    const next = await answer.text();
-    if (next) return location.assign(next);
-    await showAgain().catch(() => (output.value = "Done. Reload the page to see the result."));
-  } else if (answer?.status === 401) {
-    output.value = "Your session has ended. Sign out, sign in, and try again.";
-  } else {
-    output.value = (await problemIn(answer)) ?? "The node did not answer. It is safe to try again.";
-  }
   // A refusal is final for its id, so pressing the button again must start a new request.
   if (answer && answer.status !== 429 && answer.status < 500) delete form.dataset.sent;
+  if (answer?.ok) {
+    if (form.elements.text) form.elements.text.value = "";
+    return answer.text();
+  }
+  const ended = answer?.status === 401 && "Your session has ended. Sign in on another tab, and try again.";
+  const unanswered = "The node did not answer. It is safe to try again.";
+  form.querySelector("output").value = ended || ((await problemIn(answer)) ?? unanswered);
+  form.scrollIntoView({ block: "nearest" });
+  return null;
+}
+
+// A vote sends the open comments first, because it may land the draft, which then takes no more.
+async function postWithComments(form, button) {
+  const others = typedFields().map((field) => field.form).filter((other) => other !== form);
+  if (["approve", "block"].includes(button.value)) {
+    for (const other of others) {
+      if ((await post(other, other.querySelector("[value=comment]"))) === null) return null;
+    }
+  } else if (others.length && form.closest(".status")) {
+    form.querySelector("output").value = "A comment has not been sent. Send it or clear it first.";
+    return null;
+  }
+  return post(form, button);
+}
+
+async function send(form, button) {
+  if (form.ariaBusy || (button.dataset.confirm && !confirm(button.dataset.confirm))) return;
+  form.ariaBusy = true;
+  const next = await postWithComments(form, button);
+  if (next) return location.assign(next);
+  if (next !== null) {
+    const output = form.querySelector("output");
+    await showAgain().catch(() => (output.value = "Done. Reload the page to see the result."));
+  }
   form.ariaBusy = null;
 }
 
@@ -120,8 +149,14 @@ async function keepFresh(pulse) {
   for (;;) {
     await new Promise((resume) => setTimeout(resume, REFRESH_MS));
     const part = document.querySelector("[data-live]");
-    const isInUse = getSelection().type === "Range" || part.querySelector(":focus-visible");
-    if (isPaused || document.hidden || isInUse) continue;
+    // Replacing the part would end a selection or take the focus, so it waits, and says so.
+    const selection = getSelection();
+    const isSelected = selection.type === "Range" && selection.containsNode(part, true);
+    if (isPaused || isSelected || part.querySelector(":focus-visible")) {
+      show("Paused");
+      continue;
+    }
+    if (document.hidden) continue;
     try {
       const answer = await fetch(part.dataset.live, { signal: AbortSignal.timeout(TIMEOUT_MS) });
       if (answer.status === 401) return location.reload();
@@ -138,6 +173,9 @@ addEventListener("hashchange", takeToken);
 document.getElementById("sign-in")?.addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(event.target.querySelector("input").value);
+});
+addEventListener("beforeunload", (event) => {
+  if (typedFields().length) event.preventDefault();
 });
 addEventListener("click", ({ target }) => {
   if (target.matches("[data-line]")) openLineComment(target).elements.text.focus();

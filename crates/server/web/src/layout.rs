@@ -71,7 +71,7 @@ pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) 
                 a href=(address) aria-current=[(own == section).then_some("page")] { (name) }
             }
         }
-        form.who method="post" action="/sign-out" {
+        form.who method="post" action="/sign-out" data-name=(repo.context().caller().grant.name) {
             span { (text::subject(&repo.context().caller().grant.name)) }
             button { "Sign out" }
         }

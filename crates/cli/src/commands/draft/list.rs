@@ -39,7 +39,8 @@ fn state() -> impl TypedValueParser<Value = DraftState> {
 pub fn run(context: &Context, Args { author, reviewer, path, state, limit }: Args) -> Result {
     let (ui, client, path) =
         (&context.ui, context.client()?, path.as_deref().map(locate).transpose()?);
-    let mut query = DraftQuery { state: Some(state), author, reviewer, path, after: None };
+    let mut query =
+        DraftQuery { state: Some(state), author, reviewer, path, ..DraftQuery::default() };
     let mut drafts = Vec::new();
     loop {
         let page = context.block_on(client.list_drafts(query.clone()))?;
@@ -66,8 +67,9 @@ pub fn run(context: &Context, Args { author, reviewer, path, state, limit }: Arg
     Ok(())
 }
 
-fn row(DraftSummary { newest, state, seq, needs, .. }: &DraftSummary) -> Vec<String> {
-    let status = match (state, seq) {
+fn row(draft: &DraftSummary) -> Vec<String> {
+    let DraftSummary { newest, state, seq, needs, .. } = draft;
+    let mut status = match (state, seq) {
         (_, Some(seq)) => format!("landed as {seq}"),
         (DraftState::Open, _) if needs.is_empty() => "ready".to_owned(),
         (DraftState::Open, _) => {
@@ -75,6 +77,9 @@ fn row(DraftSummary { newest, state, seq, needs, .. }: &DraftSummary) -> Vec<Str
         }
         (state, _) => state.to_string(),
     };
+    status.extend(draft.failed_checks.as_ref().map(|_| "; a check failed"));
+    status.extend(draft.waiting.as_ref().map(|_| "; submit waiting"));
+    status.extend(draft.submit_cancelled.as_ref().map(|_| "; submit cancelled"));
     vec![
         style(newest.number).yellow().bold().to_string(),
         style(time(newest.time)).cyan().to_string(),

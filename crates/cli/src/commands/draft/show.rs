@@ -32,7 +32,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let sections = [
         ("Versions:", Vec::from_iter(draft.versions.iter().map(version_line))),
         ("Votes:", draft.reviews.iter().map(|review| vote_line(draft, review)).collect()),
-        ("Checks:", draft.checks.iter().map(check_line).collect()),
+        ("Checks:", draft.checks.iter().map(|report| check_line(draft, report)).collect()),
         ("Comments:", draft.threads.iter().flat_map(thread_lines).collect()),
     ];
     for (title, lines) in sections.iter().filter(|(_, lines)| !lines.is_empty()) {
@@ -78,11 +78,13 @@ fn vote_line(draft: &Draft, review: &Review) -> String {
     format!("{} {vote} {version}{caveat}", actor_text(actor))
 }
 
-fn check_line(CheckReport { actor, result, .. }: &CheckReport) -> String {
+fn check_line(draft: &Draft, report: &CheckReport) -> String {
+    let CheckReport { actor, result, .. } = report;
+    let caveat = if draft.result_holds(report) { "" } else { " (lapsed)" };
     let outcome = if result.passed { style("passed").green() } else { style("failed").red() };
     let link = result.link.as_ref().map_or(String::new(), |link| format!(": {}", harmless(link)));
     format!(
-        "{} {outcome} at {}, says {}{link}",
+        "{} {outcome} at {}{caveat}, says {}{link}",
         harmless(&result.name),
         result.at,
         actor_text(actor)

@@ -6,6 +6,7 @@ pub mod evidence;
 mod hostile;
 pub mod lost_data;
 mod names;
+mod outcomes;
 mod policies;
 mod waiting;
 

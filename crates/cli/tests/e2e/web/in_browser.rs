@@ -88,6 +88,10 @@ fn the_timeline_and_the_plots_are_live_until_the_token_is_revoked() {
         browser.eval("document.querySelector('path').getBBox().height > 0") == true
     });
     browser.wait_for(".state", "leader");
+    browser.eval("getSelection().selectAllChildren(document.querySelector('.nodes'))");
+    browser.wait_for("#pulse", "Paused");
+    // A selection elsewhere does not stop the page.
+    browser.eval("getSelection().selectAllChildren(document.querySelector('.brand'))");
     cluster.stop("cache-2", Signal::KILL);
     browser.wait_for(".nodes tr:has(.down)", "cache-2");
 

@@ -172,7 +172,13 @@ fn a_draft_is_reviewed_revised_rebased_and_submitted_in_a_browser() {
     browser.click("[value=wait]");
     browser.wait_for(".verdict", "ada has submitted");
     ci.send("POST", "/v1/draft/rank-by-age/check", &result("2+d3")).ok();
-    olga.vote("rank-by-age", "d3", "approve");
+    browser.sign_in(&olga.token, "olga");
+    browser.wait_for(".vote:not(.good)", "files have changed since");
+    browser.screenshot("lapsed");
+    browser.click(".vote .details");
+    assert_eq!(browser.texts(".add .line").concat(), "use std::cmp::Reverse;");
+    browser.screenshot("merged");
+    browser.click("[value=approve]");
     wait_until("the draft lands by itself", || team.draft()["state"] == "landed");
     browser.open("/change/3");
     browser.wait_for(".add .line", "HALF_LIFE_DAYS");
@@ -253,11 +259,47 @@ fn the_rebase_button_does_not_pass_off_later_saves_as_its_result() {
     assert_eq!(rebase(&read), 409);
     assert_eq!(ada.draft("work")["versions"].as_array().unwrap().len(), 2);
 
-    for (id, amender, status) in [("own", &ada, 200), ("foreign", &mallory, 409)] {
+    let Some(browser) = Browser::signed_in(&team.0) else { return };
+    browser.sign_in(&ada.token, "ada");
+    for (id, amender, warning_count) in [("own", &ada, 0), ("foreign", &mallory, 1)] {
         let upper = ada.save_on(&ada.save(id, &[("b", "1")]), &format!("above-{id}"), &[]);
         amender.save(id, &[("b", "2")]);
-        assert_eq!(rebase(&upper), status);
+        browser.open(&format!("/review/{upper}"));
+        browser.click("[value=rebase]");
+        browser.wait_for(".verdict", "Ready to land");
+        assert_eq!(browser.texts("#amended").len(), warning_count);
     }
+    browser.screenshot("amended");
+}
+
+#[test]
+fn a_typed_comment_is_never_dropped_and_a_vote_has_the_name_that_its_page_shows() {
+    let team = Team::start();
+    let [ada, olga] = ["ada", "olga"].map(|name| team.person(name));
+    save(&ada, 1, changes("30"));
+    let Some(browser) = Browser::signed_in(&team.0) else { return };
+    browser.open("/review/d1");
+    browser.sign_in(&olga.token, "olga");
+    let may_leave = || browser.eval("dispatchEvent(new Event('beforeunload', {cancelable: true}))");
+    browser.click("[data-line='4']:not([data-old])");
+    browser.type_into("form.thread textarea", "Name this number.");
+    assert_eq!(may_leave(), false);
+    browser.click("[value=wait]");
+    browser.wait_for(".status output", "A comment has not been sent");
+    browser.click("[value=approve]");
+    browser.wait_for(".vote.good", "olga approved");
+    browser.wait_for("tr.remarks .comment", "Name this number.");
+    assert_eq!(may_leave(), true);
+
+    let first_tab = browser.get("/window");
+    let second_tab = browser.post("/window/new", json!({}))["handle"].take();
+    browser.post("/window", json!({"handle": second_tab}));
+    browser.open("/");
+    browser.sign_in(&ada.token, "ada");
+    browser.post("/window", json!({"handle": first_tab}));
+    browser.click("[value=block]");
+    browser.wait_for("#your-review output", "you have since signed in as ada");
+    assert_eq!(team.draft()["reviews"].as_array().unwrap().len(), 1);
 }
 
 #[test]

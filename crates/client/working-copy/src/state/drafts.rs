@@ -165,6 +165,8 @@ mod tests {
             merged_authors: None,
         };
         Draft {
+            lapsed_approvals: None,
+            approvals_without_ownership: None,
             id: commit.change_id.clone(),
             state: DraftState::Open,
             seq: None,

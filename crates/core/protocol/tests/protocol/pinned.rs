@@ -225,6 +225,8 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     );
     let posted = PostedComment { id: 2, version: number, actor: actor(), time, comment: comment() };
     let draft = Draft {
+        lapsed_approvals: None,
+        approvals_without_ownership: None,
         id: id(),
         state: DraftState::Landed,
         seq: Some(base),
@@ -239,6 +241,10 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     };
     let (state, kinds) = (DraftState::Abandoned, vec![NeedKind::Approval, NeedKind::Reopen]);
     let summary = DraftSummary {
+        approvers: None,
+        failed_checks: None,
+        waiting: None,
+        submit_cancelled: None,
         newest: version(),
         state,
         seq: Some(base),
@@ -249,6 +255,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     };
     let (author, reviewer) = (Some("ada".into()), Some("bob".into()));
     let query = DraftQuery {
+        only_awaiting: None,
         state: Some(DraftState::Expired),
         author,
         reviewer,

@@ -327,7 +327,17 @@ pub(super) async fn rebase(
         let message = format!("{number} is a version of another draft; name one of this draft");
         return Err(Error::invalid(message).into());
     }
-    Ok(Json(rebase_version(&repo, &known, retry_id(body.retry_id)).await?))
+    let (draft, amendment) = rebase_version(&repo, &known, retry_id(body.retry_id)).await?;
+    // A program would take the result for a plain rebase, and approve or submit it unread.
+    let Some(save) = amendment else { return Ok(Json(draft)) };
+    let message = format!(
+        "the rebase has made {}, which also has the changes of {}, which {} has saved beneath it; \
+         load the draft again, and read both before you approve or submit",
+        draft.newest().number,
+        save.number,
+        save.actor.name
+    );
+    Err(Error::new(trunkline_protocol::ErrorCode::Stale, message).into())
 }
 
 /// Give a draft up
@@ -434,7 +444,8 @@ pub(super) async fn list(
     let [author, reviewer, path, after] =
         [author, reviewer, path, after].map(|it| it.filter(|text| !text.is_empty()));
     let path = path.map(RepoPath::file_or_folder).transpose()?;
-    let query = DraftQuery { state, author, reviewer, path, after: version(after)? };
+    let query =
+        DraftQuery { state, author, reviewer, path, after: version(after)?, only_awaiting: None };
     Ok(Json(app.service.list_drafts(repo.context(), query).await?))
 }
 

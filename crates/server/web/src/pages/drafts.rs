@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Redirect};
 use http::Uri;
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
-use trunkline_model::{ChangeId, DraftState, RepoPath, VersionNumber, Vote};
+use trunkline_model::{ChangeId, DraftState, RepoPath, VersionNumber};
 use trunkline_protocol::{DraftPage, DraftQuery, DraftSummary, Error, NeedKind, Result};
 use trunkline_repo::Repo;
 
@@ -51,12 +51,19 @@ pub(crate) async fn drafts(Extension(repo): Extension<Repo>, uri: Uri) -> ApiRes
 
 async fn inbox(repo: &Repo) -> Result<Markup> {
     let me = &repo.context().caller().grant.name;
-    let (to_review, mine) = futures::try_join!(
-        read(repo, DraftQuery { reviewer: Some(me.clone()), ..DraftQuery::default() }),
+    let reviewer = DraftQuery { reviewer: Some(me.clone()), ..DraftQuery::default() };
+    let (mut waiting, mut reviewed, mine) = futures::try_join!(
+        read(repo, DraftQuery { only_awaiting: Some(true), ..reviewer.clone() }),
+        read(repo, reviewer),
         read(repo, DraftQuery { author: Some(me.clone()), ..DraftQuery::default() }),
     )?;
-    let (waiting, reviewed): (Vec<_>, Vec<_>) =
-        to_review.drafts.into_iter().partition(|draft| draft.awaits_reviewer);
+    // A replica of 0.1.0 ignores `only_awaiting`.
+    waiting.drafts.retain(|draft| draft.awaits_reviewer);
+    reviewed.drafts.retain(|draft| !draft.awaits_reviewer);
+    let none_waiting = match waiting.next {
+        Some(_) => "None of the newest drafts waits for you.",
+        None => "Nothing waits for you.",
+    };
     let more = |role, next: Option<VersionNumber>| {
         let address = |after| {
             format!(
@@ -68,12 +75,13 @@ async fn inbox(repo: &Repo) -> Result<Markup> {
     };
     Ok(html! {
         h2.day { "Waiting for your review" }
-        #waiting { (list(&waiting, "Nothing waits for you.")) }
-        @if !reviewed.is_empty() {
+        #waiting { (list(&waiting.drafts, none_waiting)) }
+        (more("awaiting=1&reviewer", waiting.next))
+        @if !reviewed.drafts.is_empty() {
             h2.day { "Reviewed by you" }
-            (list(&reviewed, ""))
+            (list(&reviewed.drafts, ""))
+            (more("reviewer", reviewed.next))
         }
-        (more("reviewer", to_review.next))
         h2.day { "Your open drafts" }
         #yours { (list(&mine.drafts, "You have no open draft.")) }
         (more("author", mine.next))
@@ -87,6 +95,7 @@ async fn filtered(repo: &Repo, uri: &Uri, state: DraftState) -> Result<Markup> {
         state: Some(state),
         author: query_text(uri, "author"),
         reviewer: query_text(uri, "reviewer"),
+        only_awaiting: query_text(uri, "awaiting").map(|_| true),
         path: (!path.is_root()).then_some(path),
         after: after.map_err(|cause| Error::invalid(format!("{cause}")))?,
     };
@@ -139,24 +148,24 @@ fn list(drafts: &[DraftSummary], if_empty: &str) -> Markup {
 }
 
 fn tags(draft: &DraftSummary) -> Markup {
-    let approvals = draft.reviews.iter().filter(|review| review.vote == Vote::Approve);
-    let approvals =
-        approvals.filter(|it| !it.actor.names().any(|name| draft.authors.contains(name))).count();
-    let mut needs = draft.needs.clone();
-    needs.sort();
-    needs.dedup();
+    let approvals = draft.approvers.as_ref().map_or(0, Vec::len);
+    let has_failed = draft.failed_checks.is_some();
     html! {
         @if let Some(seq) = draft.seq { span.tag { "landed as " (seq) } }
         @if approvals > 0 { span.tag.added { (text::count(approvals as u64, "approval")) } }
-        @for need in needs {
-            span.tag.removed[need == NeedKind::Unblock] {
+        @if draft.waiting.is_some() { span.tag { "submit waiting" } }
+        @if let Some(reason) = &draft.submit_cancelled { span.tag.removed title=(reason) { "submit cancelled" } }
+        @for &need in &draft.needs {
+            span.tag.removed[need != NeedKind::Approval && (need != NeedKind::Check || has_failed)] {
                 (match need {
                     NeedKind::Approval => "needs approval",
                     NeedKind::Unblock => "blocked",
+                    NeedKind::Check if has_failed => "a check failed",
                     NeedKind::Check => "needs a check",
                     NeedKind::SmallerFile => "a file is too large",
                     NeedKind::Rebase => "needs a rebase",
-                    NeedKind::Reopen | NeedKind::Unknown => "cannot land yet",
+                    NeedKind::Reopen => "a draft beneath is closed",
+                    NeedKind::Unknown => "cannot land yet",
                 })
             }
         }

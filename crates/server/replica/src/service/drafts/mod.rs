@@ -7,6 +7,7 @@ mod agenda;
 mod base_tree;
 mod evidence;
 mod lineage;
+mod list;
 mod read;
 mod rebase;
 mod review;
@@ -131,7 +132,7 @@ impl DraftService for Replica {
     async fn list_drafts(&self, context: &RequestContext, query: DraftQuery) -> Result<DraftPage> {
         self.on_one_state(async {
             self.confirm().await?;
-            read::list(self, context, query).await
+            list::list(self, context, query).await
         })
         .await
     }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use trunkline_admission::Budget;
 use trunkline_model::{
-    ChangeId, DraftChange, DraftState, DraftVersion, RepoPath, Seq, VersionNumber,
+    ChangeId, DraftChange, DraftState, DraftVersion, RepoPath, Review, Seq, VersionNumber, Vote,
 };
-use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, paths_need};
+use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, Standing, paths_need};
 use trunkline_protocol::{Caller, Need, NeedKind, Result};
 use trunkline_state::{
     DraftRecord, PathConflict, StateInfo, Tables, files_beneath, touched_since, version_changes,
@@ -54,6 +54,17 @@ impl LoadedVersion {
 
     pub(super) fn touches(&self, path: &RepoPath) -> bool {
         self.changes.binary_search_by(|it| it.change.path.cmp(path)).is_ok()
+    }
+
+    /// Each reviewer who has approved, with what that approval is worth.
+    pub(super) fn standings(&self, policies: &Policies) -> Vec<(String, Standing)> {
+        let draft = &*self.reviewed;
+        let governed = policies.govern(&draft.files, Exemptions::default());
+        let approvals = draft.record.reviews.iter().filter(|review| review.vote == Vote::Approve);
+        let standing = |review: &Review| {
+            (review.actor.name.clone(), governed.standing(review, draft.review(), &draft.files))
+        };
+        approvals.map(standing).collect()
     }
 
     /// What the policy requires of this draft alone.
@@ -240,6 +251,11 @@ impl Stack {
             needs
         };
         self.drafts.iter().flat_map(needs_of).take(NEEDS_MAX).collect()
+    }
+
+    /// All that the stack needs, whoever submits it.
+    pub(super) fn needs(&self, policies: &Policies) -> Vec<Need> {
+        [self.other_needs(), self.policy_needs(policies, None)].concat()
     }
 
     /// What the stack needs whatever the policy says.

@@ -20,6 +20,8 @@ struct Form {
     action: Action,
     /// The script keeps this id until the request succeeds, so sending a form again is safe.
     retry_id: String,
+    /// The name that the page shows. Signing in on another page changes the session of this one too.
+    shown_name: Option<String>,
     #[serde(default)]
     text: String,
     thread: Option<u64>,
@@ -55,6 +57,13 @@ pub(crate) async fn act(
     let form: Form = serde_urlencoded::from_bytes(&body)
         .map_err(|cause| Error::invalid(format!("the form is malformed: {cause}")))?;
     let (version, context) = (parse_version(&version)?, repo.context());
+    let name = &context.caller().grant.name;
+    if let Some(shown_name) = form.shown_name.as_ref().filter(|shown_name| *shown_name != name) {
+        return Err(Error::forbidden(format!(
+            "this page was opened as {shown_name}, but you have since signed in as {name}; reload it"
+        ))
+        .into());
+    }
     let shown = repo.drafts().draft_version(context, version).await?;
     let id = shown.draft.clone();
     let retry_id = RetryId::of(&form.retry_id);
@@ -66,8 +75,12 @@ pub(crate) async fn act(
             return Ok(().into_response());
         }
         Action::Rebase => {
-            let draft = rebase_version(&repo, &shown, retry_id).await?;
-            return Ok(review_link(draft.newest().number).into_response());
+            let (draft, amendment) = rebase_version(&repo, &shown, retry_id).await?;
+            let mut next = review_link(draft.newest().number);
+            next.extend(
+                amendment.map(|save| format!("?against={version}&amended={}", save.number)),
+            );
+            return Ok(next.into_response());
         }
         Action::Abandon => DraftAction::Abandon,
         Action::Cancel => DraftAction::CancelSubmit,

@@ -64,6 +64,7 @@ pub(crate) async fn review(
     let version = repo.drafts().draft_version(repo.context(), number).await?;
     let draft = repo.drafts().draft(repo.context(), version.draft.clone()).await?;
     let against = query_text(&uri, "against").map(|it| parse_version(&it)).transpose()?;
+    let amended = query_text(&uri, "amended").map(|text| parse_version(&text)).transpose()?;
     let older = |wanted| {
         let found = draft.versions.iter().find(|it| it.number == wanted && wanted < number);
         let missing =
@@ -116,6 +117,12 @@ pub(crate) async fn review(
         let content = html! {
             .review data-act={ "/act/" (number) } {
                 (heading(&review, &stack))
+                @if let Some(amended) = amended {
+                    p.note.warning #amended {
+                        "The rebase has also taken in " (version_link(amended))
+                        ", which somebody else has saved beneath this draft. Read it before you approve or submit."
+                    }
+                }
                 (status::card(&review))
                 (versions(&review))
                 (files)

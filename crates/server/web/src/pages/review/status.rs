@@ -5,6 +5,7 @@ use trunkline_model::{CheckReport, DraftState, Vote};
 use trunkline_protocol::NeedKind;
 
 use super::{Review, actor, version_link};
+use crate::link::review_link;
 use crate::markdown::is_web_address;
 use crate::{layout, text};
 
@@ -12,10 +13,6 @@ pub(super) fn card(review: &Review) -> Markup {
     let (draft, newest) = (&review.draft, review.draft.newest());
     let on_older =
         |version| html! { @if version != newest.number { " on " (version_link(version)) } };
-    // A result also lapses if a draft beneath has been amended, which only the needs tell.
-    let is_needed = |check: &String| {
-        draft.needs.iter().any(|it| it.id == draft.id.as_str() && it.check.as_ref() == Some(check))
-    };
     html! {
         section.card.status {
             .caption { b.verdict { (verdict(review)) } }
@@ -27,10 +24,14 @@ pub(super) fn card(review: &Review) -> Markup {
                         (actor(&vote.actor)) (if is_approval { " approved" } else { " blocks this draft" })
                         (on_older(vote.version))
                         @if let Some(why) = ignored { ", but " (why) }
+                        @if is_approval && draft.has_lapsed_approval(&vote.actor) {
+                            a.details href={ (review_link(newest.number)) "?against=" (vote.version) } { "See what has changed" }
+                        }
                     }
                 }
-                @for CheckReport { actor: reporter, result, version } in &draft.checks {
-                    @let holds = newest.is_rebase_of(*version) && !(result.passed && is_needed(&result.name));
+                @for report in &draft.checks {
+                    @let CheckReport { actor: reporter, result, .. } = report;
+                    @let holds = draft.result_holds(report);
                     li.check.good[holds && result.passed].bad[holds && !result.passed] {
                         "The check " b { (text::subject(&result.name)) }
                         (if result.passed { " passed" } else { " failed" }) " at " (result.at)
@@ -76,7 +77,7 @@ fn buttons(review: &Review) -> Markup {
                     button name="action" value="cancel" { "Cancel the submit" }
                 } @else if draft.needs.is_empty() {
                     button.primary name="action" value="submit" { "Submit" }
-                } @else {
+                } @else if !needs_rebase {
                     button name="action" value="wait" { "Submit when ready" }
                 }
                 button.primary[needs_rebase] name="action" value="rebase" { "Rebase" }
