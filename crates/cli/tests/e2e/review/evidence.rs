@@ -410,6 +410,22 @@ fn a_merged_file_needs_a_new_approval_and_new_checks_and_its_reviewer_sees_only_
 }
 
 #[test]
+fn a_rebase_obeys_the_merge_attributes() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let plain = text(&[]);
+    let attributes = (".gitattributes", "*.lock -merge\nnews merge=union\n");
+    cluster.land("Start", &[attributes, ("a/b.lock", &plain), ("news", "old\n")]);
+    ada.save("lock", &[("a/b.lock", &text(&[1]))]);
+    ada.save("news", &[("news", "old\nours\n")]);
+    cluster.land("Theirs", &[("a/b.lock", &text(&[7])), ("news", "old\ntheirs\n")]);
+    ada.act("lock", "rebase", Value::Null).refused(409, "conflict");
+    ada.act("news", "rebase", Value::Null).ok();
+    ada.submit("news").ok();
+    assert_eq!(cluster.run("cat news").ok(), "old\nours\ntheirs\n");
+}
+
+#[test]
 fn a_rebase_merges_distant_edits_of_a_lockfile() {
     let cluster = Cluster::small();
     let ada = Person::named(&cluster, "ada");

@@ -3,12 +3,13 @@
 //! The merge is the ordinary one that `pull` makes. It vouches for nothing: a merged file differs from
 //! what was approved and tested, so its [evidence](super::evidence) lapses as after a save.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gix_imara_diff::{Algorithm, InternedInput};
 use gix_merge::blob::Resolution;
 use gix_merge::blob::builtin_driver::text;
 use trunkline_admission::Budget;
+use trunkline_git_format::attributes::{Attributes, MergeDriver, attributes_path};
 use trunkline_model::{
     Change, ChangeId, Changes, DraftChange, DraftVersion, FileEntry, Mode, RepoPath, RetryId, Seq,
     TreeSource, View, pack_content,
@@ -20,7 +21,7 @@ use trunkline_state::{DraftRecord, STRICT_RULES_FEATURE_LEVEL, StateInfo};
 use super::base_tree::{files_replaced, find_all, with_changes};
 use super::lineage::{EditCache, Lineage};
 use super::save::{Origin, Unsaved};
-use super::stack::{LoadedVersion, ancestry, has_any_landed, read_changes};
+use super::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, ancestry, has_any_landed, read_changes};
 use super::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
     refuse_to_displace_submit, require_open,
@@ -281,6 +282,10 @@ impl Merger<'_> {
     ) -> Result<Merged> {
         let find = |trees: &dyn TreeSource, it: &DraftChange| tree.file(trees, &it.change.path);
         let entries = find_all(self.replica, &self.context.budget, &draft.changes, find).await?;
+        let changed_by_both =
+            draft.changes.iter().zip(&entries).filter(|(old, theirs)| old.before != **theirs);
+        let paths = changed_by_both.map(|(old, _)| old.change.path.clone()).collect();
+        let drivers = self.merge_drivers(tree, paths).await?;
         let (mut merged, mut conflicts, mut is_edited) = (Vec::new(), Vec::new(), false);
         for (old, theirs) in draft.changes.iter().zip(entries) {
             let ours = old.change.file;
@@ -290,7 +295,9 @@ impl Merger<'_> {
                 // The trunk has made the same change, or the draft only rewrote what was there.
                 (ancestor, ..) if ours == theirs || ours == ancestor => continue,
                 (Some(ancestor), Some(ours), Some(theirs))
-                    if let Some(file) = self.merge_file([ancestor, ours, theirs]).await? =>
+                    if let Some(file) = self
+                        .merge_file([ancestor, ours, theirs], drivers[&old.change.path])
+                        .await? =>
                 {
                     Some(file)
                 }
@@ -320,8 +327,65 @@ impl Merger<'_> {
         Ok(Merged { changes: merged, authors })
     }
 
+    /// How the `.gitattributes` files of `tree` want each path to be merged.
+    async fn merge_drivers(
+        &mut self,
+        tree: &View,
+        paths: Vec<RepoPath>,
+    ) -> Result<HashMap<RepoPath, MergeDriver>> {
+        let budget = &self.context.budget;
+        let mut candidates = BTreeSet::new();
+        for path in &paths {
+            for candidate in path.parents().filter_map(|folder| attributes_path(&folder)) {
+                let bytes = CHANGE_MEMORY_BYTES + candidate.as_bytes().len();
+                if candidates.insert(candidate) {
+                    budget.keep(budget.try_reserve(bytes)?);
+                }
+            }
+        }
+        let candidates = Vec::from_iter(candidates);
+        let found =
+            find_all(self.replica, budget, &candidates, |trees, path| tree.file(trees, path))
+                .await?;
+        let found =
+            candidates.into_iter().zip(found).filter_map(|(path, file)| Some((path, file?)));
+        let (places, files): (Vec<_>, Vec<_>) =
+            found.filter(|(_, file)| matches!(file.mode, Mode::File | Mode::Exec)).unzip();
+        let _memory = budget.reserve(self.count_texts(&files)?).await?;
+        let texts = read_blobs(self.replica, self.context, &files, &self.objects).await?;
+        let decide = move |_: &Replica, _: &LiveState| {
+            let text = |(place, file): (RepoPath, FileEntry)| {
+                Some((place, texts.get(&file.content)?.to_vec()))
+            };
+            let mut attributes = Attributes::parse(&BTreeMap::from_iter(
+                places.into_iter().zip(files).filter_map(text),
+            ));
+            Ok(paths
+                .into_iter()
+                .map(|path| (path.clone(), attributes.of(&path).merge_driver))
+                .collect())
+        };
+        self.replica.compute(budget, decide).await
+    }
+
+    /// Counts texts against the bound of one rebase, and gives the memory that working on them takes.
+    fn count_texts(&mut self, files: &[FileEntry]) -> Result<usize> {
+        let bytes: u64 = files.iter().map(|file| file.size).sum();
+        self.merged_bytes += bytes;
+        if self.merged_bytes > MERGED_BYTES_MAX {
+            return Err(Error::too_large(
+                "there is too much to merge on the server; take the draft into a working copy, and pull",
+            ));
+        }
+        Ok(MERGE_BYTES_PER_TEXT_BYTE * bytes as usize)
+    }
+
     /// Merges the ancestor, our file and their file. The result is `None` for a conflict.
-    async fn merge_file(&mut self, files: [FileEntry; 3]) -> Result<Option<FileEntry>> {
+    async fn merge_file(
+        &mut self,
+        files: [FileEntry; 3],
+        driver: MergeDriver,
+    ) -> Result<Option<FileEntry>> {
         if !files.iter().all(|file| matches!(file.mode, Mode::File | Mode::Exec)) {
             return Ok(None);
         }
@@ -331,18 +395,11 @@ impl Merger<'_> {
             return Ok(Some(FileEntry { mode, ..theirs }));
         } else if theirs.content == ancestor.content {
             return Ok(Some(FileEntry { mode, ..ours }));
-        } else if files.iter().any(FileEntry::is_chunked) {
+        } else if driver == MergeDriver::Manual || files.iter().any(FileEntry::is_chunked) {
             return Ok(None);
         }
-        let (bytes, budget) =
-            (files.iter().map(|file| file.size).sum::<u64>(), &self.context.budget);
-        self.merged_bytes += bytes;
-        if self.merged_bytes > MERGED_BYTES_MAX {
-            return Err(Error::too_large(
-                "there is too much to merge on the server; take the draft into a working copy, and pull",
-            ));
-        }
-        let _memory = budget.reserve(MERGE_BYTES_PER_TEXT_BYTE * bytes as usize).await?;
+        let budget = &self.context.budget;
+        let _memory = budget.reserve(self.count_texts(&files)?).await?;
         let texts = read_blobs(self.replica, self.context, &files, &self.objects).await?;
         let [Some(old), Some(our), Some(their)] =
             files.map(|file| texts.get(&file.content).cloned())
@@ -350,7 +407,7 @@ impl Merger<'_> {
             return Err(Error::unavailable("a content did not arrive; try again"));
         };
         let merge = move |_: &Replica, _: &LiveState| {
-            Ok(merge_texts(&old, &our, &their).map(|text| pack_content(&text, mode)))
+            Ok(merge_texts(&old, &our, &their, driver).map(|text| pack_content(&text, mode)))
         };
         let Some((file, objects)) = self.replica.compute(budget, merge).await? else {
             return Ok(None);
@@ -362,14 +419,23 @@ impl Merger<'_> {
 }
 
 /// The result is `None` for a conflict, and for a binary file.
-fn merge_texts(ancestor: &[u8], ours: &[u8], theirs: &[u8]) -> Option<Vec<u8>> {
+fn merge_texts(
+    ancestor: &[u8],
+    ours: &[u8],
+    theirs: &[u8],
+    driver: MergeDriver,
+) -> Option<Vec<u8>> {
     if [ancestor, ours, theirs].iter().any(|side| side.contains(&0)) {
         return None;
     }
     let (mut input, mut merged) = (InternedInput::default(), Vec::new());
     let merge = text::Merge::new(&mut input, ours, ancestor, theirs, Algorithm::Myers);
-    let resolution = merge.run(&mut merged, Default::default(), Default::default());
-    (resolution == Resolution::Complete).then_some(merged)
+    let overlaps = match driver {
+        MergeDriver::Union => text::Conflict::ResolveWithUnion,
+        _ => text::Conflict::default(),
+    };
+    let resolution = merge.run(&mut merged, Default::default(), overlaps);
+    (resolution != Resolution::Conflict).then_some(merged)
 }
 
 /// A rename is recorded only together with the deletion of its source, which a parent may have made.
