@@ -13,6 +13,9 @@ use trunkline_state::{Command, FEATURE_LEVEL};
 
 use crate::State;
 
+/// The level of release 0.1.0. A cluster is below it only until all its members have first answered.
+pub(crate) const BASE_LEVEL: u32 = 4;
+
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What this version of the program tells its peers about itself.

@@ -12,7 +12,6 @@ use trunkline_protocol::{
 };
 use trunkline_repo::{DraftService, WriteService};
 use trunkline_simulation::{Bug, Options, Violation, World, run, sweep_with_reviews};
-use trunkline_state::DRAFTS_FEATURE_LEVEL;
 
 use crate::{Outcome, busy_cluster};
 
@@ -102,9 +101,8 @@ fn two_copies_of_a_vote_get_one_verdict_while_the_draft_is_abandoned() -> Outcom
 }
 
 #[test]
-fn a_block_stops_a_direct_land_that_it_overtakes_even_before_the_strict_rules() -> Outcome {
-    let configure = |config: &mut Config| config.software.feature_level = DRAFTS_FEATURE_LEVEL;
-    let (mut world, [leader, slow, _]) = busy_cluster(1, Options { configure, ..Options::new(3) })?;
+fn a_block_stops_a_direct_land_that_it_overtakes() -> Outcome {
+    let (mut world, [leader, slow, _]) = busy_cluster(1, Options::new(3))?;
     world.run_for_ms(3000);
     world.direct_clients_to(&[leader]);
     let land = |world: &World, host, id: &ChangeId, path: &str, text: &str| {

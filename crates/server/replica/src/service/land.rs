@@ -409,7 +409,7 @@ async fn propose_judged(
             Err(Refusal::PolicyChanged) => {
                 judgement = Box::pin(gate.judge_again(replica, budget)).await?
             }
-            Err(refusal) => return Err(gate.explain(refusal)),
+            Err(refusal) => return Err(refusal_error(refusal)),
         }
     }
     Err(refusal_error(Refusal::PolicyChanged))

@@ -57,9 +57,7 @@ use trunkline_protocol::{
     Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
-use trunkline_state::{
-    DRAFTS_FEATURE_LEVEL, Outcome, Refusal, Reply, StateInfo, decode_reply, find_change,
-};
+use trunkline_state::{Outcome, Refusal, Reply, StateInfo, decode_reply, find_change};
 use trunkline_store::BlobStore;
 
 use crate::state::{LiveState, State, refusal_error};
@@ -280,9 +278,9 @@ impl Replica {
         Ok(admission.admit(&caller.account().into(), workload, caller.grant.is_full_admin())?)
     }
 
-    /// Waits briefly until the cluster's feature level allows drafts and policies.
-    async fn reach_drafts_level(&self) -> Result<()> {
-        self.reach_feature_level(DRAFTS_FEATURE_LEVEL).await.map(drop)
+    /// Waits briefly for the rules of release 0.1.0, on which drafts, policies and staging rely.
+    async fn reach_base_level(&self) -> Result<StateInfo> {
+        self.reach_feature_level(feature_level::BASE_LEVEL).await
     }
 
     async fn reach_feature_level(&self, level: u32) -> Result<StateInfo> {

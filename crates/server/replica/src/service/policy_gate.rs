@@ -13,8 +13,8 @@ use futures::TryStreamExt;
 use metrics::counter;
 use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_model::{
-    Actor, Change, ChangeId, ChangesDigest, Content, ContentId, DraftVersion, Extensions,
-    FileEntry, Header, Mode, ObjectId, RepoPath, RetryId, Review, Vote,
+    Actor, Change, ChangeId, Content, ContentId, DraftVersion, Extensions, FileEntry, Header, Mode,
+    ObjectId, RepoPath, RetryId, Review, Vote,
 };
 use trunkline_policy::{
     DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies,
@@ -25,8 +25,8 @@ use trunkline_protocol::{
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, DraftRecord, EntryHeader, POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit, Proposal,
-    REFUSED_ATTEMPTS_FEATURE_LEVEL, Refusal, STRICT_RULES_FEATURE_LEVEL, find_change,
+    Command, DraftRecord, EntryHeader, PolicyEdit, Proposal, REFUSED_ATTEMPTS_FEATURE_LEVEL,
+    find_change,
 };
 
 use super::quota::QuotaCharge;
@@ -80,13 +80,7 @@ impl ReviewedVersion {
 
 /// One changeset of the land.
 enum Subject {
-    Direct {
-        id: ChangeId,
-        files: Vec<TouchedFile>,
-        /// Needed only while the log still lets an author land other files under a draft's id.
-        digest: Option<ChangesDigest>,
-        is_imported: bool,
-    },
+    Direct { id: ChangeId, files: Vec<TouchedFile>, is_imported: bool },
     Draft(Arc<ReviewedVersion>),
 }
 
@@ -129,10 +123,6 @@ pub(super) struct PolicyGate {
     token_paths: Vec<RepoPath>,
     override_reason: Option<String>,
     attempt: Option<RetryId>,
-    /// Whether the log may be unable to notice a direct land that a draft's record forbids.
-    guards_drafts: bool,
-    /// The revisions of the drafts on which such a land depends.
-    guarded_revisions: Option<Vec<u64>>,
 }
 
 impl PolicyGate {
@@ -146,11 +136,12 @@ impl PolicyGate {
     ) -> Result<Arc<Self>> {
         let caller = context.caller();
         validate_conditions(&request.unchanged, request.override_reason.as_deref(), &caller.grant)?;
-        let must_guard_drafts = must_guard_drafts(replica);
+        if !request.unchanged.is_empty() || replica.state.info().drafts.is_some() {
+            replica.reach_base_level().await?;
+        }
         let direct = |changeset: &NewChangeset| Subject::Direct {
             id: changeset.change_id.clone(),
             files: changeset.changes.iter().map(touched_file).collect(),
-            digest: must_guard_drafts.then(|| changeset.changes.digest()),
             is_imported: changeset.is_imported(),
         };
         let mut gate = PolicyGate {
@@ -164,12 +155,7 @@ impl PolicyGate {
             token_paths: caller.grant.paths.clone(),
             override_reason: request.override_reason.clone(),
             attempt: request.retry_id.map(|retry_id| attempt_of(caller, retry_id)),
-            guards_drafts: must_guard_drafts,
-            guarded_revisions: None,
         };
-        if must_guard_drafts {
-            Box::pin(gate.guard_drafts(replica, &context.budget)).await?;
-        }
         // Boxed, so that the rare case does not enlarge the future of every land.
         if policy_files(&request.stack).next().is_some()
             || policy_mistakes::lookalikes(&request.stack).next().is_some()
@@ -190,42 +176,7 @@ impl PolicyGate {
                 return Err(error);
             }
         }
-        if !request.unchanged.is_empty() {
-            replica.reach_drafts_level().await?;
-        }
         Ok(Arc::new(gate))
-    }
-
-    /// Makes a direct land depend on the records of its drafts as a submit does, so that a block which
-    /// arrives after the judgement stops it.
-    async fn guard_drafts(&mut self, replica: &Replica, budget: &Budget) -> Result<()> {
-        let direct = self.subjects.iter().filter(|it| matches!(it, Subject::Direct { .. }));
-        let ids = Vec::from_iter(direct.map(|subject| subject.id().clone()));
-        let read = move |_: &Replica, live: &LiveState| {
-            let read = |id| Ok(DraftRecord::read(live, id)?.map(|record| record.revision));
-            ids.iter().map(read).collect::<std::io::Result<Vec<_>>>().map_err(disk_error)
-        };
-        let revisions = replica.compute(budget, read).await?;
-        let lowest = Vec::from_iter(revisions.iter().map_while(|revision| *revision));
-        if revisions[lowest.len()..].iter().all(Option::is_none) {
-            self.guarded_revisions = Some(lowest).filter(|it| !it.is_empty());
-        } else if !replica.state.policies().1.is_empty()
-            && !self.has_landed_id(replica, budget).await?
-        {
-            // An entry can name only the revisions of the lowest changesets of its stack.
-            replica.reach_feature_level(STRICT_RULES_FEATURE_LEVEL).await?;
-        }
-        Ok(())
-    }
-
-    /// The error for a refusal by the log.
-    pub(super) fn explain(&self, refusal: Refusal) -> Error {
-        match refusal {
-            Refusal::DraftChanged if self.guarded_revisions.is_some() => {
-                Error::unavailable("the draft of this change has just changed; send the land again")
-            }
-            _ => refusal_error(refusal),
-        }
     }
 
     /// Adds to the header of the changeset at this place what the history must record.
@@ -255,8 +206,7 @@ impl PolicyGate {
             Subject::Draft(draft) => Some(draft.record.revision),
             Subject::Direct { .. } => None,
         });
-        proposal
-            .with_draft_revisions(self.guarded_revisions.clone().or_else(|| revisions.collect()))
+        proposal.with_draft_revisions(revisions.collect())
     }
 
     /// Judges the land, and tells what let it pass.
@@ -269,7 +219,7 @@ impl PolicyGate {
         replica: &Replica,
         budget: &Budget,
     ) -> Result<Judgement> {
-        match self.judge_now(replica, budget, self.guards_drafts).await? {
+        match self.judge_now(replica, budget, false).await? {
             (judgement, Ok(())) => Ok(judgement),
             _ => Box::pin(self.judge_confirmed(replica, budget)).await,
         }
@@ -354,14 +304,7 @@ impl PolicyGate {
 
     fn verdict(&self, policies: &Policies, drafts: &DraftsOfLand) -> Result<()> {
         self.check_edits(policies)?;
-        if self.override_reason.is_none() {
-            self.check_needs(policies, drafts)?;
-        }
-        let has_other_files = |(at, draft): &(&usize, &DraftRecord)| matches!(self.subjects[**at], Subject::Direct { digest: Some(digest), .. } if digest != draft.digest);
-        match drafts.iter().find(has_other_files) {
-            Some((_, draft)) => Err(refusal_error(Refusal::ChangeIdOfDraft(draft.id.clone()))),
-            None => Ok(()),
-        }
+        if self.override_reason.is_some() { Ok(()) } else { self.check_needs(policies, drafts) }
     }
 
     fn check_needs(&self, policies: &Policies, drafts: &DraftsOfLand) -> Result<()> {
@@ -462,12 +405,6 @@ pub(super) async fn refuse_for_good(
     replica.confirm().await
 }
 
-/// Under the strict rules, the log itself notices a direct land that a draft's record forbids.
-fn must_guard_drafts(replica: &Replica) -> bool {
-    let info = replica.state.info();
-    info.drafts.is_some() && info.feature_level < STRICT_RULES_FEATURE_LEVEL
-}
-
 pub(super) fn touched_file(change: &Change) -> TouchedFile {
     TouchedFile::new(change.path.clone(), change.file.map(|file| file.size))
 }
@@ -500,10 +437,8 @@ pub(super) async fn read_edits(
     let Caller { grant, .. } = context.caller();
     validate_stack(stack, grant, &replica.limits)?;
     // Below that level the file would land as an ordinary file, and protect nothing.
-    replica.reach_drafts_level().await?;
-    let has_share = !grant.is_full_admin()
-        && replica.state.info().feature_level >= POLICY_WRITERS_FEATURE_LEVEL;
-    let writer = has_share.then(|| context.caller().account().to_string());
+    replica.reach_base_level().await?;
+    let writer = (!grant.is_full_admin()).then(|| context.caller().account().to_string());
     let can_be_policy = |file: &FileEntry| {
         matches!(file.mode, Mode::File | Mode::Exec) && file.size <= POLICY_BYTES_MAX
     };

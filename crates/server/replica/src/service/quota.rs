@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::task::JoinHandle;
 use trunkline_admission::{Budget, QuotaPurpose, UnrecordedQuota};
 use trunkline_protocol::Result;
-use trunkline_state::{Command, QuotaUse, SHARED_QUOTA_FEATURE_LEVEL};
+use trunkline_state::{Command, QuotaUse};
 
 use super::Replica;
 
@@ -51,9 +51,7 @@ impl QuotaCharge {
         let spent = Some(std::mem::take(&mut self.spent_bytes)).filter(|bytes| *bytes > 0)?;
         let kept = spent.min(*self.kept_bytes.get_mut());
         let amount = self.budget.settle_quota(kept, spent - kept)?;
-        // Below that level, each replica has only its own count.
-        (self.replica.state.info().feature_level >= SHARED_QUOTA_FEATURE_LEVEL)
-            .then(|| tokio::spawn(record(self.replica.clone(), self.budget.clone(), amount)))
+        Some(tokio::spawn(record(self.replica.clone(), self.budget.clone(), amount)))
     }
 }
 

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use trunkline_model::{Chunk, Object, ObjectId, ObjectKind};
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, Refusal, STAGING_FEATURE_LEVEL, Week};
+use trunkline_state::{Command, Refusal, Week};
 
 use super::contents::{Contents, MOVE_BATCH_BYTES, remember_stored};
 use super::staged_blobs::{is_fresh, remember_staged, verify_staged};
@@ -24,7 +24,7 @@ const COPY_TIME_SLICE: Duration = Duration::from_secs(2);
 
 async fn current_week(replica: &Replica) -> Result<Week> {
     replica.check_ready()?;
-    Ok(replica.reach_feature_level(STAGING_FEATURE_LEVEL).await?.week())
+    Ok(replica.reach_base_level().await?.week())
 }
 
 /// Ends a request that has copied contents for a while. Each batch leaves a record, so the same

@@ -4,7 +4,7 @@ use trunkline_auth::TokenVerifier;
 use trunkline_model::{Actor, Page, codec};
 use trunkline_protocol::{Caller, Error, Result, Revocations, TokenCursor, TokenInfo};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, TOKEN_LIST_FEATURE_LEVEL, TokenRecord, token_records};
+use trunkline_state::{Command, TokenRecord, token_records};
 
 use super::{Replica, disk_error};
 use crate::feature_level;
@@ -13,9 +13,10 @@ use crate::state::LiveState;
 /// A token's paths may have 8 KiB, so a page has at most about 2 MiB.
 const PAGE_TOKENS: usize = 256;
 
-/// Lists a new token before anyone gets it. A cluster that still has old replicas keeps no list.
+/// Lists a new token before anyone gets it. A new cluster keeps no list until all its replicas
+/// have started.
 pub(super) async fn record(replica: &Replica, creator: &Caller, token: &str) -> Result<()> {
-    if !feature_level::is_enabled(&replica.log, &replica.state, TOKEN_LIST_FEATURE_LEVEL).await {
+    if !feature_level::is_enabled(&replica.log, &replica.state, feature_level::BASE_LEVEL).await {
         return Ok(());
     }
     let verified = match TokenVerifier::new(replica.key.public()).verify(token) {

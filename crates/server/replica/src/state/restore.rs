@@ -5,8 +5,7 @@ use std::io::{self, ErrorKind};
 use trunkline_consensus::Machine;
 use trunkline_model::{Changeset, Extensions};
 use trunkline_state::{
-    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, STRICT_RULES_FEATURE_LEVEL,
-    TICKS_PER_WEEK,
+    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, TICKS_PER_WEEK,
 };
 
 use super::State;
@@ -38,7 +37,7 @@ impl State {
             }
         }
         if !is_new_trunk {
-            self.restore_command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL))?;
+            self.restore_command(Command::RaiseFeatureLevel(crate::feature_level::BASE_LEVEL))?;
             self.restore_command(Command::FinishRestore)?;
         }
         Ok(())

@@ -34,8 +34,8 @@ use trunkline_protocol::{
 };
 use trunkline_repo::{DraftService, RequestContext};
 use trunkline_state::{
-    DraftCommand, DraftOperation, DraftReceipt, DraftRecord, LASTING_REFUSALS_FEATURE_LEVEL,
-    Outcome, Refusal, StateInfo, Tables, read_version,
+    DraftCommand, DraftOperation, DraftReceipt, DraftRecord, Outcome, Refusal, StateInfo, Tables,
+    read_version,
 };
 pub(super) use voided::VoidedSearch;
 pub(crate) use waiting::keep_landing;
@@ -94,7 +94,7 @@ impl DraftService for Replica {
                         return Err(refusal);
                     }
                     // Another copy of the request may have taken effect since the receipt was sought.
-                    let receipt = if is_review && may_not_last(self, &refusal) {
+                    let receipt = if is_review && may_not_last(&refusal) {
                         record(self, context, &id, retry_id, DraftOperation::Refuse).await?.ok()
                     } else {
                         find_receipt(self, context, &id, retry_id).await?
@@ -183,15 +183,14 @@ impl Replica {
             ));
         }
         self.confirm().await?;
-        self.reach_drafts_level().await
+        self.reach_base_level().await.map(drop)
     }
 }
 
 /// A draft can be reopened, and a policy can change, while another copy of a vote or a result is on
 /// its way. The log must then keep that copy from taking effect.
-fn may_not_last(replica: &Replica, refusal: &Error) -> bool {
-    replica.state.info().feature_level >= LASTING_REFUSALS_FEATURE_LEVEL
-        && !matches!(refusal.code, ErrorCode::Landed | ErrorCode::NotFound)
+fn may_not_last(refusal: &Error) -> bool {
+    !matches!(refusal.code, ErrorCode::Landed | ErrorCode::NotFound)
 }
 
 async fn find_receipt(

@@ -16,7 +16,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftRecord, STRICT_RULES_FEATURE_LEVEL, StateInfo};
+use trunkline_state::{DraftRecord, StateInfo};
 
 use super::base_tree::{files_replaced, find_all, with_changes};
 use super::lineage::{EditCache, Lineage};
@@ -105,10 +105,6 @@ async fn try_rebase(
             git_commit: None,
         });
         lists.push(merged);
-    }
-    // A replica below this level would store a version without its further authors.
-    if lists.iter().any(|merged| !merged.authors.is_empty()) {
-        replica.reach_feature_level(STRICT_RULES_FEATURE_LEVEL).await?;
     }
     validate_stack(&stack, &context.caller().grant, &replica.limits)?;
     read_edits(replica, context, &stack, &merger.objects).await?;

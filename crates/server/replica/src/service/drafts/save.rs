@@ -11,8 +11,8 @@ use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, RENEWAL_FEATURE_LEVEL,
-    Refusal, STRICT_RULES_FEATURE_LEVEL, Week, find_change, version_landed_as,
+    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal,
+    STRICT_RULES_FEATURE_LEVEL, Week, find_change, version_landed_as,
 };
 
 use super::base_tree::{files_replaced, with_changes};
@@ -376,8 +376,7 @@ impl Unsaved<'_> {
         let (record, version) = (&newest.reviewed.record, &newest.reviewed.version);
         record.state == DraftState::Open
             && (version.base, version.parent) == (self.base, self.parent)
-            && (version.week >= self.week
-                || info.feature_level >= RENEWAL_FEATURE_LEVEL && !info.has_expired(version.week))
+            && (version.week >= self.week || !info.has_expired(version.week))
             && version.message == self.changeset.message
             && newest.changes.iter().map(|it| &it.change).eq(self.changeset.changes.iter())
     }
@@ -395,8 +394,7 @@ impl Unsaved<'_> {
         newest: &LoadedVersion,
     ) -> Result<Option<VersionNumber>> {
         let (version, week) = (&newest.reviewed.version, self.week);
-        let can_record = replica.state.info().feature_level >= RENEWAL_FEATURE_LEVEL;
-        if !can_record || retry_id.is_none() && version.week >= week {
+        if retry_id.is_none() && version.week >= week {
             return Ok(Some(version.number));
         }
         let retry_id = retry_id
