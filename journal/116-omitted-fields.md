@@ -18,4 +18,6 @@
 So the request tells the replica which changes state no mode. The path index names the land that wrote each path, and that land's file list has the mode. A retry takes the modes of its first copy.
 This costs a land one more hop to a worker thread, and one page of history for each file without a mode. It was not measured, and a request that states its modes pays nothing.
 
+**Apply the rule for `version` to a draft that has landed, too.** The first attempt did, and the fault suite found submitters who were refused the number of a landed draft. That submit lands nothing, so the number is now withheld only from an author whose own save was superseded.
+
 Replicas of 0.1.0 skip the new fields, so the old defaults hold until the replicas are upgraded. Refusing such requests during an upgrade would have stopped most JSON lands.

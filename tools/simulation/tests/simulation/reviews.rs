@@ -102,7 +102,9 @@ fn two_copies_of_a_vote_get_one_verdict_while_the_draft_is_abandoned() -> Outcom
 
 #[test]
 fn a_block_stops_a_direct_land_that_it_overtakes() -> Outcome {
-    let (mut world, [leader, slow, _]) = busy_cluster(1, Options::new(3))?;
+    let configure =
+        |config: &mut Config| config.software.feature_level = trunkline_state::FEATURE_LEVEL;
+    let (mut world, [leader, slow, _]) = busy_cluster(1, Options { configure, ..Options::new(3) })?;
     world.run_for_ms(3000);
     world.direct_clients_to(&[leader]);
     let land = |world: &World, host, id: &ChangeId, path: &str, text: &str| {

@@ -190,7 +190,7 @@ fn a_waiting_submit_lands_when_the_last_need_is_met() {
     };
     let following = follow();
     run("echo newer > b; as ada draft save").ok();
-    assert!(following.next_line().contains("cancelled: the draft has a new version"));
+    assert!(following.next_line().contains(r#""error":"stale""#));
     let following = follow();
     run(&format!("as bob review d2 --approve; as ci check {id} test --at d2 --pass")).ok();
     assert_eq!(following.next_line(), r#"{"seq":2}"#);

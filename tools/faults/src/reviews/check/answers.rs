@@ -106,6 +106,11 @@ impl Judge<'_> {
                     "other paths are due".into()
                 })
             }
+            (Request::Submit { id, version: None, .. }, _, Some(refusal))
+                if refusal.error == "stale" && self.is_superseded(event, by, id) =>
+            {
+                Ok(())
+            }
             (Request::Submit { id, .. }, _, Some(refusal)) => {
                 self.judge_refused_submit(event, by, id, refusal)
             }
@@ -130,6 +135,14 @@ impl Judge<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether `by` has saved the draft, and somebody else has made its last save. A submit without a
+    /// version must not tell `by` that the draft has landed, because other files have.
+    fn is_superseded(&self, event: &Event, by: &str, id: &str) -> bool {
+        let events = self.model.events_until(id, self.feed_lengths.at_most(event.answered_us()));
+        let mut saves = events.filter(|event| event.kind == "saved");
+        saves.next_back().is_some_and(|last| last.by != by) && saves.any(|save| save.by == by)
     }
 
     fn judge_refused_submit(

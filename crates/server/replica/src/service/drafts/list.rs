@@ -175,7 +175,8 @@ impl Search<'_> {
         self.work += DRAFT_WORK * beneath.len() as u64
             + CONFLICT_WORK * (change_count + top.reviewed.version.change_count);
         let stack = Stack::load(self.live, &Budget::unlimited(), &self.info, top)?;
-        self.work += stack.drafts.iter().map(|draft| self.policy_work(draft)).sum::<u64>();
+        self.work +=
+            stack.drafts.iter().rev().skip(1).map(|draft| self.policy_work(draft)).sum::<u64>();
         let kinds = stack.needs(self.policies).into_iter().map(|need| need.kind);
         Ok(Vec::from_iter(BTreeSet::from_iter(kinds)))
     }

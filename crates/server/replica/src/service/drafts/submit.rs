@@ -174,14 +174,32 @@ fn require_known_files(live: &LiveState, newest: VersionNumber, submitter: &Acto
     Ok(())
 }
 
+/// The submitter's last save of a draft, if somebody else has saved since. A submitter who names no
+/// version means that one.
+fn superseded_save(
+    live: &LiveState,
+    record: &DraftRecord,
+    submitter: &Actor,
+) -> Result<Option<VersionNumber>> {
+    let newest_save = read_existing_version(live, record.newest())?.saved_as();
+    for &number in record.versions.iter().rev() {
+        let version = read_existing_version(live, number)?;
+        if version.rebase_of.is_none() && version.actor.name == submitter.name {
+            return Ok(Some(number).filter(|own| *own != newest_save));
+        }
+    }
+    Ok(None)
+}
+
 /// The number of a draft that has landed. It is an error if what landed is not the version that the
 /// submitter means, with the drafts beneath it.
 fn landed_as(live: &LiveState, target: &Target, submitter: &Actor) -> Result<Option<Seq>> {
     let (record, named) = (&read_record(live, &target.id)?, target.version);
     let Some(seq) = record.landed_as else { return Ok(None) };
-    if named.is_none() && target.waiting.is_none() {
-        require_known_files(live, record.newest(), submitter)?;
-    }
+    let named = match named {
+        None if target.waiting.is_none() => superseded_save(live, record, submitter)?,
+        named => named,
+    };
     let what = match (record.landed_version, named) {
         (None, _) => "with other files than any of its versions".to_owned(),
         (Some(landed), Some(named)) if !has_landed(live, record, named)? => {
