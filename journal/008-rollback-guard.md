@@ -85,6 +85,8 @@ every client's base was beyond that leader's head. The test now leaves some land
 
 ## The override
 
+This section describes release 0.1.0. [A loss now founds a new trunk](119-a-loss-founds-a-new-trunk.md).
+
 The override (`accept-data-loss`) takes the floor from whichever replicas answer. If they are not a quorum, the most
 up-to-date of them becomes the only voter. The others become voters again as they catch up. The term jumps by 2^20, so a
 missing replica that returns follows the new history. If a leader's entry then contradicts what the returning replica

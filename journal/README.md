@@ -14,6 +14,7 @@ section "What holds today", and leave the rest.
 
 | | Decision |
 |---|---|
+| 119 | [A loss of data founds a new trunk](119-a-loss-founds-a-new-trunk.md) |
 | 115 | [An approval binds exact contents](115-approvals-bind-exact-contents.md) |
 | 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
 | 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |

@@ -8,6 +8,7 @@ story is in that decision.
 
 Bugs with one cause share a file.
 
+- [An accepted loss of data reused numbers under one trunk id](a-loss-reused-numbers-under-one-trunk-id.md)
 - [A cluster of one replica restarted on an older disk, and forgot the lands from an outage of the blob store](log-single-replica-on-an-older-disk-forgets-lands.md)
 - [The server's rebase guessed what an edit means](draft-rebase-guessed-what-an-edit-means.md)
 - [A land was lost because the blob store's acknowledgement was never checked](log-an-acknowledged-put-was-never-checked.md)
@@ -451,7 +452,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A majority of the replicas restarted while the blob store was down, and took no lands until it was back (open)](log-restart-without-the-blob-store-stops-lands.md)
 - [A log with a gap between two files crashed the replica at every start](log-short-log-file-crashes-the-replica-at-every-start.md)
 - [Two overrides at once left the survivors without a leader](log-two-overrides-at-once-stop-the-survivors.md)
-- [Upgraded replicas refused all requests until they had read the blob store, if an older version had accepted a loss (open)](log-upgrade-after-a-loss-needs-the-blob-store.md)
+- [Upgraded replicas refused all requests until they had read the blob store, if an older version had accepted a loss](log-upgrade-after-a-loss-needs-the-blob-store.md)
 - [A land that a half-upgraded cluster could not judge froze its working copy](mix-half-upgraded-cluster-freezes-a-working-copy.md)
 - [One slow answer made `cluster restart` refuse a healthy cluster](one-slow-probe-refuses-a-rolling-restart.md)
 - [A token with too many open requests cut the responses of other tokens](open-requests-cut-another-tokens-responses.md)
@@ -476,9 +477,9 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [`draft-runner` skipped a draft whose result it could not report](use-draft-runner-skips-a-draft-for-good.md)
 - [An interrupted change of a local cluster was never finished](use-interrupted-removal-leaves-a-node-running.md)
 - [A host with a port locked the operator out](use-mistyped-host-locks-the-operator-out.md)
-- [An override through a cache gave its advice twice (open)](use-override-through-a-cache-gives-its-advice-twice.md)
+- [An override through a cache gave its advice twice](use-override-through-a-cache-gives-its-advice-twice.md)
 - [Replacing caches changed which region is the first](use-replacing-caches-turns-the-regions-round.md)
-- [`token list` lacked a valid token after an accepted loss of data (open)](use-token-list-lacks-a-token-from-before-a-loss.md)
+- [`token list` lacked a valid token after an accepted loss of data](use-token-list-lacks-a-token-from-before-a-loss.md)
 - [`token list` lacked the tokens from before feature level 2 (open)](use-token-list-lacks-older-tokens.md)
 - [`draft take` crashed after a conflict in the move to the draft's base](wc-draft-take-panics-after-a-conflict.md)
 - [An edit after an interrupted `revert` left every command failing](wc-edit-after-interrupted-revert-breaks-every-command.md)

@@ -1,4 +1,4 @@
-# Upgraded replicas refused all requests until they had read the blob store, if an older version had accepted a loss (open)
+# Upgraded replicas refused all requests until they had read the blob store, if an older version had accepted a loss
 
 Tier 3. Cases: `log-upgrade-after-a-loss-needs-the-blob-store`.
 
@@ -20,3 +20,5 @@ Tier 3. Cases: `log-upgrade-after-a-loss-needs-the-blob-store`.
 The review also found that the replicas wait for more than the argument demands. With `revocations/` readable but not writable, they answered 503 until they could write the mark of the loss. This page had said that a read is enough. The mark stops cut-off caches before a lost number is used again, so it must come first after a new loss, but it is too late for that after an old one. This part has a possible fix, which was not tried. In the same run, `/healthz` answered 503, so a rolling upgrade that follows the guide stops at the first replica. After one success, a restart during a second outage took lands at once. A loss that commit 978f3a5 or a later one has recovered from is not affected.
 
 **Cost.** None.
+
+**Ended in 0.2.0,** together with [the other bugs of eras](a-loss-reused-numbers-under-one-trunk-id.md).

@@ -1,4 +1,4 @@
-# `token list` lacked a valid token after an accepted loss of data (open)
+# `token list` lacked a valid token after an accepted loss of data
 
 Tier 3. Cases: `use-token-list-lacks-a-token-from-before-a-loss`.
 
@@ -13,3 +13,5 @@ Tier 3. Cases: `use-token-list-lacks-a-token-from-before-a-loss`.
 **Attempt to break it.** There is no fix to break.
 
 **Cost.** None.
+
+**Ended in 0.2.0,** together with [the other bugs of eras](a-loss-reused-numbers-under-one-trunk-id.md).

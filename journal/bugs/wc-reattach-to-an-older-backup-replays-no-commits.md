@@ -20,3 +20,7 @@ A sound fix needs working copies that record the ids of their earlier bases, and
 **Attempt to break it.** There is no fix to break.
 
 **Cost.** None.
+
+**Fixed for checkouts in 0.2.0, and still open for mounts.** A checkout lists its base's files, so it compares that list with the new head, and the rest is an ordinary pull. If the ancestor's content is lost, the file counts as added on both sides. The files that the pull replaces are copied to `displaced`, because they may be the last copies of lost lands. The pull cannot be aborted, since there is no base to go back to. The tests are in `working_copy::lost_lands` and `working_copy::restored`.
+
+A mount lists nothing. Its private folder holds whole files, some of which a pull has only pinned there, and nothing says from which version each was edited. Laying them over the new head would silently undo the lands in between, and calling each one a conflict needs a mount to be served, which needs a base. An unmounted overlay checkout cannot be mounted without its base either. Both still get the files of their commits copied out, so nothing is lost. The case is now `wc-reattach-of-a-mount-replays-no-commits`.

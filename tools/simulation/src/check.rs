@@ -38,7 +38,7 @@ pub enum Violation {
 
 /// A changeset of the trunk.
 pub(crate) struct Landed {
-    id: ChangesetId,
+    pub id: ChangesetId,
     /// Its land's place in the record, unless it is a reviewer's.
     land: Option<usize>,
     changes: Vec<Change>,

@@ -11,7 +11,7 @@ use trunkline_consensus::MemberStatus;
 use crate::host::Host;
 use crate::{Image, StoreHealth, Violation, World};
 
-const FAULTS_END: Duration = Duration::from_secs(15);
+const FAULTS_DURATION: Duration = Duration::from_secs(15);
 const SPARE: &str = "spare";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +40,8 @@ pub(crate) enum Fault {
     Store(StoreHealth),
     BusyThreads,
     DeletedDerivedData,
+    /// A majority is lost, and the operator founds a new trunk.
+    AcceptedLoss,
 }
 
 impl Fault {
@@ -90,7 +92,8 @@ pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violatio
     let on_top: Vec<Fault> =
         Fault::ON_TOP.choose_multiple(&mut world.random, on_top_count).copied().collect();
     let mut counts = BTreeMap::new();
-    while world.now() < FAULTS_END {
+    let end = world.now() + FAULTS_DURATION;
+    while world.now() < end {
         let gap_ms = world.random.random_range(0..gap_ms_max);
         world.run_for_ms(gap_ms);
         world.check_contents()?;
@@ -250,6 +253,7 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         Fault::Store(health) => world.set_store(health),
         Fault::BusyThreads => world.delay_threads(host, time_ms / 10),
         Fault::DeletedDerivedData => world.delete_derived(host),
+        Fault::AcceptedLoss => unreachable!("only the module `losses` injects it"),
         _ if !may_forget => return false,
         Fault::Rollback => world.replace_disk(host, copy.clone()),
         Fault::Wipe => world.replace_disk(host, Image::default()),

@@ -14,14 +14,14 @@ use tokio::task::JoinSet;
 use trunkline_auth::SigningKey;
 use trunkline_consensus::{Config, Consensus, Member, create_cluster};
 use trunkline_derived::Derived;
-use trunkline_model::TrunkId;
 use trunkline_replica::Limits;
-use trunkline_replica::{Replica, ReplicaComponents, State, StoreWitness, Threads};
+use trunkline_replica::{Replica, ReplicaComponents, State, StoreWitness, Threads, TrunkTakeover};
 use trunkline_state::StateInfo;
 
 use crate::Bug;
 use crate::databases::DiskFolder;
 use crate::disk::Disk;
+use crate::losses::Lineage;
 use crate::machine::SlowState;
 use crate::network::Port;
 use crate::store::Store;
@@ -44,6 +44,7 @@ pub(crate) struct Process {
 pub(crate) struct Host {
     pub config: Config,
     pub limits: Limits,
+    pub lineage: Lineage,
     pub disk: Disk,
     pub process: Option<Process>,
     /// Where its state stood when its last process ended.
@@ -112,9 +113,20 @@ impl Host {
         let state = State::new(DiskFolder::state(disk, bug), threads(disk.clone(), entropy));
         let machine =
             SlowState { state: state.clone(), disk: disk.clone(), bug, strays: strays.clone() };
-        let config = Config { entropy, ..self.config.clone() };
+        let Lineage { trunk, earlier_trunks, survivor, members } = self.lineage.clone();
+        let earlier_trunk_count = earlier_trunks.len();
         let started = async {
-            let witness = Arc::new(StoreWitness::new(store.connect(), TrunkId([0; 16])));
+            let earlier_cluster_ids = earlier_trunks.iter().map(ToString::to_string).collect();
+            let takeover =
+                TrunkTakeover::new(earlier_trunks, members, state.clone(), store.connect());
+            let config = Config {
+                entropy,
+                cluster_id: trunk.to_string(),
+                earlier_cluster_ids,
+                takeover: (survivor == self.config.me.name).then(|| Arc::new(takeover) as _),
+                ..self.config.clone()
+            };
+            let witness = Arc::new(StoreWitness::new(store.connect(), trunk));
             let (machine, log) = (Arc::new(machine), Arc::new(disk.clone()));
             Consensus::start(config, machine, log, Arc::new(port), witness).await
         };
@@ -129,7 +141,8 @@ impl Host {
                 background: Default::default(),
                 admission: None,
                 entry_bytes: ENTRY_BYTES,
-                key: SigningKey::generate(TrunkId([0; 16])),
+                key: SigningKey::generate(trunk),
+                earlier_trunk_count,
                 log: consensus.clone(),
                 state: state.clone(),
                 derived: derived.expect("an empty database always opens"),

@@ -11,6 +11,7 @@
 //! ```text
 //! cargo run --profile simulation -p trunkline-simulation -- --seeds 20000 --threads 10
 //! cargo run --profile simulation -p trunkline-simulation -- --reviews --seeds 400
+//! cargo run --profile simulation -p trunkline-simulation -- --losses --seeds 1000
 //! RUST_LOG=trunkline=info cargo run -p trunkline-simulation -- --first 1234 --seeds 1
 //! ```
 //!
@@ -26,6 +27,7 @@ mod disk;
 mod faults;
 mod host;
 mod levers;
+mod losses;
 mod machine;
 mod network;
 mod requests;
@@ -37,5 +39,5 @@ mod world;
 pub use check::Violation;
 pub use disk::Image;
 pub use store::StoreHealth;
-pub use sweep::{Summary, run, sweep, sweep_with_reviews};
+pub use sweep::{Summary, run, sweep, sweep_with_losses, sweep_with_reviews};
 pub use world::{Bug, LOG_TIME, Options, World};

@@ -66,10 +66,6 @@ impl Machine for SlowState {
         self.state.memory_bytes(command)
     }
 
-    fn command_after_loss(&self, era: u64, unconfirmed: &[Bytes]) -> Option<Bytes> {
-        self.state.command_after_loss(era, unconfirmed)
-    }
-
     async fn sync(&self) -> io::Result<()> {
         self.disk.half_a_sync().await;
         self.state.sync().await

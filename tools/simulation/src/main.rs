@@ -8,7 +8,7 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::format::Writer;
-use trunkline_simulation::{LOG_TIME, sweep, sweep_with_reviews};
+use trunkline_simulation::{LOG_TIME, sweep, sweep_with_losses, sweep_with_reviews};
 
 /// Runs the replicas under random faults. Set RUST_LOG=trunkline=info to follow one seed.
 #[derive(Parser)]
@@ -25,6 +25,9 @@ struct Args {
     /// Also review and submit drafts, while the policy keeps changing.
     #[arg(long)]
     reviews: bool,
+    /// Begin each run with one or two accepted losses of data.
+    #[arg(long, conflicts_with = "reviews")]
+    losses: bool,
 }
 
 fn main() -> io::Result<ExitCode> {
@@ -38,7 +41,11 @@ fn main() -> io::Result<ExitCode> {
         .with_timer(stamp)
         .with_writer(io::stderr)
         .init();
-    let sweep = if args.reviews { sweep_with_reviews } else { sweep };
+    let sweep = match args {
+        Args { reviews: true, .. } => sweep_with_reviews,
+        Args { losses: true, .. } => sweep_with_losses,
+        _ => sweep,
+    };
     let summary = sweep(args.first..args.first + args.seeds, args.threads);
     write!(io::stdout(), "{summary}")?;
     Ok(if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -27,12 +27,6 @@ pub(crate) const UPLOAD_KEEP: Duration = Duration::from_secs(1);
 pub(crate) static ADMIN: LazyLock<RequestContext> =
     LazyLock::new(|| context_of("ada", Role::Admin, None));
 
-/// The same name's token, with the serial of one that was created after every accepted loss of data.
-static ADMIN_AFTER_LOSSES: LazyLock<RequestContext> = LazyLock::new(|| {
-    let caller = Caller { serial: u64::MAX, ..ADMIN.caller().clone() };
-    RequestContext { token: Arc::new(VerifiedToken::from(caller)), budget: Budget::unlimited() }
-});
-
 pub(crate) fn context_of(name: &str, role: Role, acts_for: Option<&str>) -> RequestContext {
     let grant =
         Grant { name: name.into(), role, paths: Vec::new(), acts_for: acts_for.map(Into::into) };
@@ -111,13 +105,7 @@ pub(crate) async fn land(
             replica.upload(&ADMIN, std::mem::take(&mut request.objects)).await?;
             sleep(pause).await;
         }
-        match replica.land(&ADMIN, request.clone()).await {
-            // The clients read the trunk afresh after an override, and so may take a new token.
-            Err(error) if error.code == ErrorCode::WrongTrunk => {
-                replica.land(&ADMIN_AFTER_LOSSES, request).await
-            }
-            verdict => verdict,
-        }
+        replica.land(&ADMIN, request).await
     };
     Some(Fact::Verdict(match verdict.await {
         Ok(seq) => Verdict::Landed(seq.0),

@@ -9,7 +9,7 @@ use std::{fmt, thread};
 use parking_lot::Mutex;
 
 use crate::faults::{self, Fault};
-use crate::{Options, Violation, World};
+use crate::{Options, Violation, World, losses};
 
 /// What came of one run, or of many.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -37,7 +37,12 @@ pub struct Summary {
 pub fn run(seed: u64, options: Options) -> Summary {
     let outcome = catch_unwind(|| {
         let mut world = World::new(seed, options);
-        let faults = faults::inject(&mut world);
+        let loss_count = if options.has_losses { 1 + seed / 2 % 2 } else { 0 };
+        let faults = (0..loss_count).try_for_each(|_| losses::inject(&mut world)).and_then(|()| {
+            let mut faults = faults::inject(&mut world)?;
+            faults.extend((loss_count > 0).then_some((Fault::AcceptedLoss, loss_count)));
+            Ok(faults)
+        });
         let violation = faults.clone().and_then(|_| world.finish()).err();
         let record = &world.clients.record;
         // A reviewer's land records the machine's clock, so the ids that were read differ each time.
@@ -71,15 +76,20 @@ pub fn run(seed: u64, options: Options) -> Summary {
 
 /// Runs many seeds: the even ones on three replicas, the odd ones on five.
 pub fn sweep(seeds: Range<u64>, threads: usize) -> Summary {
-    run_many(seeds, threads, false)
+    run_many(seeds, threads, |options| options)
 }
 
 /// Like [`sweep`], with drafts being reviewed and submitted as well.
 pub fn sweep_with_reviews(seeds: Range<u64>, threads: usize) -> Summary {
-    run_many(seeds, threads, true)
+    run_many(seeds, threads, |options| Options { has_reviews: true, ..options })
 }
 
-fn run_many(seeds: Range<u64>, threads: usize, has_reviews: bool) -> Summary {
+/// Like [`sweep`], on a trunk that was founded after losses of data.
+pub fn sweep_with_losses(seeds: Range<u64>, threads: usize) -> Summary {
+    run_many(seeds, threads, |options| Options { has_losses: true, ..options })
+}
+
+fn run_many(seeds: Range<u64>, threads: usize, adjust: fn(Options) -> Options) -> Summary {
     let (seeds, total) = (Mutex::new(seeds), Mutex::new(Summary::default()));
     let next_seed = || seeds.lock().next();
     thread::scope(|scope| {
@@ -87,7 +97,7 @@ fn run_many(seeds: Range<u64>, threads: usize, has_reviews: bool) -> Summary {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
                     let options = Options::new(if seed % 2 == 0 { 3 } else { 5 });
-                    let summary = run(seed, Options { has_reviews, ..options });
+                    let summary = run(seed, adjust(options));
                     total.lock().add(summary);
                 }
             });

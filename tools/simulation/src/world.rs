@@ -20,6 +20,7 @@ use crate::check::{self, Violation};
 use crate::clients::{Clients, Land, Verdict};
 use crate::disk::Disk;
 use crate::host::Host;
+use crate::losses::Lineage;
 use crate::network::Network;
 use crate::requests::{ADMIN, change_id};
 use crate::reviews::{self, Reviewers};
@@ -60,12 +61,14 @@ pub struct Options {
     pub bug: Option<Bug>,
     /// Whether drafts are reviewed and submitted beside the ordinary lands.
     pub has_reviews: bool,
+    /// Whether a random run begins with one or two accepted losses of data.
+    pub has_losses: bool,
 }
 
 impl Options {
     /// No bug is planted.
     pub fn new(replicas: usize) -> Self {
-        Self { replicas, configure: |_| {}, bug: None, has_reviews: false }
+        Self { replicas, configure: |_| {}, bug: None, has_reviews: false, has_losses: false }
     }
 }
 
@@ -80,6 +83,8 @@ pub struct World {
     pub(crate) options: Options,
     /// The lands that processes had applied when they were killed.
     pub(crate) applied_by_killed: BTreeSet<(usize, u64)>,
+    /// The newest trunk, which a host gets only with its new configuration.
+    pub(crate) lineage: Lineage,
     now: Duration,
 }
 
@@ -95,6 +100,7 @@ impl World {
             random: StdRng::seed_from_u64(seed),
             options,
             applied_by_killed: BTreeSet::new(),
+            lineage: Lineage::first(),
             now: Duration::ZERO,
         };
         let members: Vec<Member> =
@@ -111,7 +117,7 @@ impl World {
         let number = self.hosts.len();
         let me = Member { name: name.to_owned(), address: number.to_string() };
         let seeds = (0..self.options.replicas).map(|host| host.to_string()).collect();
-        let mut config = Config::new("simulated", me.clone(), seeds);
+        let mut config = Config::new(self.lineage.trunk.to_string(), me.clone(), seeds);
         // Small, so that logs are cut and snapshots sent all the time.
         config.log_keep_count = self.random.random_range(5..100);
         config.log_cache_bytes = self.random.random_range(0..20_000);
@@ -137,6 +143,7 @@ impl World {
         self.hosts.push(Host {
             config,
             limits,
+            lineage: self.lineage.clone(),
             disk,
             process: None,
             last_info,

@@ -1,10 +1,8 @@
 //! Creates, extends and restores a backup.
 
 use std::io::Write;
-use std::pin::pin;
 
 use futures::TryStreamExt;
-use futures::future::{Either, select};
 use trunkline_client::Client;
 use trunkline_model::{
     Changeset, Content, DraftEvent, DraftEventKind, EventNumber, FileEntry, Mode, Seq, codec,
@@ -19,8 +17,7 @@ use crate::contents::{ObjectSource, StoreArea, copy, files_of};
 use crate::draft_copier::DraftCopier;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::HistoryWriter;
-use crate::index::{FORMAT_WITHOUT_DRAFTS, Index, Segment};
-use crate::starting_era::StartingEra;
+use crate::index::{FORMAT, Index, Segment};
 use crate::{BackupError, OnProgress, ProgressCounter, format_1, voided};
 
 /// Everything that landed up to one number, and the drafts as they were then.
@@ -32,7 +29,7 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// The name of the index file that every version reads.
+    /// The name of the file with the second copy of the index.
     pub const INDEX: &str = "backup.json";
     /// The name of the folder that holds the indexes which are never overwritten.
     pub const INDEX_FOLDER: &str = "index";
@@ -86,23 +83,7 @@ impl Backup {
         client: &Client,
         on_progress: OnProgress<'_>,
     ) -> Result<u64, BackupError> {
-        let era = StartingEra::read(client).await?;
-        // After a loss, the copying could wait for ever for lands or events that no longer exist.
-        match select(pin!(self.extend(client, era, on_progress)), pin!(era.end())).await {
-            Either::Left((Ok(objects), _)) => Ok(objects),
-            Either::Left((Err(error), _)) => Err(era.explain(error).await),
-            Either::Right((error, _)) => Err(error),
-        }
-    }
-
-    async fn extend(
-        &mut self,
-        client: &Client,
-        era: StartingEra<'_>,
-        on_progress: OnProgress<'_>,
-    ) -> Result<u64, BackupError> {
-        let may_have_voided = voided::update(&self.store, client, era.number).await?;
-        self.index.drafts.has_renewed_or_voided |= voided::has_list(&self.store).await?;
+        let may_have_voided = voided::update(&self.store, client).await?;
         // Another run that gets further than this one reads its week after this run has read the
         // head. So no index that can win needs the contents that had expired by this earlier week.
         let week_before_head = DraftsEnd::of_cluster(client).await?.week;
@@ -120,7 +101,7 @@ impl Backup {
         let drafts = DraftCopier { client, store: &self.store, on_object: &on_object };
         drafts.retry_lost(&mut self.index.drafts).await?;
         while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {
-            self.save_progress(era, may_have_voided).await?;
+            self.save_progress(may_have_voided).await?;
         }
         while tip.seq < head {
             let run = next_batch(client, &mut tip, head).await?;
@@ -129,15 +110,15 @@ impl Backup {
             self.store.put_all(objects).await?;
             // An index with a land but without its event would show the landed draft as open.
             while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {}
-            let segment = Segment { through: tip, changesets, format: FORMAT_WITHOUT_DRAFTS };
+            let segment = Segment { through: tip, changesets, format: FORMAT };
             self.index.segments.push(segment);
             if tip.seq < head {
-                self.save_progress(era, may_have_voided).await?;
+                self.save_progress(may_have_voided).await?;
             }
             progress.add_lands(run.len());
         }
         // The index must say that a week has expired before that week's contents are deleted.
-        self.save_index(era).await?;
+        self.index.save(&self.store).await?;
         if self.draft_event_count() > 0 {
             self.store.delete_staged_before(oldest_live_week(week_before_head)).await?;
         }
@@ -146,20 +127,10 @@ impl Backup {
 
     /// The list of voided votes is complete only at the end of the drafts' events. An index that
     /// stopped earlier could hold a voided approval without the later event that replaces it.
-    async fn save_progress(
-        &self,
-        era: StartingEra<'_>,
-        may_have_voided: bool,
-    ) -> Result<(), BackupError> {
+    async fn save_progress(&self, may_have_voided: bool) -> Result<(), BackupError> {
         if may_have_voided && self.draft_event_count() > 0 {
             return Ok(());
         }
-        self.save_index(era).await
-    }
-
-    /// What was read before a loss of data need not fit what was read after it.
-    async fn save_index(&self, era: StartingEra<'_>) -> Result<(), BackupError> {
-        era.check().await?;
         self.index.save(&self.store).await
     }
 
@@ -172,7 +143,7 @@ impl Backup {
         if !is_same {
             return Err(BackupError::OtherDrafts(last.through));
         }
-        // A loss of data can renumber the newest versions, and leave later events as they were.
+        // After a loss of data, another version may precede an event that is the same.
         if let Some(save) = self.newest_save().await?
             && client
                 .draft_feed(Some(save.number))

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
-use trunkline_model::{ContentId, DraftEventKind, Mode, Seq, codec, pack_content};
+use trunkline_model::{ContentId, Mode, Seq, codec, pack_content};
 use trunkline_protocol::ObjectRequester;
 use trunkline_state::{DraftHistoryEntry, Week, oldest_live_week};
 use trunkline_store::BlobStore;
@@ -39,8 +39,6 @@ impl DraftCopier<'_> {
                 index.lost.extend(name_files(&entries, week, lost?));
             }
         }
-        index.has_renewed_or_voided |=
-            entries.iter().any(|it| matches!(it.event.kind, DraftEventKind::Renewed { .. }));
         let (file, objects) = pack_content(&codec::encode(&entries), Mode::File);
         self.store.put_all(objects).await?;
         let (through, last_event) = (last.number, drafts::event_hash(last));

@@ -34,9 +34,6 @@ pub(crate) struct DraftIndex {
     pub(crate) segments: Vec<DraftSegment>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) lost: Vec<LostFile>,
-    /// Whether an event renews a version, or a vote is void. The index's format records this.
-    #[serde(skip)]
-    pub(crate) has_renewed_or_voided: bool,
 }
 
 /// A file of a draft whose content the cluster had lost before it could be copied. Each update
@@ -111,7 +108,7 @@ pub(crate) fn hash_of(bytes: &[u8]) -> ContentId {
     identify_content(bytes, Mode::File).expect("memory is readable").content
 }
 
-/// An older program takes a renewal for a save, and must arrive at the same hash.
+/// A renewal has the hash of a save, as in the indexes and lists that backups already hold.
 pub(crate) fn event_hash(event: &DraftEvent) -> ContentId {
     let mut event = event.clone();
     if let DraftEventKind::Renewed { .. } = event.kind {

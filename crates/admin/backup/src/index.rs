@@ -4,8 +4,8 @@
 //! no index is ever overwritten. Each is stored as `index/LAND-EVENT-WEEK-CHECKSUM`, the furthest
 //! one counts, and an index is deleted only after a further one is durable.
 //!
-//! `backup.json` holds a second copy, because older programs know only that file. It counts if an
-//! older program has taken it further, or if the first copy is damaged.
+//! `backup.json` holds a second copy, which counts if the first is damaged. The earliest backups have
+//! only that file.
 
 use std::fmt;
 
@@ -18,17 +18,12 @@ use crate::chain::ChainEnd;
 use crate::drafts::{DraftIndex, hash_of};
 use crate::{Backup, BackupError, format_1};
 
-/// The newest format that this program writes. It also reads every earlier one.
+/// The format that this program writes. It also reads every earlier one. Format 2 numbered the fields
+/// of changesets, 3 added drafts, and 4 added renewals of versions and voided votes.
 ///
 /// Unknown fields in the index and in changesets are skipped, so only a change that older programs
 /// must not ignore needs a new number.
 pub(crate) const FORMAT: u32 = 4;
-/// Format 4 only adds renewals of versions and voided votes. An older program would revive such a vote.
-/// It would restore a renewal, and its replicas would then fail to start.
-const FORMAT_WITHOUT_RENEWED_OR_VOIDED: u32 = 3;
-/// Format 3 only adds drafts. A backup without them keeps this format, so that older programs can
-/// still use it.
-pub(crate) const FORMAT_WITHOUT_DRAFTS: u32 = 2;
 
 /// The checksum is the first field of the JSON text, and covers all the bytes after that field.
 const CHECKSUM_OPENING: &str = r#"{"checksum":""#;
@@ -58,7 +53,8 @@ pub(crate) struct Segment {
 struct IndexFields {
     format: u32,
     segments: Vec<Segment>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// Absent before format 3.
+    #[serde(default)]
     drafts: Option<DraftIndex>,
 }
 
@@ -123,12 +119,10 @@ impl IndexCopy {
         }
         let IndexFields { segments, drafts, .. } =
             IndexFields::deserialize(value).map_err(malformed)?;
-        if format > FORMAT_WITHOUT_DRAFTS && drafts.is_none() {
+        if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
         }
-        let has_renewed_or_voided = format > FORMAT_WITHOUT_RENEWED_OR_VOIDED;
-        let drafts = DraftIndex { has_renewed_or_voided, ..drafts.unwrap_or_default() };
-        Ok(IndexCopy { index: Index { segments, drafts }, checksum })
+        Ok(IndexCopy { index: Index { segments, drafts: drafts.unwrap_or_default() }, checksum })
     }
 
     fn name(&self) -> Option<IndexName> {
@@ -172,11 +166,8 @@ impl Index {
         };
         match (first, second) {
             (Ok(_), Err(newer @ BackupError::Format(_))) => Err(newer),
-            (Ok(first), Ok(Some(mut second))) if second.index.position() > name.position => {
-                if second.checksum.is_none() {
-                    // An older program has dropped the list, and has not asked for those files.
-                    second.index.drafts.lost = first.drafts.lost;
-                }
+            // A run that was interrupted between its two writes leaves the second copy further.
+            (Ok(_), Ok(Some(second))) if second.index.position() > name.position => {
                 Ok((second.index, None))
             }
             (Ok(first), second) => Ok((first, second.err().map(|error| error.to_string()))),
@@ -191,13 +182,10 @@ impl Index {
 
     /// Stores both copies durably, and deletes the indexes that are not as far.
     pub(crate) async fn save(&self, store: &BlobStore) -> Result<(), BackupError> {
-        let drafts = Some(self.drafts.clone()).filter(|drafts| !drafts.segments.is_empty());
-        let format = match &drafts {
-            Some(drafts) if drafts.has_renewed_or_voided => FORMAT,
-            Some(_) => FORMAT_WITHOUT_RENEWED_OR_VOIDED,
-            None => FORMAT_WITHOUT_DRAFTS,
-        };
-        let fields = IndexFields { format, segments: self.segments.clone(), drafts };
+        // A week without drafts would be compared with that of another cluster, and mean nothing.
+        let drafts = DraftIndex { week: self.position().week, ..self.drafts.clone() };
+        let segments = self.segments.clone();
+        let fields = IndexFields { format: FORMAT, segments, drafts: Some(drafts) };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");
         let name = IndexName { position: self.position(), checksum: hash_of(covered.as_bytes()) };

@@ -19,7 +19,6 @@ mod format_1;
 mod history_file;
 mod index;
 mod progress;
-mod starting_era;
 mod verify;
 mod voided;
 

@@ -1,7 +1,7 @@
 //! The votes and check results that revocations have voided, which a restore must not revive.
 //!
 //! A revocation makes no event and no land, so it cannot move the index on. Each list of voided events
-//! is therefore a file of its own, named `voided/TRUNK-ERA-REVOCATIONS-CHECKSUM`, which never changes. An
+//! is therefore a file of its own, named `voided/TRUNK-rREVOCATIONS-CHECKSUM`, which never changes. An
 //! event stays void for good, so a restore heeds all the lists.
 
 use std::collections::HashSet;
@@ -20,15 +20,11 @@ const FOLDER: &str = "voided";
 ///
 /// Call this before asking how far the events go. A later vote hides a voided one from the list, and
 /// so does the draft's land. So the backup must hold that later event.
-pub(crate) async fn update(
-    store: &BlobStore,
-    client: &Client,
-    era: u64,
-) -> Result<bool, BackupError> {
+pub(crate) async fn update(store: &BlobStore, client: &Client) -> Result<bool, BackupError> {
     let mut page = client.voided_events(None).await?;
     // A restored cluster does not count the revocations of the cluster before it.
     let may_have_voided = page.revocations_version > 0 || client.rewound_history().await?.is_some();
-    let prefix = format!("{}-{era}-{}-", client.trunk(), page.revocations_version);
+    let prefix = format!("{}-r{}-", client.trunk(), page.revocations_version);
     if page.events.is_empty() && page.next.is_none()
         || store.list_named(FOLDER).await?.iter().any(|name| name.starts_with(&prefix))
     {
@@ -46,10 +42,6 @@ pub(crate) async fn update(
 
 async fn write(store: &BlobStore, prefix: &str, hashes: Vec<u8>) -> Result<(), BackupError> {
     Ok(store.put_named(&format!("{FOLDER}/{prefix}{}", hash_of(&hashes)), hashes.into()).await?)
-}
-
-pub(crate) async fn has_list(store: &BlobStore) -> Result<bool, BackupError> {
-    Ok(!store.list_named(FOLDER).await?.is_empty())
 }
 
 /// The hashes of all voided events.

@@ -7,6 +7,7 @@
 //! - [`local`] runs the nodes of a cluster folder as processes on this machine.
 //! - A [`Rollout`] applies a [`ClusterChange`] one node at a time.
 //! - [`ClusterStatus`] is what the running nodes report.
+//! - A [`DataLossPlan`] founds a new trunk on the best disk that is left.
 //! - [`restore`] prepares a cluster folder from a backup.
 //!
 //! This crate prints nothing. Long operations report their progress through a callback.
@@ -14,6 +15,7 @@
 mod backups;
 mod bootstrap;
 mod change;
+mod data_loss;
 mod description;
 mod error;
 mod files;
@@ -27,6 +29,7 @@ mod survey;
 pub use backups::{open_backup, open_or_create_backup, restore};
 pub use bootstrap::{bootstrap, has_bootstrap_file, needs_bootstrap};
 pub use change::{ClusterChange, NewNode};
+pub use data_loss::DataLossPlan;
 pub use description::{
     CacheDescription, ClusterDescription, GitGatewayDescription, Host, ReplicaDescription,
 };

@@ -35,7 +35,7 @@ pub fn run(context: &Context, Args { folder, no_token, with_token }: Args) -> Re
             .hint("an operator can add one with `trunkline cluster add-git-gateway`")
     })?;
     let rewound = context.block_on(client.rewound_history())?;
-    let user = rewound.unwrap_or(HistoryName { trunk: status.trunk, era: 0 });
+    let user = rewound.unwrap_or(HistoryName { trunk: status.trunk });
     let token = context.settings()?.token()?;
     let with_login = |login: String| gateway.replacen("://", &format!("://{login}@"), 1);
     let mut url = if no_token {

@@ -31,21 +31,25 @@ pub struct Args {
     /// Go back to the base, commits and edits from before the pull that conflicted
     #[arg(long, conflicts_with = "resume")]
     abort: bool,
-    /// Attach this working copy to a cluster that was restored from a backup, and then pull
+    /// Attach this working copy to the new trunk after a restore or a loss of data, and then pull
     #[arg(long, conflicts_with_all = ["resume", "abort"])]
     reattach: bool,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
-    if args.reattach {
-        CurrentWorkingCopy::reattach_here(context)?;
-    }
-    let current = CurrentWorkingCopy::here(context)?;
-    let mut working_copy = current.open_settled()?;
-    let outcome = match args {
-        Args { abort: true, .. } => working_copy.abort_pull().map(|()| None),
-        Args { resume: true, .. } => working_copy.continue_pull().map(|()| None),
-        Args { to: Some(RevisionName::Fixed(to)), .. } => {
+    let on_lost_base =
+        if args.reattach { CurrentWorkingCopy::reattach_here(context)? } else { None };
+    let (current, new_trunk) = match on_lost_base {
+        Some((checkout, trunk)) => (checkout, Some(trunk)),
+        None => (CurrentWorkingCopy::here(context)?, None),
+    };
+    let mut working_copy =
+        if new_trunk.is_some() { current.open()? } else { current.open_settled()? };
+    let outcome = match (new_trunk, &args) {
+        (Some(trunk), _) => working_copy.pull_from_lost_base(trunk).map(Some),
+        (_, Args { abort: true, .. }) => working_copy.abort_pull().map(|()| None),
+        (_, Args { resume: true, .. }) => working_copy.continue_pull().map(|()| None),
+        (_, Args { to: Some(RevisionName::Fixed(to)), .. }) => {
             working_copy.pull_to(Some(to.trunk_seq())).map(Some)
         }
         _ => working_copy.pull().map(Some),

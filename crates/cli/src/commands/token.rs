@@ -21,9 +21,8 @@ use crate::working_copy::{path_text, paths_json};
 const LEASE_MARGIN: Duration = Duration::from_secs(5);
 
 /// The cluster has no record of these tokens, and cannot tell whether any of them is still valid.
-const UNLISTED: &str = "This list leaves out the tokens that `init` and `up` wrote, any that were \
-    created before the cluster reached feature level 2, and any whose record was lost in \
-    `cluster accept-data-loss`. `token revoke NAME` ends those too.";
+const UNLISTED: &str = "This list leaves out the tokens that `init` and `up` wrote, and any that were \
+    created before the cluster reached feature level 2. `token revoke NAME` ends those too.";
 
 /// Create, list and revoke access tokens
 ///

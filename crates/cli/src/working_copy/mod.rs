@@ -11,10 +11,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use trunkline_daemon::Failure;
-use trunkline_model::{RepoPath, Selection};
+use trunkline_model::{RepoPath, Selection, TrunkId};
 use trunkline_mount::CoveredFolder;
 use trunkline_working_copy::{
-    Error as WorkingCopyError, LandStatus, Layout, PowerCutRecovery, WorkingCopy,
+    Error as WorkingCopyError, LandStatus, Layout, Origin, PowerCutRecovery, WorkingCopy,
 };
 
 use self::current_folder::{check_not_covered, current_folder};
@@ -85,7 +85,10 @@ impl<'a> CurrentWorkingCopy<'a> {
     }
 
     /// Makes the working copy that holds the current folder one of the token's trunk.
-    pub fn reattach_here(context: &Context) -> Result {
+    ///
+    /// If that trunk lacks a checkout's base, this gives the checkout and the trunk's id. The caller
+    /// must then use [`WorkingCopy::pull_from_lost_base`].
+    pub fn reattach_here(context: &'a Context) -> Result<Option<(Self, TrunkId)>> {
         let root = current_root()?;
         trunkline_mount::detach_if_dead(root)?;
         // A mount that is being served would go on asking the old trunk.
@@ -100,11 +103,20 @@ impl<'a> CurrentWorkingCopy<'a> {
         if trunkline_working_copy::origin(root).is_ok_and(|origin| origin.layout == Layout::Mount) {
             // The mount may be served in another container.
             let (covered, _lock) = CoveredFolder::claim(root).map_err(Failure::from)?;
-            return Ok(trunkline_working_copy::reattach(&covered.upper(), trunk, &host)?);
+            trunkline_working_copy::reattach(&covered.upper(), trunk, &host)?;
+            return Ok(None);
         }
         let dormant = trunkline_checkout::DormantCheckout::lock(root).map_err(Failure::from)?;
         let root = dormant.as_ref().map_or_else(|| root.to_owned(), |it| it.upper_folder());
-        Ok(trunkline_working_copy::reattach(&root, trunk, &host)?)
+        let origin = trunkline_working_copy::origin(&root)?;
+        match trunkline_working_copy::reattach(&root, trunk, &host) {
+            Err(WorkingCopyError::BaseNotOnTrunk(..)) if dormant.is_none() => {
+                let mut checkout = Self::here(context)?;
+                checkout.host = NodeHost::of(context, &checkout.root, &Origin { trunk, ..origin });
+                Ok(Some((checkout, trunk)))
+            }
+            attached => Ok(attached.map(|()| None)?),
+        }
     }
 
     /// The one with this root.

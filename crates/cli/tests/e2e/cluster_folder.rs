@@ -265,9 +265,6 @@ fn a_second_deployment_of_one_folder_accepts_no_token_that_the_first_has_created
     let create_with_old = format!("token create --name eve --role read --token {old}");
     assert_eq!(sandbox.run(&format!("head --token {old}")).code(), 75);
     assert_eq!(sandbox.run(&create_with_old).code(), 75);
-    let accept_with_old = format!("cluster accept-data-loss --yes --json --token {old}");
-    let refusal = sandbox.run(&accept_with_old).error_json(75);
-    assert!(refusal["message"].as_str().unwrap().contains("another deployment"), "{refusal}");
     sandbox.run(&format!("head --token {}", create())).ok();
     let refusal = sandbox.run(&format!("head --json --token {old}")).error_json(1);
     assert_eq!(refusal["error"], "unauthenticated");

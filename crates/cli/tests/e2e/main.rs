@@ -8,6 +8,7 @@ mod clocks;
 mod cluster_folder;
 mod command_line;
 mod containers;
+mod data_loss;
 mod deep_paths;
 mod documents;
 mod example_scripts;

@@ -6,7 +6,7 @@ use insta::assert_snapshot;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Running, Sandbox, relay_losing_one_answer, repository, wait_until};
+use crate::harness::{Cluster, Running, Sandbox, repository, wait_until};
 
 fn status(cluster: &Cluster) -> Value {
     cluster.run("cluster status --json").json()
@@ -161,117 +161,6 @@ fn a_replica_that_refuses_the_token_is_not_taken_for_ready() {
         running
     });
     assert_eq!(cluster.run("cluster replace-replica replica-1 --dir cluster").code(), 75);
-}
-
-#[test]
-fn the_operator_can_go_on_with_a_minority() {
-    let cluster = Cluster::with("--caches 0");
-    cluster.land("First", &[("a", "one")]);
-    let revoked = cluster.run("token create --name gone --role admin").ok();
-    cluster.run("token revoke gone").ok();
-    let survivor = cluster.leader();
-    let command = format!("cluster accept-data-loss --url {}", cluster.node(&survivor).url);
-    assert_eq!(cluster.run(&format!("{command} --yes")).code(), 1, "there is a leader");
-    for node in cluster.manifest().nodes.iter().filter(|node| node.name != survivor) {
-        cluster.stop(&node.name, Signal::KILL);
-    }
-    cluster.stop(&survivor, Signal::TERM);
-    let again = cluster.node(&survivor).command;
-    let _again = Running::start(cluster.command(&again[0]).args(&again[1..]));
-    wait_until("it is back", || cluster.get(&survivor, "/v1/status").status == 200);
-
-    assert_eq!(cluster.run(&command).code(), 2);
-    let refusal = cluster.run(&format!("{command} --yes --json --token {revoked}")).error_json(1);
-    assert_eq!(refusal["error"], "unauthenticated");
-    cluster.run(&format!("{command} --yes")).ok();
-    assert_eq!(cluster.land("Second", &[("a", "two")]), 2);
-}
-
-#[test]
-fn the_override_passes_over_a_dead_node_but_is_not_repeated_after_a_lost_answer() {
-    let cluster = Cluster::small();
-    cluster.land("First", &[("a", "one")]);
-    let relay = relay_losing_one_answer(&cluster.node("replica-1").url, "needs no override");
-    let command = format!("cluster accept-data-loss --yes --json --url http://127.0.0.1:1,{relay}");
-    for expected in ["may or may not have been accepted", "the cluster has a leader"] {
-        let error = cluster.run(&command).error_json(1);
-        assert!(error["message"].as_str().unwrap().contains(expected), "{error}");
-    }
-}
-
-#[test]
-fn the_override_asks_every_survivor_about_its_token_and_lost_tokens_can_be_revoked() {
-    let cluster = Cluster::with("--caches 0");
-    let revoked = cluster.run("token create --name gone --role admin").ok();
-    cluster.run("token revoke gone").ok();
-    let is_let_in = |token: &str| {
-        cluster.curl("replica-1", "/v1/head?min=0", &["--oauth2-bearer", token.trim()]).status
-            == 200
-    };
-    wait_until("the survivor has heard of it", || !is_let_in(&revoked));
-    cluster.stop("replica-1", Signal::TERM);
-    cluster.land("Lost", &[("a", "lost")]);
-    let create = || cluster.run("token create --name lost --role read").ok();
-    let lost = [create(), create(), create()];
-    cluster.wipe("replica-2");
-    cluster.stop("replica-3", Signal::KILL);
-    let _again = ["replica-1", "replica-2"].map(|name| {
-        let command = cluster.node(name).command;
-        let running = Running::start(cluster.command(&command[0]).args(&command[1..]));
-        wait_until("it is back", || cluster.get(name, "/v1/status").status == 200);
-        running
-    });
-
-    let command = format!("cluster accept-data-loss --yes --url {}", cluster.node("replica-2").url);
-    let refusal = cluster.run(&format!("{command} --token {revoked}"));
-    assert!(refusal.code() == 1 && refusal.to_string().contains("revoked"), "{refusal}");
-    cluster.run(&command).ok();
-    wait_until("the lost tokens are let in", || lost.iter().all(|token| is_let_in(token)));
-    cluster.run(&format!("token revoke lost --url {}", cluster.node("replica-1").url)).ok();
-    assert_eq!(lost.map(|token| is_let_in(&token)), [false; 3]);
-    assert!(is_let_in(&create()));
-}
-
-/// Loses lands 2 and 3 while both caches hold them. One cache sleeps until their numbers are reused.
-#[test]
-fn caches_forget_the_lands_that_the_operator_gave_up() {
-    let cluster = Cluster::start();
-    cluster.land("Kept", &[("a", "kept")]);
-    let text = |cache, seq| {
-        let answer = cluster.get(cache, &format!("/v1/file/{seq}/a"));
-        (answer.status == 200).then(|| String::from_utf8(answer.body).unwrap())
-    };
-    wait_until("the survivor has it", || text("replica-1", 1).is_some());
-    cluster.stop("replica-1", Signal::TERM);
-    cluster.land("Lost", &[("a", "lost")]);
-    cluster.land("Lost too", &[("a", "lost too")]);
-    for cache in ["cache-1", "cache-2"] {
-        wait_until("the cache has them", || text(cache, 3).as_deref() == Some("lost too"));
-    }
-    cluster.stop("replica-2", Signal::KILL);
-    cluster.stop("replica-3", Signal::KILL);
-    cluster.signal("cache-2", Signal::STOP);
-    let survivor = cluster.node("replica-1");
-    let _again = Running::start(cluster.command(&survivor.command[0]).args(&survivor.command[1..]));
-    wait_until("it is back", || cluster.get("replica-1", "/v1/status").status == 200);
-    cluster.run(&format!("cluster accept-data-loss --yes --url {}", survivor.url)).ok();
-
-    wait_until("the running cache's head is the survivor's", || {
-        let answer = cluster.get("cache-1", "/v1/head?min=0");
-        answer.status == 200 && answer.json()["seq"] == 1
-    });
-    for seq in 2..=4 {
-        let changes = json!([{"path": "a", "text": format!("new {seq}")}]);
-        let base = cluster.get("replica-1", &format!("/v1/changeset/{}", seq - 1)).json();
-        let land = json!({"change_id": format!("new-{seq}"), "base": seq - 1, "message": "New",
-                          "base_id": base["id"], "changes": changes});
-        wait_until("it lands", || cluster.post("replica-1", "/v1/land", &land).status == 200);
-    }
-    cluster.signal("cache-2", Signal::CONT);
-    for cache in ["cache-1", "cache-2"] {
-        wait_until("it has the new history", || text(cache, 3).as_deref() == Some("new 3"));
-        assert_eq!(text(cache, 2).as_deref(), Some("new 2"));
-    }
 }
 
 #[test]

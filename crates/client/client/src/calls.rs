@@ -32,15 +32,6 @@ impl Client {
 
     /// Like [`Self::head`], and not below `min` either.
     pub async fn head_at_least(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
-        let floor = self.floor().get();
-        match self.head_from_floor(min, freshness).await {
-            // The answers have told of an accepted loss of data, which has lowered the floor.
-            Err(_) if self.floor().get() < floor => self.head_from_floor(min, freshness).await,
-            answer => answer,
-        }
-    }
-
-    async fn head_from_floor(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
         let (floor, freshness) = self.floor().demand(freshness);
         let failure =
             match self.asking_for(freshness).call(HeadCall(min.max(floor), freshness)).await {
@@ -65,7 +56,7 @@ impl Client {
     }
 
     /// The head that a quorum confirms, even if it is below the floor. It can be below a number
-    /// that was seen earlier only if an operator has accepted a loss of data.
+    /// that was seen earlier only if the replicas' disks and the blob store have all gone back.
     pub async fn quorum_head(&self) -> Result<Seq> {
         let confirmed = Freshness::Confirmed;
         self.asking_for(confirmed).call(HeadCall(Seq::ZERO, confirmed)).await
@@ -229,12 +220,9 @@ impl Client {
         self.call(ConfirmRevocationsCall(known)).await
     }
 
-    /// Makes an administrator's request. [`AdminRequest::AcceptDataLoss`] is sent at most once.
+    /// Makes an administrator's request.
     pub async fn admin(&self, request: AdminRequest) -> Result<AdminReply> {
-        match request {
-            AdminRequest::AcceptDataLoss => self.accept_data_loss().await,
-            request => self.call(request).await,
-        }
+        self.call(request).await
     }
 
     /// Raises the floor if the call succeeded, because an answer about a number proves that it

@@ -85,7 +85,6 @@ pub(crate) struct ClientState {
     bulk_window_bytes: u32,
     by_url: Mutex<HashMap<String, Arc<Node>>>,
     pub(crate) floor: HeadFloor,
-    pub(crate) latest_era: AtomicU64,
     pub(crate) owners: KnownOwners,
 }
 
@@ -165,7 +164,6 @@ impl Client {
             trust: TlsTrust::new(config.ca_file, proxy),
             by_url: Mutex::default(),
             floor,
-            latest_era: AtomicU64::new(0),
             owners: KnownOwners::default(),
         });
         let nodes = config.urls.iter().map(|url| shared.node(url));
@@ -190,12 +188,6 @@ impl Client {
     /// The highest number that this client has seen.
     pub fn floor(&self) -> &HeadFloor {
         &self.shared.floor
-    }
-
-    /// The latest era in which a node has answered this client or a clone. The era rises with each
-    /// accepted loss of data. It is noted before the answer is returned.
-    pub fn latest_era(&self) -> u64 {
-        self.shared.latest_era.load(Ordering::Acquire)
     }
 
     /// A client that starts new attempts for this long. The default is 8 s, or 3 s for calls that

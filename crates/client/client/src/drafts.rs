@@ -10,9 +10,8 @@ use trunkline_protocol::wire::{
     DraftVersionCall, VoidedEventsCall,
 };
 use trunkline_protocol::{
-    Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
-    Freshness, HistoryName, Result, SaveRequest, Stream, SubmitRequest, Submitted, VoidedEvents,
-    new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness,
+    HistoryName, Result, SaveRequest, Stream, SubmitRequest, Submitted, VoidedEvents, new_retry_id,
 };
 
 use crate::Client;
@@ -117,24 +116,19 @@ impl Client {
     /// The name of the present history as a quorum confirms it, if a restore or an accepted loss of
     /// data may have taken lands away.
     pub async fn rewound_history(&self) -> Result<Option<HistoryName>> {
-        let end = self.draft_events(None).await?;
-        let name = HistoryName { trunk: self.trunk(), era: end.era.unwrap_or(0) };
-        Ok((name.era > 0 || end.was_restored == Some(true)).then_some(name))
+        let was_restored = self.draft_events(None).await?.was_restored == Some(true);
+        Ok(was_restored.then_some(HistoryName { trunk: self.trunk() }))
     }
 
     /// Every event of every draft from `from` on, with none missed or repeated, across the failures
-    /// of nodes. Without `from`, the feed starts with the next event to come. It ends with
-    /// `wrong_trunk` if a loss of data is accepted meanwhile. The caller must keep voided votes void
-    /// if it stores the events.
+    /// of nodes. Without `from`, the feed starts with the next event to come. The caller must keep
+    /// voided votes void if it stores the events.
     pub fn draft_feed(&self, from: Option<EventNumber>) -> Stream<DraftEvent> {
-        let batches = stream::try_unfold(
-            (self.clone(), from, DraftFeedMark::default()),
-            |(client, from, mark)| async move {
-                let batch = client.draft_events(from).await?;
-                let position = (client, Some(batch.next), batch.mark_after(mark)?);
-                Ok::<_, Error>(Some((stream::iter(batch.events).map(Ok), position)))
-            },
-        );
+        let batches = stream::try_unfold((self.clone(), from), |(client, from)| async move {
+            let batch = client.draft_events(from).await?;
+            let position = (client, Some(batch.next));
+            Ok::<_, Error>(Some((stream::iter(batch.events).map(Ok), position)))
+        });
         batches.try_flatten().boxed()
     }
 

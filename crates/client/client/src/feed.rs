@@ -27,7 +27,7 @@ impl Client {
     /// of node, revocations, checkpoints and heartbeats come from the new node, and may be older.
     ///
     /// Each new node must first repeat the last land. If that node has a different land under the
-    /// same number, an operator has accepted a loss of data, and the feed ends with `wrong_trunk`.
+    /// same number, the cluster has lost lands, and the feed ends with `wrong_trunk`.
     pub fn feed(&self, from: Seq) -> Stream<FeedEvent> {
         self.follow(from.max(Seq(1)), None)
     }

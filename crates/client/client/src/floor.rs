@@ -29,10 +29,6 @@ static BOOT_ID: LazyLock<Option<BootId>> =
 /// have lost the latest numbers. The floor is then *in doubt* until a quorum confirms a head again,
 /// because a confirmed head is at least as high as any number that was seen.
 ///
-/// A floor in a file also records the era of its number. It starts again from a confirmed head when the
-/// cluster reports a later era, because an operator has then accepted a loss. A disk that has merely
-/// gone back begins no era, so its lower head is still refused.
-///
 /// A process may be stopped while it holds the file's lock. The others then only read the file. They
 /// save each higher number as the name of an empty file in a second folder, which every process reads
 /// too. The next holder of the lock moves these *pending* numbers into the file.
@@ -42,7 +38,6 @@ pub struct HeadFloor(Arc<Mutex<FloorState>>);
 #[derive(Debug, Default)]
 struct FloorState {
     highest: Seq,
-    era: u64,
     is_in_doubt: bool,
     file: Option<FloorFile>,
 }
@@ -50,7 +45,8 @@ struct FloorState {
 #[derive(Debug)]
 struct FloorFile {
     file: File,
-    /// Holds an empty file with the name `ERA-NUMBER` for each pending number.
+    /// Holds an empty file with the name `0-NUMBER` for each pending number. Release 0.1.0 expects
+    /// the prefix.
     pending_folder: PathBuf,
     /// Whether the last attempt to take the lock failed. The next attempt then does not wait.
     was_locked_out: bool,
@@ -75,10 +71,7 @@ impl HeadFloor {
             ))
         })?;
         let state = FloorState { is_in_doubt: true, file: Some(file), ..FloorState::default() };
-        let floor = HeadFloor(Arc::new(Mutex::new(state)));
-        // This reads the file's era, so that the first number is not taken for one of an earlier era.
-        floor.get();
-        Ok(floor)
+        Ok(HeadFloor(Arc::new(Mutex::new(state))))
     }
 
     /// A floor in memory that is in doubt until a quorum confirms a head.
@@ -106,16 +99,6 @@ impl HeadFloor {
         state.highest
     }
 
-    /// Notes the era in which a node has answered. Call this before noting a number from that answer.
-    pub(crate) fn enter_era(&self, era: u64) {
-        let mut state = self.0.lock();
-        if state.file.is_some() && era > state.era {
-            state.start_era(era);
-            drop(state);
-            self.get();
-        }
-    }
-
     /// Like [`Self::raise`], for a head that a quorum has confirmed.
     pub(crate) fn confirm(&self, head: Seq) -> Seq {
         let mut state = self.0.lock();
@@ -133,10 +116,6 @@ impl HeadFloor {
 }
 
 impl FloorState {
-    fn start_era(&mut self, era: u64) {
-        (self.era, self.highest, self.is_in_doubt) = (era, Seq::ZERO, true);
-    }
-
     fn merge_with_file(&mut self) -> io::Result<()> {
         let Some(mut file) = self.file.take() else { return Ok(()) };
         let outcome = file.try_lock().and_then(|has_lock| self.merge(&file, has_lock));
@@ -144,38 +123,28 @@ impl FloorState {
         outcome
     }
 
-    /// Merges this state with the pending numbers and the file, which holds the number, the boot id
-    /// and the era. Older programs know only the file's number and boot id.
+    /// Merges this state with the pending numbers and the file, which holds the number and the boot id.
     fn merge(&mut self, file: &FloorFile, has_lock: bool) -> io::Result<()> {
         // A pending number is removed only once the file has it, so the file must be read second.
         let pending = file.pending_numbers();
         let saved = file.read(has_lock)?;
-        let saved_era = read_checked(&saved[BOOT_END..]).unwrap_or(0);
-        let in_file = read_checked(&saved).map(|number| (saved_era, Seq(number)));
-        let known = pending.iter().copied().chain(in_file);
-        let newest @ (era, number) = known.fold((saved_era, Seq::ZERO), Ord::max);
-        if era > self.era {
-            self.start_era(era);
-        }
-        if era == self.era {
-            self.highest = self.highest.max(number);
-        }
-        if in_file.is_some() && saved_era == self.era {
-            self.is_in_doubt &= BOOT_ID.is_none_or(|boot| !saved[..BOOT_END].ends_with(&boot));
+        let in_file = read_checked(&saved).map(Seq);
+        let newest = pending.iter().copied().chain(in_file).max().unwrap_or_default();
+        self.highest = self.highest.max(newest);
+        if in_file.is_some() {
+            self.is_in_doubt &= BOOT_ID.is_none_or(|boot| !saved.ends_with(&boot));
         }
 
-        let own = (self.era, self.highest);
         if has_lock {
             let boot = BOOT_ID.filter(|_| !self.is_in_doubt).unwrap_or([0; _]);
-            let [number, era] =
-                [self.highest.0, self.era].map(|it| [it, !it].map(u64::to_le_bytes));
-            let merged = [number.as_flattened(), &boot, era.as_flattened()].concat();
+            let number = [self.highest.0, !self.highest.0].map(u64::to_le_bytes);
+            let merged = [number.as_flattened(), &boot].concat();
             if merged != saved {
                 file.file.write_all_at(&merged, 0)?;
             }
-        } else if own > newest {
+        } else if self.highest > newest {
             DirBuilder::new().recursive(true).mode(0o700).create(&file.pending_folder)?;
-            File::create(file.pending_path(own))?;
+            File::create(file.pending_path(self.highest))?;
         } else {
             return Ok(());
         }
@@ -204,7 +173,7 @@ impl FloorFile {
     }
 
     /// Without the lock a read may overlap a write, so it is repeated until two reads agree.
-    fn read(&self, has_lock: bool) -> io::Result<[u8; BOOT_END + CHECKED_BYTES]> {
+    fn read(&self, has_lock: bool) -> io::Result<[u8; FILE_BYTES]> {
         let mut previous = None;
         loop {
             let mut bytes = [0; _];
@@ -222,12 +191,10 @@ impl FloorFile {
         at_path.is_some() && at_path == identity(self.file.metadata())
     }
 
-    /// Each pending number, after its era.
-    fn pending_numbers(&self) -> Vec<(u64, Seq)> {
+    fn pending_numbers(&self) -> Vec<Seq> {
         let parse = |entry: fs::DirEntry| {
             let name = entry.file_name();
-            let (era, number) = name.to_str()?.split_once('-')?;
-            Some((era.parse().ok()?, Seq(number.parse().ok()?)))
+            Some(Seq(name.to_str()?.strip_prefix("0-")?.parse().ok()?))
         };
         fs::read_dir(&self.pending_folder)
             .into_iter()
@@ -237,16 +204,15 @@ impl FloorFile {
             .collect()
     }
 
-    fn pending_path(&self, (era, Seq(number)): (u64, Seq)) -> PathBuf {
-        self.pending_folder.join(format!("{era}-{number}"))
+    fn pending_path(&self, Seq(number): Seq) -> PathBuf {
+        self.pending_folder.join(format!("0-{number}"))
     }
 }
 
-/// Each number in the file is followed by its complement. That detects damage, which could otherwise
+/// The number in the file is followed by its complement. That detects damage, which could otherwise
 /// give a floor that no node ever reaches.
 const CHECKED_BYTES: usize = 16;
-/// Where the boot id ends in the file, and the era begins.
-const BOOT_END: usize = CHECKED_BYTES + size_of::<BootId>();
+const FILE_BYTES: usize = CHECKED_BYTES + size_of::<BootId>();
 
 fn read_checked(bytes: &[u8]) -> Option<u64> {
     let [number, check] = [0, 1].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
@@ -279,30 +245,14 @@ mod tests {
     }
 
     #[test]
-    fn only_a_later_era_lowers_the_floor_and_it_does_so_for_every_process() {
-        let folder = tempfile::tempdir().unwrap();
-        let open = || HeadFloor::open(folder.path(), TRUNK).unwrap();
-        let (daemon, command) = (open(), open());
-        daemon.confirm(Seq(9));
-        command.enter_era(1);
-        assert_eq!(daemon.demand(Freshness::Known), (Seq::ZERO, Freshness::Confirmed));
-        command.confirm(Seq(4));
-        for (floor, era) in [(daemon, 1), (open(), 1), (open(), 0)] {
-            floor.enter_era(era);
-            assert_eq!(floor.get(), Seq(4));
-        }
-    }
-
-    #[test]
     fn a_stopped_holder_of_the_lock_neither_blocks_others_nor_lowers_their_floor() {
         let folder = tempfile::tempdir().unwrap();
         let open = || HeadFloor::open(folder.path(), TRUNK).unwrap();
         let path = folder.path().join(format!("{TRUNK}.head"));
-        for (era, first) in [(0, 7), (1, 2)] {
+        for first in [2, 7] {
             let command = open();
             let (stopped, stale) = (File::open(&path).unwrap(), fs::read(&path).unwrap());
             stopped.lock().unwrap();
-            command.enter_era(era);
             for seen in [first, first + 1].map(Seq) {
                 command.raise(seen);
                 assert_eq!(open().get(), seen);

@@ -35,7 +35,6 @@
 mod calls;
 mod client;
 mod connection;
-mod data_loss;
 mod drafts;
 mod feed;
 mod files;

@@ -1,7 +1,6 @@
 //! One attempt at one node.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,8 +10,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 use trunkline_protocol::wire::{
-    Call, ERA_HEADER, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, UploadCall,
-    VERSION_HEADER,
+    Call, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, UploadCall, VERSION_HEADER,
 };
 use trunkline_protocol::{
     Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result, SaveRequest, VersionRange,
@@ -132,12 +130,6 @@ impl Client {
         response: Response<Incoming>,
     ) -> Result<ResponseBody> {
         let (head, body) = response.into_parts();
-        if let Some(era) =
-            head.headers.get(ERA_HEADER).and_then(|it| it.to_str().ok()?.parse().ok())
-        {
-            self.floor().enter_era(era);
-            self.shared.latest_era.fetch_max(era, Ordering::AcqRel);
-        }
         let answer = ResponseBody {
             client: self.clone(),
             node: node.clone(),

@@ -187,6 +187,11 @@ impl VerifiedToken {
         if revocations.voids_caller(&self.caller) {
             return Err(Error::unauthenticated("the token has been revoked; ask for a new one"));
         }
+        if revocations.predates_old_loss(self.caller.serial) {
+            return Err(Error::unauthenticated(
+                "the token is from before a loss of data; get a new one, and read your files again",
+            ));
+        }
         if !self.fits_deployment(revocations) && revocations.deployment_marks().next().is_some() {
             return Err(Error::unauthenticated(
                 "the token is from another deployment of this cluster's folder; ask for a new one",
@@ -264,7 +269,7 @@ impl TokenVerifier {
         let parts = Parts::of(token)?;
         if parts.trunk != self.key.trunk() {
             return Err(Error::unauthenticated(
-                "the token is for another trunk, or from before a restore; get one for this cluster",
+                "the token is for another trunk, or from before a restore or a loss of data; get one for this cluster",
             ));
         }
         Ok(parts)

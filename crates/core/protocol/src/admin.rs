@@ -147,28 +147,23 @@ impl Revocations {
     /// election or a restart takes.
     pub const LEASE: std::time::Duration = std::time::Duration::from_secs(60);
 
-    /// No token has this name. After an accepted loss of data, it is revoked through the number of the
-    /// new era once the log holds all the stored revocations. Every version of the program can apply that.
-    pub const ERA_MARK: &str = "";
-
-    /// No token has this name either. After an accepted loss of data, it is revoked through the new era's
-    /// first serial. Unlike [`Self::ERA_MARK`], that has a copy in the blob store.
-    pub const LOSS_MARK: &str = "\t";
-
-    /// The low bits of a token's serial hold a counter from the replicated state. The remaining bits
-    /// hold the log's era, which rises when data loss is accepted.
-    pub const COUNT_BITS: u32 = 40;
-
-    /// The era of the last accepted loss that these revocations know of. An older version of the
-    /// program recovers from a loss without [`Self::LOSS_MARK`].
-    pub fn last_loss(&self) -> u64 {
-        let marked = self.0.get(Self::LOSS_MARK).map_or(0, |serial| serial >> Self::COUNT_BITS);
-        marked.max(self.era())
+    /// The serial of the first tokens of a trunk that continues the state of this many earlier trunks.
+    /// It is above all their serials, so the revocations in that state void no token of the new trunk.
+    pub fn first_serial(earlier_trunk_count: usize) -> u64 {
+        (earlier_trunk_count as u64) << 52
     }
 
-    /// How many losses of data the cluster has accepted and recovered from.
-    pub fn era(&self) -> u64 {
-        self.0.get(Self::ERA_MARK).copied().unwrap_or(0)
+    /// The lowest serial since the last loss of data that release 0.1.0 accepted, or else 0. That
+    /// release kept the trunk id, and recorded each loss as a revocation of the name `"\t"` or `""`.
+    pub fn first_serial_after_old_losses(&self) -> u64 {
+        let through = |name| self.0.get(name).copied().unwrap_or(0);
+        through("\t").max(through("") << 40)
+    }
+
+    /// Whether a token was created before such a loss, so that its holder may know trunk numbers that
+    /// were used again. The tokens in the cluster's folder stay valid, because its nodes run on them.
+    pub fn predates_old_loss(&self, serial: u64) -> bool {
+        serial > 0 && serial < self.first_serial_after_old_losses()
     }
 
     /// No token's name starts with this. Before a cluster creates its first token, it revokes a random
@@ -245,9 +240,13 @@ pub enum AdminRequest {
         #[n(0)]
         name: String,
     },
-    /// Continues with the replicas that are up. Lands that only the other replicas hold are lost.
-    #[n(5)]
-    AcceptDataLoss,
+    // Variant 5 was used by release 0.1.0.
+    /// Asks how far the answering replica's disk is. This needs no majority.
+    #[n(6)]
+    DescribeDisk,
+    /// Replaces a damaged or missing record of the log in the blob store. Every voter must answer.
+    #[n(7)]
+    RewriteRecord,
     /// Lists a page of the tokens that have not expired, those that expire soonest first.
     #[n(10)]
     ListTokens {
@@ -318,6 +317,18 @@ pub struct MemberInfo {
     pub silent_ms: Option<u64>,
 }
 
+/// What a replica could continue from, if the other replicas were lost.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct DiskInfo {
+    /// Whether the replica knows of a leader, so that nothing has to be given up.
+    #[n(0)]
+    pub has_leader: bool,
+    /// The count of earlier trunks, the term and the index of the disk's last entry. The greatest is the
+    /// most complete disk. It is `None` for a disk that is empty or damaged.
+    #[n(1)]
+    pub position: Option<(u64, u64, u64)>,
+}
+
 /// The answer to an [`AdminRequest`].
 #[derive(Clone, PartialEq, Eq, Encode, Decode)]
 pub enum AdminReply {
@@ -330,6 +341,9 @@ pub enum AdminReply {
     /// The members, sorted by name.
     #[n(2)]
     Members(#[n(0)] Vec<MemberInfo>),
+    /// How far the replica's disk is.
+    #[n(3)]
+    Disk(#[n(0)] DiskInfo),
     /// A page of tokens.
     #[n(10)]
     Tokens(#[n(0)] Page<TokenInfo, TokenCursor>),

@@ -484,13 +484,9 @@ pub struct DraftEvents {
     /// The week by which versions expire. It is set only in the answer to a request without a start.
     #[n(2)]
     pub week: Option<u64>,
-    /// How many losses of data have been accepted. An older node leaves it out.
-    #[n(3)]
-    pub era: Option<u64>,
-    /// The time of the event before the requested start, if that event exists and `era` is above 0.
-    #[n(4)]
-    pub previous_time: Option<Timestamp>,
-    /// Set if the cluster began as a restore, and only in the answer to a request without a start.
+    // Fields 3 and 4 were used by release 0.1.0.
+    /// Set if the cluster began with a restore or a loss of data, and only in the answer to a request
+    /// without a start.
     #[n(5)]
     pub was_restored: Option<bool>,
 }
@@ -498,7 +494,7 @@ pub struct DraftEvents {
 /// One page of the votes and check results that no longer count, because their token was revoked.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
 pub struct VoidedEvents {
-    /// Rises with each revocation. No further event becomes void while this and the era stay the same.
+    /// Rises with each revocation. No further event becomes void while this stays the same.
     #[n(0)]
     pub revocations_version: u64,
     /// There may be none although more follow.
@@ -507,36 +503,4 @@ pub struct VoidedEvents {
     /// The cursor for the next page, or `None` on the last page.
     #[n(2)]
     pub next: Option<ChangeId>,
-}
-
-/// What a reader remembers of the feed of drafts, to tell whether the next answer continues it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct DraftFeedMark {
-    /// The era in which the feed was last read.
-    pub era: Option<u64>,
-    /// The time of the last event. Two losses can give the same era if an older version accepted one of
-    /// them, and only this time then tells their events apart.
-    pub time: Option<Timestamp>,
-}
-
-impl DraftEvents {
-    /// Checks that these events continue the feed at `known`, and returns the mark after them.
-    ///
-    /// After a loss of data the numbers of the lost events are given out again, so a reader that
-    /// went on from its old number would skip events. An answer from an earlier era may hold lost events.
-    pub fn mark_after(&self, known: DraftFeedMark) -> crate::Result<DraftFeedMark> {
-        let is_other_era = known.era.zip(self.era).is_some_and(|(known, era)| known != era);
-        let is_other_event =
-            self.era > Some(0) && known.time.is_some() && known.time != self.previous_time;
-        if is_other_era || is_other_event {
-            return Err(crate::Error::new(
-                crate::ErrorCode::WrongTrunk,
-                "a loss of data was accepted, so the newest events of drafts may be gone and their \
-                 numbers used again; list the open drafts, start a new watch without `from`, and \
-                 resume it with `Last-Event-ID`",
-            ));
-        }
-        let time = self.events.last().map(|event| event.time).or(self.previous_time).or(known.time);
-        Ok(DraftFeedMark { era: known.era.or(self.era), time })
-    }
 }

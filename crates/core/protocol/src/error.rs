@@ -255,11 +255,11 @@ impl Error {
         self.code == ErrorCode::Unavailable && self.message.contains(LOST_BY_STORE)
     }
 
-    /// The caller builds on a land that `cluster accept-data-loss` gave up.
+    /// The caller builds on a land that this trunk does not have.
     pub fn lost_base(base: Seq) -> Self {
         let message = format!(
             "this working copy is based on a land {base} that the trunk has lost; your files are \
-             as you left them: copy your edits to a new working copy"
+             as you left them: run `trunkline pull --reattach`"
         );
         Error::new(ErrorCode::WrongTrunk, message)
     }

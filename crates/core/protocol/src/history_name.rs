@@ -9,28 +9,22 @@ use trunkline_model::TrunkId;
 /// fetch, so it refuses the URLs that were made before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct HistoryName {
-    /// A restored cluster has another trunk id.
+    /// Both give the cluster another trunk id.
     pub trunk: TrunkId,
-    /// How many losses of data had been accepted.
-    pub era: u64,
 }
 
 impl HistoryName {
     /// A URL's path names a history if it starts with this, followed by the name.
     pub const PATH_PREFIX: &str = "/history/";
 
-    /// Reads `TRUNK` or `TRUNK-ERA`. Any other text says nothing.
+    /// Reads a trunk id, which release 0.1.0 may have given a suffix `-N`. Any other text says nothing.
     pub fn parse(text: &str) -> Option<Self> {
-        let (trunk, era) = text.split_once('-').unwrap_or((text, "0"));
-        Some(HistoryName { trunk: trunk.parse().ok()?, era: era.parse().ok()? })
+        Some(HistoryName { trunk: text.split('-').next()?.parse().ok()? })
     }
 }
 
 impl fmt::Display for HistoryName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.era {
-            0 => write!(f, "{}", self.trunk),
-            era => write!(f, "{}-{era}", self.trunk),
-        }
+        fmt::Display::fmt(&self.trunk, f)
     }
 }

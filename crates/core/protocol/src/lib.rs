@@ -20,13 +20,13 @@ mod version;
 pub mod wire;
 
 pub use admin::{
-    AdminReply, AdminRequest, Caller, Grant, Issuer, MemberInfo, Revocations, Role, TokenCursor,
-    TokenInfo,
+    AdminReply, AdminRequest, Caller, DiskInfo, Grant, Issuer, MemberInfo, Revocations, Role,
+    TokenCursor, TokenInfo,
 };
 pub use draft::{
-    Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftSummary,
-    DraftUpdate, Need, NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted,
-    Thread, VoidedEvents, merged_amendment, new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, Need,
+    NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,
+    VoidedEvents, merged_amendment, new_retry_id,
 };
 pub use error::{Error, ErrorCode, Needs, Result};
 pub use error_body::ErrorBody;

@@ -1,9 +1,12 @@
 //! What a replica must be told.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+
+use crate::Takeover;
 
 /// A member of the cluster. It keeps its name when its disk is replaced.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
@@ -32,6 +35,10 @@ pub struct Software {
 pub struct Config {
     /// Names the cluster, and differs for each creation. Peers and disks of another are refused.
     pub cluster_id: String,
+    /// The clusters that this one has succeeded, oldest first. Their disks count as empty.
+    pub earlier_cluster_ids: Vec<String>,
+    /// Set on the one replica whose disk of an earlier cluster founds this cluster.
+    pub takeover: Option<Arc<dyn Takeover>>,
     /// This replica.
     pub me: Member,
     /// Addresses of peers, for a replica whose disk does not name them. May include its own.
@@ -74,6 +81,8 @@ impl Config {
     pub fn new(cluster_id: impl Into<String>, me: Member, seeds: Vec<String>) -> Self {
         Self {
             cluster_id: cluster_id.into(),
+            earlier_cluster_ids: Vec::new(),
+            takeover: None,
             me,
             seeds,
             software: Software::default(),

@@ -1,8 +1,10 @@
 //! A replica's log and machine, taken together: creating them, opening them, and starting afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+
+use bytes::Bytes;
 
 use crate::alarm::Alarm;
 use crate::encoding::{decode, encode};
@@ -11,7 +13,7 @@ use crate::state_machine::{Meta, Progress};
 use crate::types::{LogId, Membership, ReplicaId, StoredMembership, damaged, log_id};
 use crate::{Config, LogStore, LogWrite, Machine, Member};
 
-/// Makes an unused disk the member named `me` of a new cluster. Nothing else starts a cluster.
+/// Makes an unused disk the member named `me` of a new cluster.
 ///
 /// Call it once for each first member, with the same `cluster_id` and `members`, and with machines
 /// that hold the same state. A member that is left out joins like any empty disk, provided that
@@ -23,40 +25,83 @@ pub async fn create_cluster(
     log: &dyn LogStore,
     machine: &dyn Machine,
 ) -> io::Result<()> {
-    let names: BTreeSet<&str> = members.iter().map(|member| member.name.as_str()).collect();
-    let id_of = |name: &str| names.iter().position(|n| *n == name).map(|at| at as ReplicaId + 1);
-    let Some(replica_id) = id_of(me).filter(|_| names.len() == members.len()) else {
-        return Err(wrong_disk(format!(
-            "the first members need distinct names, one of them {me:?}"
-        )));
-    };
+    let first = FirstDisk::new(cluster_id, members, me, |_| true)?;
     if log.open().await?.is_some() || machine.meta().await?.is_some() {
         log.close().await;
         let advice =
             "this folder already belongs to a cluster; create the new one in an empty folder";
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, advice));
     }
-    let members_by_id: BTreeMap<ReplicaId, Member> =
-        members.iter().filter_map(|m| Some((id_of(&m.name)?, m.clone()))).collect();
-
-    // Entry 0 is never in any log, so a newcomer always begins with a snapshot.
-    let origin = Some(log_id(0, 0));
-    let membership = StoredMembership::new(origin, Membership::from(members_by_id));
-    let meta = Meta { cluster_id: cluster_id.to_owned(), applied: origin, membership };
-    machine.apply(Vec::new(), encode(&meta)).await?;
+    first.write_machine(machine, Vec::new()).await?;
     machine.sync().await?;
-    let header = Header {
-        cluster_id: meta.cluster_id,
-        name: me.to_owned(),
-        replica_id,
-        purged: origin,
-        last: origin,
-        ..Header::default()
-    };
-    let header = encode(&header);
-    log.write(LogWrite { first_index: 1, entries: Vec::new(), keep_from: 1, header }).await?;
+    first.write_log(log).await?;
     log.close().await;
     Ok(())
+}
+
+/// What the disk of a first member holds before the cluster's first election.
+pub(crate) struct FirstDisk {
+    meta: Meta,
+    header: Header,
+}
+
+impl FirstDisk {
+    pub fn new(
+        cluster_id: &str,
+        members: &[Member],
+        me: &str,
+        is_voter: impl Fn(&str) -> bool,
+    ) -> io::Result<Self> {
+        let by_name = BTreeMap::from_iter(members.iter().map(|member| (&member.name, member)));
+        let by_id =
+            BTreeMap::<ReplicaId, Member>::from_iter((1..).zip(by_name.into_values().cloned()));
+        let own_id = by_id.iter().find(|(_, member)| member.name == me).map(|(id, _)| *id);
+        let Some(replica_id) = own_id.filter(|_| by_id.len() == members.len()) else {
+            return Err(wrong_disk(format!(
+                "the first members need distinct names, one of them {me:?}"
+            )));
+        };
+        let voters = by_id.iter().filter(|(_, member)| is_voter(&member.name)).map(|(id, _)| *id);
+        let membership =
+            Membership::new(vec![voters.collect()], by_id).map_err(io::Error::other)?;
+
+        // Entry 0 is never in any log, so a newcomer always begins with a snapshot.
+        let origin = Some(log_id(0, 0));
+        let membership = StoredMembership::new(origin, membership);
+        let meta = Meta { cluster_id: cluster_id.to_owned(), applied: origin, membership };
+        let header = Header {
+            cluster_id: cluster_id.to_owned(),
+            name: me.to_owned(),
+            replica_id,
+            purged: origin,
+            last: origin,
+            ..Header::default()
+        };
+        Ok(FirstDisk { meta, header })
+    }
+
+    /// Whether `meta` is of a machine that has applied no entry of this cluster.
+    pub fn is_meta(&self, meta: &Meta) -> bool {
+        meta.cluster_id == self.meta.cluster_id && meta.applied == self.meta.applied
+    }
+
+    /// The machine must be synced before the log is written.
+    pub async fn write_machine(
+        &self,
+        machine: &dyn Machine,
+        commands: Vec<Bytes>,
+    ) -> io::Result<()> {
+        machine.apply(commands, encode(&self.meta)).await.map(drop)
+    }
+
+    pub async fn write_log(&self, log: &dyn LogStore) -> io::Result<()> {
+        let header = encode(&self.header);
+        log.write(LogWrite { first_index: 1, entries: Vec::new(), keep_from: 1, header }).await
+    }
+}
+
+pub(crate) async fn read_meta(machine: &dyn Machine) -> io::Result<Option<Meta>> {
+    machine.meta().await?.map(|blob| decode(&blob)).transpose()
 }
 
 #[derive(Clone)]
@@ -68,20 +113,39 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    /// `None` if the disk is empty, or never got its first snapshot. A disk of another cluster or
-    /// member is an error of kind `InvalidInput`.
+    /// `None` if the disk is empty, never got its first snapshot, or is of an earlier cluster. A disk
+    /// of any other cluster or member is an error of kind `InvalidInput`.
     pub async fn open(
         config: &Config,
         store: &Arc<dyn LogStore>,
         machine: &dyn Machine,
     ) -> io::Result<Option<Self>> {
-        let meta = machine.meta().await?.map(|blob| decode::<Meta>(&blob)).transpose()?;
-        if let Some(meta) = &meta {
-            expect_same("cluster", &meta.cluster_id, &config.cluster_id)?;
-        }
+        Self::open_in(&config.cluster_id, config, store, machine).await
+    }
+
+    /// Like [`Self::open`], for this cluster or one of the earlier ones.
+    pub async fn open_in(
+        cluster_id: &str,
+        config: &Config,
+        store: &Arc<dyn LogStore>,
+        machine: &dyn Machine,
+    ) -> io::Result<Option<Self>> {
+        let is_wanted = |found: &String| {
+            if !config.earlier_cluster_ids.contains(found) {
+                expect_same("cluster", found, &config.cluster_id)?;
+            }
+            io::Result::Ok(found == cluster_id)
+        };
+        let meta = read_meta(machine).await?;
+        let has_other_state = match &meta {
+            Some(meta) => !is_wanted(&meta.cluster_id)?,
+            None => false,
+        };
         let Some(stored) = store.open().await? else { return Ok(None) };
         let header: Header = decode(&stored.header)?;
-        expect_same("cluster", &header.cluster_id, &config.cluster_id)?;
+        if !is_wanted(&header.cluster_id)? || has_other_state {
+            return Ok(None);
+        }
         expect_same("replica", &header.name, &config.me.name)?;
         if header.purged.is_none() {
             return Ok(None);

@@ -14,10 +14,10 @@ use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{Lane, LeaderRequest, Request, Response, unexpected};
 use crate::route::{ask_leader, ask_leader_within};
-use crate::types::{LogId, term_of};
+use crate::types::LogId;
 use crate::{
-    Config, Error, LogStore, Machine, Member, MemberStatus, Role, Software, Status, Transport,
-    Witness, guard, supervisor,
+    Config, DiskPosition, Error, LogStore, Machine, Member, MemberStatus, Role, Software, Status,
+    Transport, Witness, guard, succession, supervisor,
 };
 
 const BARRIERS_WAITING_MAX: usize = 1 << 16;
@@ -175,39 +175,16 @@ impl Consensus {
         }
     }
 
-    /// The operator's override: go on with the replicas that can be reached from here, from the
-    /// best log among them. Whatever only the others hold is lost, acknowledged or not.
-    ///
-    /// It is refused while there is a leader. The missing replicas must be down, not cut off.
-    /// It is also refused if the machine of any replica within reach has an
-    /// [objection](Machine::objection) to `asker`.
-    pub async fn accept_data_loss(&self, asker: Bytes) -> Result<(), Error> {
-        self.accept_data_loss_in(asker, |lowest, _| std::future::ready(Ok(lowest))).await
+    /// How far this replica's disk is, unless it is empty or damaged. The operator compares the
+    /// replicas' answers in order to choose the survivor of a loss.
+    pub fn disk_position(&self) -> Result<Option<DiskPosition>, Error> {
+        guard::report(&self.node).map(|_| succession::disk_position(&self.node))
     }
 
-    /// Like [`Self::accept_data_loss`], for a caller that may know of overrides which the replicas
-    /// within reach have missed. `choose_era` gets the lowest possible era and the survivor's name.
-    /// It is called again if the override has to start over.
-    pub async fn accept_data_loss_in<Era: Future<Output = Result<u64, Error>>>(
-        &self,
-        asker: Bytes,
-        choose_era: impl Fn(u64, String) -> Era,
-    ) -> Result<(), Error> {
-        guard::accept_data_loss(&self.node, asker, choose_era).await
-    }
-
-    /// A number that rises with each override, as of a [`Self::read_barrier`] that this call makes.
-    /// History that was given up has a lower one than all that follows it.
-    pub async fn era(&self) -> Result<u64, Error> {
-        self.read_barrier().await?;
-        let applied = self.node.session()?.disk.progress.applied();
-        Ok(guard::era(applied.as_ref().map_or(0, term_of)))
-    }
-
-    /// The [era](Self::era) of this replica's term, without asking a quorum. It is at least that of
-    /// every command which the local machine has applied.
-    pub fn known_era(&self) -> Result<u64, Error> {
-        Ok(guard::era(self.node.session()?.disk.log.term_and_committed().0))
+    /// Replaces the witness's record if it is damaged or missing. Every voter must answer, so nothing
+    /// is lost.
+    pub async fn rewrite_record(&self) -> Result<(), Error> {
+        guard::rewrite_record(&self.node).await
     }
 
     /// Stops the replica, and returns once it has let go of its log and machine.

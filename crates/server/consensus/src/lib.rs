@@ -3,7 +3,7 @@
 //! The user supplies a [`Machine`] (the replicated state), a [`LogStore`] (usually [`DiskLog`]),
 //! a [`Transport`] (byte streams to peers) and a [`Witness`] (storage outside the replicas), and gets
 //! a [`Consensus`], which takes proposals and read barriers on any replica. Only [`create_cluster`]
-//! makes a cluster; an empty disk waits to join one.
+//! and a [`Takeover`] after a loss of data make a cluster; an empty disk waits to join one.
 //!
 //! Unlike plain Raft, a replica does not trust its disk: it may be empty, damaged or an older
 //! copy. `guard` holds the argument for why that is safe.
@@ -41,6 +41,7 @@ mod state_machine;
 mod status;
 #[cfg(test)]
 mod storage_suite;
+mod succession;
 mod supervisor;
 mod transport;
 mod types;
@@ -56,5 +57,6 @@ pub use machine::{Chunks, Digest, Machine, Snapshot, StagedState};
 #[cfg(any(test, feature = "fuzzing"))]
 pub use peer::fuzzing::decode_as_everything;
 pub use status::{MemberStatus, Role, Status};
+pub use succession::{DiskPosition, Takeover};
 pub use transport::{ByteStream, Incoming, Link, TcpTransport, Transport};
 pub use witness::{MemoryWitness, Position, Witness};

@@ -53,18 +53,6 @@ pub trait Machine: Send + Sync + 'static {
     /// The digest after the last `apply` or `install`. It must be cheap.
     fn digest(&self) -> Digest;
 
-    /// Why this state would not let `asker` order the override, if it would not. It must be cheap.
-    fn objection(&self, _asker: &[u8]) -> Option<String> {
-        None
-    }
-
-    /// A command for the survivor of an override to append to its log, before any proposal of `era`.
-    /// `unconfirmed` holds the commands at the end of that log which it does not know to have
-    /// committed. The override commits them, but the missing replicas may have applied others instead.
-    fn command_after_loss(&self, _era: u64, _unconfirmed: &[Bytes]) -> Option<Bytes> {
-        None
-    }
-
     /// Opens a consistent view of the live state. Called only when a peer needs it.
     async fn snapshot(&self) -> io::Result<Snapshot>;
 

@@ -13,10 +13,12 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
-use crate::peer::{Override, Peers};
+use crate::peer::Peers;
 use crate::session::{Session, Staging};
 use crate::types::ReplicaId;
-use crate::{Config, Error, LogStore, Machine, Member, Role, Status, Transport, Witness};
+use crate::{
+    Config, DiskPosition, Error, LogStore, Machine, Member, Role, Status, Transport, Witness,
+};
 
 /// What the replica has to work with.
 #[derive(Clone)]
@@ -68,8 +70,8 @@ pub(crate) struct Node {
     pub is_witness_down: AtomicBool,
     pub status: watch::Sender<Status>,
     pub route: watch::Sender<Route>,
-    /// The operator's latest override.
-    pub overrides: watch::Sender<Option<Override>>,
+    /// How far the disk is in an earlier cluster, if it still holds that cluster's state.
+    pub earlier_disk: Mutex<Option<DiskPosition>>,
     /// Held while Raft may apply to the machine.
     pub machine_turn: Arc<tokio::sync::Mutex<()>>,
     pub staging: Staging,
@@ -99,7 +101,7 @@ impl Node {
             peers: Peers::new(transport, &config.cluster_id, stop.clone()),
             status: watch::Sender::new(status),
             route: watch::Sender::new(Route::CutOff),
-            overrides: watch::Sender::new(None),
+            earlier_disk: Mutex::default(),
             machine_turn: Arc::default(),
             staging: Staging::default(),
             stop,

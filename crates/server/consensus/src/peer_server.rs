@@ -118,17 +118,6 @@ impl Node {
                 name: self.config.me.name.clone(),
                 software: self.config.software.clone(),
             }),
-            Request::Vouch(asker) => match self.machine.objection(&asker) {
-                Some(objection) => Err(Error::Refused(objection)),
-                None => Ok(Response::Done),
-            },
-            Request::Override(order) => {
-                // A leader may have been elected since the order was decided.
-                if !self.route.borrow().has_leader() {
-                    self.overrides.send_replace(Some(order));
-                }
-                Ok(Response::Done)
-            }
         }
     }
 

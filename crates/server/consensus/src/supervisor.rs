@@ -11,7 +11,8 @@ use crate::disk::Disk;
 use crate::guard;
 use crate::node::{Node, Route, Stage};
 use crate::peer::Floor;
-use crate::session::{Ending, Session};
+use crate::session::Session;
+use crate::succession;
 use crate::types::ReplicaId;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -53,10 +54,17 @@ pub(crate) async fn supervise(node: Arc<Node>, opened: io::Result<Option<Disk>>)
 
 /// What is there is dropped only once the others have shown that they can do without it.
 async fn start_afresh(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floor>)> {
+    succession::note_earlier_disk(node).await?;
     node.set_stage(Stage::Empty);
+    if let Some(disk) = succession::take_over(node).await? {
+        return Ok((disk, None));
+    }
     node.wait_as(Role::Rebuilding, format!("a leader to copy from, because {cause}"));
     let floor = guard::floor_from_marker(node).await;
-    Ok((Disk::start_afresh(&node.config, &node.store, node.new_replica_id()).await?, Some(floor)))
+    let disk = Disk::start_afresh(&node.config, &node.store, node.new_replica_id()).await?;
+    // An earlier cluster's log has just gone, and only its state is left.
+    succession::note_earlier_disk(node).await?;
+    Ok((disk, Some(floor)))
 }
 
 async fn reopen(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floor>)> {
@@ -99,35 +107,20 @@ async fn run_sessions(
     disk: &Disk,
     last_floor: &mut Option<Floor>,
 ) -> io::Result<Infallible> {
-    let mut overrides = node.overrides.subscribe();
     node.set_stage(Stage::Guarded(disk.clone()));
     let mut floor = match *last_floor {
         Some(floor) => floor,
-        None => tokio::select! {
-            biased;
-            order = guard::next_override(&mut overrides, disk) => {
-                order.carry_out(disk, &*node.machine).await?
-            }
-            floor = guard::find_floor(node, disk) => floor,
-        },
+        None => guard::find_floor(node, disk).await,
     };
+    // The process remembers all that it promised, so a later session needs no guard.
     loop {
         *last_floor = Some(floor);
         let session = Session::start(node, disk.clone(), floor).await?;
         node.set_stage(Stage::Running(session.clone()));
-        let ending = tokio::select! {
-            biased;
-            order = guard::next_override(&mut overrides, disk) => Ending::Overridden(order),
-            ending = session.run(node) => ending?,
-        };
+        session.run(node).await?;
         floor = session.floor();
         drop(session);
         leave_raft(node, Stage::Guarded(disk.clone())).await;
-        match ending {
-            // The process remembers all that it promised, so the guard is not needed again.
-            Ending::SteppedDown => {}
-            Ending::Overridden(order) => floor = order.carry_out(disk, &*node.machine).await?,
-        }
     }
 }
 

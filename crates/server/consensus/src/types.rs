@@ -5,7 +5,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 use openraft::alias;
 
-use crate::Member;
+use crate::{Member, Position};
 
 /// Identifies the disk that a member runs on. A member that starts with an empty disk gets a new id.
 pub(crate) type ReplicaId = u64;
@@ -52,6 +52,10 @@ pub(crate) fn log_id(term: u64, index: u64) -> LogId {
 
 pub(crate) fn term_of(log_id: &LogId) -> u64 {
     log_id.committed_leader_id().term
+}
+
+pub(crate) fn position_of(log_id: LogId) -> Position {
+    Position { term: term_of(&log_id), index: log_id.index }
 }
 
 /// Accepts the leader of `term`, and grants a vote only in a later term.

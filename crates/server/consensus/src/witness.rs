@@ -15,6 +15,12 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// Above every entry. It is noted for a cluster that has a successor, and then no survey of that
+    /// cluster finishes.
+    pub const CLOSED: Self = Position { term: u64::MAX, index: u64::MAX };
+}
+
 /// Storage that all replicas share, and that does not go back when a replica's disk does.
 ///
 /// Only the commands of a sole voter wait for it. A replica needs it to

@@ -16,8 +16,8 @@ pub(crate) const OUTDATED_CLONE_ADVICE: &str = "An older clone may hold the only
 /// What a request says about the history that its clone came from.
 #[derive(Clone, Copy)]
 pub(crate) enum CloneOrigin {
-    Path(HistoryName),
-    UserName(HistoryName),
+    /// The path names this trunk.
+    Path,
     Unknown,
 }
 
@@ -33,33 +33,27 @@ impl CloneOrigin {
             Some((HistoryName::parse(name)?, rest))
         });
         match (in_path, user) {
-            (Some((name, rest)), _) if name.trunk == trunk => Ok((Self::Path(name), rest)),
-            (None, Some(name)) if name.trunk == trunk => Ok((Self::UserName(name), path)),
-            (None, None) => Ok((Self::Unknown, path)),
+            (Some((name, rest)), _) if name.trunk == trunk => Ok((Self::Path, rest)),
+            (None, user) if user.is_none_or(|name| name.trunk == trunk) => {
+                Ok((Self::Unknown, path))
+            }
             _ => Err(Error::new(
                 ErrorCode::WrongTrunk,
-                "this URL is from another trunk, or from before a restore",
+                "this URL is from another trunk, or from before a restore or a loss of data",
             )),
         }
     }
 
-    /// Fails if the clone may have commits that the trunk has lost. A push drops no commit, so it
-    /// fails only if its URL is known to be old.
+    /// Fails if the clone may have commits that the trunk has lost. A push drops no commit, so it passes.
     pub(crate) async fn check(self, client: &Client, is_fetch: bool) -> Result<()> {
-        if matches!(self, Self::Unknown) && !is_fetch {
+        if matches!(self, Self::Path) || !is_fetch {
             return Ok(());
         }
         let Some(present) = client.rewound_history().await? else { return Ok(()) };
-        match self {
-            Self::Path(name) if name.era >= present.era => Ok(()),
-            Self::UserName(name) if name.era >= present.era && !is_fetch => Ok(()),
-            _ => {
-                let prefix = HistoryName::PATH_PREFIX;
-                let message = format!(
-                    "this trunk was restored or has lost data, so a URL's path must now start with {prefix}{present}/trunk.git"
-                );
-                Err(Error::new(ErrorCode::WrongTrunk, message))
-            }
-        }
+        let prefix = HistoryName::PATH_PREFIX;
+        let message = format!(
+            "this trunk was restored or has lost data, so a URL's path must now start with {prefix}{present}/trunk.git"
+        );
+        Err(Error::new(ErrorCode::WrongTrunk, message))
     }
 }

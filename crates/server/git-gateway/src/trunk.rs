@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::TryStreamExt;
 use parking_lot::RwLock;
@@ -26,8 +26,6 @@ pub(crate) struct TrunkFollower {
     head: watch::Sender<Seq>,
     /// The number and the id of that land, once the gateway has started to follow.
     newest: RwLock<Option<(Seq, ChangesetId)>>,
-    /// The latest era in which the newest land was found to be on the trunk.
-    checked_era: AtomicU64,
     revocations: RwLock<Option<Arc<Revocations>>>,
     /// Set while this gateway's own token is refused, so that it hears of no revocation.
     is_refused: AtomicBool,
@@ -49,7 +47,6 @@ impl TrunkFollower {
             recent: RwLock::default(),
             head: watch::Sender::default(),
             newest: RwLock::default(),
-            checked_era: AtomicU64::new(0),
             revocations: RwLock::default(),
             is_refused: AtomicBool::new(false),
             problem: RwLock::new(Some("it is starting".into())),
@@ -78,24 +75,8 @@ impl TrunkFollower {
     /// The feed must have delivered that head too.
     pub(crate) async fn confirmed_head(&self, client: &Client) -> Result<Seq> {
         let head = self.ask_quorum(client, self.head()).await?;
-        self.check_new_era(client).await?;
         let lagging = |_| Error::unavailable("this gateway is far behind the trunk; try again");
         timeout(FEED_WAIT, self.reach(head)).await.map_err(lagging).map(|()| head)
-    }
-
-    /// After a loss of data, the confirmed head may have the number of a lost land that this gateway
-    /// holds. The feed finds that out too, but perhaps later.
-    async fn check_new_era(&self, client: &Client) -> Result<()> {
-        let (era, newest) = (client.latest_era(), *self.newest.read());
-        if era > self.checked_era.load(Ordering::Acquire)
-            && let Some((seq, id)) = newest
-        {
-            if seq > Seq::ZERO && summary(client, seq).await?.id != id {
-                return Err(self.store.discard(LOST_LANDS));
-            }
-            self.checked_era.fetch_max(era, Ordering::AcqRel);
-        }
-        Ok(())
     }
 
     async fn ask_quorum(&self, client: &Client, known: Seq) -> Result<Seq> {

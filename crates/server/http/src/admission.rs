@@ -22,7 +22,6 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 use trunkline_admission::{Budget, Refusal, Workload};
 use trunkline_auth::VerifiedToken;
-use trunkline_protocol::wire::ERA_HEADER;
 use trunkline_protocol::{Error, Result, Role};
 use trunkline_repo::RequestContext;
 
@@ -120,7 +119,6 @@ async fn admit(
     let budget = context.budget.clone();
     let cancel_on_drop = budget.cancel_on_drop();
     let is_write = policy.role >= Role::Land;
-    let wants_era = is_own_client(&head.headers);
 
     let time_unread = head.extensions.get().map_or(Duration::ZERO, |TimeUnread(time)| *time);
     let time_for_body = Duration::from_secs((body.len() / WORK_BYTES_PER_S_MIN) as u64);
@@ -139,15 +137,11 @@ async fn admit(
     };
     let response = supervise(&app, &context.token, deadline, handler).await;
     let response = response.and_then(|response| charge_response(&budget, response));
-    let mut response = response.unwrap_or_else(|error| {
+    let response = response.unwrap_or_else(|error| {
         // The work must stop now, even if the caller never reads the error.
         drop(budget.cancel_on_drop());
         ApiError(error).into_response()
     });
-    // The era is read last, so that no number in the answer is from a later one.
-    if wants_era && let Some(era @ 1..) = app.service.revocations().map(|it| it.era()) {
-        response.headers_mut().insert(ERA_HEADER, era.into());
-    }
     guard_body(response, None, move || _ = &cancel_on_drop)
 }
 

@@ -98,7 +98,8 @@ impl App {
         }
         if text(headers, &TRUNK).is_some_and(|theirs| theirs.parse() != Ok(self.trunk)) {
             let message = "the working copy, cache or token is from another trunk, or from before a \
-                           restore; get a token for this cluster, and check out anew";
+                           restore or a loss of data; get a token for this cluster, and run \
+                           `trunkline pull --reattach` in each working copy";
             return Err(Error::new(ErrorCode::WrongTrunk, message));
         }
         let token = token?;

@@ -20,8 +20,10 @@ use trunkline_consensus::{
 use trunkline_database::DiskFolder;
 use trunkline_derived::{Derived, derived_folder};
 use trunkline_http::{Server, wait_for_previous_process};
+use trunkline_model::TrunkId;
 use trunkline_replica::{
-    HistoryItem, Limits, Replica, ReplicaComponents, State, StoreWitness, Threads, state_folder,
+    HistoryItem, Limits, Replica, ReplicaComponents, State, StoreWitness, Threads, TrunkTakeover,
+    state_folder,
 };
 use trunkline_state::{ENTRY_BYTES, FEATURE_LEVEL};
 use trunkline_store::BlobStore;
@@ -56,6 +58,12 @@ pub struct ReplicaConfig {
     /// Each replica and the `host:port` of its peer port, this one included. They found a new
     /// cluster. Later the log says who the members are, and these only lead an empty disk to them.
     pub members: Vec<Member>,
+    /// The trunks that `cluster accept-data-loss` has ended, oldest first. A disk of one counts as empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_trunks: Vec<TrunkId>,
+    /// The replica whose disk of an earlier trunk founds this trunk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub survivor: Option<String>,
     /// Where it hears from clients and caches.
     pub server: ListenConfig,
     /// The blob store.
@@ -124,6 +132,10 @@ pub async fn create_replica(
 ) -> Result<(), ReplicaError> {
     let trunk = SigningKey::load(&config.signing_key)?.trunk().to_string();
     let in_folder = |cause| ReplicaError::DataFolder(config.data_dir.clone(), cause);
+    // A trunk that continues another is founded only from the survivor's disk.
+    if let Some(survivor) = &config.survivor {
+        return Err(ReplicaError::AlreadyBootstrapped(survivor.clone()));
+    }
     let record = BootstrapRecord::check_absent(config, &trunk, attempt).await?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
@@ -153,8 +165,7 @@ pub async fn run_replica(
     let derived = derived_folder(config.data_dir.join("derived"));
     let derived = Derived::open(derived, config.limits.tree_cache_bytes).map_err(in_folder)?;
     let log_runtime = LogRuntime::new().map_err(in_folder)?;
-    let witness = StoreWitness::new(store.clone(), key.trunk());
-    let log = log_runtime.start(&config, &key, state.clone(), witness).await?;
+    let log = log_runtime.start(&config, &key, state.clone(), &store).await?;
 
     let public_key = key.public();
     let (replica, mut tasks) = Replica::start(ReplicaComponents {
@@ -165,6 +176,7 @@ pub async fn run_replica(
         admission: Some(server.admission()),
         entry_bytes: ENTRY_BYTES,
         key,
+        earlier_trunk_count: config.earlier_trunks.len(),
         log: log.clone(),
         state: state.clone(),
         derived,
@@ -325,14 +337,19 @@ impl LogRuntime {
         config: &ReplicaConfig,
         key: &SigningKey,
         state: State,
-        witness: StoreWitness,
+        store: &BlobStore,
     ) -> Result<Consensus, ReplicaError> {
         let runtime = self.0.as_ref().expect("it is taken only on drop");
         let me = config.members.iter().find(|member| member.name == config.name);
         let me =
             me.ok_or_else(|| ReplicaError::Config(format!("add {:?} to members", config.name)))?;
         let seeds = config.members.iter().map(|member| member.address.clone()).collect();
+        let is_survivor = config.survivor.as_ref() == Some(&config.name);
+        let (earlier, members) = (config.earlier_trunks.clone(), config.members.clone());
+        let takeover = TrunkTakeover::new(earlier, members, state.clone(), store.clone());
         let settings = consensus::Config {
+            earlier_cluster_ids: config.earlier_trunks.iter().map(TrunkId::to_string).collect(),
+            takeover: is_survivor.then(|| Arc::new(takeover) as _),
             software: trunkline_replica::software(),
             log_keep_count: config.limits.log_keep_count,
             ..consensus::Config::new(key.trunk().to_string(), me.clone(), seeds)
@@ -342,7 +359,8 @@ impl LogRuntime {
             open_transport(config)?
         };
         let disk = Arc::new(DiskLog::new(config.data_dir.join("log")));
-        let (state, witness) = (Arc::new(state), Arc::new(witness));
+        let witness = Arc::new(StoreWitness::new(store.clone(), key.trunk()));
+        let state = Arc::new(state);
         let started = runtime.spawn(Consensus::start(settings, state, disk, transport, witness));
         let started = started.await.unwrap_or_else(|panic| Err(io::Error::other(panic)));
         started.map_err(|cause| ReplicaError::DataFolder(config.data_dir.clone(), cause))

@@ -61,11 +61,6 @@ impl Replicas {
         self.failover.preferring(&self.by_url[*self.leader.borrow()].0)
     }
 
-    /// The latest era in which a replica has answered this cache.
-    pub(crate) fn latest_era(&self) -> u64 {
-        self.failover.latest_era()
-    }
-
     /// A client with the caller's token, so that the replicas charge and authorize the caller.
     pub(crate) fn client_for(&self, caller: &Caller) -> Result<Client> {
         self.client().with_token(&caller.token)

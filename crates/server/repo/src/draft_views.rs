@@ -34,8 +34,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct DraftViews {
     overlays: SharedBuilds<VersionNumber, Arc<CachedOverlay>, MemoryWeight>,
-    /// By the overlay's serial and the id of the trunk's land. After a loss of data, a version's
-    /// number or a trunk number may name something else, but these cannot.
+    /// By the overlay's serial and the id of the trunk's land.
     views: SharedBuilds<(u64, ChangesetId), Arc<View>, MemoryWeight>,
     next_serial: AtomicU64,
 }

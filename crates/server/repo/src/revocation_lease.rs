@@ -86,11 +86,9 @@ impl RevocationLease {
         known.all.clone()
     }
 
-    /// Like [`Self::complete`], for letting callers in. Gives `None` if the lease has ended, or if the node
-    /// has learned of an accepted loss of data that its log lacks, and so may hold lost lands.
+    /// Like [`Self::complete`], for letting callers in. Gives `None` if the lease has ended.
     pub fn current(&self, from_log: Arc<Revocations>) -> Option<Arc<Revocations>> {
-        let (followed, all) = (from_log.last_loss(), self.complete(from_log));
-        (!self.has_ended() && all.last_loss() == followed).then_some(all)
+        (!self.has_ended()).then(|| self.complete(from_log))
     }
 
     /// Waits until the node must ask for news, and returns that time.
@@ -122,21 +120,6 @@ mod tests {
         assert!(lease.has_ended());
         lease.renew(Instant::now());
         assert!(!lease.has_ended());
-    }
-
-    #[test]
-    fn a_node_serves_again_once_its_log_has_either_mark_of_a_loss() {
-        let only = |name: &str, through| Arc::new(Revocations([(name.into(), through)].into()));
-        let loss = |era: u64| only(Revocations::LOSS_MARK, era << Revocations::COUNT_BITS);
-        let recovery = |era| only(Revocations::ERA_MARK, era);
-        let lease = RevocationLease::default();
-        lease.renew(Instant::now());
-        lease.learn(&loss(2));
-        for behind in [Arc::default(), loss(1), recovery(1)] {
-            assert_eq!(lease.current(behind), None);
-        }
-        assert!(lease.current(loss(2)).is_some());
-        assert!(lease.current(recovery(2)).is_some());
     }
 
     #[test]

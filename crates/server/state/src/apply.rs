@@ -8,7 +8,7 @@ use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Tables, UploadEvent, Writes, attempts, backlog, check_feature_level, drafts,
-    git_heads, kept_numbers, policies, quotas, retained, rule, staging, tokens, uploads, weeks,
+    git_heads, policies, quotas, retained, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -146,10 +146,7 @@ fn execute(
             state.info.was_restored = Some(true);
             drafts::skip_at_next_save(&mut state.info)
         }
-        Command::FollowLoss(loss) => {
-            kept_numbers::record(&mut state.info, loss);
-            drafts::follow_loss(state, loss)?
-        }
+        Command::FollowLoss(loss) => drafts::follow_loss(state, loss)?,
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
         Command::RecordInformed { token, version } => {

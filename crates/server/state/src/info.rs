@@ -47,13 +47,13 @@ pub struct StateInfo {
     /// Counts the changesets that have changed the policies, once one has.
     #[n(11)]
     pub policy_version: Option<u64>,
-    /// Set for good if the cluster began as a restore. Programs before feature level 3 did not set it.
+    /// Set for good if the cluster began with a restore or a loss of data. Programs before feature level 3 did not set it.
     #[n(12)]
     pub was_restored: Option<bool>,
     /// Counts the changes to the [used quotas](crate::quota_uses), once there has been one.
     #[n(19)]
     pub quotas_version: Option<u64>,
-    /// Set once a loss of data has been accepted, from feature level 4 on.
+    /// Set if release 0.1.0 has accepted a loss of data.
     #[n(17)]
     pub kept_numbers: Option<KeptNumbers>,
     /// The last [tick](crate::Command::Tick), from which the [week](Self::week) follows.
@@ -216,7 +216,7 @@ pub struct DraftTotals {
     /// The newest event of any draft.
     #[n(1)]
     pub last_event: EventNumber,
-    /// The log's era when the newest version was saved, if a loss of data was accepted before that.
+    /// How many losses of data release 0.1.0 had accepted when it saved its newest version, if any.
     #[n(2)]
     pub era: Option<u64>,
     /// Set from a restore or an accepted loss of data until the next save.

@@ -40,7 +40,6 @@ mod git_heads;
 mod history;
 mod index;
 mod info;
-mod kept_numbers;
 mod limits;
 mod memory;
 mod path_key;
@@ -62,17 +61,18 @@ pub use apply::{Applied, apply};
 pub use attempts::{REFUSED_ATTEMPTS_FEATURE_LEVEL, is_attempt_refused};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
-    CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand,
-    DraftOperation, EntryHeader, FEATURE_LEVEL, Fragment, GIT_HEADS_FEATURE_LEVEL,
-    INFORMED_NODES_FEATURE_LEVEL, InlineObject, LASTING_REFUSALS_FEATURE_LEVEL, NewVersion,
-    POLICY_WRITERS_FEATURE_LEVEL, PolicyEdit, PreparedLand, RENEWAL_FEATURE_LEVEL,
-    RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
-    STRICT_RULES_FEATURE_LEVEL, StagingId, TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord,
-    UploadedObject, WaitingSubmit, check_feature_level,
+    CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation,
+    EntryHeader, FEATURE_LEVEL, Fragment, GIT_HEADS_FEATURE_LEVEL, INFORMED_NODES_FEATURE_LEVEL,
+    InlineObject, LASTING_REFUSALS_FEATURE_LEVEL, NewVersion, POLICY_WRITERS_FEATURE_LEVEL,
+    PolicyEdit, PreparedLand, RENEWAL_FEATURE_LEVEL, RETENTION_FEATURE_LEVEL,
+    SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId,
+    TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
+    check_feature_level,
 };
 pub use drafts::{
-    DRAFT_KEY_PREFIX, DraftRecord, DraftRoom, drafts_in_state, read_draft_event, read_version,
-    records_after, version_changes, version_landed_as, waiting_drafts,
+    DRAFT_KEY_PREFIX, DataLoss, DraftRecord, DraftRoom, KeptNumbers, drafts_in_state,
+    read_draft_event, read_version, records_after, version_changes, version_landed_as,
+    waiting_drafts,
 };
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, find_change};
@@ -81,7 +81,6 @@ pub use info::{
     Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, Seal, StateInfo,
     UploadNumber, UploadTotals,
 };
-pub use kept_numbers::KeptNumbers;
 pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
 pub use path_key::{PathKey, PathWalk};

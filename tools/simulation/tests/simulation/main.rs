@@ -5,8 +5,8 @@ mod clean_stops;
 mod contents;
 mod disks;
 mod floors;
+mod losses;
 mod membership;
-mod overrides;
 mod reviews;
 mod rollback;
 mod seeds;
@@ -52,4 +52,14 @@ fn assert_lands(world: &mut World) {
 
 fn without_guard(replicas: usize) -> Options {
     Options { configure: |config| config.skip_rollback_guard = true, ..Options::new(replicas) }
+}
+
+/// Founds a new trunk, restarts the running replicas on it, and returns the survivor.
+#[track_caller]
+fn accept_data_loss(world: &mut World) -> usize {
+    let mut running = world.all_but(&[]);
+    running.retain(|host| world.status(*host).is_some());
+    let survivor = world.accept_data_loss().expect("a replica has data, and none has a leader");
+    running.into_iter().for_each(|host| world.start(host));
+    survivor
 }

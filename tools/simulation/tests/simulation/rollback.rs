@@ -1,12 +1,13 @@
 //! The schedules that the rollback guard exists for. Each is also run without the guard, to show
 //! that it does lose a land.
 
-use trunkline_consensus::{Config, Consensus};
+use trunkline_consensus::{Config, Error};
 use trunkline_model::TrunkId;
 use trunkline_simulation::{Image, Options, StoreHealth, Violation, World};
 
 use crate::{
-    Outcome, assert_lands, assert_no_lands, busy_cluster, cluster, lands_within_ms, without_guard,
+    Outcome, accept_data_loss, assert_lands, assert_no_lands, busy_cluster, cluster,
+    lands_within_ms, without_guard,
 };
 
 fn needs_the_guard(replicas: usize, schedule: fn(Options) -> Result<World, Violation>) -> Outcome {
@@ -248,20 +249,18 @@ fn an_emptied_machine_does_not_hide_that_it_was_replaced() -> Outcome {
     Ok(())
 }
 
-/// Its disk is a copy from just after an override. Since then the others have become voters again.
+/// Its disk is a copy from just after a loss. Since then the others have become voters again.
 #[test]
 fn a_replica_that_was_once_the_only_voter_does_not_lead_alone_again() -> Outcome {
     let (mut world, [survivor, first, second]) = cluster()?;
     world.kill(first);
     world.kill(second);
     world.run_for_ms(2000);
-    let order =
-        |replica: Consensus| async move { replica.accept_data_loss(Default::default()).await };
-    world.call(survivor, order).unwrap();
+    accept_data_loss(&mut world);
     assert_lands(&mut world);
     let before = world.copy_disk(survivor);
-    world.start(first);
-    world.start(second);
+    world.start_anew(first);
+    world.start_anew(second);
     world.settle()?;
     assert_lands(&mut world);
     world.cut(&[survivor], &[first, second]);
@@ -347,6 +346,10 @@ fn two_disks_from_before_the_cluster_grew_do_not_form_the_old_cluster() -> Outco
     Ok(())
 }
 
+fn rewrite_record(world: &mut World, host: usize) -> Result<(), Error> {
+    world.call(host, |replica| async move { replica.rewrite_record().await })
+}
+
 fn wait_with(world: &World, hosts: &[usize], advice: &str) -> bool {
     let awaited = |host: &usize| world.status(*host)?.waiting_for;
     hosts.iter().all(|host| awaited(host).is_some_and(|awaited| awaited.contains(advice)))
@@ -373,7 +376,7 @@ fn without_the_blob_store_replicas_restart_in_turn_but_not_together() -> Outcome
 }
 
 #[test]
-fn the_override_gets_past_a_damaged_record_and_loses_nothing() -> Outcome {
+fn a_damaged_record_is_rewritten_and_nothing_is_lost() -> Outcome {
     let (mut world, hosts) = cluster::<3>()?;
     let damage = world.send(0, |_, _, store| async move {
         let folder = format!("positions/{}", TrunkId([0; 16]));
@@ -385,9 +388,8 @@ fn the_override_gets_past_a_damaged_record_and_loses_nothing() -> Outcome {
     hosts.into_iter().for_each(|host| world.kill(host));
     hosts.into_iter().for_each(|host| world.start(host));
     assert_no_lands(&mut world);
-    assert!(wait_with(&world, &hosts, "accept-data-loss"));
-    let order = |it: Consensus| async move { it.accept_data_loss(Default::default()).await };
-    world.call(0, order).unwrap();
+    assert!(wait_with(&world, &hosts, "rewrite-record"));
+    rewrite_record(&mut world, 0).unwrap();
     world.settle()?;
     assert_lands(&mut world);
     hosts.into_iter().for_each(|host| world.kill(host));
@@ -439,15 +441,18 @@ fn an_older_disk_does_not_lead_alone_when_the_records_have_vanished() -> Outcome
 }
 
 #[test]
-fn the_override_gets_past_records_that_have_vanished_and_loses_nothing() -> Outcome {
+fn records_that_have_vanished_are_rewritten_once_every_voter_answers() -> Outcome {
     let (mut world, hosts) = cluster::<3>()?;
+    assert!(matches!(rewrite_record(&mut world, 0), Err(Error::Refused(_))));
     assert!(delete_records(&mut world, 0) > 0);
     hosts.into_iter().for_each(|host| world.kill(host));
-    hosts.into_iter().for_each(|host| world.start(host));
+    [0, 1].into_iter().for_each(|host| world.start(host));
+    world.run_for_ms(500);
+    assert!(matches!(rewrite_record(&mut world, 0), Err(Error::Refused(_))));
+    world.start(2);
     assert_no_lands(&mut world);
-    assert!(wait_with(&world, &hosts, "accept-data-loss"));
-    let order = |it: Consensus| async move { it.accept_data_loss(Default::default()).await };
-    world.call(0, order).unwrap();
+    assert!(wait_with(&world, &hosts, "rewrite-record"));
+    rewrite_record(&mut world, 0).unwrap();
     assert_lands(&mut world);
     hosts.into_iter().for_each(|host| world.kill(host));
     hosts.into_iter().for_each(|host| world.start(host));
@@ -491,15 +496,14 @@ fn a_single_replica_on_an_older_disk_waits_for_the_newer_disk_or_the_operator() 
         world.start(only);
         assert_lands(&mut world);
 
-        // The second override must pass the records that followed the first.
+        // The second loss finds a disk that is older than the first.
         for _ in 0..2 {
             world.replace_disk(only, before.clone());
             world.start(only);
             world.forget_clients();
             world.run_for_ms(1000);
-            let order =
-                |it: Consensus| async move { it.accept_data_loss(Default::default()).await };
-            world.call(only, order).unwrap();
+            assert!(rewrite_record(&mut world, only).is_err());
+            accept_data_loss(&mut world);
             world.settle()?;
             world.kill(only);
             world.start(only);
@@ -565,14 +569,7 @@ fn empty_disks_never_start_a_cluster() -> Outcome {
         (0..replicas).for_each(|host| world.replace_disk(host, Image::default()));
         (0..replicas).for_each(|host| world.start(host));
         assert_no_lands(&mut world);
-        assert!(
-            world
-                .call(
-                    0,
-                    |replica| async move { replica.accept_data_loss(Default::default()).await }
-                )
-                .is_err()
-        );
+        assert_eq!(world.accept_data_loss(), None);
         assert_eq!(world.leader(), None);
     }
     Ok(())

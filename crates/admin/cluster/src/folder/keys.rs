@@ -4,10 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use trunkline_auth::{CertificateAuthority, NodeKind, SigningKey, TlsFiles};
+use trunkline_auth::{CertificateAuthority, NodeKind, PublicKey, SigningKey, TlsFiles};
 use trunkline_model::TrunkId;
-use trunkline_protocol::{Grant, Role};
+use trunkline_protocol::{Grant, Revocations, Role};
 
+use super::succession::Succession;
 use crate::description::Host;
 use crate::files::{ignore_not_found, replace_file};
 
@@ -22,6 +23,7 @@ pub struct ClusterKeys {
     folder: PathBuf,
     signing: SigningKey,
     authority: Option<CertificateAuthority>,
+    pub succession: Succession,
 }
 
 impl ClusterKeys {
@@ -29,7 +31,7 @@ impl ClusterKeys {
     pub fn open(folder: &Path, may_create: bool, tls: bool) -> Result<Self> {
         let signing_file = folder.join(SIGNING_KEY);
         if may_create && !signing_file.exists() {
-            SigningKey::generate(TrunkId(rand::random())).save(&signing_file)?;
+            new_signing_key().save(&signing_file)?;
         }
         let open = if folder.join("ca.pem").exists() {
             CertificateAuthority::open
@@ -41,7 +43,21 @@ impl ClusterKeys {
             folder: folder.to_owned(),
             signing: SigningKey::load(&signing_file)?,
             authority,
+            succession: Succession::read(folder)?,
         })
+    }
+
+    /// Replaces the signing key if its trunk has been given up.
+    pub fn renew_if_given_up(&mut self) -> Result<()> {
+        if self.succession.earlier_trunks.contains(&self.trunk()) {
+            let (new_file, key) = (self.folder.join("signing.new"), new_signing_key());
+            ignore_not_found(fs::remove_file(&new_file))?;
+            key.save(&new_file)?;
+            copy_into(&self.folder, &new_file, SIGNING_KEY)?;
+            fs::remove_file(new_file)?;
+            self.signing = key;
+        }
+        Ok(())
     }
 
     pub fn trunk(&self) -> TrunkId {
@@ -70,15 +86,18 @@ impl ClusterKeys {
     }
 
     pub fn install_public_key(&self, node: &Path) -> Result<PathBuf> {
-        if !node.join("public.key").exists() {
-            self.signing.public().save(&node.join("public.key"))?;
+        let (file, key) = (node.join("public.key"), self.signing.public());
+        if PublicKey::load(&file).ok() != Some(key) {
+            ignore_not_found(fs::remove_file(&file))?;
+            key.save(&file)?;
         }
         Ok("public.key".into())
     }
 
     /// Writes a node's own read token, under the name by which `token revoke` revokes it.
     pub fn install_token(&self, node: &Path, name: &str) -> Result<PathBuf> {
-        if !node.join("token").exists() {
+        let present = fs::read_to_string(node.join("token")).ok();
+        if present.is_none_or(|token| self.succession.has_outdated(&token)) {
             let token = self.token(name, Role::Read, FIRST_TOKENS_LIFETIME_S);
             replace_file(&node.join("token"), token)?;
         }
@@ -111,8 +130,13 @@ impl ClusterKeys {
 
     fn token(&self, name: &str, role: Role, lifetime_s: u64) -> String {
         let grant = Grant { name: name.to_owned(), role, paths: Vec::new(), acts_for: None };
-        self.signing.sign(&grant, 0, lifetime_s)
+        let serial = Revocations::first_serial(self.succession.earlier_trunks.len());
+        self.signing.sign(&grant, serial, lifetime_s)
     }
+}
+
+fn new_signing_key() -> SigningKey {
+    SigningKey::generate(TrunkId(rand::random()))
 }
 
 /// Copies a file into a node's folder, and gives its name there.

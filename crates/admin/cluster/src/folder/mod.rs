@@ -13,6 +13,7 @@
 mod keys;
 mod nodes;
 mod restored;
+mod succession;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ use keys::{
 pub use nodes::NodeFolder;
 pub(crate) use restored::RestoredHistory;
 use serde::{Deserialize, Serialize};
+use succession::Succession;
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
 use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, Grant, Role};
@@ -89,9 +91,13 @@ impl ClusterFolder {
     }
 
     /// Finishes an `init` or `up` that was interrupted after it had written the description. Its mark
-    /// would otherwise make a later change found the running cluster again. Needs the folder's lock.
+    /// would otherwise make a later change found the running cluster again. Also finishes an
+    /// interrupted [`Self::found_successor`]. Needs the folder's lock.
     pub(crate) fn finish_creation(self) -> Result<Self> {
-        match self.dir.join(NEW_KEYS_MARK).try_exists()? {
+        let succession = Succession::read(&self.dir.join(KEYS))?;
+        // The settings are written after every node's folder.
+        let is_outdated = self.admin_token().is_ok_and(|token| succession.has_outdated(&token));
+        match is_outdated || self.dir.join(NEW_KEYS_MARK).try_exists()? {
             true => Self::write(&self.dir, self.description),
             false => Ok(self),
         }
@@ -133,14 +139,17 @@ impl ClusterFolder {
             is_new || is_complete || !restored.history().exists(),
             "{dir:?} holds the keys of an earlier cluster; restore into a new folder"
         );
-        let keys = ClusterKeys::open(&cluster.dir.join(KEYS), is_new, cluster.description.tls)?;
+        let mut keys = ClusterKeys::open(&cluster.dir.join(KEYS), is_new, cluster.description.tls)?;
+        keys.renew_if_given_up()?;
         nodes::write_all(&cluster, &keys)?;
         if is_new {
             write_bootstrap_files(&cluster)?;
         }
-        let token = match is_new {
-            true => keys.first_admin_token(),
-            false => cluster.admin_token().unwrap_or_else(|_| keys.further_admin_token()),
+        let token = match cluster.admin_token() {
+            _ if is_new => keys.first_admin_token(),
+            Ok(token) if keys.succession.has_outdated(&token) => keys.first_admin_token(),
+            Ok(token) => token,
+            Err(_) => keys.further_admin_token(),
         };
         let settings = AdminSettings {
             url: Some(cluster.description.client_url()),
@@ -153,6 +162,21 @@ impl ClusterFolder {
         File::open(&cluster.dir)?.sync_all()?;
         restored.remove()?;
         Ok(cluster)
+    }
+
+    /// Gives up the folder's trunk, and writes every node's folder for a new one, which continues from
+    /// the disk of `survivor`. Returns the new trunk's id. Needs the folder's lock.
+    pub(crate) fn found_successor(&self, survivor: &str) -> Result<TrunkId> {
+        let keys = self.keys()?;
+        let earlier_trunks = [&keys.succession.earlier_trunks[..], &[keys.trunk()]].concat();
+        remove_bootstrap_files(self)?;
+        Succession { earlier_trunks, survivor: Some(survivor.into()) }
+            .write(&self.dir.join(KEYS))?;
+        Ok(Self::write(&self.dir, self.description.clone())?.keys()?.trunk())
+    }
+
+    fn keys(&self) -> Result<ClusterKeys> {
+        ClusterKeys::open(&self.dir.join(KEYS), false, false)
     }
 
     /// Takes note that a quorum of `trunk` has answered. If `dir` is that trunk's cluster folder, it
@@ -208,7 +232,7 @@ impl ClusterFolder {
     /// Gives a node that is about to be added a token from the cluster, if its name has been revoked.
     pub(crate) async fn renew_revoked_token(&self, node: &NodeFolder) -> Result<()> {
         let Some(name) = nodes::token_name(node.kind, &node.name) else { return Ok(()) };
-        let keys = ClusterKeys::open(&self.dir.join(KEYS), false, false)?;
+        let keys = self.keys()?;
         let file = node.folder.join(keys.install_token(&node.folder, &name)?);
         let token = fs::read_to_string(&file)?;
         replace_file(&file, self.unless_revoked(token, name, FIRST_TOKENS_LIFETIME_S).await?)
@@ -250,7 +274,7 @@ impl ClusterFolder {
     /// A link that opens the web view and signs in with a read token. The token is in the URL's
     /// fragment, which browsers never send.
     pub async fn web_link(&self) -> Result<String> {
-        let token = ClusterKeys::open(&self.dir.join(KEYS), false, false)?.web_token();
+        let token = self.keys()?.web_token();
         // The cluster has started even if its admin token is void too, so that is no failure here.
         let renewed =
             self.unless_revoked(token.clone(), WEB_TOKEN_NAME.into(), WEB_TOKEN_LIFETIME_S);
@@ -270,6 +294,12 @@ impl ClusterFolder {
     /// A client that asks the replicas directly, with the folder's admin token.
     pub fn client(&self) -> Result<Client> {
         self.client_with(&self.admin_token()?)
+    }
+
+    /// Like [`Self::client`], with a token that is signed now. It works although the folder's admin
+    /// token has expired or been revoked, which only a working cluster could mend.
+    pub(crate) fn client_from_key(&self) -> Result<Client> {
+        self.client_with(&self.keys()?.further_admin_token())
     }
 
     fn client_with(&self, token: &str) -> Result<Client> {

@@ -102,6 +102,8 @@ fn write_replica(
         signing_key: keys.install_signing_key(&folder)?,
         peer_listen: host.listen_address(replica.peer_port),
         members: cluster.description.replicas.iter().map(member).collect(),
+        earlier_trunks: keys.succession.earlier_trunks.clone(),
+        survivor: keys.succession.survivor.clone(),
         server: trunkline_auth::ListenConfig {
             listen: host.listen_address(replica.port),
             tls: keys.install_certificate(&folder, name, NodeKind::Replica, host)?,

@@ -15,7 +15,7 @@ pub(crate) use ports::pick as pick_ports;
 pub use process::claim;
 use serde_json::{Value, json};
 pub use start::{StartedNodes, start};
-pub(crate) use start::{check_startable, is_ready, restart};
+pub(crate) use start::{check_startable, is_ready, launch, restart};
 use trunkline_auth::NodeKind;
 pub(crate) use unfinished::{
     before_unfinished_change, begin_change, end_change, retire, retire_removed_nodes,

@@ -132,6 +132,19 @@ pub async fn restart(cluster: &ClusterFolder, node: &NodeFolder) -> Result {
     }
 }
 
+/// Starts these nodes, and waits only until their processes run.
+pub async fn launch(nodes: &[NodeFolder]) -> Result {
+    for node in nodes {
+        check_startable(node)?;
+        let mut child = None;
+        while !super::is_running(node) {
+            keep_started(node, &mut child)?;
+            sleep(POLL).await;
+        }
+    }
+    Ok(())
+}
+
 /// Whether a land through this node would succeed. A quorum read takes the same path as a land.
 pub async fn is_ready(client: &Client, node: &NodeFolder) -> bool {
     let probe = async {

@@ -1,29 +1,59 @@
 use serde_json::json;
-use trunkline_protocol::AdminRequest;
+use trunkline_cluster::{DataLossPlan, local};
 
+use crate::cluster::ClusterDir;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 
-/// Continue with the surviving replicas after a majority is lost for good
+/// Found a new trunk on the best surviving replica, after a majority is lost for good
 ///
-/// Changes that only the missing replicas hold are lost, even if they were acknowledged, and their
-/// trunk numbers are used again. First make sure that the missing replicas are down and not merely
-/// unreachable.
+/// Changes that only the missing replicas hold are lost, even if they were acknowledged. First start
+/// every replica that is left, and make sure that the others are switched off. The command is refused
+/// while the cluster has a leader. Without `--yes` it only says which replica it would continue from.
 ///
-/// Name a surviving replica with `--url`. The command is refused while the cluster has a leader.
+/// The cluster gets a new trunk id and new keys, as after a restore. It refuses every old token, and
+/// working copies need `pull --reattach`.
+///
+/// The command rewrites the cluster folder that `init` or `up` created. If `up` runs the cluster, it
+/// also restarts the nodes. Otherwise you must copy each node's folder to its machine again.
 #[derive(clap::Args)]
 pub struct Args {
     /// Confirm that acknowledged lands may be lost
     #[arg(long)]
     yes: bool,
+    #[command(flatten)]
+    dir: ClusterDir,
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
+    let (cluster, _lock) = args.dir.open()?;
+    let plan = DataLossPlan::prepare(&cluster).await?;
+    let survivor = &plan.survivor;
+    for (name, reason) in &plan.silent {
+        context.ui.note(format_args!("{name} does not answer, so its data is given up: {reason}"));
+    }
     if !args.yes {
-        return Err(CommandError::usage("this can lose acknowledged lands")
+        let warning =
+            format!("this would continue from {survivor}, and can lose acknowledged lands");
+        return Err(CommandError::usage(warning)
             .hint("read `trunkline cluster accept-data-loss --help`, then pass `--yes`"));
     }
-    context.client()?.admin(AdminRequest::AcceptDataLoss).await?;
-    let text = "The replicas that are up will now elect a leader. See docs/guides/operations.md for what next.";
-    context.ui.result(&json!({"accepted": true}), text)
+    let trunk = plan.carry_out(&cluster).await?;
+    let next_step = match local::is_local(&cluster) {
+        true => String::new(),
+        false => format!(
+            "Copy each node's folder from {} to its machine, and restart the node. Begin with \
+             {survivor}, and keep its data.\n",
+            cluster.dir.display()
+        ),
+    };
+    context.ui.result(
+        &json!({"trunk": trunk, "survivor": survivor}),
+        format_args!(
+            "The new trunk {trunk} continues from {survivor}.\n{next_step}Every old token is void. \
+             The new admin token is in {}.\nCreate new tokens, and run `trunkline pull --reattach` in \
+             each working copy.",
+            cluster.settings_file().display()
+        ),
+    )
 }

@@ -1,6 +1,7 @@
 mod accept_data_loss;
 mod bootstrap;
 mod change;
+mod rewrite_record;
 mod status;
 
 use std::path::Path;
@@ -28,6 +29,7 @@ enum Action {
     Bootstrap(bootstrap::Args),
     #[command(flatten)]
     Change(change::Change),
+    RewriteRecord(rewrite_record::Args),
     AcceptDataLoss(accept_data_loss::Args),
 }
 
@@ -36,6 +38,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
         Action::Status(args) => status::run(context, args).await,
         Action::Bootstrap(args) => bootstrap::run(context, args).await,
         Action::Change(change) => change::run(context, change).await,
+        Action::RewriteRecord(args) => rewrite_record::run(context, args).await,
         Action::AcceptDataLoss(args) => accept_data_loss::run(context, args).await,
     }
 }

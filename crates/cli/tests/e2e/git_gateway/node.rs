@@ -7,8 +7,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use super::{expect_refusal, for_git, small_cluster};
-use crate::harness::{Cluster, needs, relay_until_word, wait_until};
-use crate::review::lost_data::{replace_land_2_unnoticed_by, stop_the_survivor};
+use crate::harness::{Cluster, needs, wait_until};
 
 #[test]
 fn the_clone_command_that_up_prints_works_over_tls() {
@@ -266,7 +265,7 @@ fn a_clone_from_before_a_restore_is_refused_with_any_login() {
 
 #[test]
 fn a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits() {
-    let cluster = for_git(Cluster::with("--caches 1"));
+    let mut cluster = for_git(Cluster::with("--caches 1"));
     cluster.land("Start", &[("app/a", "a\n")]);
     cluster.shell("git clone -q $(trunkline git-url app)").ok();
     wait_until("the survivor has it", || {
@@ -276,41 +275,18 @@ fn a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits() {
     cluster.in_app("save work precious").ok();
     wait_until("the commit has landed", || cluster.in_app("git push -q").code() == 0);
 
-    let _survivor = crate::review::lost_data::accept_the_loss(&cluster);
+    cluster.lose_all_but_the_survivor();
+    let cluster = for_git(cluster);
     let list_refs = "git ls-remote $(trunkline git-url app)";
     wait_until("the gateway serves again", || cluster.shell(list_refs).code() == 0);
 
     expect_refusal(cluster.in_app("git pull --rebase"), "--no-fork-point");
-    let earlier_history = "git fetch $(trunkline git-url app | sed 's,-1/trunk.git,/trunk.git,')";
-    let other_user = "git remote set-url origin $GIT/trunk.git:/app.git; git pull --rebase";
-    for fetch in [earlier_history, other_user] {
-        expect_refusal(cluster.in_app(fetch), "--no-fork-point");
-    }
+    let new_token = "git remote set-url origin $GIT/trunk.git:/app.git; git pull --rebase";
+    expect_refusal(cluster.in_app(new_token), "--no-fork-point");
     let advice = "git remote set-url origin $(trunkline git-url app); git fetch -q
         git rebase --no-fork-point origin/main; git push";
     cluster.in_app(advice).ok();
     assert_eq!(cluster.get("replica-1", "/v1/file/2/app/work").status, 200);
-}
-
-#[test]
-fn a_fetch_gets_no_lost_land_although_the_feed_has_not_yet_brought_its_successor() {
-    let cluster = for_git(Cluster::with("--caches 1"));
-    let relay = relay_until_word(&cluster.node("cache-1").url, "not-in-the-feed");
-    cluster.stop("git-1", Signal::TERM);
-    cluster.configure("git-1", "upstream", format!("[{relay:?}]"));
-    cluster.restart();
-    stop_the_survivor(&cluster);
-    cluster.land("Lost", &[("a", "lost")]);
-    let list_refs = || cluster.shell("git ls-remote $(trunkline git-url)");
-    wait_until("the gateway serves the land", || list_refs().code() == 0);
-
-    // The gateway can never get the new land, so it must give no refs at all.
-    let _survivor = replace_land_2_unnoticed_by(&cluster, "git-1", "not-in-the-feed");
-    wait_until("the gateway notices the loss", || {
-        let refs = list_refs();
-        assert_ne!(refs.code(), 0, "{refs}");
-        cluster.read("cluster/git-1/node.log").contains("the replicas have lost lands")
-    });
 }
 
 #[test]

@@ -67,6 +67,41 @@ impl Cluster {
         Cluster { land_count: self.land_count, ..Cluster::in_sandbox(self.sandbox, flags) }
     }
 
+    /// Starts only this node, which `up` would not do, and waits until it answers.
+    pub fn start_alone(&self, name: &str) -> super::Running {
+        self.start_alone_with(name, &self.node(name).command[0])
+    }
+
+    /// Like [`Self::start_alone`], with another version of the program.
+    pub fn start_alone_with(&self, name: &str, program: &str) -> super::Running {
+        let command = self.node(name).command;
+        let running = super::Running::start(self.command(program).args(&command[1..]));
+        wait_until("it answers", || self.get(name, "/v1/status").status != 0);
+        running
+    }
+
+    /// Stops `replica-1` once it has this land. It will never hear of what follows.
+    pub fn stop_the_survivor_at(&self, seq: u64) {
+        let head = format!("/v1/head?min={seq}");
+        wait_until("the survivor has the land", || self.get("replica-1", &head).status == 200);
+        self.stop("replica-1", Signal::TERM);
+    }
+
+    /// Kills the other replicas, founds a new trunk on `replica-1`, and takes its token.
+    pub fn lose_all_but_the_survivor(&mut self) {
+        ["replica-2", "replica-3"].into_iter().for_each(|name| self.stop(name, Signal::KILL));
+        let _survivor = self.start_alone("replica-1");
+        self.accept_data_loss();
+    }
+
+    /// Founds a new trunk on the running replicas, and takes its token.
+    pub fn accept_data_loss(&mut self) {
+        self.run("cluster accept-data-loss --yes --dir cluster").ok();
+        let token = self.manifest().token;
+        self.sandbox.set_variable("TRUNKLINE_TOKEN", token);
+        wait_until("the new trunk serves", || self.run("head").code() == 0);
+    }
+
     /// Points later commands at the caches of this region, counted from 0.
     pub fn use_region(&mut self, region: usize) {
         let urls = self.manifest().regions[region].join(",");

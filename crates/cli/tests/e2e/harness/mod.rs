@@ -11,7 +11,6 @@ mod load;
 pub mod needs;
 mod network;
 mod nodes;
-mod relay;
 mod run;
 mod sandbox;
 
@@ -22,7 +21,6 @@ pub use cluster::Cluster;
 pub use files::numbered;
 pub use load::Load;
 pub use network::{Host, Network};
-pub use relay::{relay_losing_one_answer, relay_until_word};
 pub use run::{Run, Running};
 pub use sandbox::Sandbox;
 

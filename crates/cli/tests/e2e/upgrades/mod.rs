@@ -1,5 +1,6 @@
 //! Running different versions together, and bringing data over from older ones.
 
+mod earlier_loss;
 mod mounts;
 mod other_formats;
 mod rolling;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::harness::{Cluster, Sandbox, needs, repository};
+use crate::harness::{Cluster, Running, Sandbox, needs, repository};
 
 /// One version of the `trunkline` binary.
 pub(super) struct Version(PathBuf);
@@ -46,6 +46,11 @@ impl Version {
         let port = sandbox.port(0);
         self.shell(&sandbox, &format!("trunkline up --detach --dir cluster --port {port} {flags}"));
         Cluster::in_sandbox(sandbox, "")
+    }
+
+    /// Starts only this node.
+    pub(super) fn start_alone(&self, cluster: &Cluster, name: &str) -> Running {
+        cluster.start_alone_with(name, self.0.to_str().unwrap())
     }
 
     /// Starts a node that was stopped, and checks that this version now runs it.

@@ -40,8 +40,9 @@ fn local_commits_land_on_the_restored_trunk() {
         cluster.run_in(&name, "land").ok();
         assert_eq!(cluster.run(&format!("cat {name}")).ok(), "ours\n");
     }
-    // Its base is newer than the backup, and that number now belongs to another land.
-    let refusal = cluster.run_in("ahead", "pull --reattach --json").error_json(1);
-    assert!(refusal.to_string().contains(".trunkline/displaced/2"), "{refusal}");
+    // Its base is newer than the backup, so even the ancestor of its edit is lost.
+    assert_eq!(cluster.run_in("ahead", "pull --reattach").code(), 3);
     assert_eq!(cluster.shell("cat ahead/.trunkline/displaced/2/*/start").ok(), "3\n");
+    cluster.shell("cd ahead; echo resolved > start; trunkline land").ok();
+    assert_eq!(cluster.run("cat start").ok(), "resolved\n");
 }

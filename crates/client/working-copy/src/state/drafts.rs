@@ -91,7 +91,7 @@ impl SavedDraft {
         self.saved.take_if(|saved| held.iter().all(|it| it.number != saved.number));
     }
 
-    /// An accepted loss of data can give the last save a higher number. If somebody else has saved the
+    /// A loss of data under release 0.1.0 can have given the last save a higher number. If somebody else has saved the
     /// same files and message instead, replacing that version loses nothing either.
     fn follow_renumbering(&mut self, versions: &[DraftVersion]) {
         let Some(saved) = &mut self.saved else { return };

@@ -9,6 +9,7 @@ mod drafts;
 mod history;
 mod land;
 mod landed;
+mod lost_base;
 mod lost_rules;
 mod overlay_copy;
 mod plan;
@@ -114,6 +115,7 @@ pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
 /// the same id, the working copy is as valid there as it was on its own trunk.
 ///
 /// Otherwise nothing changes, except that the files of each local commit are copied out for the user.
+/// A checkout can then use [`WorkingCopy::pull_from_lost_base`].
 pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Result<()> {
     let (_lock, disk, mut state) = lock_and_load(root)?;
     let base = state.origin.base;

@@ -217,7 +217,7 @@ impl WorkingCopy<'_> {
 
     /// Applies `changes` to the base, and rebases the local work. The caller has already changed the
     /// origin in memory, which was `from`.
-    fn change_base(
+    pub(super) fn change_base(
         &mut self,
         from: Origin,
         mut changes: Vec<FileChange>,

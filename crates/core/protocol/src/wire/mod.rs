@@ -31,8 +31,6 @@ pub const ROUTE_PREFIX: &str = "/rpc/";
 pub const VERSION_HEADER: &str = "trunkline-wire";
 /// Carries the trunk id that the caller's numbers belong to. Any request may have it.
 pub const TRUNK_HEADER: &str = "trunkline-trunk";
-/// Carries the [era](crate::Revocations::era) in the answer to a call, unless that is 0.
-pub const ERA_HEADER: &str = "trunkline-era";
 /// Carries a [`RequestId`](crate::RequestId), both ways.
 pub const REQUEST_ID_HEADER: &str = "x-request-id";
 

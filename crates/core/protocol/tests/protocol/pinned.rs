@@ -100,7 +100,12 @@ pub fn samples() -> Vec<Sample> {
         message("AdminReply::FileLimit", AdminReply::FileLimit(7)),
         message("AdminReply::Token", AdminReply::Token("token".into())),
         message("AdminReply::Tokens", AdminReply::Tokens(Page { items: vec![token], next: after })),
-        message("AdminRequest::AcceptDataLoss", AdminRequest::AcceptDataLoss),
+        message("AdminRequest::DescribeDisk", AdminRequest::DescribeDisk),
+        message("AdminRequest::RewriteRecord", AdminRequest::RewriteRecord),
+        message(
+            "AdminReply::Disk",
+            AdminReply::Disk(DiskInfo { has_leader: false, position: Some((1, 2, 3)) }),
+        ),
         message("AdminRequest::AddReplica", AdminRequest::AddReplica { name: name(), address }),
         message("AdminRequest::CreateToken", AdminRequest::CreateToken { grant, lifetime_s: 7 }),
         message("AdminRequest::GetFileLimit", AdminRequest::GetFileLimit),
@@ -307,36 +312,11 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         message("DraftChangesReply", Page { items: changes, next: Some(path()) }),
         message(
             "DraftEvents",
-            DraftEvents {
-                events: events.into(),
-                next: 2,
-                week: None,
-                era: None,
-                previous_time: None,
-                was_restored: None,
-            },
+            DraftEvents { events: events.into(), next: 2, week: None, was_restored: None },
         ),
         message(
             "DraftEvents with a week",
-            DraftEvents {
-                events: vec![],
-                next: 2,
-                week: Some(3),
-                era: None,
-                previous_time: None,
-                was_restored: None,
-            },
-        ),
-        message(
-            "DraftEvents with an era",
-            DraftEvents {
-                events: vec![],
-                next: 2,
-                week: None,
-                era: Some(1),
-                previous_time: Some(Timestamp(7)),
-                was_restored: None,
-            },
+            DraftEvents { events: vec![], next: 2, week: Some(3), was_restored: None },
         ),
         message(
             "GitHeadOffer",

@@ -9,6 +9,9 @@ use trunkline_protocol::Revocations;
 
 use super::{BlobStore, Error};
 
+/// Exists once another trunk has succeeded this one.
+const CLOSED: &str = "closed";
+
 /// Writes and reads the copies of one trunk. It remembers what it has read.
 pub struct StoredRevocations {
     store: BlobStore,
@@ -30,9 +33,29 @@ impl StoredRevocations {
     }
 
     /// The stored revocations that `known` lacks. The next call continues one that was cancelled.
+    ///
+    /// Fails if the trunk is closed, because later revocations then go to its successor.
     pub async fn read_missing(&mut self, known: &Revocations) -> Result<Revocations, Error> {
-        self.read_serials.extend(known.0.values());
         let keys = self.store.list_named(&self.folder).await?;
+        if keys.iter().any(|key| key == CLOSED) {
+            return Err(Error::Config("this trunk has ended after a loss of data".into()));
+        }
+        self.read_listed(&keys, known).await
+    }
+
+    /// Durably closes the trunk, and gives its last revocations that `known` lacks.
+    pub async fn close(mut self, known: &Revocations) -> Result<Revocations, Error> {
+        self.store.put_named(&format!("{}/{CLOSED}", self.folder), Default::default()).await?;
+        let keys = self.store.list_named(&self.folder).await?;
+        self.read_listed(&keys, known).await
+    }
+
+    async fn read_listed(
+        &mut self,
+        keys: &[String],
+        known: &Revocations,
+    ) -> Result<Revocations, Error> {
+        self.read_serials.extend(known.0.values());
         let mut serials = Vec::from_iter(keys.iter().filter_map(|key| key.parse::<u64>().ok()));
         serials.retain(|serial| !self.read_serials.contains(serial));
         // The newest come first, because the older ones are mostly covered by `known`.

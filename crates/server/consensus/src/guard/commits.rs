@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Position;
 use crate::disk::Disk;
 use crate::node::Node;
-use crate::types::{LogId, term_of};
+use crate::types::{LogId, position_of};
 
 /// A note that takes longer is sent again, because its connection may be dead.
 const NOTE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,8 +46,7 @@ impl CommitRecorder {
         let last = committed.map_or(entry, |committed| committed.max(entry));
         let only_me = BTreeSet::from([self.disk.id]);
         if self.disk.membership().get_joint_config().contains(&only_me) {
-            let position = Position { term: term_of(&last), index: last.index };
-            let noted = self.session_ended.run_until_cancelled(self.note(position)).await;
+            let noted = self.session_ended.run_until_cancelled(self.note(position_of(last))).await;
             self.node.is_witness_down.store(false, Ordering::Relaxed);
             noted.ok_or_else(|| io::Error::other("the session ended before a commit was noted"))?;
         }

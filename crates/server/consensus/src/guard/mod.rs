@@ -24,8 +24,8 @@
 //! An empty or damaged disk takes a new id, which has promised nothing, and needs a marker.
 
 mod commits;
-mod forced;
 mod record;
+mod repair;
 mod survey;
 
 use std::collections::BTreeSet;
@@ -33,10 +33,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use commits::CommitRecorder;
-pub(crate) use forced::{accept_data_loss, era, next_override};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 pub(crate) use record::Record;
+pub(crate) use repair::rewrite_record;
 pub(crate) use survey::{floor_from_survey, report};
 use tokio::time::sleep;
 

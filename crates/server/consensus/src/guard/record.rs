@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use crate::encoding::{decode, encode};
 use crate::node::Node;
-use crate::types::{LogId, ReplicaId, damaged, log_id, term_of};
+use crate::types::{LogId, ReplicaId, damaged, log_id, position_of};
 use crate::{Member, Position};
 
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,8 +28,7 @@ pub(crate) struct Record {
 
 impl Record {
     pub async fn store(&self, node: &Node, marker: LogId) -> io::Result<()> {
-        let position = Position { term: term_of(&marker), index: marker.index };
-        timeout(WITNESS_TIMEOUT, node.witness.add(position, encode(self))).await?
+        timeout(WITNESS_TIMEOUT, node.witness.add(position_of(marker), encode(self))).await?
     }
 
     /// Whether the witness answers, and has neither this record at `marker` nor a later one.
@@ -53,9 +52,8 @@ impl Record {
         Ok(Some((log_id(at.term, at.index), record.unwrap_or_default())))
     }
 
-    /// It does not read the record, so an override can get past a damaged one.
-    pub(super) async fn newest_term(node: &Node) -> io::Result<u64> {
-        let newest = timeout(WITNESS_TIMEOUT, node.witness.newest_position()).await??;
-        Ok(newest.map_or(0, |position| position.term))
+    /// The highest position that the witness has, even if its record is damaged.
+    pub async fn newest_position(node: &Node) -> io::Result<Option<Position>> {
+        timeout(WITNESS_TIMEOUT, node.witness.newest_position()).await?
     }
 }

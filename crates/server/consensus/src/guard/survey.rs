@@ -15,8 +15,7 @@
 //! A disk remembers that it has stored a record. If it answers and the witness has none, the records
 //! have vanished, and only the operator can let the replicas go on.
 //!
-//! An older version of the program leaves no records. So a disk that names one voter also waits for
-//! every peer that it can reach. After an override, the members that lost their vote must all answer.
+//! A disk that names one voter also asks every peer that it can reach.
 //!
 //! They are asked twice, because that someone may be rolled back too. If it still remembers in the
 //! first round, its answer covers the promise. If not, it has restarted, and whatever it achieved
@@ -33,18 +32,20 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::{Record, era, report_wait};
+use super::{Record, report_wait};
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
 use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
-use crate::types::{LogId, ReplicaId, is_voter};
-use crate::{Error, Member};
+use crate::types::{LogId, is_voter, position_of};
+use crate::{Error, Member, Position};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const WORKING_STORE: &str = "the blob store, whose folder `positions/` tells whether this disk is \
     an older copy; bring the blob store back, and let the replicas list and read that folder";
 const INTACT_RECORD: &str = "an intact record under `positions/` in the blob store, where the \
-    newest is damaged or missing; start every replica, and run `trunkline cluster accept-data-loss`";
+    newest is damaged or missing; start every replica, and run `trunkline cluster rewrite-record`";
+const NEW_FOLDER: &str = "its new configuration, because `trunkline cluster accept-data-loss` has \
+    ended this trunk; copy this node's folder from the cluster's folder again, and restart the node";
 
 pub(crate) fn report(node: &Node) -> Result<Report, Error> {
     match node.stage() {
@@ -66,7 +67,6 @@ fn report_on(node: &Node, disk: &Disk) -> Report {
         log: disk.last_log_id().filter(|_| may_lead),
         membership,
         has_leader: node.route.borrow().has_leader(),
-        can_follow_loss: Some(true),
         has_recorded: disk.log.header().has_recorded,
     }
 }
@@ -84,6 +84,9 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
     round.hear_everyone(node, None, &Record::default()).await?;
     let must_exist = round.reports.iter().any(|report| report.has_recorded.is_some());
     if let Some((marker, record)) = read_record(node, must_exist).await? {
+        if position_of(marker) == Position::CLOSED {
+            return Err(NEW_FOLDER.into());
+        }
         node.hear_of(node.peer_addresses().into_iter().chain(record.addresses.clone()).collect());
         round.hear_everyone(node, Some(marker), &record).await?;
         if round.best.log < Some(marker) {
@@ -141,13 +144,13 @@ impl Round {
         loop {
             let membership = &self.best.membership;
             let has_one_voter = membership.voter_ids().count() == 1;
-            let must_answer =
-                |id| is_voter(membership, id) || has_one_voter && era(self.term()) > 0;
-            let missing: Vec<Member> = (membership.nodes().filter(|(id, _)| must_answer(**id)))
-                .chain(&record.newcomers)
-                .filter(|(id, member)| !self.reports.iter().any(|it| answers_for(it, **id, member)))
-                .map(|(_, member)| member.clone())
-                .collect();
+            let missing: Vec<Member> = (membership
+                .nodes()
+                .filter(|(id, _)| is_voter(membership, **id)))
+            .chain(&record.newcomers)
+            .filter(|(id, member)| !self.reports.iter().any(|it| it.answers_for(**id, member)))
+            .map(|(_, member)| member.clone())
+            .collect();
             let awaited = missing.first().cloned();
             if awaited.is_none() && !has_one_voter && self.best.log >= marker {
                 return Ok(());
@@ -175,12 +178,6 @@ impl Round {
             }
         }
     }
-}
-
-/// Only the member's own disk, or a disk that has taken its place at its address, answers for it. A
-/// disk of its name elsewhere, even an empty one, does not show that the member's disk is gone.
-fn answers_for(report: &Report, id: ReplicaId, member: &Member) -> bool {
-    report.id == Some(id) || report.member == *member
 }
 
 async fn ask(node: &Node, address: &str) -> Result<Report, Error> {

@@ -11,5 +11,5 @@ mod recovery;
 pub(crate) mod wire;
 
 pub(crate) use client::{Lane, Peers};
-pub(crate) use recovery::{Floor, Override, Report};
+pub(crate) use recovery::{Floor, Report};
 pub(crate) use wire::{LeaderRequest, RaftRequest, Request, Response, unexpected};

@@ -38,24 +38,16 @@ pub(crate) struct Report {
     pub membership: Membership,
     #[n(5)]
     pub has_leader: bool,
-    /// Set by a version that understands [`Override::follows_loss`].
-    #[n(6)]
-    pub can_follow_loss: Option<bool>,
+    // Field 6 was used by release 0.1.0.
     /// Set if the disk has stored a record with the witness.
     #[n(7)]
     pub has_recorded: Option<bool>,
 }
 
-/// An operator's order to continue without the replicas that do not answer.
-#[derive(Clone, Copy, Encode, Decode)]
-pub(crate) struct Override {
-    #[n(0)]
-    pub floor: Floor,
-    /// Too few voters are left to elect anyone, so the receiver becomes the only one. The other
-    /// members stay, and their replicas become voters again as they catch up.
-    #[n(1)]
-    pub as_sole_voter: bool,
-    /// The receiver writes the first entry of the new era, although all voters keep their votes.
-    #[n(2)]
-    pub follows_loss: Option<bool>,
+impl Report {
+    /// Only the member's own disk, or a disk that has taken its place at its address, answers for it. A
+    /// disk of its name elsewhere, even an empty one, does not show that the member's disk is gone.
+    pub fn answers_for(&self, id: ReplicaId, member: &Member) -> bool {
+        self.id == Some(id) || self.member == *member
+    }
 }

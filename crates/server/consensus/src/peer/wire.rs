@@ -12,7 +12,7 @@ use openraft::raft::{
 };
 use trunkline_model::codec::{self, Extensible};
 
-use super::{Override, Report};
+use super::Report;
 use crate::encoding::mirror;
 use crate::types::{LogId, ReplicaId, Types, Vote};
 use crate::{Digest, Error, Member, Software};
@@ -90,11 +90,7 @@ pub(crate) enum Request {
     Leader(#[n(0)] LeaderRequest),
     #[n(2)]
     Report,
-    #[n(3)]
-    Override(#[n(0)] Override),
-    /// Whether the machine lets this asker order an override.
-    #[n(4)]
-    Vouch(#[cbor(n(0), with = "codec::foreign")] Bytes),
+    // Variants 3 and 4 were used by release 0.1.0.
     /// Which version the replica runs. It answers whatever state its disk is in.
     #[n(5)]
     Software,
@@ -268,7 +264,6 @@ mod tests {
             log: id(4),
             membership,
             has_leader: true,
-            can_follow_loss: None,
             has_recorded: None,
         };
         let software = Software { version: "1".into(), feature_level: 1 };

@@ -51,7 +51,10 @@ pub(super) async fn recover_then_audit(session: &Session, node: &Node) -> io::Er
         }
         if let Some((at, digest)) = checkpoint.filter(|_| checkpoint != confirmed) {
             match compare(session, node, at, digest).await {
-                Finding::Confirmed => (confirmed, is_disputed) = (checkpoint, false),
+                Finding::Confirmed => {
+                    metrics::counter!("trunkline_replica_audits_total").increment(1);
+                    (confirmed, is_disputed) = (checkpoint, false);
+                }
                 Finding::Outvoted => {
                     return damaged(format!(
                         "its state differs from its peers' at entry {}",

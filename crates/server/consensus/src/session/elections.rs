@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt};
 use openraft::alias::SerdeInstantOf;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use super::{Ending, Session};
+use super::Session;
 use crate::node::{Node, Route};
 use crate::peer::{Lane, RaftRequest, Request};
 use crate::types::{LogId, ReplicaId, Types, Vote, is_quorum};
@@ -36,7 +36,7 @@ const CUT_OFF_AFTER: u32 = 40;
 /// A leader steps down when its state machine has applied no committed entry for this long.
 const APPLY_TIMEOUT: u32 = 400;
 
-pub(super) async fn watch_leadership(session: &Session, node: &Node) -> io::Result<Ending> {
+pub(super) async fn watch_leadership(session: &Session, node: &Node) -> io::Result<()> {
     let tick = node.config.election_timeout / ELECTION_TIMEOUT;
     let mut ticks = interval(tick);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -59,7 +59,7 @@ pub(super) async fn watch_leadership(session: &Session, node: &Node) -> io::Resu
         let route = if let Some(leader) = &mut leader {
             if let Err(cause) = leader.tick(session, node) {
                 tracing::warn!(term, cause, "stepping down");
-                return Ok(Ending::SteppedDown);
+                return Ok(());
             }
             follower.silent_ticks = 0;
             Route::Here { term }

@@ -23,7 +23,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 type Change = ChangeMembers<ReplicaId, Member>;
 
-/// Finishes what a deposed leader or the operator's override left half done.
+/// Finishes what a deposed leader left half done.
 pub(super) async fn finish_changes(session: &Session, node: &Node) -> Infallible {
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -70,7 +70,7 @@ impl Session {
             self.change(Change::Batch(vec![Change::RemoveNodes(&rivals - &voters), added])).await?;
         }
         if !voters.contains(&id) {
-            // After an override, a learner may share only the start of its log with the leader. It
+            // After a loss under release 0.1.0, a learner may share only the start of its log with the leader. It
             // leaves to be rebuilt once it notices, and as a voter it could take the majority along.
             if !self.holds_current_term(id)
                 || self.lag_entries(id).is_none_or(|lag| lag > PROMOTION_LAG_MAX)

@@ -29,19 +29,12 @@ use tokio_util::sync::CancellationToken;
 use crate::disk::Disk;
 use crate::guard::{CommitRecorder, Record};
 use crate::node::Node;
-use crate::peer::{Floor, Override, RaftRequest, Response};
+use crate::peer::{Floor, RaftRequest, Response};
 use crate::state_machine::StateMachine;
 use crate::types::{LogId, ReplicaId, Types, Vote, damaged, spent_vote, term_of};
 use crate::{Config, Error, Member};
 
 type Raft = openraft::Raft<Types, StateMachine>;
-
-/// Why a session ended with its disk in good order.
-pub(crate) enum Ending {
-    /// `openraft` cannot be told to stop leading, so a leader steps down by starting it again.
-    SteppedDown,
-    Overridden(Override),
-}
 
 pub(crate) struct Session {
     pub raft: Raft,
@@ -98,7 +91,9 @@ impl Session {
         }))
     }
 
-    pub async fn run(&self, node: &Node) -> io::Result<Ending> {
+    /// Returns if the leader must step down. `openraft` cannot be told to stop leading, so it is then
+    /// started again.
+    pub async fn run(&self, node: &Node) -> io::Result<()> {
         tokio::select! {
             biased;
             ending = elections::watch_leadership(self, node) => ending,
@@ -176,8 +171,8 @@ impl Session {
         Ok(())
     }
 
-    /// Only the operator's override can make a leader's log contradict what is committed here.
-    /// This replica then holds a history that was given up, and is rebuilt.
+    /// A leader's log contradicts what is committed here only if release 0.1.0 accepted a loss of
+    /// data while this replica was away. This replica then holds entries that were given up, and is rebuilt.
     pub fn expect_same_history(
         &self,
         leader: &Vote,

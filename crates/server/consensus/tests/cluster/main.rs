@@ -146,10 +146,7 @@ async fn mistakes_are_refused() {
         let consensus = replica.consensus();
         assert!(matches!(consensus.propose(command(5 << 20)).await, Err(Error::Refused(_))));
         assert!(matches!(consensus.remove_member("r0").await, Err(Error::Refused(_))));
-        assert!(matches!(
-            consensus.accept_data_loss(Default::default()).await,
-            Err(Error::Refused(_))
-        ));
+        assert!(matches!(consensus.rewrite_record().await, Err(Error::Refused(_))));
         let outcomes = join_all((0..5).map(|_| consensus.propose(command(1)))).await;
         assert_eq!(outcomes[4], Err(Error::Overloaded));
         replica.stop().await;

@@ -13,12 +13,12 @@ use http::{HeaderMap, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftEvent, DraftState, EventNumber, RepoPath, RetryId, Seq,
-    Timestamp, VersionNumber, Vote, codec,
+    ChangeId, CheckResult, Comment, DraftState, EventNumber, RepoPath, RetryId, Seq, VersionNumber,
+    Vote, codec,
 };
 use trunkline_protocol::{
-    Draft, DraftAction, DraftEvents, DraftFeedMark, DraftPage, DraftQuery, DraftUpdate, Error,
-    NewReview, Result, SaveRequest, SubmitRequest, Submitted, new_retry_id,
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, NewReview, Result,
+    SaveRequest, SubmitRequest, Submitted, new_retry_id,
 };
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
@@ -90,8 +90,7 @@ struct Save {
     /// The number that the change, and its whole stack, was written against.
     #[schema(example = 0)]
     base: u64,
-    /// The `id` of the changeset `base`. The answer is `wrong_trunk` if the trunk has another. After an
-    /// accepted loss of data, a token from before the loss may need this.
+    /// The `id` of the changeset `base`. The answer is `wrong_trunk` if the trunk has another.
     #[schema(pattern = "^[0-9a-f]{64}$")]
     base_id: Option<String>,
     /// Why the change was made.
@@ -462,10 +461,6 @@ struct WatchQuery {
 /// Server-sent events with none missed or repeated. Each `data` is a `DraftEvent`, and its `id` is
 /// the event's number. An event with `run` asks CI to run that check at the revision `at`. When the
 /// stream ends, ask again with the last `id` in `Last-Event-ID`.
-///
-/// If a loss of data has been accepted since the last event, the stream ends with `wrong_trunk`. From
-/// then on an `id` also counts those losses and gives the event's time, as in `7-1-1799136439`,
-/// and a `from` above 1 gets `wrong_trunk` too.
 #[utoipa::path(get, path = "/v1/drafts/watch", params(WatchQuery),
     responses((status = 200, description = "Events without end", content_type = "text/event-stream")))]
 pub(super) async fn watch_drafts(
@@ -474,47 +469,29 @@ pub(super) async fn watch_drafts(
     uri: Uri,
     headers: HeaderMap,
 ) -> ApiResult {
-    let (from, mark) = match (last_event(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
-        (Some((last_seen, mark)), _) => (last_seen.saturating_add(1), mark),
-        // A bare number is an id from before any loss. Only the start means the same in every era.
-        (None, Some(from)) => (from, DraftFeedMark { era: (from > 1).then_some(0), time: None }),
-        (None, None) => {
-            let end = app.service.draft_events(repo.context(), None).await?;
-            (end.next, end.mark_after(DraftFeedMark::default())?)
-        }
+    let from = match (last_event(&headers)?, url::query::<WatchQuery>(&uri)?.from) {
+        (Some(last_seen), _) => last_seen.saturating_add(1),
+        (None, Some(from)) => from,
+        (None, None) => app.service.draft_events(repo.context(), None).await?.next,
     };
-    let start = (app, repo.clone(), from, mark);
-    let batches = stream::try_unfold(start, |(app, repo, from, mark)| async move {
-        let batch = app.service.draft_events(repo.context(), Some(from)).await?;
-        let (mark, DraftEvents { events, next, .. }) = (batch.mark_after(mark)?, batch);
+    let batches = stream::try_unfold((app, repo.clone(), from), |(app, repo, from)| async move {
+        let DraftEvents { events, next, .. } =
+            app.service.draft_events(repo.context(), Some(from)).await?;
         // A reader that stalls holds the batch, and one of its events as JSON, which may be six times as long.
         let sizes = events.iter().map(codec::encoded_len);
         let bytes = sizes.clone().sum::<usize>() + 6 * sizes.max().unwrap_or(0);
         let memory = repo.context().budget.try_reserve(bytes)?;
         let events = stream::iter(events).map(move |event| {
             let _charged = &memory;
-            Ok(Event::default().data(to_json(&event)).id(event_id(&event, mark.era)))
+            Ok(Event::default().data(to_json(&event)).id(event.number.to_string()))
         });
-        Ok::<_, Error>(Some((events, (app, repo, next, mark))))
+        Ok::<_, Error>(Some((events, (app, repo, next))))
     });
     Ok(watch::event_stream(&repo, repo.while_authorized(batches.try_flatten().boxed())))
 }
 
-fn event_id(DraftEvent { number, time, .. }: &DraftEvent, era: Option<u64>) -> String {
-    match era {
-        None | Some(0) => number.to_string(),
-        Some(era) => format!("{number}-{era}-{}", time.0),
-    }
-}
-
-/// The number and the mark of the last event that a watcher has seen, if it is reconnecting.
-fn last_event(headers: &HeaderMap) -> Result<Option<(EventNumber, DraftFeedMark)>> {
-    watch::last_event_id(headers, |id| {
-        let (number, era, time) = match Vec::from_iter(id.splitn(3, '-'))[..] {
-            [number] => (number, 0, None),
-            [number, era, time] => (number, era.parse().ok()?, Some(Timestamp(time.parse().ok()?))),
-            _ => return None,
-        };
-        Some((number.parse().ok()?, DraftFeedMark { era: Some(era), time }))
-    })
+/// The last event that a watcher has seen, if it is reconnecting. Release 0.1.0 may have given the
+/// number a suffix.
+fn last_event(headers: &HeaderMap) -> Result<Option<EventNumber>> {
+    watch::last_event_id(headers, |id| id.split('-').next()?.parse().ok())
 }

@@ -37,8 +37,7 @@ struct Land {
     /// The number that the change was written against.
     #[schema(example = 0)]
     base: u64,
-    /// The `id` of the changeset `base`. The answer is `wrong_trunk` if the trunk has another. After an
-    /// accepted loss of data, a token from before the loss may need this.
+    /// The `id` of the changeset `base`. The answer is `wrong_trunk` if the trunk has another.
     #[schema(pattern = "^[0-9a-f]{64}$")]
     base_id: Option<String>,
     /// Why the change was made.

@@ -59,6 +59,8 @@ impl Cluster {
         for (at, Member { name, .. }) in members.iter().enumerate() {
             let tls = authority.issue(name, NodeKind::Replica, &[addresses[0].ip().to_string()]);
             let config = ReplicaConfig {
+                earlier_trunks: Vec::new(),
+                survivor: None,
                 git_gateways: Vec::new(),
                 name: name.clone(),
                 data_dir: folder.path().join(name),

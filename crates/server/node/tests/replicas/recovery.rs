@@ -211,18 +211,20 @@ async fn a_replica_whose_disk_is_lost_cannot_bootstrap_the_same_trunk_again() {
 }
 
 #[tokio::test]
-async fn the_override_gets_past_a_record_that_is_listed_but_cannot_be_read() {
+async fn a_garbled_record_is_rewritten_and_nothing_is_lost() {
     let mut cluster = Cluster::start(1).await;
     cluster.client.land(request("before", 0, &[("a", "1")])).await.unwrap();
     cluster.stop_all().await;
     let mut trunks = fs::read_dir(cluster.store_folder().join("positions")).unwrap();
-    fs::create_dir(trunks.next().unwrap().unwrap().path().join("999-1")).unwrap();
+    for record in fs::read_dir(trunks.next().unwrap().unwrap().path()).unwrap() {
+        fs::write(record.unwrap().path(), "garbled").unwrap();
+    }
 
     cluster.launch(0);
     let node = cluster.only(0);
     let awaited = async || node.status().await.ok()?.waiting_for;
     until(async || awaited().await.filter(|it| it.contains("is damaged"))).await;
-    settled(async || node.admin(AdminRequest::AcceptDataLoss).await).await.unwrap();
+    settled(async || node.admin(AdminRequest::RewriteRecord).await).await.unwrap();
     cluster.start_all().await;
     assert_eq!(cluster.client.quorum_head().await, Ok(Seq(1)));
 }

@@ -4,16 +4,16 @@
 //! new run reports no head until a quorum has confirmed one. A confirmed head is at least as high as
 //! any head that an earlier run reported, even if the disk was wiped or rolled back in between.
 //!
-//! The replicas forget a land only if an operator accepts a loss of data. That begins a new era, and a
-//! run of the cache serves only one. An older replica reports no era. The cache then sees a confirmed
-//! head below its own, or a different land under its newest number. In each case it restarts.
+//! The replicas forget a land only if their disks and the blob store all go back. The cache then sees a
+//! confirmed head below its own, or a different land under its newest number, and restarts. It also
+//! restarts if the replicas have founded a new trunk, and then serves nothing until it has new keys.
 
 mod feed;
 mod recent_lands;
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use quick_cache::Weighter;
@@ -46,8 +46,6 @@ pub(crate) struct TrunkState {
     /// Signals every event that followers must be told of. Its value counts the heartbeats.
     signal: watch::Sender<u64>,
     revocations: RwLock<Option<Arc<Revocations>>>,
-    /// The era of the first revocations that this run has received. It serves nobody before those.
-    era: OnceLock<u64>,
     /// Set while the replicas refuse this cache's own token, so that it hears of no revocation.
     is_refused: AtomicBool,
     pub(crate) revocation_lease: RevocationLease,
@@ -84,7 +82,6 @@ impl TrunkState {
             is_head_confirmed: AtomicBool::new(false),
             signal: watch::Sender::default(),
             revocations: RwLock::default(),
-            era: OnceLock::new(),
             is_refused: AtomicBool::new(false),
             revocation_lease: RevocationLease::default(),
             history_feeds: FairPool::new(HISTORY_FEEDS_MAX),
@@ -105,20 +102,6 @@ impl TrunkState {
         }
         self.run.cancel();
         Error::unavailable("this cache is starting afresh after a loss of data; try again")
-    }
-
-    /// Restarts the cache if the replicas have reported a later era than this run's.
-    ///
-    /// A comparison of the feed's lands is not enough. It comes after the first confirmed heads, and
-    /// misses the views and checkpoints that the cache has fetched ahead of its feed.
-    fn check_era(&self) -> Result<()> {
-        let in_feed = self.revocations.read().as_ref().map_or(0, |known| known.era());
-        match self.era.get() {
-            Some(own) if *own < in_feed.max(self.replicas.latest_era()) => {
-                Err(self.restart_after_data_loss())
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Applies the next event of the replicas' feed.
@@ -145,7 +128,6 @@ impl TrunkState {
     }
 
     fn revoke(&self, received: &Revocations) {
-        self.era.get_or_init(|| received.era());
         let mut known = self.revocations.write();
         let all = received.merged_with(known.as_deref());
         if known.as_deref() != Some(&all) {
@@ -172,10 +154,8 @@ impl TrunkState {
         });
     }
 
-    /// The server asks for these twice a second, so even an idle cache notices a new era here.
     pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
         let from_log = self.revocations_from_log()?;
-        self.check_era().ok()?;
         self.revocation_lease.current(from_log)
     }
 
@@ -205,7 +185,6 @@ impl TrunkState {
             let known = self.newest();
             let confirmed = self.replicas.confirmed_head().await;
             let confirmed = confirmed.map_err(|error| error.with_seq(self.newest()))?;
-            self.check_era()?;
             if confirmed < known {
                 return Err(self.restart_after_data_loss());
             }

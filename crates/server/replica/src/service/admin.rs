@@ -1,21 +1,20 @@
 //! Administrators' requests.
 
-use trunkline_consensus::{Member, MemberStatus};
+use trunkline_consensus::{DiskPosition, Member, MemberStatus};
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Caller, Error, Grant, MemberInfo, Result, Revocations, Role,
+    AdminReply, AdminRequest, Caller, DiskInfo, Error, Grant, MemberInfo, Result, Role,
 };
 use trunkline_repo::{ReadService, RequestContext};
 use trunkline_state::{Command, Outcome};
 
 use super::informed_nodes::list_uninformed;
 use super::validate::is_one_line;
-use super::{Replica, deployment, eras, log_error, stored_revocations, token_list, unexpected};
+use super::{Replica, deployment, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 
 const NAME_BYTES_MAX: usize = 256;
 /// A token holds its paths, and travels in an HTTP header of limited size.
 const TOKEN_PATH_BYTES_MAX: usize = 8 << 10;
-const COUNT_BITS: u32 = Revocations::COUNT_BITS;
 
 pub(super) async fn admin(
     replica: &Replica,
@@ -25,9 +24,8 @@ pub(super) async fn admin(
     let caller = context.caller();
     check_access(&caller.grant, &request)?;
     check_form(&request)?;
-    // `AcceptDataLoss` runs without a quorum, so it cannot catch up here. Instead, the log checks
-    // the token against the revocations of each replica that it can reach.
-    if request != AdminRequest::AcceptDataLoss {
+    // These two run without a quorum. One only reads, and the other can lose nothing.
+    if !matches!(request, AdminRequest::DescribeDisk | AdminRequest::RewriteRecord) {
         replica.confirm().await?;
         context.token.check_standing(&*replica.known_revocations()?)?;
     }
@@ -61,14 +59,14 @@ pub(super) async fn admin(
             done(replica.log.add_member(Member { name, address }).await)
         }
         AdminRequest::RemoveReplica { name } => done(replica.log.remove_member(&name).await),
-        AdminRequest::AcceptDataLoss => {
-            let stored = stored_revocations::read_missing(replica).await?;
-            let known = replica.state.progress().revocations;
-            context.token.check_standing(&stored.merged_with(Some(&known)))?;
-            let trunk = replica.key.trunk();
-            let claim = |lowest, survivor| eras::claim(&replica.store, trunk, lowest, survivor);
-            done(replica.log.accept_data_loss_in(token_id(caller).encode(), claim).await)
+        AdminRequest::DescribeDisk => {
+            let position = replica.log.disk_position().map_err(log_error)?;
+            let position = position.map(|DiskPosition { generation, last_entry }| {
+                (generation as u64, last_entry.term, last_entry.index)
+            });
+            Ok(AdminReply::Disk(DiskInfo { has_leader: replica.knows_leader(), position }))
         }
+        AdminRequest::RewriteRecord => done(replica.log.rewrite_record().await),
     }
 }
 
@@ -86,26 +84,20 @@ fn member_info(
     MemberInfo { name: member.name, is_voter, lag_entries, silent_ms }
 }
 
-/// Returns a serial that is higher than that of every earlier token. Accepting data loss can rewind
-/// the counter, so the serial includes the era. Fails if the caller's token has been revoked.
+/// Returns a serial that is higher than that of every earlier token. Fails if the caller's token has
+/// been revoked.
 async fn take_serial(replica: &Replica, caller: &Caller) -> Result<u64> {
-    let era = async || replica.log.era().await.map_err(log_error);
-    let before = era().await?;
     match replica.propose(Command::TakeSerial(token_id(caller)).encode()).await? {
-        Outcome::Serial(count) if era().await? == before => Ok(before << COUNT_BITS | count),
-        Outcome::Serial(_) => Err(Error::unavailable("data was given up meanwhile; try again")),
+        Outcome::Serial(count) => Ok(replica.first_serial + offset_of_old_losses(replica) + count),
         other => Err(unexpected(other)),
     }
 }
 
-/// The lowest serial of this era, which no token or revocation takes.
-pub(super) fn first_serial_of(era: u64) -> u64 {
-    era << COUNT_BITS
-}
-
-/// The era in which the token with this serial was created.
-pub(super) fn era_of_serial(serial: u64) -> u64 {
-    serial >> COUNT_BITS
+/// For each loss of data that release 0.1.0 accepted, it added 2^20 to the log's term and 2^40 to all
+/// later serials. A revocation must cover those serials.
+fn offset_of_old_losses(replica: &Replica) -> u64 {
+    let loss_count = replica.log.status().borrow().term >> 20;
+    loss_count << 40
 }
 
 fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {

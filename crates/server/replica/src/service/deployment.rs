@@ -2,7 +2,7 @@
 //!
 //! Two deployments have the same trunk id and signing key, but each has its own revocations. So a
 //! cluster revokes a random name, its mark, and each token that it creates names that mark. As a
-//! revocation, the mark reaches every node, outlives an accepted loss of data, and suits every version.
+//! revocation, the mark reaches every node, and suits every version.
 
 use std::collections::HashSet;
 use std::time::Duration;

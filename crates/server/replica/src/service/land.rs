@@ -15,7 +15,6 @@ use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewC
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week};
 
-use super::bare_base::DoubtfulBase;
 use super::check_batches::{compute_in_batch, may_share_batch};
 use super::contents::{Contents, MOVE_BATCH_BYTES};
 use super::drafts::CHANGE_MEMORY_BYTES;
@@ -43,8 +42,6 @@ struct Candidate {
     proposal: Proposal,
     /// The base's number, and the id of the changeset that the client has for that number.
     known_base: Option<(Seq, ChangesetId)>,
-    /// Set until it has been checked, if the client has sent no id for a base that needs one.
-    doubtful_base: Option<DoubtfulBase>,
     contents: Contents,
     /// Staged contents that must get their permanent keys before the land is proposed.
     to_store: Vec<Object>,
@@ -135,18 +132,13 @@ async fn decide(
     if request.keeps_mode.contains(&true) {
         request = Box::pin(super::kept_modes::apply_to_land(replica, budget, request)).await?;
     }
-    // A submit's base was checked when its draft was saved.
-    let is_bare = request.base_id.is_none() && drafts.is_empty();
-    let LandRequest { base, stack, unchanged, .. } = &request;
-    let doubt = || DoubtfulBase::of(replica, context.caller(), *base, stack, unchanged);
-    let doubtful_base = is_bare.then(doubt).flatten();
     let gate = PolicyGate::new(replica, context, &request, drafts).await?;
     let asserted_rows: usize = request.unchanged.iter().map(|path| path.elements().count()).sum();
     let is_batched = may_share_batch(budget, &request, cost);
     let (own_context, own_gate, base) = (context.clone(), gate.clone(), request.base);
     let first_step = move |replica: &Replica, live: &LiveState| {
         let candidate = validate(&own_context, request, &own_gate, &replica.limits)?;
-        next_step(replica, live, Candidate { doubtful_base, ..candidate })
+        next_step(replica, live, candidate)
     };
     let mut step = match is_batched {
         true => compute_in_batch(replica, context, first_step).await?,
@@ -262,7 +254,7 @@ fn validate(
     let known_base = base_id.filter(|_| base > Seq::ZERO).map(|id| (base, id));
     let proposal = Proposal::new(token_id(caller), base, changesets).map_err(proposal_error)?;
     let proposal = gate.bind_drafts(proposal.with_unchanged(unchanged));
-    Ok(Candidate { proposal, known_base, doubtful_base: None, contents, to_store: Vec::new() })
+    Ok(Candidate { proposal, known_base, contents, to_store: Vec::new() })
 }
 
 fn header(Caller { grant, issuer, .. }: &Caller, draft: &mut NewChangeset) -> Header {
@@ -300,7 +292,6 @@ fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> R
     {
         return Err(Error::lost_base(base));
     }
-    candidate.doubtful_base.take_if(|_| has_base).map_or(Ok(()), |base| base.check(live))?;
     let are_all_found = candidate.contents.find_nearby(replica, live)?;
     if !has_base {
         return Ok(Step::Unresolved(Box::new(candidate)));

@@ -1,12 +1,10 @@
 //! A replica's request handlers. Each kind of request has a file, and this file holds shared code.
 
 mod admin;
-mod bare_base;
 mod check_batches;
 mod contents;
 mod deployment;
 mod drafts;
-mod eras;
 mod feed;
 mod git_files;
 mod git_heads;
@@ -33,7 +31,6 @@ mod views;
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -87,6 +84,8 @@ pub struct ReplicaComponents {
     pub entry_bytes: usize,
     /// Signs tokens.
     pub key: SigningKey,
+    /// How many trunks the state has belonged to before this one.
+    pub earlier_trunk_count: usize,
     /// The Raft log. It must already be running, and applying its commands to `state`.
     pub log: Consensus,
     /// The replicated state, which results from applying the log.
@@ -128,8 +127,8 @@ pub struct ReplicaInner {
     views: views::ViewCache,
     /// A view far from its checkpoint takes much memory, so only one is built at a time.
     far_view_lock: Mutex<()>,
-    /// The log's era when the revocations were last checked against it.
-    last_seen_era: AtomicU64,
+    /// Every lower serial is of a token for an earlier trunk.
+    first_serial: u64,
     pub(crate) revocation_lease: trunkline_repo::RevocationLease,
     /// Ticks whenever a quorum has confirmed that this replica is current.
     pub(crate) heartbeat: watch::Sender<()>,
@@ -159,7 +158,6 @@ impl Replica {
         tasks.spawn(drafts::keep_landing(replica.clone()));
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
-        tasks.spawn(stored_revocations::keep_complete(replica.clone()));
         tasks.spawn(informed_nodes::keep_confirming(replica.clone()));
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
         (replica, tasks)
@@ -174,6 +172,7 @@ impl Replica {
             admission,
             entry_bytes,
             key,
+            earlier_trunk_count,
             log,
             state,
             derived,
@@ -204,7 +203,7 @@ impl Replica {
             check_queues: check_batches::CheckQueues::default(),
             views: views::cache(),
             far_view_lock: Mutex::default(),
-            last_seen_era: AtomicU64::new(0),
+            first_serial: Revocations::first_serial(earlier_trunk_count),
             revocation_lease,
             heartbeat: watch::Sender::new(()),
         }))
@@ -265,11 +264,6 @@ impl Replica {
         self.check_ready()?;
         let confirmed = self.log.read_barrier().await;
         confirmed.map_err(|cause| log_error(cause).with_seq(self.state.info().head))
-    }
-
-    /// How many losses of data have been accepted, as far as this replica knows.
-    fn known_era(&self) -> Result<u64> {
-        self.log.known_era().map_err(log_error)
     }
 
     /// Opens a budget for work that the replica does in a caller's name.
@@ -388,7 +382,7 @@ impl ReadService for Replica {
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
         let is_ready = self.log.status().borrow().role.is_ready();
-        let from_log = stored_revocations::if_complete(self)?;
+        let from_log = self.state.progress().revocations;
         self.revocation_lease.current(from_log).filter(|_| is_ready)
     }
 

@@ -49,7 +49,7 @@ pub(super) async fn list(
     let next = records.last().filter(|_| records.len() == PAGE_TOKENS);
     let mut page = Page { items: Vec::new(), next: next.map(|last| (last.expires, last.serial)) };
     let (caller, revocations) = (&context.caller().grant, replica.state.progress().revocations);
-    for record in records {
+    for record in records.into_iter().filter(|record| record.serial >= replica.first_serial) {
         let info = describe(&record, &revocations)?;
         let issuer = info.issuer.as_ref();
         if caller.is_full_admin() || issuer.is_some_and(|issuer| issuer.name == caller.name) {
@@ -80,6 +80,7 @@ fn describe(record: &TokenRecord, revocations: &Revocations) -> Result<TokenInfo
     let damaged = |_| Error::unavailable("a record of a token is damaged; ask another replica");
     let mut info: TokenInfo = codec::decode(&record.description).map_err(damaged)?;
     info.is_revoked = revocations.voids(&info.grant.name, record.serial)
+        || revocations.predates_old_loss(record.serial)
         || info
             .issuer
             .as_ref()

@@ -35,8 +35,8 @@ use trunkline_derived::LandSource;
 use trunkline_policy::Policies;
 use trunkline_protocol::Revocations;
 use trunkline_state::{
-    Command, DataLoss, EntryHeader, PolicyEdit, QuotaUse, Reply, StateInfo, Table, Tables, TokenId,
-    Writes, check_feature_level, encode_reply, policies_in_force, quota_uses, revocations,
+    EntryHeader, PolicyEdit, QuotaUse, Reply, StateInfo, Table, Tables, Writes,
+    check_feature_level, encode_reply, policies_in_force, quota_uses, revocations,
 };
 
 use backlog_shares::BacklogShares;
@@ -398,16 +398,6 @@ impl Machine for State {
         // `apply` reports an entry whose header cannot be read.
         let stated = EntryHeader::split(entry).map_or(0, |(header, _)| header.memory_bytes);
         entry.len().saturating_add(stated as usize)
-    }
-
-    fn objection(&self, asker: &[u8]) -> Option<String> {
-        let is_good = |it: TokenId| !self.progress().revocations.voids(&it.name, it.serial);
-        (!TokenId::decode(asker).is_ok_and(is_good))
-            .then(|| "the token has been revoked; ask for a new one".into())
-    }
-
-    fn command_after_loss(&self, era: u64, unconfirmed: &[Bytes]) -> Option<Bytes> {
-        Some(Command::FollowLoss(DataLoss::new(era, trunkline_auth::now(), unconfirmed)).encode())
     }
 
     async fn sync(&self) -> io::Result<()> {

@@ -7,7 +7,7 @@ use trunkline_model::{
     VersionNumber, Vote, codec,
 };
 
-use super::{Command, TokenId};
+use super::TokenId;
 
 /// Changes the records of one draft.
 #[derive(Debug, Clone, Encode, Decode)]
@@ -137,10 +137,9 @@ pub struct NewVersion {
     /// The checks that CI should run.
     #[n(4)]
     pub(crate) checks: Vec<String>,
-    /// How many losses of data the proposer knows to have been accepted, if any. A save that has
-    /// it needs [`STRICT_RULES_FEATURE_LEVEL`](super::STRICT_RULES_FEATURE_LEVEL).
+    /// Set only in entries of release 0.1.0: how many losses of data it had accepted.
     #[n(5)]
-    pub(crate) era: Option<u64>,
+    pub era: Option<u64>,
 }
 
 /// A request to land a draft once it needs nothing more.
@@ -161,43 +160,4 @@ pub struct WaitingSubmit {
     /// Tells this request from a later one.
     #[n(4)]
     pub retry_id: RetryId,
-}
-
-/// What the state must know about an accepted loss of data.
-#[derive(Debug, Clone, Copy, Encode, Decode)]
-pub struct DataLoss {
-    /// The log's era from now on.
-    #[n(0)]
-    pub(crate) era: u64,
-    /// The survivor's clock.
-    #[n(1)]
-    pub(crate) time: Timestamp,
-    /// At most this many of the newest versions come from entries that had not committed.
-    #[n(2)]
-    pub(crate) unconfirmed_saves: u64,
-    /// The same for the newest lands. `None` if their count is unknown.
-    #[n(3)]
-    pub(crate) unconfirmed_lands: Option<u64>,
-}
-
-impl DataLoss {
-    /// `unconfirmed` holds the entries that the survivor does not know to have committed.
-    pub fn new(era: u64, time: Timestamp, unconfirmed: &[Bytes]) -> Self {
-        let may_save = |entry: &&Bytes| match Command::decode(entry) {
-            Ok(Command::Draft(command)) => matches!(command.operation, DraftOperation::Save(_)),
-            Ok(Command::FinishDraft(_)) => true,
-            _ => false,
-        };
-        let land_count = |entry: &Bytes| match Command::decode(entry).ok()? {
-            Command::Land { land, .. } => Some(land.stack.len() as u64),
-            Command::FinishLand { .. } => None,
-            _ => Some(0),
-        };
-        DataLoss {
-            unconfirmed_lands: unconfirmed.iter().map(land_count).sum(),
-            era,
-            time,
-            unconfirmed_saves: unconfirmed.iter().filter(may_save).count() as u64,
-        }
-    }
 }

@@ -11,7 +11,7 @@ use trunkline_model::{
     Timestamp, codec,
 };
 
-pub use self::draft::{DataLoss, DraftCommand, DraftOperation, NewVersion, WaitingSubmit};
+pub use self::draft::{DraftCommand, DraftOperation, NewVersion, WaitingSubmit};
 use crate::limits::{DROP_CONTENTS_MEMORY_BYTES, WRITE_OVERHEAD_BYTES};
 use crate::tables::{decode, encode};
 use crate::{BatchNumber, UploadNumber};
@@ -50,9 +50,6 @@ pub const TOKEN_LIST_FEATURE_LEVEL: u32 = 2;
 /// From this level on, the state applies stricter rules to drafts, and numbers their versions so that
 /// no number is used again after a loss of data. Entries from before this level replay as they did.
 pub const STRICT_RULES_FEATURE_LEVEL: u32 = 3;
-
-/// From this level on, the state records which trunk numbers the accepted losses of data have kept.
-pub(crate) const KEPT_NUMBERS_FEATURE_LEVEL: u32 = 4;
 
 /// From this level on, saving a version again in a later week renews it, and makes no new version.
 pub const RENEWAL_FEATURE_LEVEL: u32 = 4;
@@ -266,12 +263,12 @@ pub enum Command {
     /// Repeats an event of a draft from a backup. It is applied directly, and never enters the log.
     #[n(22)]
     RestoreDraftEvent(#[n(0)] Box<crate::DraftHistoryEntry>),
-    /// Ends a restore. It is applied directly, and never enters the log.
+    /// Ends a restore, or the takeover after a loss of data. It is applied directly, and never enters the log.
     #[n(23)]
     FinishRestore,
-    /// Follows the survivor's entries when a loss of data is accepted. It is never proposed.
+    /// Only release 0.1.0 wrote this, when it accepted a loss of data.
     #[n(24)]
-    FollowLoss(#[n(0)] DataLoss),
+    FollowLoss(#[n(0)] crate::DataLoss),
     /// Adds a token to the list, and removes a few tokens that had expired when it was created. The
     /// list grants nothing. A duplicate writes the same row again.
     #[n(30)]

@@ -5,7 +5,7 @@ use trunkline_model::{DraftChange, DraftVersion, VersionNumber, codec};
 use crate::history::paginate;
 use crate::{
     Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, LASTING_REFUSALS_FEATURE_LEVEL,
-    LandEntries, NewVersion, RENEWAL_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, staging,
+    LandEntries, NewVersion, RENEWAL_FEATURE_LEVEL, staging,
 };
 
 impl NewVersion {
@@ -21,19 +21,11 @@ impl NewVersion {
         let (pages, page_ends) = paginate(changes, sizes, |it| &it.change.path);
         NewVersion { previous, version, pages, page_ends, checks, era: None }
     }
-
-    /// Notes the log's era. The first save of a new era skips the numbers that may have been lost.
-    #[must_use]
-    pub fn in_era(self, era: u64) -> Self {
-        NewVersion { era: (era > 0).then_some(era), ..self }
-    }
 }
 
 impl DraftCommand {
-    /// An older replica would not skip the lost numbers, so a save after a loss must wait for it.
     pub(crate) fn feature_level(&self) -> u32 {
         match &self.operation {
-            DraftOperation::Save(new) if new.era.is_some() => STRICT_RULES_FEATURE_LEVEL,
             DraftOperation::Renew { .. } => RENEWAL_FEATURE_LEVEL,
             DraftOperation::Refuse => LASTING_REFUSALS_FEATURE_LEVEL,
             _ => DRAFTS_FEATURE_LEVEL,

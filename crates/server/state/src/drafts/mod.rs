@@ -8,15 +8,16 @@
 //! Every row is in [`Table::History`](crate::Table::History), under [`DRAFT_KEY_PREFIX`].
 
 mod apply;
+mod earlier_losses;
 mod entries;
 mod numbering;
-mod renumbering;
 mod room;
 mod rows;
 
 pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed, restore};
+pub(crate) use earlier_losses::follow_loss;
+pub use earlier_losses::{DataLoss, KeptNumbers};
 pub(crate) use numbering::skip_at_next_save;
-pub(crate) use renumbering::follow_loss;
 pub use room::DraftRoom;
 pub use rows::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version, records_after,

@@ -223,12 +223,13 @@ fn a_flood_of_comments_keeps_neither_an_author_from_saving_nor_an_owner_from_blo
     act(&mut trunk, "olga", "2", review(Some(Vote::Withdraw), 0, true)).unwrap();
 }
 
-/// Saves the draft's next version as a proposer that knows of `era`, and returns its number.
+/// Saves the draft's next version as release 0.1.0 did after `era` losses of data, and returns its number.
 fn save_in_era(trunk: &mut Trunk, era: u64, time: Timestamp) -> Result<u64, Refusal> {
     let newest = DraftRecord::read(&trunk.0, &id()).unwrap().map(|it| it.newest().0);
-    let DraftOperation::Save(new) = save(newest) else { unreachable!() };
+    let DraftOperation::Save(mut new) = save(newest) else { unreachable!() };
+    new.era = (era > 0).then_some(era);
     let (operation, retry_id) =
-        (DraftOperation::Save(Box::new(new.in_era(era))), RetryId::of(format!("after {newest:?}")));
+        (DraftOperation::Save(new), RetryId::of(format!("after {newest:?}")));
     let (token, actor) = (Some(token(0)), actor("ada"));
     let command = DraftCommand { token, actor, time, id: id(), retry_id, operation };
     trunk.apply(command.into_entries(ENTRY_BYTES).verdict)?;
@@ -236,16 +237,12 @@ fn save_in_era(trunk: &mut Trunk, era: u64, time: Timestamp) -> Result<u64, Refu
 }
 
 #[test]
-fn the_first_save_of_an_era_waits_for_the_feature_level_and_then_skips_ahead() {
+fn the_first_save_of_an_era_skips_ahead() {
     let mut trunk = raised();
-    assert_eq!(
-        [0, 1, 0].map(|era| save_in_era(&mut trunk, era, Timestamp(0))),
-        [Ok(1), Err(Refusal::FeatureNotEnabled(STRICT_RULES_FEATURE_LEVEL)), Ok(2)]
-    );
     trunk.command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL)).unwrap();
     assert_eq!(
         [0, 1, 1, 0, 1, 2].map(|era| save_in_era(&mut trunk, era, Timestamp(0)).unwrap()),
-        [3, 1_000_000_004, 1_000_000_005, 1_000_000_006, 1_000_000_007, 2_000_000_008]
+        [1, 1_000_000_002, 1_000_000_003, 1_000_000_004, 1_000_000_005, 2_000_000_006]
     );
 }
 
@@ -272,6 +269,11 @@ fn entry_about(draft: &str, retry_id: &str, operation: DraftOperation) -> Bytes 
     command.into_entries(ENTRY_BYTES).verdict
 }
 
+/// The entry that release 0.1.0 wrote.
+fn first_loss(time: Timestamp, unconfirmed_saves: u64) -> DataLoss {
+    DataLoss { era: 1, time, unconfirmed_saves, unconfirmed_lands: Some(0) }
+}
+
 #[test]
 fn a_loss_renumbers_the_versions_that_nothing_shows_to_have_committed() {
     const SKIP: u64 = 1_800_000_000_000;
@@ -280,17 +282,17 @@ fn a_loss_renumbers_the_versions_that_nothing_shows_to_have_committed() {
     let mut vote = review(Some(Vote::Approve), 0, true);
     let DraftOperation::Review { version, .. } = &mut vote else { unreachable!() };
     *version = VersionNumber(3);
-    for (last_entry, expected) in [
-        (Command::Noop.encode(), [1, SKIP, SKIP + 1, SKIP + 2]),
-        (entry_about("3", "end", DraftOperation::Abandon), [1, SKIP, SKIP + 1, SKIP + 2]),
-        (entry_about("3", "vote", vote), [1, 2, 3, SKIP]),
-        (entry_about("2", "second", save(Some(2))), [1, SKIP + 2, SKIP, SKIP + 1]),
+    for (last_entry, unconfirmed_saves, expected) in [
+        (Command::Noop.encode(), 3, [1, SKIP, SKIP + 1, SKIP + 2]),
+        (entry_about("3", "end", DraftOperation::Abandon), 3, [1, SKIP, SKIP + 1, SKIP + 2]),
+        (entry_about("3", "vote", vote), 3, [1, 2, 3, SKIP]),
+        (entry_about("2", "second", save(Some(2))), 4, [1, SKIP + 2, SKIP, SKIP + 1]),
     ] {
         let mut trunk = raised();
         trunk.command(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL)).unwrap();
         let log = [&saves[..], &[last_entry]].concat();
         log.iter().for_each(|entry| assert!(trunk.apply(entry.clone()).is_ok()));
-        let loss = DataLoss::new(1, Timestamp(SKIP as i64 / 1000), &log[1..]);
+        let loss = first_loss(Timestamp(SKIP as i64 / 1000), unconfirmed_saves);
         trunk.command(Command::FollowLoss(loss)).unwrap();
 
         for (draft, number) in (1..).zip(expected.map(VersionNumber)) {
@@ -316,7 +318,7 @@ fn a_loss_renumbers_the_versions_that_nothing_shows_to_have_committed() {
 #[test]
 fn a_save_that_was_proposed_before_a_loss_and_is_applied_after_it_skips_ahead() {
     let mut trunk = strict_with_draft();
-    trunk.command(Command::FollowLoss(DataLoss::new(1, Timestamp(0), &[]))).unwrap();
+    trunk.command(Command::FollowLoss(first_loss(Timestamp(0), 0))).unwrap();
     assert_eq!(save_in_era(&mut trunk, 0, Timestamp(0)), Ok(1_000_000_002));
 }
 

@@ -135,11 +135,12 @@ pub(super) async fn events(
     let Some(from) = from.map(|from| from.max(1)) else {
         replica.confirm().await?;
         let info = replica.state.info();
-        let none = no_events(replica, context, info.last_draft_event() + 1).await?;
+        let has_lost_data =
+            replica.state.progress().revocations.first_serial_after_old_losses() > 0;
         return Ok(DraftEvents {
             week: Some(info.week()),
-            was_restored: info.was_restored,
-            ..none
+            was_restored: info.was_restored.or(has_lost_data.then_some(true)),
+            ..no_events(info.last_draft_event() + 1)
         });
     };
     let Ok(info) =
@@ -148,9 +149,9 @@ pub(super) async fn events(
     else {
         // A replica that is cut off must fail, so that its follower moves to another.
         replica.confirm().await?;
-        return no_events(replica, context, from).await;
+        return Ok(no_events(from));
     };
-    let read = move |replica: &Replica, live: &LiveState| {
+    let read = move |_: &Replica, live: &LiveState| {
         let (mut events, mut bytes) = (Vec::new(), 0);
         for number in from..=info.last_draft_event().min(from + EVENTS_AT_ONCE - 1) {
             let event = read_draft_event(live, number).map_err(disk_error)?;
@@ -160,41 +161,12 @@ pub(super) async fn events(
                 break;
             }
         }
-        // The era is read last, so that no event in the answer is from a later one.
-        let (era, next) = (replica.known_era()?, from + events.len() as u64);
-        let previous = (era > 0 && from > 1).then(|| read_draft_event(live, from - 1));
-        let previous_time = previous.transpose().map_err(disk_error)?.map(|event| event.time);
-        Ok(DraftEvents {
-            events,
-            next,
-            week: None,
-            era: Some(era),
-            previous_time,
-            was_restored: None,
-        })
+        Ok(DraftEvents { next: from + events.len() as u64, events, week: None, was_restored: None })
     };
     replica.compute(&context.budget, read).await
 }
 
 /// The answer to a reader who has come to the end of the feed, and will go on at `next`.
-async fn no_events(
-    replica: &Replica,
-    context: &RequestContext,
-    next: EventNumber,
-) -> Result<DraftEvents> {
-    let (era, mut previous_time) = (replica.known_era()?, None);
-    if era > 0 && (1..=replica.state.info().last_draft_event()).contains(&(next - 1)) {
-        let read = move |_: &Replica, live: &LiveState| {
-            read_draft_event(live, next - 1).map_err(disk_error)
-        };
-        previous_time = Some(replica.compute(&context.budget, read).await?.time);
-    }
-    Ok(DraftEvents {
-        events: Vec::new(),
-        next,
-        week: None,
-        era: Some(era),
-        previous_time,
-        was_restored: None,
-    })
+fn no_events(next: EventNumber) -> DraftEvents {
+    DraftEvents { events: Vec::new(), next, week: None, was_restored: None }
 }

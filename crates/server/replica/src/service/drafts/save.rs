@@ -11,8 +11,8 @@ use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal,
-    STRICT_RULES_FEATURE_LEVEL, Week, find_change, version_landed_as,
+    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Week,
+    find_change, version_landed_as,
 };
 
 use super::base_tree::{files_replaced, with_changes};
@@ -22,7 +22,6 @@ use super::{
     ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, expired, keeps_changing,
     read_existing_version, record,
 };
-use crate::service::bare_base::DoubtfulBase;
 use crate::service::policy_gate::{read_edits, touched_file};
 use crate::service::validate::validate_stack;
 use crate::service::{Replica, disk_error, git_files, kept_modes, staging, views};
@@ -81,11 +80,6 @@ pub(super) async fn save(
             }
             _ if base > head => return Err(refusal_error(Refusal::UnknownBase { base, head })),
             _ => {}
-        }
-        // A version's number is never used twice, so a parent vouches for the base.
-        if base_id.is_none() && parent.is_none() {
-            let doubtful = DoubtfulBase::of(replica, own_context.caller(), base, &stack, &[]);
-            doubtful.map_or(Ok(()), |base| base.check(live))?;
         }
         let beneath = Beneath::load(replica, live, &own_context.budget, base, parent, &stack)?;
         let unnamed = if spares_other_saves { Replaces::OwnSave } else { Replaces::Anything };
@@ -462,12 +456,7 @@ impl Unsaved<'_> {
             Ok(NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks))
         };
         let new = replica.compute(&context.budget, prepare).await?;
-        let era = replica.known_era()?;
-        // The log would refuse the save too, but only after its fragments have been staged.
-        if era > 0 {
-            replica.reach_feature_level(STRICT_RULES_FEATURE_LEVEL).await?;
-        }
-        let operation = DraftOperation::Save(Box::new(new.in_era(era)));
+        let operation = DraftOperation::Save(Box::new(new));
         match record(replica, context, id, retry_id, operation).await? {
             Ok(receipt) => Ok(Some(receipt.version)),
             Err(Refusal::DraftChanged) => Ok(None),

@@ -23,7 +23,7 @@ pub(in crate::service) struct VoidedSearch(Mutex<Option<SearchedRange>>);
 /// The drafts up to `through` hold nothing void. Without `through`, no draft does.
 #[derive(Clone)]
 struct SearchedRange {
-    era_and_revocations: (u64, u64),
+    revocations_version: u64,
     through: Option<ChangeId>,
 }
 
@@ -33,10 +33,9 @@ pub(super) async fn page(
     after: Option<ChangeId>,
 ) -> Result<VoidedEvents> {
     let revocations_version = replica.state.info().revocations_version;
-    let era_and_revocations = (replica.known_era()?, revocations_version);
     let known = replica.voided_search.0.lock().clone();
     let (after, continues_range) =
-        match known.filter(|it| it.era_and_revocations == era_and_revocations) {
+        match known.filter(|range| range.revocations_version == revocations_version) {
             Some(SearchedRange { through: None, .. }) => {
                 return Ok(VoidedEvents { revocations_version, ..Default::default() });
             }
@@ -47,7 +46,7 @@ pub(super) async fn page(
         };
     let page = search(replica, context, after, revocations_version).await?;
     if continues_range && page.events.is_empty() {
-        let range = SearchedRange { era_and_revocations, through: page.next.clone() };
+        let range = SearchedRange { revocations_version, through: page.next.clone() };
         *replica.voided_search.0.lock() = Some(range);
     }
     Ok(page)

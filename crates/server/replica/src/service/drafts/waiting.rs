@@ -168,6 +168,10 @@ async fn try_to_land(
         let budget = replica.admit(&token.caller, Workload::Upload)?;
         let (_cancel_on_drop, context) =
             (budget.cancel_on_drop(), RequestContext { token, budget });
+        if waiting.token.serial < replica.first_serial {
+            let reason = "the submit is from before a loss of data; submit again with a new token";
+            return Err(protocol::Error::unauthenticated(reason));
+        }
         context.token.check_expiry(trunkline_auth::now())?;
         context.token.check_revocation(&replica.state.progress().revocations)?;
         attempt(replica, &context, &target, true).await

@@ -1,16 +1,15 @@
-//! Gives new numbers to the versions whose old numbers may name other files since a loss of data.
+//! Replays the log entry with which release 0.1.0 followed an accepted loss of data.
 //!
-//! The survivor's log may end in saves that never committed. The lost replicas may have given their
-//! numbers to other files, and reviewers and CI may still name those. The survivor cannot tell such a
-//! save from one that was acknowledged, so it keeps the version and retires the number.
+//! Nothing writes that entry any more. But a log of that release may hold one, and every replica must
+//! still arrive at the same digest. This file can go once no such log can be opened.
 //!
-//! A proposer sees only committed versions. So if a command has named a version, that version and all
-//! earlier ones had committed, and keep their numbers. A version that moves therefore has no votes, no
-//! results, no child and no successor.
+//! The entry recorded which trunk numbers had been kept, and gave new numbers to the newest versions
+//! of drafts, whose saves may not have committed.
 
 use std::io;
 
-use trunkline_model::{DraftEvent, DraftEventKind, Revision, VersionNumber};
+use minicbor::{Decode, Encode};
+use trunkline_model::{DraftEvent, DraftEventKind, Revision, Seq, Timestamp, VersionNumber};
 
 use super::DraftRecord;
 use super::numbering::{next_version, skip_at_next_save};
@@ -20,9 +19,51 @@ use super::rows::{
 };
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
-use crate::{DataLoss, Table, Tables};
+use crate::{StateInfo, Table, Tables};
+
+/// The feature level from which the entry records the kept numbers.
+const KEPT_NUMBERS_FEATURE_LEVEL: u32 = 4;
+
+/// What release 0.1.0 wrote into the log about an accepted loss of data.
+#[derive(Debug, Clone, Copy, Encode, Decode)]
+pub struct DataLoss {
+    /// How many losses had been accepted, with this one.
+    #[n(0)]
+    pub era: u64,
+    /// The survivor's clock.
+    #[n(1)]
+    pub time: Timestamp,
+    /// At most this many of the newest versions come from entries that had not committed.
+    #[n(2)]
+    pub unconfirmed_saves: u64,
+    /// The same for the newest lands, if it was known.
+    #[n(3)]
+    pub unconfirmed_lands: Option<u64>,
+}
+
+/// The trunk numbers that such losses had not given to other lands. Only the digest depends on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct KeptNumbers {
+    #[n(0)]
+    era: u64,
+    #[n(1)]
+    through: Seq,
+}
+
+fn kept_numbers(info: &StateInfo, loss: DataLoss) -> KeptNumbers {
+    let kept_before = match info.kept_numbers {
+        _ if loss.era <= 1 => Seq(u64::MAX),
+        Some(kept) if kept.era == loss.era - 1 => kept.through,
+        _ => Seq::ZERO,
+    };
+    let committed = loss.unconfirmed_lands.map_or(0, |count| info.head.0.saturating_sub(count));
+    KeptNumbers { era: loss.era, through: Seq(committed).min(kept_before) }
+}
 
 pub(crate) fn follow_loss(state: &mut Transaction<'_>, loss: DataLoss) -> io::Result<()> {
+    if state.info.feature_level >= KEPT_NUMBERS_FEATURE_LEVEL {
+        state.info.kept_numbers = Some(kept_numbers(&state.info, loss));
+    }
     // Even a save that was proposed before the loss must skip, if it enters the log only now.
     skip_at_next_save(&mut state.info);
     for save in doubtful_saves(state, loss.unconfirmed_saves)?.iter().rev() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A cluster is restored from a backup that is older than a working copy's base. `pull --reattach` must carry its commit over."""
+"""A cluster is restored from a backup that is older than a mount's base. `pull --reattach` must carry its commit over."""
 from wc_lib import *
 
 
@@ -8,9 +8,10 @@ def main(tmp):
     cluster.land({"a": "old\n"})
     cluster.cli("backup", tmp / "safe")
     cluster.land({"b": "lost\n"})
-    work = Copy(cluster, "work")
+    work = Copy(cluster, "work", "mount")
     work.write({"mine": "a day of work\n"})
     work("commit", "-m", "Mine")
+    cluster.cli("daemon", "stop")
     cluster.cli("down", "--dir", cluster.dir)
     shutil.rmtree(cluster.dir)
     cluster.cli("restore", tmp / "safe", "--dir", cluster.dir)

@@ -1,0 +1,118 @@
+//! `cluster accept-data-loss` and `cluster rewrite-record`, as an operator sees them.
+
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Running, wait_until};
+use crate::operations::wait_for_voters;
+
+const ACCEPT: &str = "cluster accept-data-loss --dir cluster";
+
+fn trunk_id(cluster: &Cluster) -> String {
+    cluster.run("cluster status --json").json()["trunk"].to_string()
+}
+
+#[test]
+fn a_loss_founds_a_new_trunk_that_caches_and_returning_replicas_follow() {
+    let mut cluster = Cluster::start();
+    let (old_trunk, old_token) = (trunk_id(&cluster), cluster.manifest().token);
+    assert_eq!(cluster.run(&format!("{ACCEPT} --yes")).code(), 1, "there is a leader");
+    cluster.run("token create --name listed --role read").ok();
+    cluster.stop_the_survivor_at(cluster.land("Kept", &[("a", "kept")]));
+    cluster.run("token create --name unlisted --role read").ok();
+    cluster.land("Lost", &[("a", "lost")]);
+    cluster.run("checkout before").ok();
+    let text = |cluster: &Cluster, node| cluster.get(node, "/v1/file/2/a").body;
+    for cache in ["cache-1", "cache-2"] {
+        wait_until("the cache has the land", || text(&cluster, cache) == b"lost");
+    }
+    cluster.lose_all_but_the_survivor();
+
+    assert_ne!(trunk_id(&cluster), old_trunk);
+    let refusal = cluster.run(&format!("head --json --token {old_token}")).error_json(1);
+    assert_eq!(refusal["error"], "wrong_trunk");
+    let listed = cluster.run("token list --json").ok();
+    assert!(!listed.contains("\"listed\"") && !listed.contains("\"unlisted\""), "{listed}");
+    assert_eq!(cluster.shell("trunkline checkout after >&2; cat after/a").ok(), "kept");
+    assert_eq!(cluster.land("New", &[("a", "new")]), 2);
+
+    cluster.restart();
+    wait_for_voters(&cluster, &["replica-1", "replica-2", "replica-3"]);
+    for node in ["cache-1", "cache-2", "replica-2", "replica-3"] {
+        wait_until("the node serves the new land", || {
+            let text = text(&cluster, node);
+            assert_ne!(text, b"lost");
+            text == b"new"
+        });
+    }
+    cluster.stop("replica-1", Signal::KILL);
+    assert_eq!(cluster.land("Without the survivor", &[]), 3);
+}
+
+#[test]
+fn the_best_disk_is_chosen_and_nothing_changes_without_a_confirmation() {
+    let mut cluster = Cluster::with("--caches 0 --git-gateways 0");
+    cluster.land("First", &[("a", "1")]);
+    cluster.stop("replica-3", Signal::TERM);
+    cluster.land("Second", &[("a", "2")]);
+    ["replica-1", "replica-2"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let _running = ["replica-1", "replica-3"].map(|name| cluster.start_alone(name));
+    let key = cluster.read("cluster/keys/signing.key");
+    let plan = cluster.run(ACCEPT);
+    assert!(plan.code() == 2 && plan.to_string().contains("continue from replica-1"), "{plan}");
+    assert!(plan.to_string().contains("replica-2 does not answer"), "{plan}");
+    assert_eq!(cluster.read("cluster/keys/signing.key"), key);
+    cluster.accept_data_loss();
+    assert_eq!(cluster.run("cat a").ok(), "2");
+}
+
+#[test]
+fn names_that_were_revoked_work_on_the_new_trunk_and_can_be_revoked_again() {
+    let mut cluster = Cluster::with("--caches 1 --git-gateways 0");
+    cluster.stop_the_survivor_at(cluster.land("Kept", &[]));
+    for name in ["cache:cache-1", "admin"] {
+        let url = cluster.node("replica-2").url;
+        cluster.run(&format!("token revoke {name} --url {url}")).ok();
+    }
+    cluster.lose_all_but_the_survivor();
+    let boss = cluster.run("token create --name boss --role admin").ok();
+    cluster.run(&format!("token revoke admin --token {boss}")).ok();
+    wait_until("the folder's token is void", || cluster.run("head").code() == 1);
+}
+
+/// The command has recorded its decision, and is killed before it has written any key.
+#[test]
+fn up_finishes_an_interrupted_run_and_a_replica_with_old_keys_stays_out() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --git-gateways 0");
+    cluster.land("Kept", &[("a", "kept")]);
+    let (old_trunk, old_token) = (trunk_id(&cluster), cluster.manifest().token);
+    cluster.shell("trunkline down --dir cluster; cp -a cluster/replica-1 cluster/returning").ok();
+    let decision = format!("earlier_trunks = [{old_trunk}]\nsurvivor = 'replica-1'\n");
+    cluster.write("cluster/keys/succession.toml", decision);
+    let cluster = cluster.start_again("");
+    assert_ne!(trunk_id(&cluster), old_trunk);
+    assert_eq!(cluster.run("cat a").ok(), "kept");
+
+    cluster.run("down --dir cluster").ok();
+    let serve = ["serve", "replica", "--config", "cluster/returning/node.toml"];
+    let program = &cluster.node("replica-1").command[0];
+    let _returning = Running::start(cluster.command(program).args(serve));
+    wait_until("it asks for its new folder", || {
+        let url = cluster.node("replica-1").url;
+        let status = cluster.run(&format!("cluster status --url {url} --token {old_token}"));
+        status.to_string().contains("has ended this trunk")
+    });
+}
+
+#[test]
+fn a_lost_record_is_rewritten_without_a_new_trunk() {
+    let cluster = Cluster::with("--caches 0 --git-gateways 0");
+    cluster.land("First", &[("a", "1")]);
+    cluster.shell("trunkline down --dir cluster; rm -r cluster/blobs/positions").ok();
+    let _two = ["replica-1", "replica-2"].map(|name| cluster.start_alone(name));
+    let refusal = cluster.run("cluster rewrite-record");
+    assert!(refusal.to_string().contains("replica-3 does not answer"), "{refusal}");
+    let _third = cluster.start_alone("replica-3");
+    wait_until("all answer", || cluster.run("cluster rewrite-record").code() == 0);
+    wait_until("there is a leader", || cluster.run("head").code() == 0);
+    assert_eq!(cluster.land("Second", &[("a", "2")]), 2);
+}

@@ -1,0 +1,75 @@
+//! What the survivor of an accepted loss of data does to found the new trunk.
+//!
+//! The log's module `succession` runs this. The new trunk has a new signing key, so no earlier token
+//! works on it. But the votes of earlier tokens stay in the state, and a revocation that only the lost
+//! replicas held must still void them. So the state takes in the blob store's copies first.
+
+use std::{fmt, io};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+use trunkline_consensus::{Member, Position, Takeover, Witness};
+use trunkline_model::TrunkId;
+use trunkline_state::{Command, STRICT_RULES_FEATURE_LEVEL};
+use trunkline_store::{BlobStore, StoredRevocations};
+
+use crate::{State, StoreWitness};
+
+/// Closes the earlier trunks in the blob store, and prepares their state for the new trunk.
+#[derive(Clone)]
+pub struct TrunkTakeover {
+    earlier_trunks: Vec<TrunkId>,
+    members: Vec<Member>,
+    state: State,
+    store: BlobStore,
+    runtime: Handle,
+}
+
+impl TrunkTakeover {
+    /// Its requests run on the current runtime, so that the store's connections stay off the log's.
+    pub fn new(
+        earlier_trunks: Vec<TrunkId>,
+        members: Vec<Member>,
+        state: State,
+        store: BlobStore,
+    ) -> Self {
+        TrunkTakeover { earlier_trunks, members, state, store, runtime: Handle::current() }
+    }
+
+    async fn close(self) -> io::Result<Vec<Bytes>> {
+        let (known, mut commands) = (self.state.progress().revocations, Vec::new());
+        for trunk in self.earlier_trunks {
+            // A replica that returns with the old keys then starts no more. A node that runs with them
+            // gets no more news of revocations, and stops serving when its lease ends.
+            StoreWitness::new(self.store.clone(), trunk).add_commit(Position::CLOSED).await?;
+            let copies = StoredRevocations::new(self.store.clone(), trunk);
+            let missing = copies.close(&known).await.map_err(io::Error::other)?.0;
+            commands.extend(
+                missing.into_iter().map(|(name, through)| Command::Revoke { name, through }),
+            );
+        }
+        // Numbers of lands and versions may have been lost, exactly as if a backup had been restored.
+        commands.push(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL));
+        commands.push(Command::FinishRestore);
+        Ok(commands.into_iter().map(|command| command.encode()).collect())
+    }
+}
+
+#[async_trait]
+impl Takeover for TrunkTakeover {
+    fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    async fn close_earlier_clusters(&self) -> io::Result<Vec<Bytes>> {
+        AbortOnDropHandle::new(self.runtime.spawn(self.clone().close())).await?
+    }
+}
+
+impl fmt::Debug for TrunkTakeover {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("TrunkTakeover").field(&self.earlier_trunks).finish()
+    }
+}
