@@ -100,7 +100,7 @@ fn edit_commit_and_land_a_stack() {
     $ cat other
     other
     $ trunkline land --json
-    {"seq":4}
+    {"already_landed":true,"seq":4}
     $ trunkline log
     4  <date>  admin  Tidy
     3  <date>  admin  Count to four
@@ -148,7 +148,7 @@ fn amend_drop_and_revert() {
     Amended <id> First, better (2 files).
     $ echo 5 >> src/main.c; rm -r src/util; echo junk > junk; echo built > kept.o
     $ trunkline revert src/main.c
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
     $ tail -1 src/main.c
     4
     $ trunkline drop
@@ -169,7 +169,7 @@ fn amend_drop_and_revert() {
     For more information, try '--help'.
     [exit 2]
     $ trunkline revert --all
-    Reverted 4 files.
+    Reverted 4 files. Your versions are kept in .trunkline/reverted/2.
     $ trunkline status
     Based on trunk 1.
     Nothing to commit.
@@ -361,7 +361,7 @@ fn a_checkout_is_widened_and_narrowed() {
     Hint: land them, or undo them with `trunkline revert`
     [exit 1]
     $ trunkline revert docs; trunkline paths remove docs; ls
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
     src/util
     src
     $ trunkline paths remove src/util/list.c
@@ -381,7 +381,7 @@ fn a_checkout_is_widened_and_narrowed() {
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline revert src/main.c; trunkline land
-    Reverted 1 file.
+    Reverted 1 file. Your versions are kept in .trunkline/reverted/2.
     warning: a pulled `.gitignore` now hides these new files:
       src/util/list.tmp
     `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule
