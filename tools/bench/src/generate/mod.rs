@@ -19,6 +19,7 @@ pub(crate) use self::distributions::file_size;
 pub use self::history::History;
 pub use self::layout::{File, Layout};
 pub use self::repo::{Commits, create_repo, write_repo};
+pub(crate) use self::workloads::QUIET_MS;
 pub use self::workloads::{Name, Options, Workload};
 use crate::trace::Trace;
 

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use super::lands::{Fresh, trigger};
 use super::selections::{Kind, Selector, mix};
-use super::workloads::{Name, Workload};
+use super::workloads::{Name, QUIET_MS, Workload};
 use super::{Burst, BurstKind, History, Layout};
 use crate::random::Random;
 use crate::trace::{Job, Land, Trace};
@@ -116,7 +116,8 @@ impl Drawer<'_> {
     fn background(&self) -> Vec<Slot> {
         let (workload, fleet) = (self.workload, &self.workload.fleet);
         let mut random = Random::stream(self.seed, "background", 0);
-        let arrivals = workload.arrivals_ms(fleet.background_per_s, &mut random);
+        let mut arrivals = workload.arrivals_ms(fleet.background_per_s, &mut random);
+        arrivals.retain(|&at_ms| at_ms >= fleet.warm_up_ms() + QUIET_MS);
         let (jobs, day) = (self.mix(arrivals.len(), &mut random), History::last_day(self.layout));
         let slot = |(at_ms, (kind, size))| {
             let host = random.below(fleet.machines);

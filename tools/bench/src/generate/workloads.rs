@@ -14,6 +14,9 @@ const FAR_REGION: usize = 1;
 const BURST_JOBS_FOR_EACH_MACHINE: usize = 10;
 const BACKGROUND_PER_S_FOR_EACH_MACHINE: f64 = 0.29;
 
+/// At the real size, only lands run for this long, which shows what they alone cost a regional cache.
+pub const QUIET_MS: u64 = 8_000;
+
 /// A named workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Name {
@@ -534,7 +537,7 @@ impl Workload {
 
     /// When a burst of the real size starts. Before the first, new machines have time to prewarm.
     pub(super) fn burst_start_ms(&self, burst: usize) -> u64 {
-        let first_ms = if self.name == Name::Halyard { 12_000 } else { 3_000 };
+        let first_ms = QUIET_MS + if self.name == Name::Halyard { 10_000 } else { 0 };
         self.fleet.warm_up_ms() + first_ms + burst as u64 * self.fleet.spacing_ms
     }
 

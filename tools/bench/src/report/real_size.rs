@@ -11,7 +11,8 @@ use super::timings::{TimedJob, Timings};
 use super::{ratio, rounded};
 use crate::check::{Demand, Warmth};
 use crate::cluster::{names, total};
-use crate::record::JobRead;
+use crate::generate::QUIET_MS;
+use crate::record::{JobRead, Usage};
 
 /// What the scored jobs of a real-size workload took and cost.
 #[derive(Serialize)]
@@ -55,6 +56,8 @@ struct Transfers {
     /// What the regional caches sent on the wire, without `ahead_mb`.
     regional_mb: Option<f64>,
     regional_cpu_s: Option<f64>,
+    /// The same without what the lands cost. A fleet's lands are spread over far more jobs.
+    regional_cpu_net_s: Option<f64>,
     /// The contents that node caches fetched from anywhere, without `ahead_mb`.
     fetched_mb: Option<f64>,
     /// The distinct contents that no earlier job had read on the machine.
@@ -115,6 +118,7 @@ impl RealSize {
                 counter("wire", names::SENT_BYTES, &[]).map(|sent| sent - ahead),
             ),
             regional_cpu_s: per_job(counter("cache", names::CPU, &[])),
+            regional_cpu_net_s: per_job(cache_cpu_beyond_lands_s(timings)),
             fetched_mb: mb_per_job(fetched),
             lacked_mb: mb_per_job(Some(lacked)),
             fetched_over_lacked: ratio(fetched, lacked),
@@ -173,6 +177,27 @@ impl Group {
     }
 }
 
+/// The CPU time of the regional caches beyond their rate in the quiet start, when only lands ran.
+/// The lands end before the slowest jobs do, so that rate is not charged to the seconds after them.
+fn cache_cpu_beyond_lands_s(timings: &Timings) -> Option<f64> {
+    let lands_end_us = timings.clock_us(timings.run.trace.lands.last()?.at_ms);
+    let quiet_end_us = timings.clock_us(timings.run.records[0].warm_up_ms + QUIET_MS);
+    let usage = timings.run.records.iter().flat_map(|record| &record.usage);
+    let of_cache = |cache: &Usage| {
+        let used_until = |end_us: u64| {
+            let periods = cache.samples.windows(2).filter(|pair| pair[1].at_us <= end_us);
+            periods.fold((0.0, 0.0), |(cpu_s, seconds), pair| {
+                let period_s = (pair[1].at_us - pair[0].at_us) as f64 / 1e6;
+                (cpu_s + pair[1].cores * period_s, seconds + period_s)
+            })
+        };
+        let (quiet_cpu_s, quiet_s) = used_until(quiet_end_us);
+        let lands_s = used_until(lands_end_us).1;
+        (quiet_s > 0.0).then(|| used_until(u64::MAX).0 - quiet_cpu_s / quiet_s * lands_s)
+    };
+    usage.filter(|usage| usage.role == "cache").map(of_cache).sum()
+}
+
 /// ` key=value` for each figure that is known.
 fn figures(figures: &[(&str, Option<f64>)]) -> String {
     figures.iter().filter_map(|(key, value)| Some(format!(" {key}={}", (*value)?))).collect()
@@ -209,6 +234,7 @@ impl Display for RealSize {
         let transfers = [
             ("regional_mb", per_job.regional_mb),
             ("regional_cpu_s", per_job.regional_cpu_s),
+            ("net_cpu_s", per_job.regional_cpu_net_s),
             ("fetched_mb", per_job.fetched_mb),
             ("lacked_mb", per_job.lacked_mb),
             ("ratio", per_job.fetched_over_lacked),
