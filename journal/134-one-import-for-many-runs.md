@@ -29,3 +29,6 @@ The cost is that the servers' files lie in an overlay. That slows the opening of
 
 Five warm node caches need up to 40 GB. Putting them in a tmpfs looked free, but release 0.1.0 cannot mount an overlay from there, and `auto` writes plain files without a word.
 The first measurements were of the wrong method. The summary now names the method, and `--machines-in-memory` puts ext4 on a loop device.
+
+The regional cache first got 15 GB of memory for a head of 9 GB. But it stops warming when the files' uncompressed sizes reach that limit, and still reports that it is warm.
+A run of `single-use` then read 19 times as many contents from the origin as the region should have lacked. The limit is now 36 GB, of which the cache uses what it needs.

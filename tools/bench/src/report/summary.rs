@@ -58,6 +58,9 @@ impl Report {
             write!(out, "real.burst.{number} count={} p99_ms={} ", jobs.count, jobs.p99_ms)?;
             writeln!(out, "scaled_p99_ms={} jobs_per_s={rate}", scaled.p99_ms)?;
         }
+        let origin = &self.traffic.origin.reads;
+        let (reads, ratio) = (shown(origin.all), shown(origin.contents_over_lacked));
+        writeln!(out, "real.origin reads={reads} contents_ratio={ratio}")?;
         writeln!(out, "real.lands {}", self.lands.all)
     }
 
