@@ -29,6 +29,10 @@ Retention yields to lands. Above half of `backlog_bytes_max`, the oldest content
 Caches do not get retained contents from their first question to a replica. Otherwise cold reads of the last 20 minutes would move from the blob store to the voters.
 The replicas' full search does serve them, so a content that the store has lost stays readable until it is put again.
 
+## Measured
+
+A simulated power cut of SeaweedFS 4.18, four seconds after a land of 300 files, lost all 300 with 0.1.0 and none with this change. Each was one run.
+
 ## A wrong guess: retention alone ends the old copy
 
 It does only if the volume returns within ten minutes. After that, the read-back succeeds against the same old copy. No file that is fixed at bootstrapping can tell a copy from its

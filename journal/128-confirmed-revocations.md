@@ -25,6 +25,6 @@ The waiting is in the command, so no request stays open for a minute. The first 
 ## What it costs
 
 With any node down, a revocation takes 65 s unless `--no-wait` is given. The revocation is in force on all other nodes from the start.
-The replicas cannot tell a removed cache from one that is cut off, so its own token must be revoked.
+The replicas cannot tell a removed cache from one that is cut off, so its own token must be revoked. `cluster drain-cache` does that, or lists it as a step.
 
 Git gateways and node caches do not confirm. They follow a regional cache, and keep their bound of 5 s.

@@ -11,7 +11,7 @@ use std::{fmt, fs};
 use futures::future::join_all;
 use tokio::time::sleep;
 use trunkline_auth::NodeKind;
-use trunkline_protocol::AdminRequest;
+use trunkline_protocol::{AdminRequest, Grant};
 
 use crate::bootstrap::remove_bootstrap_files;
 use crate::change::ClusterChange;
@@ -21,6 +21,7 @@ use crate::local;
 
 /// One probe can fail on a healthy replica, if its machine is busy or an election is under way.
 const READY_WAIT: Duration = Duration::from_secs(10);
+const REVOKE_WAIT: Duration = Duration::from_secs(3);
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
 
 enum Step {
@@ -145,9 +146,20 @@ impl Step {
             Step::Start(node) | Step::StartEmpty(node) | Step::Restart(node) => {
                 local::restart(cluster, node).await
             }
+            Step::Stop(node) if node.kind == NodeKind::Cache => {
+                let revoke = AdminRequest::RevokeToken { name: cache_token_name(node) };
+                // The cache is gone either way, and `token revoke` names it if this has failed.
+                cluster.client()?.with_deadline(REVOKE_WAIT).admin(revoke).await.ok();
+                Ok(())
+            }
             Step::Stop(_) => Ok(()),
         }
     }
+}
+
+/// Every revocation waits for a cache that is silent, until the cache's own token is revoked.
+fn cache_token_name(cache: &NodeFolder) -> String {
+    format!("{}{}", Grant::CACHE_PREFIX, cache.name)
 }
 
 /// Whether `change` is the one that has turned the description `before` into the description `now`.
@@ -174,6 +186,14 @@ async fn is_any_replica_ready(cluster: &ClusterFolder) -> Result<bool> {
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (node, action) = match self {
+            Step::Stop(node) if node.kind == NodeKind::Cache => {
+                let revoke = format!("trunkline token revoke {}", cache_token_name(node));
+                return write!(
+                    f,
+                    "On {}: stop {} for good. Then run `{revoke}`.",
+                    node.host.0, node.name
+                );
+            }
             Step::Stop(node) => {
                 return write!(f, "On {}: stop {} for good.", node.host.0, node.name);
             }
