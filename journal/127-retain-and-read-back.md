@@ -33,6 +33,11 @@ The replicas' full search does serve them, so a content that the store has lost 
 
 A simulated power cut of SeaweedFS 4.18, four seconds after a land of 300 files, lost all 300 with 0.1.0 and none with this change. Each was one run.
 
+The leader read 37,000 contents of 2 KB back from a folder in 1.1 s. That is over twice the best rate at which a folder has taken contents, so the steps of reading back are not pipelined.
+
+The rate of lands was compared only on a machine that other work overloaded. With 1,500 lands offered per second for 15 s, 0.1.0 accepted 1,488 and 795 per second, and this change 1,461 and 1,181.
+The noise is larger than any difference. Those runs were too short to release anything, and no import was measured.
+
 ## A wrong guess: retention alone ends the old copy
 
 It does only if the volume returns within ten minutes. After that, the read-back succeeds against the same old copy. No file that is fixed at bootstrapping can tell a copy from its
