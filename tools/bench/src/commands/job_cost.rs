@@ -61,7 +61,7 @@ impl Args {
         let cluster = prepared.start_copy(&scratch, self.trunkline.clone(), &self.copy, true);
         let (cluster, start) = (Arc::new(cluster.await?), prepared.start()?);
         progress("measuring");
-        let (mut wrong, mut failed, mut cpu_s) = (0, 0, Vec::new());
+        let (mut wrong, mut failed, mut cpu_s, mut processes_s) = (0, 0, Vec::new(), Vec::new());
         for (name, options) in self.cases(prepared.repository.files) {
             let workload = Workload::new(Name::JobCost, &options)?;
             for repeat in 0..self.repeats {
@@ -76,10 +76,12 @@ impl Args {
                     report.real_size.as_ref().context("job-cost is a real-size workload")?;
                 println!("{}{name} {}", report.examples(), figures.brief());
                 cpu_s.extend(figures.cpu_s_per_job());
+                processes_s.extend(figures.processes_s_per_job());
                 (wrong, failed) = (wrong + report.wrong, failed + report.failed);
             }
         }
-        println!("mean cpu_s={:.3}", cpu_s.iter().sum::<f64>() / cpu_s.len() as f64);
+        let mean = |values: Vec<f64>| values.iter().sum::<f64>() / values.len() as f64;
+        println!("mean cpu_s={:.3} processes_s={:.3}", mean(cpu_s), mean(processes_s));
         println!("result wrong={wrong} failed={failed}");
         ensure!(wrong + failed == 0, "{wrong} answers were wrong, and {failed} jobs failed");
         Ok(())

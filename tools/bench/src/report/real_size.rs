@@ -135,16 +135,16 @@ impl RealSize {
 
     /// The figures of a few jobs that ran together, on one line.
     pub fn brief(&self) -> String {
-        let MachineCpu { total, node_cache, rest, .. } = self.cpu_s_per_job;
+        let MachineCpu { total, node_cache, .. } = self.cpu_s_per_job;
         let Some(all) = self.groups.first() else { return String::new() };
         let figures = figures(&[
             ("held", self.held_share),
             ("cpu_s", total),
+            ("processes_s", self.processes_s_per_job()),
             ("checkout", all.checkout_cpu_s),
             ("node_cache", node_cache),
             ("read", all.read_cpu_s),
             ("release", all.release_cpu_s),
-            ("rest", rest),
             ("regional_mb", self.per_job.regional_mb.map(f64::round)),
         ]);
         format!("{} worst_ms={}{figures}", self.methods(), all.measured.worst_ms)
@@ -157,6 +157,11 @@ impl RealSize {
     /// All that the machines' cores did, for each job.
     pub fn cpu_s_per_job(&self) -> Option<f64> {
         self.cpu_s_per_job.total
+    }
+
+    /// The part of that which the commands and the node cache used. Other programs do not add to it.
+    pub fn processes_s_per_job(&self) -> Option<f64> {
+        Some(rounded(self.cpu_s_per_job.commands? + self.cpu_s_per_job.node_cache?))
     }
 }
 
