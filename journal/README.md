@@ -31,6 +31,7 @@ section "What holds today", and leave the rest.
 | 107 | [A move across an ignore rule is refused, not guessed](107-moves-across-ignore-rules.md) |
 | 108 | [Working copies convert nothing, and refuse what Git would convert](108-attributes.md) |
 | 109 | [The search for the conflicts after a killed pull in a mount](109-conflicts-after-a-killed-pull.md) |
+| 118 | [Drafts have a crate of their own](118-drafts-in-a-crate.md) |
 
 ## Landing
 

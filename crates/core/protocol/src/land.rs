@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    ChangeId, Changes, ChangesetId, LandCost, RepoPath, RetryId, Seq, Timestamp,
+    ChangeId, Changes, ChangesetId, FileEntry, LandCost, Mode, RepoPath, RetryId, Seq, Timestamp,
 };
 
 use crate::{Error, PackedObject, Result};
@@ -89,6 +89,40 @@ impl NewChangeset {
     /// What the changeset costs the replicas.
     pub fn cost(&self) -> LandCost {
         LandCost::of(&self.message, &self.changes).with_git_commit(self.git_commit.as_deref())
+    }
+
+    /// Gives each change that states no mode the mode of the file that it replaces. `keeps_mode` and
+    /// `replaced` have an item for each change.
+    pub fn keep_modes(
+        &mut self,
+        keeps_mode: &[bool],
+        replaced: &[Option<FileEntry>],
+    ) -> Result<()> {
+        let (changes, mut updated) = (&mut self.changes, None);
+        for (at, (change, (keeps, old))) in
+            changes.iter().zip(keeps_mode.iter().zip(replaced)).enumerate()
+        {
+            let (true, Some(old), Some(new)) = (keeps, old, change.file) else { continue };
+            match old.mode {
+                Mode::Exec => {
+                    let updated = updated.get_or_insert_with(|| changes.to_vec());
+                    updated[at].file = Some(FileEntry { mode: Mode::Exec, ..new });
+                }
+                // The caller may mean a new target, or a file in the link's place.
+                Mode::Symlink => {
+                    return Err(Error::invalid(format!(
+                        "{:?} is a symlink; send the `mode` `symlink` to change its target, or `file` to \
+                     replace it",
+                        change.path.to_string()
+                    )));
+                }
+                _ => {}
+            }
+        }
+        if let Some(updated) = updated {
+            *changes = Changes::new(updated)?;
+        }
+        Ok(())
     }
 
     /// Whether it comes from another system's history, which only an administrator may claim.

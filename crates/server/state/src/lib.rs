@@ -35,6 +35,7 @@ mod apply;
 mod attempts;
 mod backlog;
 mod command;
+mod convert;
 mod drafts;
 mod git_heads;
 mod history;
@@ -69,6 +70,7 @@ pub use command::{
     TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
     check_feature_level,
 };
+pub use convert::{disk_error, proposal_error, refusal_error, summary, token_id, unexpected};
 pub use drafts::{
     DRAFT_KEY_PREFIX, DataLoss, DraftRecord, DraftRoom, KeptNumbers, drafts_in_state,
     read_draft_event, read_version, records_after, version_changes, version_landed_as,

@@ -1,6 +1,7 @@
 //! Administrators' requests.
 
 use trunkline_consensus::{DiskPosition, Member, MemberStatus};
+use trunkline_drafts::is_one_line;
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, DiskInfo, Error, Grant, MemberInfo, Result, Role,
 };
@@ -8,7 +9,6 @@ use trunkline_repo::{ReadService, RequestContext};
 use trunkline_state::{Command, Outcome};
 
 use super::informed_nodes::list_uninformed;
-use super::validate::is_one_line;
 use super::{Replica, deployment, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 

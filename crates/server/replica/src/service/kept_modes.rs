@@ -3,45 +3,12 @@
 use std::collections::BTreeMap;
 
 use trunkline_admission::Budget;
-use trunkline_model::{Changes, FileEntry, Mode, Seq};
+use trunkline_model::Seq;
 use trunkline_protocol::{Error, LandRequest, Result};
 use trunkline_state::{LandRecord, Refusal, find_change, last_write};
 
 use super::{Replica, disk_error};
 use crate::state::{LiveState, refusal_error};
-
-/// `keeps_mode` and `replaced` have an item for each change.
-pub(super) fn apply(
-    changes: &mut Changes,
-    keeps_mode: &[bool],
-    replaced: &[Option<FileEntry>],
-) -> Result<()> {
-    let mut updated = None;
-    for (at, (change, (keeps, old))) in
-        changes.iter().zip(keeps_mode.iter().zip(replaced)).enumerate()
-    {
-        let (true, Some(old), Some(new)) = (keeps, old, change.file) else { continue };
-        match old.mode {
-            Mode::Exec => {
-                let updated = updated.get_or_insert_with(|| changes.to_vec());
-                updated[at].file = Some(FileEntry { mode: Mode::Exec, ..new });
-            }
-            // The caller may mean a new target, or a file in the link's place.
-            Mode::Symlink => {
-                return Err(Error::invalid(format!(
-                    "{:?} is a symlink; send the `mode` `symlink` to change its target, or `file` to \
-                     replace it",
-                    change.path.to_string()
-                )));
-            }
-            _ => {}
-        }
-    }
-    if let Some(updated) = updated {
-        *changes = Changes::new(updated)?;
-    }
-    Ok(())
-}
 
 /// Finds the modes in the path index and the history, because a land must not wait for trees.
 pub(super) async fn apply_to_land(
@@ -88,7 +55,7 @@ pub(super) async fn apply_to_land(
                 replaced[*at] = file;
             }
         }
-        apply(&mut changeset.changes, keeps_mode, &replaced)?;
+        changeset.keep_modes(keeps_mode, &replaced)?;
         Ok(request)
     };
     replica.compute(budget, resolve).await

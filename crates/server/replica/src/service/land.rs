@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::{counter, histogram};
 use tokio::time::timeout;
 use trunkline_admission::{Budget, QuotaPurpose};
+use trunkline_drafts::{CHANGE_MEMORY_BYTES, Judgement, PolicyGate, ReviewedVersion};
 use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq, codec};
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
@@ -17,13 +18,11 @@ use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Ref
 
 use super::check_batches::{compute_in_batch, may_share_batch};
 use super::contents::{Contents, MOVE_BATCH_BYTES};
-use super::drafts::CHANGE_MEMORY_BYTES;
 use super::pacing::{charge_until_caught_up, propose_verdict};
-use super::policy_gate::{Judgement, PolicyGate, ReviewedVersion};
 use super::quota::QuotaCharge;
 use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
-use super::{Replica, disk_error, unexpected, uploads};
+use super::{Replica, disk_error, git_files, unexpected, uploads};
 use crate::Limits;
 use crate::state::{LiveState, PreloadingTables, proposal_error, refusal_error, token_id};
 
@@ -133,6 +132,15 @@ async fn decide(
         request = Box::pin(super::kept_modes::apply_to_land(replica, budget, request)).await?;
     }
     let gate = PolicyGate::new(replica, context, &request, drafts).await?;
+    if git_files::is_needed(&request.stack) {
+        let check = git_files::check(replica, context, &request.stack, &request.objects);
+        // The land may be a retry from before the cluster made these checks.
+        if let Err(error) = Box::pin(check).await
+            && !Box::pin(gate.has_landed_id(replica, budget)).await?
+        {
+            return Err(error);
+        }
+    }
     let asserted_rows: usize = request.unchanged.iter().map(|path| path.elements().count()).sum();
     let is_batched = may_share_batch(budget, &request, cost);
     let (own_context, own_gate, base) = (context.clone(), gate.clone(), request.base);

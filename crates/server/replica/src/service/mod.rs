@@ -15,8 +15,6 @@ mod land;
 mod lost_contents;
 mod objects;
 mod pacing;
-mod policy_gate;
-mod policy_mistakes;
 mod quota;
 mod staged_blobs;
 mod staging;
@@ -28,7 +26,6 @@ mod uploads;
 mod validate;
 mod views;
 
-use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,7 +51,9 @@ use trunkline_protocol::{
     Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
-use trunkline_state::{Outcome, Refusal, Reply, StateInfo, decode_reply, find_change};
+use trunkline_state::{
+    Outcome, Refusal, Reply, StateInfo, decode_reply, disk_error, find_change, unexpected,
+};
 use trunkline_store::BlobStore;
 
 use crate::state::{LiveState, State, refusal_error};
@@ -120,7 +119,6 @@ pub struct ReplicaInner {
     staging_writes: staging_writes::StagingWrites,
     paused_searches: lost_contents::PausedSearches,
     stored_marks: deployment::StoredMarks,
-    voided_search: drafts::VoidedSearch,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
@@ -195,7 +193,6 @@ impl Replica {
             store,
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
-            voided_search: Default::default(),
             staging_writes: staging_writes::StagingWrites::default(),
             paused_searches: lost_contents::PausedSearches::default(),
             stored_marks: deployment::StoredMarks::default(),
@@ -334,14 +331,6 @@ fn log_error(cause: consensus::Error) -> Error {
         consensus::Error::Unavailable(_) => Error::unavailable(cause.to_string()),
         consensus::Error::Refused(reason) => Error::invalid(reason),
     }
-}
-
-fn disk_error(cause: io::Error) -> Error {
-    Error::unavailable(format!("this replica cannot read its data ({cause}); try another node"))
-}
-
-fn unexpected(outcome: Outcome) -> Error {
-    Error::unavailable(format!("the log answered {outcome:?}; do all replicas run one version?"))
 }
 
 impl TreeSource for Replica {

@@ -4,7 +4,7 @@ use trunkline_auth::TokenVerifier;
 use trunkline_model::{Actor, Page, codec};
 use trunkline_protocol::{Caller, Error, Result, Revocations, TokenCursor, TokenInfo};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, TokenRecord, token_records};
+use trunkline_state::{Command, Tables, TokenRecord, token_records};
 
 use super::{Replica, disk_error};
 use crate::feature_level;
@@ -66,7 +66,7 @@ pub(super) struct ListedActor {
 }
 
 /// Every listed token that has not expired.
-pub(super) fn actors(replica: &Replica, live: &LiveState) -> Result<Vec<ListedActor>> {
+pub(super) fn actors(replica: &Replica, live: &dyn Tables) -> Result<Vec<ListedActor>> {
     let revocations = replica.state.progress().revocations;
     let actor = |record: std::io::Result<TokenRecord>| {
         let TokenInfo { grant, issuer, is_revoked, .. } =

@@ -9,6 +9,7 @@ use quick_cache::sync::Cache;
 use trunkline_admission::Budget;
 use trunkline_database::damaged;
 use trunkline_derived::{DerivedData, DerivedTree, Gap, TREE_DISTANCE_MAX};
+use trunkline_drafts::ancestry;
 use trunkline_model::{
     ChangesetId, Checkpoint, DraftOverlay, RepoPath, Seq, TreeId, TreeNode, VersionNumber, View,
 };
@@ -16,7 +17,6 @@ use trunkline_protocol::{Error, ErrorCode, Result};
 use trunkline_repo::{HeldView, SharedBuilds};
 use trunkline_state::{version_changes, version_landed_as};
 
-use super::drafts::ancestry;
 use super::{READ_WAIT_MAX, Replica, disk_error};
 use crate::state::LiveState;
 

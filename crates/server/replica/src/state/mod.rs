@@ -4,7 +4,6 @@
 //! fills the next number and then makes that number current, so a crash leaves one or the other.
 
 mod backlog_shares;
-mod convert;
 mod flush_marker;
 mod ingestion_marker;
 mod limits;
@@ -40,12 +39,12 @@ use trunkline_state::{
 };
 
 use backlog_shares::BacklogShares;
-pub(crate) use convert::{proposal_error, refusal_error, summary, token_id};
 use limits::{
     FLUSH_BEHIND_BYTES, FLUSH_EARLY_BYTES, FLUSH_INTERVAL, UNFLUSHED_BYTES_MAX, UPLOAD_BUFFER_BYTES,
 };
 use live::ApplyingTables;
 pub(crate) use live::{LiveState, PreloadingTables};
+pub(crate) use trunkline_state::{proposal_error, refusal_error, summary, token_id};
 use upload_shares::UploadShares;
 use verdict_pause::VerdictPause;
 

@@ -1,7 +1,7 @@
 //! Rebases a stack of drafts onto the head, by a three-way merge of each file.
 //!
 //! The merge is the ordinary one that `pull` makes. It vouches for nothing: a merged file differs from
-//! what was approved and tested, so its [evidence](super::evidence) lapses as after a save.
+//! what was approved and tested, so its [evidence](crate::evidence) lapses as after a save.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -16,51 +16,50 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftRecord, StateInfo};
+use trunkline_state::{DraftRecord, StateInfo, Tables, disk_error};
 
-use super::base_tree::{files_replaced, find_all, with_changes};
-use super::lineage::{EditCache, Lineage};
-use super::save::{Origin, Unsaved};
-use super::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, ancestry, has_any_landed, read_changes};
-use super::{
+use crate::Host;
+use crate::base_tree::{files_replaced, find_all, with_changes};
+use crate::contents::read_blobs;
+use crate::lineage::{EditCache, Lineage};
+use crate::policy_gate::read_edits;
+use crate::records::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, keeps_changing, read_existing_version, read_record,
     refuse_to_displace_submit, require_open,
 };
-use crate::service::policy_gate::{read_blobs, read_edits};
-use crate::service::validate::validate_stack;
-use crate::service::{Replica, disk_error, staging, views};
-use crate::state::LiveState;
+use crate::save::{Origin, Unsaved};
+use crate::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, ancestry, has_any_landed, read_changes};
 
 /// The memory that merging takes for each byte of the three texts.
 const MERGE_BYTES_PER_TEXT_BYTE: usize = 16;
 /// The size of all the texts that one rebase merges, which bounds its time.
 const MERGED_BYTES_MAX: u64 = 64 << 20;
 
-pub(super) async fn rebase(
-    replica: &Replica,
+pub(crate) async fn rebase(
+    host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
 ) -> Result<()> {
     for _ in 0..ATTEMPTS_MAX {
-        if try_rebase(replica, context, id, retry_id).await? {
+        if try_rebase(host, context, id, retry_id).await? {
             return Ok(());
         }
-        replica.confirm().await?;
+        host.confirm().await?;
     }
     Err(keeps_changing())
 }
 
 /// Returns false if one of the drafts got another version meanwhile, or landed.
 async fn try_rebase(
-    replica: &Replica,
+    host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
 ) -> Result<bool> {
     let (budget, id, own_context) = (&context.budget, id.clone(), context.clone());
-    let load = move |replica: &Replica, live: &LiveState| {
-        let drafts = newest_of_stack(replica, live, &own_context, &id)?;
+    let load = move |host: &dyn Host, live: &dyn Tables| {
+        let drafts = newest_of_stack(host, live, &own_context, &id)?;
         // The head is read last, so that it includes every parent that was found to have landed.
         let head = StateInfo::read(live).map_err(disk_error)?.head;
         // A parent that has landed in between would be merged with its own land.
@@ -70,13 +69,13 @@ async fn try_rebase(
         let amended = amended_beneath(live, &own_context.budget, &drafts, head)?;
         Ok(Some((drafts, amended, head)))
     };
-    let Some((drafts, amended, base)) = replica.compute(budget, load).await? else {
+    let Some((drafts, amended, base)) = host.compute(budget, load).await? else {
         return Ok(false);
     };
 
     // Everything is merged before anything is saved, so that a conflict changes nothing.
-    let mut tree = views::view(replica, budget, base).await?;
-    let mut merger = Merger { replica, context, objects: Vec::new(), merged_bytes: 0 };
+    let mut tree = host.trunk_view(budget, base).await?;
+    let mut merger = Merger { host, context, objects: Vec::new(), merged_bytes: 0 };
     let (mut stack, mut lists) = (Vec::new(), Vec::<Merged>::new());
     for (draft, amended) in drafts.iter().zip(&amended) {
         let authors_of =
@@ -85,14 +84,12 @@ async fn try_rebase(
         let merged = merger.merge_version(&tree, draft, amended, amenders).await?;
         let changes = Changes::new(merged.changes.iter().map(|it| it.change.clone()).collect())?;
         // The trunk may have put a folder where the draft adds a file, or the reverse.
-        files_replaced(replica, budget, &tree, &changes).await.map_err(|error| {
-            match error.code {
-                ErrorCode::Invalid => Error::new(
-                    ErrorCode::Conflict,
-                    format!("the draft no longer fits the trunk: {error}"),
-                ),
-                _ => error,
-            }
+        files_replaced(host, budget, &tree, &changes).await.map_err(|error| match error.code {
+            ErrorCode::Invalid => Error::new(
+                ErrorCode::Conflict,
+                format!("the draft no longer fits the trunk: {error}"),
+            ),
+            _ => error,
         })?;
         tree.view = with_changes(&tree, changes.iter()).into();
         let (change_id, message) =
@@ -106,9 +103,9 @@ async fn try_rebase(
         });
         lists.push(merged);
     }
-    validate_stack(&stack, &context.caller().grant, &replica.limits)?;
-    read_edits(replica, context, &stack, &merger.objects).await?;
-    let week = staging::stage(replica, context, &stack, merger.objects).await?;
+    host.validate_stack(&stack, &context.caller().grant)?;
+    read_edits(host, context, &stack, &merger.objects).await?;
+    let week = host.stage(context, &stack, merger.objects).await?;
 
     let mut parent = None;
     for ((changeset, draft), merged) in stack.iter().zip(&drafts).zip(lists) {
@@ -116,8 +113,8 @@ async fn try_rebase(
         // Only the top draft's receipt stands for the whole request. A draft beneath it may have
         // to be rebased again by a later attempt, onto a later head.
         let is_top = changeset.change_id == stack[stack.len() - 1].change_id;
-        parent = if unsaved.equals(replica, draft) {
-            if unsaved.renew(replica, context, is_top.then_some(retry_id), draft).await?.is_none() {
+        parent = if unsaved.equals(host, draft) {
+            if unsaved.renew(host, context, is_top.then_some(retry_id), draft).await?.is_none() {
                 return Ok(false);
             }
             Some(old.number)
@@ -127,7 +124,7 @@ async fn try_rebase(
             let merged_authors = Some(merged.authors).filter(|it| !it.is_empty());
             let origin = Origin::Rebase { merged_authors };
             let saved =
-                unsaved.propose(replica, context, retry_id, Some(draft), merged.changes, origin);
+                unsaved.propose(host, context, retry_id, Some(draft), merged.changes, origin);
             let saved = match saved.await {
                 Ok(Some(saved)) => saved,
                 Ok(None) => return Ok(false),
@@ -136,7 +133,7 @@ async fn try_rebase(
             };
             // A receipt from another attempt may name a version on another base or parent.
             if !is_top {
-                let version = super::read::version(replica, context, saved).await?;
+                let version = crate::read::version(host, context, saved).await?;
                 if (version.base, version.parent) != (base, parent) {
                     return Ok(false);
                 }
@@ -149,8 +146,8 @@ async fn try_rebase(
 
 /// The newest version of a draft and of each unlanded draft beneath it, oldest first.
 fn newest_of_stack(
-    replica: &Replica,
-    live: &LiveState,
+    host: &dyn Host,
+    live: &dyn Tables,
     context: &RequestContext,
     id: &ChangeId,
 ) -> Result<Vec<LoadedVersion>> {
@@ -173,7 +170,7 @@ fn newest_of_stack(
             next = highest_unlanded_beneath(live, &draft.reviewed.record, &mut landed_above)?;
             continue;
         }
-        require_open(&draft.reviewed.record, &draft.reviewed.version, &replica.state.info())?;
+        require_open(&draft.reviewed.record, &draft.reviewed.version, &host.info())?;
         refuse_to_displace_submit(context.caller(), &draft.reviewed.record)?;
         refuse_to_undo(live, &context.budget, &draft, &landed_above)?;
         let parent = draft.reviewed.version.parent.map(|it| read_existing_version(live, it));
@@ -187,7 +184,7 @@ fn newest_of_stack(
 /// A draft that has landed directly has left the drafts beneath it in the stack. This adds the
 /// version of each landed draft that it passes to `passed`.
 fn highest_unlanded_beneath(
-    live: &LiveState,
+    live: &dyn Tables,
     landed: &DraftRecord,
     passed: &mut Vec<DraftVersion>,
 ) -> Result<Option<ChangeId>> {
@@ -204,7 +201,7 @@ fn highest_unlanded_beneath(
 /// A draft that landed from higher in the stack has replaced this draft's edit of a shared file.
 /// Merging that edit onto the head would bring back whatever the higher draft removed.
 fn refuse_to_undo(
-    live: &LiveState,
+    live: &dyn Tables,
     budget: &Budget,
     draft: &LoadedVersion,
     landed_above: &[DraftVersion],
@@ -235,7 +232,7 @@ struct Amended {
 
 /// The amendments beneath each draft of a stack that is rebased onto `head`.
 fn amended_beneath(
-    live: &LiveState,
+    live: &dyn Tables,
     budget: &Budget,
     drafts: &[LoadedVersion],
     head: Seq,
@@ -260,7 +257,7 @@ struct Merged {
 }
 
 struct Merger<'a> {
-    replica: &'a Replica,
+    host: &'a dyn Host,
     context: &'a RequestContext,
     /// The contents that merging has made.
     objects: Vec<PackedObject>,
@@ -277,7 +274,7 @@ impl Merger<'_> {
         amenders: BTreeSet<String>,
     ) -> Result<Merged> {
         let find = |trees: &dyn TreeSource, it: &DraftChange| tree.file(trees, &it.change.path);
-        let entries = find_all(self.replica, &self.context.budget, &draft.changes, find).await?;
+        let entries = find_all(self.host, &self.context.budget, &draft.changes, find).await?;
         let changed_by_both =
             draft.changes.iter().zip(&entries).filter(|(old, theirs)| old.before != **theirs);
         let paths = changed_by_both.map(|(old, _)| old.change.path.clone()).collect();
@@ -341,15 +338,14 @@ impl Merger<'_> {
         }
         let candidates = Vec::from_iter(candidates);
         let found =
-            find_all(self.replica, budget, &candidates, |trees, path| tree.file(trees, path))
-                .await?;
+            find_all(self.host, budget, &candidates, |trees, path| tree.file(trees, path)).await?;
         let found =
             candidates.into_iter().zip(found).filter_map(|(path, file)| Some((path, file?)));
         let (places, files): (Vec<_>, Vec<_>) =
             found.filter(|(_, file)| matches!(file.mode, Mode::File | Mode::Exec)).unzip();
         let _memory = budget.reserve(self.count_texts(&files)?).await?;
-        let texts = read_blobs(self.replica, self.context, &files, &self.objects).await?;
-        let decide = move |_: &Replica, _: &LiveState| {
+        let texts = read_blobs(self.host, self.context, &files, &self.objects).await?;
+        let decide = move |_: &dyn Host, _: &dyn Tables| {
             let text = |(place, file): (RepoPath, FileEntry)| {
                 Some((place, texts.get(&file.content)?.to_vec()))
             };
@@ -361,7 +357,7 @@ impl Merger<'_> {
                 .map(|path| (path.clone(), attributes.of(&path).merge_driver))
                 .collect())
         };
-        self.replica.compute(budget, decide).await
+        self.host.compute(budget, decide).await
     }
 
     /// Counts texts against the bound of one rebase, and gives the memory that working on them takes.
@@ -396,16 +392,16 @@ impl Merger<'_> {
         }
         let budget = &self.context.budget;
         let _memory = budget.reserve(self.count_texts(&files)?).await?;
-        let texts = read_blobs(self.replica, self.context, &files, &self.objects).await?;
+        let texts = read_blobs(self.host, self.context, &files, &self.objects).await?;
         let [Some(old), Some(our), Some(their)] =
             files.map(|file| texts.get(&file.content).cloned())
         else {
             return Err(Error::unavailable("a content did not arrive; try again"));
         };
-        let merge = move |_: &Replica, _: &LiveState| {
+        let merge = move |_: &dyn Host, _: &dyn Tables| {
             Ok(merge_texts(&old, &our, &their, driver).map(|text| pack_content(&text, mode)))
         };
-        let Some((file, objects)) = self.replica.compute(budget, merge).await? else {
+        let Some((file, objects)) = self.host.compute(budget, merge).await? else {
             return Ok(None);
         };
         budget.keep(budget.try_reserve(file.size as usize)?);

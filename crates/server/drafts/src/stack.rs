@@ -9,31 +9,31 @@ use trunkline_model::{
 use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, Standing, paths_need};
 use trunkline_protocol::{Caller, Need, NeedKind, Result};
 use trunkline_state::{
-    DraftRecord, PathConflict, StateInfo, Tables, files_beneath, touched_since, version_changes,
+    DraftRecord, PathConflict, StateInfo, Tables, disk_error, files_beneath, touched_since,
+    version_changes,
 };
 
-use super::evidence::{approvable_files, drop_lapsed_results};
-use super::{read_existing_version, read_record, state_of};
-use crate::service::disk_error;
-use crate::service::policy_gate::ReviewedVersion;
+use crate::evidence::{approvable_files, drop_lapsed_results};
+use crate::policy_gate::ReviewedVersion;
+use crate::records::{read_existing_version, read_record, state_of};
 
 /// The memory of one change beside its paths: as it was read, as it is judged, and as it lands.
-pub(crate) const CHANGE_MEMORY_BYTES: usize = 512;
+pub const CHANGE_MEMORY_BYTES: usize = 512;
 
 /// One version with its draft's record and its files.
-pub(super) struct LoadedVersion {
-    pub(super) reviewed: Arc<ReviewedVersion>,
-    pub(super) changes: Vec<DraftChange>,
+pub(crate) struct LoadedVersion {
+    pub(crate) reviewed: Arc<ReviewedVersion>,
+    pub(crate) changes: Vec<DraftChange>,
 }
 
 impl LoadedVersion {
-    pub(super) fn newest(live: &dyn Tables, budget: &Budget, id: &ChangeId) -> Result<Self> {
+    pub(crate) fn newest(live: &dyn Tables, budget: &Budget, id: &ChangeId) -> Result<Self> {
         let record = read_record(live, id)?;
         let version = read_existing_version(live, record.newest())?;
         Self::of(live, budget, record, version)
     }
 
-    pub(super) fn of(
+    pub(crate) fn of(
         live: &dyn Tables,
         budget: &Budget,
         mut record: DraftRecord,
@@ -52,12 +52,12 @@ impl LoadedVersion {
         })
     }
 
-    pub(super) fn touches(&self, path: &RepoPath) -> bool {
+    pub(crate) fn touches(&self, path: &RepoPath) -> bool {
         self.changes.binary_search_by(|it| it.change.path.cmp(path)).is_ok()
     }
 
     /// Each reviewer who has approved, with what that approval is worth.
-    pub(super) fn standings(&self, policies: &Policies) -> Vec<(String, Standing)> {
+    pub(crate) fn standings(&self, policies: &Policies) -> Vec<(String, Standing)> {
         let draft = &*self.reviewed;
         let governed = policies.govern(&draft.files, Exemptions::default());
         let approvals = draft.record.reviews.iter().filter(|review| review.vote == Vote::Approve);
@@ -68,7 +68,7 @@ impl LoadedVersion {
     }
 
     /// What the policy requires of this draft alone.
-    pub(super) fn needs(&self, policies: &Policies, exemptions: Exemptions) -> Vec<Need> {
+    pub(crate) fn needs(&self, policies: &Policies, exemptions: Exemptions) -> Vec<Need> {
         let draft = &*self.reviewed;
         policies
             .govern(&draft.files, exemptions)
@@ -77,7 +77,7 @@ impl LoadedVersion {
 }
 
 /// Reads a whole file list, and keeps its memory charged for as long as the request lasts.
-pub(super) fn read_changes(
+pub(crate) fn read_changes(
     live: &dyn Tables,
     budget: &Budget,
     version: &DraftVersion,
@@ -98,7 +98,7 @@ pub(super) fn read_changes(
 }
 
 /// A version and its parents, oldest first.
-pub(crate) fn ancestry(live: &dyn Tables, top: Option<VersionNumber>) -> Result<Vec<DraftVersion>> {
+pub fn ancestry(live: &dyn Tables, top: Option<VersionNumber>) -> Result<Vec<DraftVersion>> {
     let (mut versions, mut next) = (Vec::new(), top);
     while let Some(number) = next {
         let version = read_existing_version(live, number)?;
@@ -110,7 +110,7 @@ pub(crate) fn ancestry(live: &dyn Tables, top: Option<VersionNumber>) -> Result<
 }
 
 /// Whether any of the drafts has landed by now.
-pub(super) fn has_any_landed(live: &dyn Tables, drafts: &[LoadedVersion]) -> Result<bool> {
+pub(crate) fn has_any_landed(live: &dyn Tables, drafts: &[LoadedVersion]) -> Result<bool> {
     for draft in drafts {
         if read_record(live, &draft.reviewed.record.id)?.landed_as.is_some() {
             return Ok(true);
@@ -139,19 +139,19 @@ fn stays_a_folder(live: &dyn Tables, drafts: &[LoadedVersion], path: &RepoPath) 
 }
 
 /// The newest version of a draft, on the very versions that it was written on.
-pub(super) struct Stack {
+pub(crate) struct Stack {
     /// The drafts that have not landed, oldest first. The last one is the draft that was asked for.
-    pub(super) drafts: Vec<LoadedVersion>,
+    pub(crate) drafts: Vec<LoadedVersion>,
     /// The number to land on: the stack's base, or the number of its newest landed parent.
-    pub(super) base: Seq,
+    pub(crate) base: Seq,
     /// The paths that other lands have touched since the stack was written.
-    pub(super) conflicts: Vec<PathConflict>,
+    pub(crate) conflicts: Vec<PathConflict>,
     /// What is wrong with the drafts beneath the top.
-    pub(super) parent_needs: Vec<Need>,
+    pub(crate) parent_needs: Vec<Need>,
 }
 
 impl Stack {
-    pub(super) fn load(
+    pub(crate) fn load(
         live: &dyn Tables,
         budget: &Budget,
         info: &StateInfo,
@@ -228,12 +228,12 @@ impl Stack {
         Ok(Stack { drafts, base, conflicts, parent_needs })
     }
 
-    pub(super) fn top(&self) -> &ReviewedVersion {
+    pub(crate) fn top(&self) -> &ReviewedVersion {
         &self.drafts.last().expect("a stack holds the draft that was asked for").reviewed
     }
 
     /// What the policy requires of the drafts if `submitter` submits them, or else if anyone does.
-    pub(super) fn policy_needs(
+    pub(crate) fn policy_needs(
         &self,
         policies: &Policies,
         submitter: Option<&Caller>,
@@ -254,12 +254,12 @@ impl Stack {
     }
 
     /// All that the stack needs, whoever submits it.
-    pub(super) fn needs(&self, policies: &Policies) -> Vec<Need> {
+    pub(crate) fn needs(&self, policies: &Policies) -> Vec<Need> {
         [self.other_needs(), self.policy_needs(policies, None)].concat()
     }
 
     /// What the stack needs whatever the policy says.
-    pub(super) fn other_needs(&self) -> Vec<Need> {
+    pub(crate) fn other_needs(&self) -> Vec<Need> {
         let paths = self.conflicts.iter().map(|conflict| &conflict.path);
         let what = "a rebase, because of lands after the draft's base";
         let rebase = (!self.conflicts.is_empty())

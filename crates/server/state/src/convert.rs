@@ -1,19 +1,23 @@
 //! Translates the state machine's rows and refusals into the protocol's messages.
 
 use trunkline_protocol::{Caller, Error, ErrorCode, Needs, Summary};
-use trunkline_state::{InvalidProposal, LandRecord, Refusal, TokenId};
 
-pub(crate) fn token_id(caller: &Caller) -> TokenId {
+use crate::{InvalidProposal, LandRecord, Outcome, Refusal, TokenId};
+
+/// How the log knows a caller's token.
+pub fn token_id(caller: &Caller) -> TokenId {
     let issuer = caller.issuer.clone().map(|it| Box::new(TokenId::new(it.name, it.serial)));
     TokenId { name: caller.grant.name.clone(), serial: caller.serial, issuer }
 }
 
-pub(crate) fn summary(record: LandRecord) -> Summary {
+/// A land as a list of lands shows it.
+pub fn summary(record: LandRecord) -> Summary {
     let LandRecord { seq, id, header, change_count, .. } = record;
     Summary { seq, id, header, change_count }
 }
 
-pub(crate) fn refusal_error(refusal: Refusal) -> Error {
+/// The answer to a request that the log has refused.
+pub fn refusal_error(refusal: Refusal) -> Error {
     let message = refusal.to_string();
     match refusal {
         Refusal::TokenRevoked => Error::unauthenticated(message),
@@ -47,7 +51,8 @@ pub(crate) fn refusal_error(refusal: Refusal) -> Error {
     }
 }
 
-pub(crate) fn proposal_error(cause: InvalidProposal) -> Error {
+/// The answer to a land that cannot be proposed.
+pub fn proposal_error(cause: InvalidProposal) -> Error {
     let message = cause.to_string();
     match cause {
         InvalidProposal::EmptyStack | InvalidProposal::RepeatedChangeId(_) => {
@@ -55,6 +60,16 @@ pub(crate) fn proposal_error(cause: InvalidProposal) -> Error {
         }
         InvalidProposal::MessageTooLong | InvalidProposal::TooLarge(_) => Error::too_large(message),
     }
+}
+
+/// The answer of a replica that cannot read its tables.
+pub fn disk_error(cause: std::io::Error) -> Error {
+    Error::unavailable(format!("this replica cannot read its data ({cause}); try another node"))
+}
+
+/// The answer if the log's reply does not fit the command.
+pub fn unexpected(outcome: Outcome) -> Error {
+    Error::unavailable(format!("the log answered {outcome:?}; do all replicas run one version?"))
 }
 
 #[cfg(test)]
@@ -67,7 +82,7 @@ mod tests {
     #[test]
     fn each_refusal_has_the_code_that_writers_rely_on() {
         let (id, seq) = (|| ChangeId::new("id").unwrap(), Seq(2));
-        let misfit = trunkline_state::Misfit::DeletesNothing;
+        let misfit = crate::Misfit::DeletesNothing;
         for (refusal, code, seq) in [
             (Refusal::TokenRevoked, ErrorCode::Unauthenticated, None),
             (Refusal::ChangeIdReused(id(), seq), ErrorCode::ChangeIdReused, Some(seq)),

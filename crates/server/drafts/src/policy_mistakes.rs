@@ -1,21 +1,21 @@
 //! Refuses a policy that would silently guard less than its author means.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use trunkline_model::{FileEntry, Mode, RepoPath};
 use trunkline_policy::{POLICY_BYTES_MAX, Policy, is_misnamed_policy, simplified_name};
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
+use trunkline_state::Tables;
 
-use super::policy_gate::read_blobs;
-use super::{Replica, token_list};
-use crate::state::LiveState;
+use crate::Host;
+use crate::contents::read_blobs;
 
 /// How many files with a name like `POLICY` are read for one stack.
 const LOOKALIKES_MAX: usize = 64;
 
 /// The files of a stack that have a name like `POLICY.txt`. Imported history stays as it is.
-pub(super) fn lookalikes(stack: &[NewChangeset]) -> impl Iterator<Item = (&RepoPath, FileEntry)> {
+pub(crate) fn lookalikes(stack: &[NewChangeset]) -> impl Iterator<Item = (&RepoPath, FileEntry)> {
     let own = stack.iter().filter(|changeset| !changeset.is_imported());
     own.flat_map(|changeset| changeset.changes.iter())
         .filter(|change| is_misnamed_policy(&change.path))
@@ -27,21 +27,21 @@ pub(super) fn lookalikes(stack: &[NewChangeset]) -> impl Iterator<Item = (&RepoP
 }
 
 /// Refuses a file that has nearly the name of a policy, and the contents of one.
-pub(super) async fn refuse_misnamed_files(
-    replica: &Replica,
+pub(crate) async fn refuse_misnamed_files(
+    host: &dyn Host,
     context: &RequestContext,
     stack: &[NewChangeset],
     inline: &[PackedObject],
 ) -> Result<()> {
     for (path, file) in lookalikes(stack) {
         let _memory = context.budget.reserve(8 * file.size as usize).await?;
-        let texts = read_blobs(replica, context, &[file], inline).await?;
-        let is_policy = move |_: &Replica, _: &LiveState| {
+        let texts = read_blobs(host, context, &[file], inline).await?;
+        let is_policy = move |_: &dyn Host, _: &dyn Tables| {
             let text = texts.get(&file.content).and_then(|bytes| str::from_utf8(bytes).ok());
             let policy = text.and_then(|text| Policy::parse(text, true).ok());
             Ok(policy.is_some_and(|policy| policy != Policy::default()))
         };
-        if replica.compute(&context.budget, is_policy).await? {
+        if host.compute(&context.budget, is_policy).await? {
             return Err(Error::invalid(format!(
                 "{:?} is written as a policy, but only a file named exactly POLICY guards a folder; \
                  rename it to POLICY, or to an unlike name if it should guard nothing",
@@ -53,9 +53,9 @@ pub(super) async fn refuse_misnamed_files(
 }
 
 /// Refuses a policy that names no token `Pat`, while there is a token `pat`.
-pub(super) fn refuse_misspelt_names<'a>(
-    replica: &Replica,
-    live: &LiveState,
+pub(crate) fn refuse_misspelt_names<'a>(
+    host: &dyn Host,
+    live: &dyn Tables,
     policies: impl Iterator<Item = (&'a RepoPath, &'a Policy)>,
 ) -> Result<()> {
     let names =
@@ -64,8 +64,7 @@ pub(super) fn refuse_misspelt_names<'a>(
     if names.is_empty() {
         return Ok(());
     }
-    let tokens = token_list::actors(replica, live)?.into_iter().filter(|token| !token.is_revoked);
-    let known = BTreeSet::from_iter(tokens.map(|token| token.actor.name));
+    let known = host.token_names(live)?;
     let similar =
         HashMap::<_, _>::from_iter(known.iter().map(|name| (simplified_name(name), name)));
     for (folder, name) in names.into_iter().filter(|(_, name)| !known.contains(*name)) {

@@ -12,11 +12,11 @@ use trunkline_model::{DraftChange, DraftVersion, RepoPath, Seq, VersionNumber};
 use trunkline_protocol::Result;
 use trunkline_state::Tables;
 
-use super::stack::{ancestry, read_changes};
-use super::{read_existing_version, read_record};
+use crate::records::{read_existing_version, read_record};
+use crate::stack::{ancestry, read_changes};
 
 /// What lies beneath an older and a newer version of one draft, oldest first.
-pub(super) struct Lineage {
+pub(crate) struct Lineage {
     old: Vec<DraftVersion>,
     /// The versions in which the drafts of `old` have landed, and then the newer version's parents.
     new: Vec<DraftVersion>,
@@ -29,11 +29,11 @@ type Edits = Vec<(RepoPath, VersionNumber)>;
 
 /// The edits of the versions that one request has read. The drafts of a stack share their parents.
 #[derive(Default)]
-pub(super) struct EditCache(HashMap<VersionNumber, Edits>);
+pub(crate) struct EditCache(HashMap<VersionNumber, Edits>);
 
 impl Lineage {
     /// Compares `older` with a version on `base` and `parents`.
-    pub(super) fn new(
+    pub(crate) fn new(
         tables: &dyn Tables,
         older: &DraftVersion,
         base: Seq,
@@ -52,7 +52,7 @@ impl Lineage {
     }
 
     /// Compares two saved versions.
-    pub(super) fn between(
+    pub(crate) fn between(
         tables: &dyn Tables,
         older: &DraftVersion,
         newer: &DraftVersion,
@@ -61,25 +61,25 @@ impl Lineage {
     }
 
     /// Whether the drafts beneath both versions write the same files, in the same order.
-    pub(super) fn has_same_files(&self) -> bool {
+    pub(crate) fn has_same_files(&self) -> bool {
         let digest = |version: &DraftVersion| version.digest;
         self.old.iter().map(digest).eq(self.new.iter().map(digest))
     }
 
     /// Whether the same saves lie beneath both versions, in the same order.
-    pub(super) fn has_same_saves(&self) -> bool {
+    pub(crate) fn has_same_saves(&self) -> bool {
         self.old.iter().map(DraftVersion::saved_as).eq(self.new.iter().map(DraftVersion::saved_as))
     }
 
     /// The places of those parents of the newer version that were not beneath the older version.
-    pub(super) fn amended_parents(&self) -> impl Iterator<Item = usize> {
+    pub(crate) fn amended_parents(&self) -> impl Iterator<Item = usize> {
         let parents = &self.new[self.landed_count..];
         (0..parents.len())
             .filter(|at| self.old.iter().all(|it| it.saved_as() != parents[*at].saved_as()))
     }
 
     /// The paths of `own` for which the edits beneath the two versions differ, or their order does.
-    pub(super) fn amended_paths(
+    pub(crate) fn amended_paths(
         &self,
         tables: &dyn Tables,
         budget: &Budget,
@@ -127,7 +127,7 @@ impl EditCache {
 
 /// Whether `version` is `earlier`, a version of the same draft, or differs from it only by what has
 /// landed beneath it.
-pub(super) fn is_clean_rebase(
+pub(crate) fn is_clean_rebase(
     tables: &dyn Tables,
     version: &DraftVersion,
     earlier: VersionNumber,

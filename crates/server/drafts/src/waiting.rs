@@ -12,19 +12,18 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 use trunkline_admission::{Budget, Workload};
 use trunkline_auth::VerifiedToken;
-use trunkline_consensus::Role;
 use trunkline_model::{ChangeId, DraftEventKind, EventNumber};
 use trunkline_protocol::{self as protocol, Caller, Grant, Issuer, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftCommand, DraftOperation, DraftRecord, WaitingSubmit, read_draft_event, waiting_drafts,
+    DraftCommand, DraftOperation, DraftRecord, Tables, WaitingSubmit, disk_error, read_draft_event,
+    waiting_drafts,
 };
 
-use super::agenda::{Agenda, Submitter};
-use super::submit::{Attempt, Target, attempt};
-use super::{propose, read_record};
-use crate::service::{Replica, disk_error};
-use crate::state::LiveState;
+use crate::Host;
+use crate::agenda::{Agenda, Submitter};
+use crate::records::{propose, read_record};
+use crate::submit::{Attempt, Target, attempt};
 
 /// A change of policy makes every waiting draft be judged again, but no more often than this.
 const POLICY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,37 +34,23 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const LOST_CONTENT_WAIT: Duration = Duration::from_secs(20);
 const EVENTS_AT_ONCE: u64 = 1024;
 
-/// Runs for as long as the replica does.
-pub(crate) async fn keep_landing(replica: Replica) {
-    let mut status = replica.log.status();
-    while status.wait_for(|status| status.role == Role::Leader).await.is_ok() {
-        let deposed =
-            async { status.wait_for(|status| status.role != Role::Leader).await.map(drop) };
-        tokio::select! {
-            biased;
-            _ = deposed => {}
-            Err(error) = lead(&replica) => {
-                tracing::debug!(%error, "the waiting submits will be read again");
-                sleep(RETRY_PAUSE).await;
-            }
-        }
-    }
-}
-
-/// Ends only if the state cannot be read.
-async fn lead(replica: &Replica) -> Result<()> {
-    let start = replica.state.reach(move |info| info.drafts.is_some()).await;
+/// The leader runs this for as long as it leads. It ends only if the state cannot be read.
+pub async fn land_waiting_drafts(host: &dyn Host) -> Result<()> {
+    let start = host.reach(move |info| info.drafts.is_some()).await;
     let (mut seen, mut swept_policies) = (start.last_draft_event(), start.policy_version);
     let (mut agenda, mut running) = (Agenda::default(), FuturesUnordered::new());
     let (mut swept_at, mut next_sweep) = (Instant::now(), Instant::now());
     let mut lost_since = BTreeMap::<ChangeId, Instant>::new();
     loop {
-        let info = replica.state.info();
+        let info = host.info();
         if info.policy_version != swept_policies {
             next_sweep = next_sweep.min(swept_at + POLICY_SWEEP_INTERVAL);
         }
         if Instant::now() >= next_sweep {
-            for (draft, submitter) in replica.state.read(read_submits).await.map_err(disk_error)? {
+            for (draft, submitter) in host
+                .compute(&Budget::unlimited(), |_, live| read_submits(live).map_err(disk_error))
+                .await?
+            {
                 agenda.note_submit(draft, submitter);
             }
             (swept_at, swept_policies) = (Instant::now(), info.policy_version);
@@ -73,7 +58,7 @@ async fn lead(replica: &Replica) -> Result<()> {
         }
         let through = info.last_draft_event().min(seen + EVENTS_AT_ONCE);
         if through > seen {
-            for (draft, submitter) in read_events(replica, seen + 1, through).await? {
+            for (draft, submitter) in read_events(host, seen + 1, through).await? {
                 agenda.note_event(&draft);
                 if let Some(submitter) = submitter {
                     agenda.note_submit(draft, submitter);
@@ -85,14 +70,14 @@ async fn lead(replica: &Replica) -> Result<()> {
             let awaits_repair =
                 lost_since.get(&id).is_none_or(|it| it.elapsed() < LOST_CONTENT_WAIT);
             running.push(async move {
-                let outcome = try_to_land(replica, &id, awaits_repair).await;
+                let outcome = try_to_land(host, &id, awaits_repair).await;
                 if outcome.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
                 (id, outcome)
             });
         }
-        let news = replica.state.reach(move |now| {
+        let news = host.reach(move |now| {
             now.last_draft_event() > seen || now.policy_version != info.policy_version
         });
         tokio::select! {
@@ -114,7 +99,7 @@ async fn lead(replica: &Replica) -> Result<()> {
 }
 
 /// Each draft whose submit waits.
-fn read_submits(live: &LiveState) -> std::io::Result<Vec<(ChangeId, Submitter)>> {
+fn read_submits(live: &dyn Tables) -> std::io::Result<Vec<(ChangeId, Submitter)>> {
     let mut submits = Vec::new();
     for id in waiting_drafts(live)? {
         let waiting = DraftRecord::read(live, &id)?.and_then(|record| record.waiting);
@@ -125,11 +110,11 @@ fn read_submits(live: &LiveState) -> std::io::Result<Vec<(ChangeId, Submitter)>>
 
 /// For each event that can bear on a submit: its draft, and who submits if a submit starts to wait.
 async fn read_events(
-    replica: &Replica,
+    host: &dyn Host,
     from: EventNumber,
     through: EventNumber,
 ) -> Result<Vec<(ChangeId, Option<Submitter>)>> {
-    let read = move |live: &LiveState| {
+    let read = move |live: &dyn Tables| {
         let mut events = Vec::new();
         for number in from..=through {
             let event = read_draft_event(live, number)?;
@@ -141,19 +126,15 @@ async fn read_events(
         }
         Ok(events)
     };
-    replica.state.read(read).await.map_err(disk_error)
+    host.compute(&Budget::unlimited(), move |_, live| read(live).map_err(disk_error)).await
 }
 
 /// Lands a waiting draft, or cancels its submit if the draft can never land as it is. If the draft
 /// goes on waiting, the result lists the drafts of its stack.
-async fn try_to_land(
-    replica: &Replica,
-    id: &ChangeId,
-    awaits_repair: bool,
-) -> Result<Vec<ChangeId>> {
-    let (own_id, open_count) = (id.clone(), replica.state.open_count());
+async fn try_to_land(host: &dyn Host, id: &ChangeId, awaits_repair: bool) -> Result<Vec<ChangeId>> {
+    let (own_id, open_count) = (id.clone(), host.open_count());
     let record =
-        replica.compute(&Budget::unlimited(), move |_, live| read_record(live, &own_id)).await?;
+        host.compute(&Budget::unlimited(), move |_, live| read_record(live, &own_id)).await?;
     let Some(waiting) = record.waiting else { return Ok(Vec::new()) };
     let target = Target {
         id: id.clone(),
@@ -165,16 +146,16 @@ async fn try_to_land(
     let land = async {
         let token = Arc::new(token_of(&waiting));
         // The stack may be as large as a land can be, and only that pool has room for it.
-        let budget = replica.admit(&token.caller, Workload::Upload)?;
+        let budget = host.admit(&token.caller, Workload::Upload)?;
         let (_cancel_on_drop, context) =
             (budget.cancel_on_drop(), RequestContext { token, budget });
-        if waiting.token.serial < replica.first_serial {
+        if waiting.token.serial < host.first_serial() {
             let reason = "the submit is from before a loss of data; submit again with a new token";
             return Err(protocol::Error::unauthenticated(reason));
         }
         context.token.check_expiry(trunkline_auth::now())?;
-        context.token.check_revocation(&replica.state.progress().revocations)?;
-        attempt(replica, &context, &target, true).await
+        context.token.check_revocation(&host.logged_revocations())?;
+        attempt(host, &context, &target, true).await
     };
     let reason = match land.await {
         Ok(Attempt::Landed(_)) => return Ok(Vec::new()),
@@ -184,7 +165,9 @@ async fn try_to_land(
         }
         Err(error) => format!("{:.1000}", error.message),
     };
-    replica.check_not_reopened(open_count)?;
+    if host.open_count() != open_count {
+        return Err(protocol::Error::unavailable("the replica has reopened its data"));
+    }
     // The submitter's token may be the very reason, so the server acts without it.
     let command = DraftCommand {
         token: None,
@@ -194,7 +177,7 @@ async fn try_to_land(
         retry_id: waiting.retry_id.step("cancel"),
         operation: DraftOperation::CancelWait { submit: waiting.retry_id, reason },
     };
-    propose(replica, &Budget::unlimited(), command).await.map(|_| Vec::new())
+    propose(host, &Budget::unlimited(), command).await.map(|_| Vec::new())
 }
 
 /// The submitter's token, as far as it matters now. Its paths were checked when it submitted, and

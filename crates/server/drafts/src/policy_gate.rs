@@ -4,35 +4,33 @@
 //! entry names the version of those policies, and the state machine refuses the entry if a policy
 //! that concerns the land has changed since. The replica then judges again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use metrics::counter;
 use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_model::{
-    Actor, Change, ChangeId, Content, ContentId, DraftVersion, Extensions, FileEntry, Header, Mode,
-    ObjectId, RepoPath, RetryId, Review, Vote,
+    Actor, Change, ChangeId, DraftVersion, Extensions, FileEntry, Header, Mode, RepoPath, RetryId,
+    Review, Vote,
 };
 use trunkline_policy::{
     DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies,
     Policy, TouchedFile, Writer, policy_folder,
 };
 use trunkline_protocol::{
-    Caller, Error, ErrorCode, LandRequest, NewChangeset, ObjectRequester, PackedObject, Result,
+    Caller, Error, ErrorCode, LandRequest, NewChangeset, PackedObject, Result,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
     Command, DraftRecord, EntryHeader, PolicyEdit, Proposal, REFUSED_ATTEMPTS_FEATURE_LEVEL,
-    find_change,
+    Tables, disk_error, find_change, refusal_error,
 };
 
-use super::quota::QuotaCharge;
-use super::validate::{validate_conditions, validate_stack};
-use super::{Replica, disk_error, git_files, objects, policy_mistakes};
-use crate::state::{LiveState, refusal_error};
+use crate::Host;
+use crate::conditions::validate_conditions;
+use crate::contents::read_blobs;
+use crate::policy_mistakes;
 
 /// A land of up to this many files is judged in less time than a hop to another thread takes.
 const INLINE_FILES_MAX: usize = 256;
@@ -46,17 +44,18 @@ const STACK_POLICY_BYTES_MAX: u64 = 16 << 20;
 const REFUSAL_BYTES: u64 = 1024;
 
 /// A version of a draft with all that a policy looks at.
-pub(super) struct ReviewedVersion {
+pub struct ReviewedVersion {
     /// It lists only the check results that hold for the version.
-    pub(super) record: DraftRecord,
-    pub(super) version: DraftVersion,
+    pub(crate) record: DraftRecord,
+    pub(crate) version: DraftVersion,
     /// Who saved the version, or the version of which it is a rebase.
-    pub(super) saved_by: Actor,
-    pub(super) files: Vec<TouchedFile>,
+    pub(crate) saved_by: Actor,
+    /// The paths that the version touches.
+    pub files: Vec<TouchedFile>,
 }
 
 impl ReviewedVersion {
-    pub(super) fn review(&self) -> DraftReview<'_> {
+    pub(crate) fn review(&self) -> DraftReview<'_> {
         let DraftRecord { authors, reviews, checks, .. } = &self.record;
         DraftReview { version: &self.version, authors, reviews, checks }
     }
@@ -65,7 +64,7 @@ impl ReviewedVersion {
     ///
     /// Anyone can add a version just before a submit. So an administrator's submit exempts only the
     /// `POLICY` files that this administrator has written alone, or has approved.
-    pub(super) fn exemptions(&self, lander: &Actor, is_admin: bool) -> Exemptions {
+    pub(crate) fn exemptions(&self, lander: &Actor, is_admin: bool) -> Exemptions {
         let DraftRecord { authors, reviews, .. } = &self.record;
         let is_sole_author = || authors.iter().all(|author| lander.names().any(|it| it == author));
         let has_approved = |review: &Review| {
@@ -85,7 +84,7 @@ enum Subject {
 }
 
 /// A `POLICY` file that a changeset writes or deletes.
-pub(super) struct ParsedEdit {
+pub(crate) struct ParsedEdit {
     /// The changeset's place in the stack.
     changeset: usize,
     edit: PolicyEdit,
@@ -94,7 +93,7 @@ pub(super) struct ParsedEdit {
 
 /// What a land was judged by. The log refuses the land if that is out of date.
 #[derive(Clone, Copy)]
-pub(super) struct Judgement {
+pub struct Judgement {
     policy_version: Option<u64>,
     drafts_revision: Option<u64>,
     attempt: Option<RetryId>,
@@ -102,7 +101,7 @@ pub(super) struct Judgement {
 
 impl Judgement {
     /// A land's last entry, marked with this judgement.
-    pub(super) fn mark(self, entry: &Bytes) -> Result<Bytes> {
+    pub fn mark(self, entry: &Bytes) -> Result<Bytes> {
         EntryHeader::judged_by(entry, self.policy_version)
             .and_then(|entry| EntryHeader::judged_with_drafts(&entry, self.drafts_revision))
             .and_then(|entry| EntryHeader::of_attempt(&entry, self.attempt))
@@ -114,7 +113,7 @@ impl Judgement {
 type DraftsOfLand = BTreeMap<usize, DraftRecord>;
 
 /// All that is needed to judge one land, again and again if need be.
-pub(super) struct PolicyGate {
+pub struct PolicyGate {
     subjects: Vec<Subject>,
     edits: Vec<ParsedEdit>,
     lander: Actor,
@@ -128,16 +127,16 @@ pub(super) struct PolicyGate {
 impl PolicyGate {
     /// Reads the land's own `POLICY` files. `drafts` holds the review of each changeset of a submit,
     /// and is empty for a direct land.
-    pub(super) async fn new(
-        replica: &Replica,
+    pub async fn new(
+        host: &dyn Host,
         context: &RequestContext,
         request: &LandRequest,
         drafts: Vec<Arc<ReviewedVersion>>,
     ) -> Result<Arc<Self>> {
         let caller = context.caller();
         validate_conditions(&request.unchanged, request.override_reason.as_deref(), &caller.grant)?;
-        if !request.unchanged.is_empty() || replica.state.info().drafts.is_some() {
-            replica.reach_base_level().await?;
+        if !request.unchanged.is_empty() || host.info().drafts.is_some() {
+            host.reach_base_level().await?;
         }
         let direct = |changeset: &NewChangeset| Subject::Direct {
             id: changeset.change_id.clone(),
@@ -160,27 +159,18 @@ impl PolicyGate {
         if policy_files(&request.stack).next().is_some()
             || policy_mistakes::lookalikes(&request.stack).next().is_some()
         {
-            match Box::pin(read_edits(replica, context, &request.stack, &request.objects)).await {
+            match Box::pin(read_edits(host, context, &request.stack, &request.objects)).await {
                 Ok(edits) => gate.edits = edits,
                 // The land may be a retry from before the cluster knew of policies.
-                Err(_) if Box::pin(gate.has_landed_id(replica, &context.budget)).await? => {}
+                Err(_) if Box::pin(gate.has_landed_id(host, &context.budget)).await? => {}
                 Err(error) => return Err(error),
-            }
-        }
-        if git_files::is_needed(&request.stack) {
-            let check = git_files::check(replica, context, &request.stack, &request.objects);
-            // The land may be a retry from before the cluster made these checks.
-            if let Err(error) = Box::pin(check).await
-                && !Box::pin(gate.has_landed_id(replica, &context.budget)).await?
-            {
-                return Err(error);
             }
         }
         Ok(Arc::new(gate))
     }
 
     /// Adds to the header of the changeset at this place what the history must record.
-    pub(super) fn complete_header(&self, at: usize, mut header: Header) -> Result<Header> {
+    pub fn complete_header(&self, at: usize, mut header: Header) -> Result<Header> {
         let from = self.edits.partition_point(|it| it.changeset < at);
         let own = self.edits[from..].iter().take_while(|it| it.changeset == at);
         let edits = Vec::from_iter(own.map(|it| it.edit.clone()));
@@ -201,7 +191,7 @@ impl PolicyGate {
     }
 
     /// Makes a submit depend on the records that are judged.
-    pub(super) fn bind_drafts(&self, proposal: Proposal) -> Proposal {
+    pub fn bind_drafts(&self, proposal: Proposal) -> Proposal {
         let revisions = self.subjects.iter().map(|subject| match subject {
             Subject::Draft(draft) => Some(draft.record.revision),
             Subject::Direct { .. } => None,
@@ -214,44 +204,40 @@ impl PolicyGate {
     /// A refusal comes only from state that a quorum has confirmed. A land that uses a change id
     /// which has landed always passes, because the log cannot accept it as new, and a retry must
     /// get its original number whatever the policy says now.
-    pub(super) async fn judge(
-        self: &Arc<Self>,
-        replica: &Replica,
-        budget: &Budget,
-    ) -> Result<Judgement> {
-        match self.judge_now(replica, budget, false).await? {
+    pub async fn judge(self: &Arc<Self>, host: &dyn Host, budget: &Budget) -> Result<Judgement> {
+        match self.judge_now(host, budget, false).await? {
             (judgement, Ok(())) => Ok(judgement),
-            _ => Box::pin(self.judge_confirmed(replica, budget)).await,
+            _ => Box::pin(self.judge_confirmed(host, budget)).await,
         }
     }
 
     /// Judges again after the log has found the policies or the blocks changed.
-    pub(super) async fn judge_again(
+    pub async fn judge_again(
         self: &Arc<Self>,
-        replica: &Replica,
+        host: &dyn Host,
         budget: &Budget,
     ) -> Result<Judgement> {
         counter!("trunkline_lands_judged_again_total").increment(1);
-        self.judge_confirmed(replica, budget).await
+        self.judge_confirmed(host, budget).await
     }
 
     async fn judge_confirmed(
         self: &Arc<Self>,
-        replica: &Replica,
+        host: &dyn Host,
         budget: &Budget,
     ) -> Result<Judgement> {
-        replica.confirm().await?;
-        let reads_drafts = replica.state.info().drafts.is_some();
-        let (judgement, verdict) = self.judge_now(replica, budget, reads_drafts).await?;
+        host.confirm().await?;
+        let reads_drafts = host.info().drafts.is_some();
+        let (judgement, verdict) = self.judge_now(host, budget, reads_drafts).await?;
         // A submit is planned again instead, and that plan may find nothing lacking.
         if let (Some(attempt), [Subject::Direct { .. }, ..]) = (self.attempt, &self.subjects[..])
             && verdict.as_ref().is_err_and(|refusal| refusal.code == ErrorCode::Policy)
-            && !self.has_landed_id(replica, budget).await?
+            && !self.has_landed_id(host, budget).await?
         {
-            refuse_for_good(replica, budget, attempt).await?;
+            refuse_for_good(host, budget, attempt).await?;
         }
         // The ids are read after the policies, because this very land may have changed the policies.
-        if verdict.is_err() && !self.has_landed_id(replica, budget).await? {
+        if verdict.is_err() && !self.has_landed_id(host, budget).await? {
             verdict?;
         }
         Ok(judgement)
@@ -259,11 +245,11 @@ impl PolicyGate {
 
     async fn judge_now(
         self: &Arc<Self>,
-        replica: &Replica,
+        host: &dyn Host,
         budget: &Budget,
         reads_drafts: bool,
     ) -> Result<(Judgement, Result<()>)> {
-        let (policy_version, policies) = replica.state.policies();
+        let (policy_version, policies) = host.policies();
         // No policy can have refused an attempt before the first policy has landed.
         let attempt = self.attempt.filter(|_| policy_version.is_some());
         if !reads_drafts && self.is_quick_to_judge(&policies) {
@@ -271,7 +257,7 @@ impl PolicyGate {
             return Ok((judgement, self.verdict(&policies, &DraftsOfLand::new())));
         }
         let gate = self.clone();
-        let judge = move |_: &Replica, live: &LiveState| {
+        let judge = move |_: &dyn Host, live: &dyn Tables| {
             let drafts = if reads_drafts { gate.read_drafts(live)? } else { DraftsOfLand::new() };
             let drafts_revision =
                 (!drafts.is_empty()).then(|| DraftRecord::joint_revision(drafts.values()));
@@ -280,7 +266,7 @@ impl PolicyGate {
                 gate.verdict(&policies, &drafts),
             ))
         };
-        replica.compute(budget, judge).await
+        host.compute(budget, judge).await
     }
 
     fn is_quick_to_judge(&self, policies: &Policies) -> bool {
@@ -292,7 +278,7 @@ impl PolicyGate {
                     && files().map(policy_count).sum::<usize>() <= INLINE_POLICIES_MAX)
     }
 
-    fn read_drafts(&self, live: &LiveState) -> Result<DraftsOfLand> {
+    fn read_drafts(&self, live: &dyn Tables) -> Result<DraftsOfLand> {
         let mut drafts = DraftsOfLand::new();
         for (at, subject) in self.subjects.iter().enumerate() {
             if let Subject::Direct { id, .. } = subject {
@@ -357,13 +343,14 @@ impl PolicyGate {
             .map_err(|it| Error::too_large(it.to_string()))
     }
 
-    async fn has_landed_id(&self, replica: &Replica, budget: &Budget) -> Result<bool> {
+    /// Whether one of the land's change ids has landed, as it has if the land is a retry.
+    pub async fn has_landed_id(&self, host: &dyn Host, budget: &Budget) -> Result<bool> {
         let ids = Vec::from_iter(self.subjects.iter().map(|subject| subject.id().clone()));
-        let find = move |_: &Replica, live: &LiveState| {
+        let find = move |_: &dyn Host, live: &dyn Tables| {
             let landed = ids.iter().find_map(|id| find_change(live, id).transpose());
             landed.transpose().map(|seq| seq.is_some()).map_err(disk_error)
         };
-        replica.compute(budget, find).await
+        host.compute(budget, find).await
     }
 }
 
@@ -384,28 +371,28 @@ impl Subject {
 }
 
 /// The name of an attempt in the log. It covers the caller, so nobody can refuse another's attempt.
-pub(super) fn attempt_of(caller: &Caller, retry_id: RetryId) -> RetryId {
+pub(crate) fn attempt_of(caller: &Caller, retry_id: RetryId) -> RetryId {
     retry_id.step(caller.actor().name)
 }
 
 /// Keeps every later copy of an attempt from landing. Afterwards this replica's state shows whether
 /// an earlier copy has landed.
-pub(super) async fn refuse_for_good(
-    replica: &Replica,
+pub(crate) async fn refuse_for_good(
+    host: &dyn Host,
     budget: &Budget,
     attempt: RetryId,
 ) -> Result<()> {
     // During an upgrade from 0.1.0, a refusal must still be given.
-    if replica.state.info().feature_level < REFUSED_ATTEMPTS_FEATURE_LEVEL {
+    if host.info().feature_level < REFUSED_ATTEMPTS_FEATURE_LEVEL {
         return Ok(());
     }
-    QuotaCharge::spend(replica, budget, QuotaPurpose::Land, REFUSAL_BYTES)?.keep(REFUSAL_BYTES);
+    host.charge(budget, QuotaPurpose::Land, REFUSAL_BYTES)?;
     let command = Command::RefuseAttempt(attempt).encode();
-    replica.propose_for(budget, command, Duration::ZERO).await?.map_err(refusal_error)?;
-    replica.confirm().await
+    host.propose_entry(budget, command).await?.map_err(refusal_error)?;
+    host.confirm().await
 }
 
-pub(super) fn touched_file(change: &Change) -> TouchedFile {
+pub(crate) fn touched_file(change: &Change) -> TouchedFile {
     TouchedFile::new(change.path.clone(), change.file.map(|file| file.size))
 }
 
@@ -421,13 +408,13 @@ fn policy_files(
 /// Reads and parses the `POLICY` files of a stack, and refuses a malformed one.
 ///
 /// In imported history the name may mean anything, so there a malformed file is an ordinary file.
-pub(super) async fn read_edits(
-    replica: &Replica,
+pub(crate) async fn read_edits(
+    host: &dyn Host,
     context: &RequestContext,
     stack: &[NewChangeset],
     inline: &[PackedObject],
 ) -> Result<Vec<ParsedEdit>> {
-    policy_mistakes::refuse_misnamed_files(replica, context, stack, inline).await?;
+    policy_mistakes::refuse_misnamed_files(host, context, stack, inline).await?;
     let files = Vec::from_iter(
         policy_files(stack).map(|(at, folder, file)| (at, folder, file, stack[at].is_imported())),
     );
@@ -435,9 +422,9 @@ pub(super) async fn read_edits(
         return Ok(Vec::new());
     }
     let Caller { grant, .. } = context.caller();
-    validate_stack(stack, grant, &replica.limits)?;
+    host.validate_stack(stack, grant)?;
     // Below that level the file would land as an ordinary file, and protect nothing.
-    replica.reach_base_level().await?;
+    host.reach_base_level().await?;
     let writer = (!grant.is_full_admin()).then(|| context.caller().account().to_string());
     let can_be_policy = |file: &FileEntry| {
         matches!(file.mode, Mode::File | Mode::Exec) && file.size <= POLICY_BYTES_MAX
@@ -450,7 +437,7 @@ pub(super) async fn read_edits(
     }
     // Each text is held as read, in its edit, parsed, and in the header.
     context.budget.keep(context.budget.reserve(8 * bytes as usize).await?);
-    let texts = read_blobs(replica, context, &readable, inline).await?;
+    let texts = read_blobs(host, context, &readable, inline).await?;
 
     let parse = move |(changeset, folder, file, is_imported): (
         usize,
@@ -481,44 +468,15 @@ pub(super) async fn read_edits(
             policy,
         })
     };
-    let parse_all = move |replica: &Replica, live: &LiveState| {
+    let parse_all = move |host: &dyn Host, live: &dyn Tables| {
         let edits = files.into_iter().map(parse).collect::<Result<Vec<_>>>()?;
         let own = edits.iter().filter(|parsed| !parsed.edit.is_imported);
         let policies =
             own.filter_map(|parsed| Some((&parsed.edit.folder, parsed.policy.as_ref()?)));
-        policy_mistakes::refuse_misspelt_names(replica, live, policies)?;
+        policy_mistakes::refuse_misspelt_names(host, live, policies)?;
         Ok(edits)
     };
-    replica.compute(&context.budget, parse_all).await
-}
-
-/// Reads files of one blob each, from the request or else from wherever the cluster has them.
-pub(super) async fn read_blobs(
-    replica: &Replica,
-    context: &RequestContext,
-    files: &[FileEntry],
-    inline: &[PackedObject],
-) -> Result<HashMap<ContentId, Bytes>> {
-    let mut sought =
-        HashMap::<ObjectId, _>::from_iter(files.iter().map(|file| (file.content.into(), *file)));
-    let mut found =
-        Vec::from_iter(inline.iter().filter_map(|it| Some((sought.remove(&it.id)?, it.clone()))));
-    let ids = sought.keys().copied().collect();
-    let fetched = objects::objects(replica.clone(), context.clone(), ids, ObjectRequester::Client);
-    let fetched = fetched.try_concat().await.map_err(|error| match error.code {
-        ErrorCode::NotFound => Error::invalid(format!("{error}; send that content again")),
-        _ => error,
-    })?;
-    found.extend(fetched.into_iter().filter_map(|it| Some((sought.remove(&it.id)?, it))));
-    let open = |(file, object): (FileEntry, PackedObject)| {
-        let object =
-            object.unpack().map_err(|cause| Error::invalid(format!("{cause}; pack it again")))?;
-        match file.open(object)? {
-            Content::Whole(bytes) => Ok((file.content, bytes)),
-            Content::Chunked(_) => Err(Error::too_large("a file is too large to read at once")),
-        }
-    };
-    replica.compute(&context.budget, move |_, _| found.into_iter().map(open).collect()).await
+    host.compute(&context.budget, parse_all).await
 }
 
 fn malformed(folder: &RepoPath, cause: &impl std::fmt::Display) -> Error {

@@ -8,14 +8,15 @@ use trunkline_model::{
 use trunkline_policy::{Exemptions, Policies};
 use trunkline_protocol::{Caller, Error, ErrorCode, NewReview, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftOperation, DraftRecord, Refusal, read_draft_event};
+use trunkline_state::{
+    DraftOperation, DraftRecord, Refusal, Tables, disk_error, read_draft_event, refusal_error,
+};
 
-use super::stack::LoadedVersion;
-use super::{read_record, record, require_open};
-use crate::service::policy_gate::ReviewedVersion;
-use crate::service::validate::is_one_line;
-use crate::service::{Replica, disk_error};
-use crate::state::{LiveState, refusal_error};
+use crate::Host;
+use crate::conditions::is_one_line;
+use crate::policy_gate::ReviewedVersion;
+use crate::records::{read_record, record, require_open};
+use crate::stack::LoadedVersion;
 
 /// One comment. The feed of events carries it to every follower.
 const COMMENT_BYTES_MAX: usize = 64 << 10;
@@ -26,22 +27,22 @@ const LINK_BYTES_MAX: usize = 2048;
 
 /// Reads an open draft, and records the operation that `decide` makes of it.
 async fn update(
-    replica: &Replica,
+    host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
-    decide: impl FnOnce(&LiveState, &Caller, &ReviewedVersion, Arc<Policies>) -> Result<DraftOperation>
+    decide: impl FnOnce(&dyn Tables, &Caller, &ReviewedVersion, Arc<Policies>) -> Result<DraftOperation>
     + Send
     + 'static,
 ) -> Result<()> {
     let (own_id, own_context) = (id.clone(), context.clone());
-    let prepare = move |replica: &Replica, live: &LiveState| {
+    let prepare = move |host: &dyn Host, live: &dyn Tables| {
         let draft = LoadedVersion::newest(live, &own_context.budget, &own_id)?.reviewed;
-        require_open(&draft.record, &draft.version, &replica.state.info())?;
-        decide(live, own_context.caller(), &draft, replica.state.policies().1)
+        require_open(&draft.record, &draft.version, &host.info())?;
+        decide(live, own_context.caller(), &draft, host.policies().1)
     };
-    let operation = replica.compute(&context.budget, prepare).await?;
-    record(replica, context, id, retry_id, operation).await?.map(drop).map_err(|it| match it {
+    let operation = host.compute(&context.budget, prepare).await?;
+    record(host, context, id, retry_id, operation).await?.map(drop).map_err(|it| match it {
         Refusal::DraftChanged => Error::new(
             ErrorCode::Stale,
             "the draft has just been closed, or a request with this `retry_id` was refused \
@@ -51,8 +52,8 @@ async fn update(
     })
 }
 
-pub(super) async fn review(
-    replica: &Replica,
+pub(crate) async fn review(
+    host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
@@ -70,7 +71,7 @@ pub(super) async fn review(
         return Err(Error::invalid("an approval must name the `version` that was reviewed"));
     }
     comments.iter().try_for_each(check_comment)?;
-    update(replica, context, id, retry_id, move |live, caller, draft, policies| {
+    update(host, context, id, retry_id, move |live, caller, draft, policies| {
         let version =
             version.map_or(Ok(draft.version.number), |it| own_version(&draft.record, it))?;
         let resolved = resolve.into_iter().map(|thread| (thread, true));
@@ -119,7 +120,7 @@ fn own_version(record: &DraftRecord, number: VersionNumber) -> Result<VersionNum
     )))
 }
 
-fn check_thread(live: &LiveState, record: &DraftRecord, thread: EventNumber) -> Result<()> {
+fn check_thread(live: &dyn Tables, record: &DraftRecord, thread: EventNumber) -> Result<()> {
     if record.events.binary_search(&thread).is_ok()
         && let DraftEventKind::Commented(Comment { thread: None, .. }) =
             read_draft_event(live, thread).map_err(disk_error)?.kind
@@ -129,8 +130,8 @@ fn check_thread(live: &LiveState, record: &DraftRecord, thread: EventNumber) -> 
     Err(Error::invalid(format!("the draft has no thread {thread}; name a thread's first comment")))
 }
 
-pub(super) async fn check(
-    replica: &Replica,
+pub(crate) async fn check(
+    host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
@@ -153,12 +154,12 @@ pub(super) async fn check(
     let tested = at.version().ok_or_else(|| {
         Error::invalid("a check must name a version of the draft, such as `d7` or `41+d7`")
     })?;
-    if at.trunk_seq() > replica.state.info().head {
+    if at.trunk_seq() > host.info().head {
         return Err(Error::invalid(format!(
             "the revision {at} does not exist yet; name the one that was tested"
         )));
     }
-    update(replica, context, id, retry_id, move |_, caller, draft, policies| {
+    update(host, context, id, retry_id, move |_, caller, draft, policies| {
         let (version, reporter) = (own_version(&draft.record, tested)?, caller.actor().name);
         let required = policies.govern(&draft.files, Exemptions::default()).checks();
         let reporters = required.iter().filter(|(name, _)| *name == result.name).map(|(_, by)| *by);
@@ -176,31 +177,31 @@ pub(super) async fn check(
     .await
 }
 
-pub(super) async fn abandon(
-    replica: &Replica,
+pub(crate) async fn abandon(
+    host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
 ) -> Result<()> {
     let own_id = id.clone();
-    let draft = replica.compute(&context.budget, move |_, live| read_record(live, &own_id)).await?;
+    let draft = host.compute(&context.budget, move |_, live| read_record(live, &own_id)).await?;
     let caller = context.caller();
     if !caller.grant.is_full_admin() && !draft.has_author(&caller.actor()) {
         return Err(Error::forbidden("only an author or an administrator may abandon a draft"));
     }
-    record(replica, context, id, retry_id, DraftOperation::Abandon)
+    record(host, context, id, retry_id, DraftOperation::Abandon)
         .await?
         .map(drop)
         .map_err(refusal_error)
 }
 
-pub(super) async fn cancel_submit(
-    replica: &Replica,
+pub(crate) async fn cancel_submit(
+    host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
 ) -> Result<()> {
-    update(replica, context, id, retry_id, |_, caller, draft, _| {
+    update(host, context, id, retry_id, |_, caller, draft, _| {
         let waiting = draft
             .record
             .waiting

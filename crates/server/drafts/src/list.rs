@@ -7,13 +7,14 @@ use trunkline_model::{ChangeId, DraftEventKind, DraftState, Vote};
 use trunkline_policy::{Exemptions, Policies, Standing};
 use trunkline_protocol::{DraftPage, DraftQuery, DraftSummary, Need, NeedKind, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftRecord, StateInfo, drafts_in_state, read_draft_event};
+use trunkline_state::{
+    DraftRecord, StateInfo, Tables, disk_error, drafts_in_state, read_draft_event,
+};
 
-use super::read::names_with;
-use super::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, Stack, ancestry};
-use super::{read_existing_version, read_record, state_of};
-use crate::service::{Replica, disk_error};
-use crate::state::LiveState;
+use crate::Host;
+use crate::read::names_with;
+use crate::records::{read_existing_version, read_record, state_of};
+use crate::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, Stack, ancestry};
 
 /// How many drafts one page of a list holds at most.
 const PAGE_DRAFTS_MAX: usize = 100;
@@ -30,14 +31,16 @@ const CONFLICT_WORK: u64 = 5;
 /// A cancelled submit is sought among this many of a draft's newest events.
 const RECENT_EVENTS: usize = 32;
 
-pub(super) async fn list(
-    replica: &Replica,
+/// A page of the drafts that meet a query.
+pub async fn list(
+    host: &dyn Host,
     context: &RequestContext,
     query: DraftQuery,
 ) -> Result<DraftPage> {
+    host.confirm().await?;
     let budget = context.budget.clone();
-    let list = move |replica: &Replica, live: &LiveState| {
-        let (info, (_, policies)) = (replica.state.info(), replica.state.policies());
+    let list = move |host: &dyn Host, live: &dyn Tables| {
+        let (info, (_, policies)) = (host.info(), host.policies());
         let wanted = query.state.unwrap_or(DraftState::Open);
         let stored = if wanted == DraftState::Expired { DraftState::Open } else { wanted };
         let mut search = Search {
@@ -59,11 +62,11 @@ pub(super) async fn list(
         }
         Ok(DraftPage { drafts, next: None })
     };
-    replica.compute(&context.budget, list).await
+    host.compute(&context.budget, list).await
 }
 
 struct Search<'a> {
-    live: &'a LiveState,
+    live: &'a dyn Tables,
     budget: &'a Budget,
     info: StateInfo,
     policies: &'a Policies,

@@ -9,12 +9,11 @@ use trunkline_admission::Budget;
 use trunkline_model::{DraftChange, DraftVersion, RepoPath, VersionNumber, Vote};
 use trunkline_policy::TouchedFile;
 use trunkline_protocol::Result;
-use trunkline_state::{DraftRecord, Tables, version_changes};
+use trunkline_state::{DraftRecord, Tables, disk_error, version_changes};
 
-use super::lineage::Lineage;
-use super::read_existing_version;
-use crate::service::disk_error;
-use crate::service::policy_gate::touched_file;
+use crate::lineage::Lineage;
+use crate::policy_gate::touched_file;
+use crate::records::read_existing_version;
 
 /// A version is compared with this many approved versions, and as many tested ones. Evidence for
 /// older versions lapses, which bounds the time that judging a draft takes.
@@ -24,7 +23,7 @@ const COMPARED_VERSIONS_MAX: usize = 16;
 ///
 /// The old content counts too. Otherwise the same bytes on a newer base would silently undo the
 /// lands in between.
-pub(super) fn carry_approvals(
+pub(crate) fn carry_approvals(
     previous: &[DraftChange],
     previous_version: VersionNumber,
     changes: &mut [DraftChange],
@@ -46,7 +45,7 @@ pub(super) fn carry_approvals(
 ///
 /// Release 0.1.0 let `unchanged_since` outlast a merge. So each file is also compared with the
 /// versions that were approved.
-pub(super) fn approvable_files(
+pub(crate) fn approvable_files(
     tables: &dyn Tables,
     budget: &Budget,
     record: &DraftRecord,
@@ -84,7 +83,7 @@ pub(super) fn approvable_files(
 }
 
 /// Keeps only the check results that hold for `version`.
-pub(super) fn drop_lapsed_results(
+pub(crate) fn drop_lapsed_results(
     tables: &dyn Tables,
     record: &mut DraftRecord,
     version: &DraftVersion,
@@ -131,7 +130,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::service::drafts::stack::LoadedVersion;
+    use crate::stack::LoadedVersion;
 
     const FIRST: VersionNumber = VersionNumber(1);
 

@@ -11,11 +11,11 @@ use trunkline_model::ChangeId;
 const DRAFTS_AT_ONCE: usize = 16;
 
 /// The person whose submit waits.
-pub(super) type Submitter = String;
+pub(crate) type Submitter = String;
 
 /// Which waiting drafts to look at when something happens.
 #[derive(Default)]
-pub(super) struct Agenda {
+pub(crate) struct Agenda {
     /// The drafts that are known to wait.
     submitters: BTreeMap<ChangeId, Submitter>,
     /// The drafts to look at. Each is also in a queue, unless it is running.
@@ -33,13 +33,13 @@ pub(super) struct Agenda {
 
 impl Agenda {
     /// Notes a submit that waits, and makes its draft due.
-    pub(super) fn note_submit(&mut self, draft: ChangeId, submitter: Submitter) {
+    pub(crate) fn note_submit(&mut self, draft: ChangeId, submitter: Submitter) {
         self.submitters.insert(draft.clone(), submitter);
         self.make_due(draft);
     }
 
     /// Makes every waiting draft due whose stack holds this draft.
-    pub(super) fn note_event(&mut self, draft: &ChangeId) {
+    pub(crate) fn note_event(&mut self, draft: &ChangeId) {
         for dependent in self.dependents.get(draft).cloned().unwrap_or_default() {
             self.make_due(dependent);
         }
@@ -60,7 +60,7 @@ impl Agenda {
         queue.push_back(draft);
     }
 
-    pub(super) fn start_next(&mut self) -> Option<ChangeId> {
+    pub(crate) fn start_next(&mut self) -> Option<ChangeId> {
         if self.running.len() == DRAFTS_AT_ONCE {
             return None;
         }
@@ -81,7 +81,7 @@ impl Agenda {
 
     /// Ends the work on a draft. `stack` is `None` if the work must be repeated, and is empty if the
     /// draft no longer waits.
-    pub(super) fn finish(&mut self, id: ChangeId, stack: Option<Vec<ChangeId>>) {
+    pub(crate) fn finish(&mut self, id: ChangeId, stack: Option<Vec<ChangeId>>) {
         if stack.is_none_or(|stack| self.set_stack(&id, stack)) {
             self.due.insert(id.clone());
         }

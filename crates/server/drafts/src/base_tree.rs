@@ -9,23 +9,22 @@ use trunkline_model::{
     resolve,
 };
 use trunkline_protocol::{Error, Result};
-use trunkline_state::{Misfit, Refusal};
+use trunkline_state::{Misfit, Refusal, refusal_error};
 
-use crate::service::{Replica, views};
-use crate::state::refusal_error;
+use crate::Host;
 
 /// How many paths are looked up in a tree between two chances for other requests to run.
 const LOOKUPS_AT_ONCE: usize = 256;
 
 /// The tree with these changes made, oldest first.
-pub(super) fn with_changes<'a>(tree: &View, changes: impl IntoIterator<Item = &'a Change>) -> View {
+pub(crate) fn with_changes<'a>(tree: &View, changes: impl IntoIterator<Item = &'a Change>) -> View {
     tree.advanced(tree.seq(), tree.id(), changes)
 }
 
 /// The file that each change replaces in a tree. Fails if a change does not fit the tree, so that
 /// every version describes a tree that can be read.
-pub(super) async fn files_replaced(
-    replica: &Replica,
+pub(crate) async fn files_replaced(
+    host: &dyn Host,
     budget: &Budget,
     tree: &View,
     changes: &[Change],
@@ -34,7 +33,7 @@ pub(super) async fn files_replaced(
         Error::invalid(format!("{:?} {what} at the draft's base", change.path.to_string()))
     };
     let before =
-        find_all(replica, budget, changes, |trees, change| tree.file(trees, &change.path)).await?;
+        find_all(host, budget, changes, |trees, change| tree.file(trees, &change.path)).await?;
     let not_files =
         changes.iter().zip(&before).filter(|(_, file)| file.is_none()).map(|(change, _)| change);
     let added = Vec::from_iter(not_files);
@@ -53,15 +52,14 @@ pub(super) async fn files_replaced(
     let is_file = |trees: &dyn TreeSource, (folder, _): &(&[u8], &RepoPath)| {
         Ok(tree.file(trees, &as_path(folder))?.is_some())
     };
-    if let Some(at) = find_all(replica, budget, &folders, is_file).await?.iter().position(|it| *it)
-    {
+    if let Some(at) = find_all(host, budget, &folders, is_file).await?.iter().position(|it| *it) {
         let (file, path) = folders[at];
         return Err(refusal_error(Refusal::Misfit(
             path.clone(),
             Misfit::BeneathFile(as_path(file)),
         )));
     }
-    let entries = find_all(replica, budget, &added, |trees, it| tree.find(trees, &it.path)).await?;
+    let entries = find_all(host, budget, &added, |trees, it| tree.find(trees, &it.path)).await?;
     match entries.iter().position(Option::is_some) {
         Some(at) => Err(misfit(added[at], "is a folder with other files")),
         None => Ok(before),
@@ -69,13 +67,13 @@ pub(super) async fn files_replaced(
 }
 
 /// Runs a lookup in a tree for each item, and reads the tree nodes that the lookups lack.
-pub(super) async fn find_all<Item: Sync, T: Send>(
-    replica: &Replica,
+pub(crate) async fn find_all<Item: Sync, T: Send>(
+    host: &dyn Host,
     budget: &Budget,
     items: &[Item],
     find: impl Fn(&dyn TreeSource, &Item) -> Result<T, MissingNodes> + Sync,
 ) -> Result<Vec<T>> {
-    let (trees, mut found) = (ReplicaTrees { replica, budget }, Vec::with_capacity(items.len()));
+    let (trees, mut found) = (HostTrees { host, budget }, Vec::with_capacity(items.len()));
     for batch in items.chunks(LOOKUPS_AT_ONCE) {
         let find_batch = |trees: &dyn TreeSource| {
             let (mut found, mut missing) = (Vec::new(), HashSet::new());
@@ -100,21 +98,21 @@ pub(super) async fn find_all<Item: Sync, T: Send>(
     Ok(found)
 }
 
-struct ReplicaTrees<'a> {
-    replica: &'a Replica,
+struct HostTrees<'a> {
+    host: &'a dyn Host,
     budget: &'a Budget,
 }
 
-impl TreeSource for ReplicaTrees<'_> {
+impl TreeSource for HostTrees<'_> {
     fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
-        self.replica.node(id)
+        self.host.node(id)
     }
 }
 
-impl TreeFetcher for ReplicaTrees<'_> {
+impl TreeFetcher for HostTrees<'_> {
     type Error = Error;
 
     async fn fetch(&self, ids: Vec<TreeId>) -> Result<Vec<(TreeId, Arc<TreeNode>)>> {
-        views::trees(self.replica, self.budget, ids).await
+        self.host.tree_nodes(self.budget, ids).await
     }
 }

@@ -7,68 +7,70 @@ use trunkline_protocol::{
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftRecord, DraftRoom, Refusal, WaitingSubmit, is_attempt_refused,
+    DraftOperation, DraftRecord, DraftRoom, Refusal, Tables, WaitingSubmit, disk_error,
+    is_attempt_refused, refusal_error, token_id,
 };
 
-use super::lineage::is_clean_rebase;
-use super::stack::{LoadedVersion, Stack, ancestry};
-use super::{
-    ATTEMPTS_MAX, find_receipt, keeps_changing, read_existing_version, read_record, record,
-    refuse_to_displace_submit, require_open,
+use crate::Host;
+use crate::conditions::validate_conditions;
+use crate::lineage::is_clean_rebase;
+use crate::policy_gate::{attempt_of, refuse_for_good};
+use crate::records::{
+    ATTEMPTS_MAX, begin_write, find_receipt, keeps_changing, read_existing_version, read_record,
+    record, refuse_to_displace_submit, require_open,
 };
-use crate::service::policy_gate::{attempt_of, refuse_for_good};
-use crate::service::validate::{validate_conditions, validate_stack};
-use crate::service::{Replica, disk_error, land};
-use crate::state::{LiveState, refusal_error, token_id};
+use crate::stack::{LoadedVersion, Stack, ancestry};
 
 /// A submit of more changes is charged as an upload, like a direct land with a body of that size.
 const SMALL_SUBMIT_CHANGES_MAX: u64 = 4096;
 
 /// Which draft to land, and on what condition.
 #[derive(Clone)]
-pub(super) struct Target {
-    pub(super) id: ChangeId,
-    pub(super) version: Option<VersionNumber>,
-    pub(super) override_reason: Option<String>,
+pub(crate) struct Target {
+    pub(crate) id: ChangeId,
+    pub(crate) version: Option<VersionNumber>,
+    pub(crate) override_reason: Option<String>,
     /// The waiting submit on whose behalf the server acts.
-    pub(super) waiting: Option<RetryId>,
+    pub(crate) waiting: Option<RetryId>,
     /// Set for a submit that does not wait, because a refusal must stop its other copies.
-    pub(super) retry_id: Option<RetryId>,
+    pub(crate) retry_id: Option<RetryId>,
 }
 
-pub(super) enum Attempt {
+pub(crate) enum Attempt {
     Landed(Seq),
     Unmet(Unmet),
 }
 
 /// What a stack still needs.
-pub(super) struct Unmet {
+pub(crate) struct Unmet {
     version: VersionNumber,
     needs: Vec<Need>,
     /// The drafts whose records decide when the needs are met.
-    pub(super) drafts: Vec<ChangeId>,
+    pub(crate) drafts: Vec<ChangeId>,
 }
 
-pub(super) async fn submit(
-    replica: &Replica,
+/// Lands a draft with the drafts beneath it, or records that it should land once it may.
+pub async fn submit(
+    host: &dyn Host,
     context: &RequestContext,
     request: SubmitRequest,
 ) -> Result<Submitted> {
+    begin_write(host, context).await?;
     let id = request.id.clone();
-    let count_changes = move |_: &Replica, live: &LiveState| {
+    let count_changes = move |_: &dyn Host, live: &dyn Tables| {
         let stack = ancestry(live, Some(read_record(live, &id)?.newest()))?;
         Ok(stack.iter().map(|version| version.change_count).sum::<u64>())
     };
-    if replica.compute(&context.budget, count_changes).await? <= SMALL_SUBMIT_CHANGES_MAX {
-        return land_or_wait(replica, context, request).await;
+    if host.compute(&context.budget, count_changes).await? <= SMALL_SUBMIT_CHANGES_MAX {
+        return land_or_wait(host, context, request).await;
     }
-    let budget = replica.admit(context.caller(), Workload::Upload)?;
+    let budget = host.admit(context.caller(), Workload::Upload)?;
     let (_cancel_on_drop, _running) = (budget.cancel_on_drop(), budget.wait_to_run().await?);
-    land_or_wait(replica, &RequestContext { token: context.token.clone(), budget }, request).await
+    land_or_wait(host, &RequestContext { token: context.token.clone(), budget }, request).await
 }
 
 async fn land_or_wait(
-    replica: &Replica,
+    host: &dyn Host,
     context: &RequestContext,
     request: SubmitRequest,
 ) -> Result<Submitted> {
@@ -86,20 +88,19 @@ async fn land_or_wait(
     // A caller who reuses a retry id for another version makes another submit. The id is derived
     // even without a version, or a caller could choose the id of a save's receipt.
     let retry_id = retry_id.step(codec::encode(&version));
-    if wait && find_receipt(replica, context, &id, retry_id).await?.is_some() {
-        refuse_if_cancelled(replica, context, &id, retry_id).await?;
+    if wait && find_receipt(host, context, &id, retry_id).await?.is_some() {
+        refuse_if_cancelled(host, context, &id, retry_id).await?;
     }
     for _ in 0..ATTEMPTS_MAX {
-        let Unmet { version, needs, .. } = match attempt(replica, context, &target, wait).await? {
+        let Unmet { version, needs, .. } = match attempt(host, context, &target, wait).await? {
             Attempt::Landed(seq) => return Ok(Submitted::Landed { seq }),
             Attempt::Unmet(unmet) if wait => unmet,
             Attempt::Unmet(unmet) => {
-                refuse_for_good(replica, &context.budget, attempt_of(caller, land_retry_id))
-                    .await?;
+                refuse_for_good(host, &context.budget, attempt_of(caller, land_retry_id)).await?;
                 // Another copy may have landed the draft just before that refusal.
                 let actor = caller.actor();
-                let find = move |_: &Replica, live: &LiveState| landed_as(live, &target, &actor);
-                let landed = replica.compute(&context.budget, find).await?;
+                let find = move |_: &dyn Host, live: &dyn Tables| landed_as(live, &target, &actor);
+                let landed = host.compute(&context.budget, find).await?;
                 let refusal = || Error::policy("the draft cannot land yet", unmet.needs);
                 return landed.map(|seq| Submitted::Landed { seq }).ok_or_else(refusal);
             }
@@ -111,16 +112,15 @@ async fn land_or_wait(
             expires: caller.expires,
             retry_id,
         };
-        match record(replica, context, &id, retry_id, DraftOperation::Wait { version, submit })
-            .await?
+        match record(host, context, &id, retry_id, DraftOperation::Wait { version, submit }).await?
         {
             // The receipt may be that of an earlier copy of this request.
             Ok(_) => {
-                refuse_if_cancelled(replica, context, &id, retry_id).await?;
+                refuse_if_cancelled(host, context, &id, retry_id).await?;
                 return Ok(Submitted::Waiting { needs });
             }
             // The next attempt finds out which version has landed.
-            Err(Refusal::DraftChanged | Refusal::DraftLanded(_)) => replica.confirm().await?,
+            Err(Refusal::DraftChanged | Refusal::DraftLanded(_)) => host.confirm().await?,
             Err(refusal) => return Err(refusal_error(refusal)),
         }
     }
@@ -129,13 +129,13 @@ async fn land_or_wait(
 
 /// Fails if a submit that has been recorded no longer waits, and its draft has not landed.
 async fn refuse_if_cancelled(
-    replica: &Replica,
+    host: &dyn Host,
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
 ) -> Result<()> {
     let (id, actor) = (id.clone(), context.caller().actor());
-    let record = replica.compute(&context.budget, move |_, live| read_record(live, &id)).await?;
+    let record = host.compute(&context.budget, move |_, live| read_record(live, &id)).await?;
     let is_own = |it: WaitingSubmit| it.retry_id == retry_id && it.actor.name == actor.name;
     if record.landed_as.is_some() || record.waiting.is_some_and(is_own) {
         return Ok(());
@@ -148,7 +148,7 @@ async fn refuse_if_cancelled(
 /// Fails unless the submitter can know which files a submit without a version lands. That is so if
 /// the draft was saved only once, or last by the submitter. A rebase brings in the newest saves of the
 /// drafts beneath, so the same must then hold for those.
-fn require_known_files(live: &LiveState, newest: VersionNumber, submitter: &Actor) -> Result<()> {
+fn require_known_files(live: &dyn Tables, newest: VersionNumber, submitter: &Actor) -> Result<()> {
     for version in ancestry(live, Some(newest))?.into_iter().rev() {
         let record = read_record(live, &version.draft)?;
         let saved = read_existing_version(live, version.saved_as())?;
@@ -177,7 +177,7 @@ fn require_known_files(live: &LiveState, newest: VersionNumber, submitter: &Acto
 /// The submitter's last save of a draft, if somebody else has saved since. A submitter who names no
 /// version means that one.
 fn superseded_save(
-    live: &LiveState,
+    live: &dyn Tables,
     record: &DraftRecord,
     submitter: &Actor,
 ) -> Result<Option<VersionNumber>> {
@@ -193,7 +193,7 @@ fn superseded_save(
 
 /// The number of a draft that has landed. It is an error if what landed is not the version that the
 /// submitter means, with the drafts beneath it.
-fn landed_as(live: &LiveState, target: &Target, submitter: &Actor) -> Result<Option<Seq>> {
+fn landed_as(live: &dyn Tables, target: &Target, submitter: &Actor) -> Result<Option<Seq>> {
     let (record, named) = (&read_record(live, &target.id)?, target.version);
     let Some(seq) = record.landed_as else { return Ok(None) };
     let named = match named {
@@ -218,14 +218,14 @@ fn landed_as(live: &LiveState, target: &Target, submitter: &Actor) -> Result<Opt
 }
 
 /// Whether a draft has landed in the version `number`, or in a clean rebase of it.
-fn has_landed(live: &LiveState, record: &DraftRecord, number: VersionNumber) -> Result<bool> {
+fn has_landed(live: &dyn Tables, record: &DraftRecord, number: VersionNumber) -> Result<bool> {
     let Some(landed) = record.landed_version else { return Ok(false) };
     Ok(record.versions.contains(&number)
         && is_clean_rebase(live, &read_existing_version(live, landed)?, number)?)
 }
 
 /// A direct land can bring the files of one draft without those of the drafts beneath it.
-fn unlanded_parent(live: &LiveState, landed: VersionNumber) -> Result<Option<VersionNumber>> {
+fn unlanded_parent(live: &dyn Tables, landed: VersionNumber) -> Result<Option<VersionNumber>> {
     for parent in ancestry(live, read_existing_version(live, landed)?.parent)? {
         if !has_landed(live, &read_record(live, &parent.draft)?, parent.number)? {
             return Ok(Some(parent.number));
@@ -236,8 +236,8 @@ fn unlanded_parent(live: &LiveState, landed: VersionNumber) -> Result<Option<Ver
 
 /// Lands the stack if it needs nothing. With `will_wait`, a need that only a new version can meet is
 /// an error, because a new version cancels the wait.
-pub(super) async fn attempt(
-    replica: &Replica,
+pub(crate) async fn attempt(
+    host: &dyn Host,
     context: &RequestContext,
     target: &Target,
     will_wait: bool,
@@ -245,16 +245,16 @@ pub(super) async fn attempt(
     let mut was_invalid = false;
     for _ in 0..ATTEMPTS_MAX {
         let (own_context, own_target) = (context.clone(), target.clone());
-        let plan = move |replica: &Replica, live: &LiveState| {
-            let planned = plan(replica, live, &own_context, &own_target, will_wait);
+        let plan = move |host: &dyn Host, live: &dyn Tables| {
+            let planned = plan(host, live, &own_context, &own_target, will_wait);
             // If the draft has landed, even while it was being read, nothing else matters.
             landed_as(live, &own_target, &own_context.caller().actor())?
                 .map_or(planned, |seq| Ok(Plan::Landed(seq)))
         };
-        match replica.compute(&context.budget, plan).await? {
+        match host.compute(&context.budget, plan).await? {
             Plan::Landed(seq) => return Ok(Attempt::Landed(seq)),
             Plan::Unmet(stack, needs) => {
-                request_checks(replica, context, &stack, &needs).await?;
+                request_checks(host, context, &stack, &needs).await?;
                 let drafts = stack.drafts.iter().map(|it| it.reviewed.record.id.clone()).collect();
                 return Ok(Attempt::Unmet(Unmet {
                     version: stack.top().version.number,
@@ -264,19 +264,19 @@ pub(super) async fn attempt(
             }
             Plan::Land(stack, request) => {
                 let drafts = stack.drafts.into_iter().map(|draft| draft.reviewed).collect();
-                match land::land(replica, context, request, drafts).await {
+                match host.land_drafts(context, request, drafts).await {
                     Ok(seq) => return Ok(Attempt::Landed(seq)),
                     // A record or a policy has changed, or a draft beneath this one has landed.
                     Err(error)
                         if matches!(error.code, ErrorCode::Stale | ErrorCode::Policy)
                             || is_partly_landed(&error) =>
                     {
-                        replica.confirm().await?;
+                        host.confirm().await?;
                     }
                     // A version may have expired, and lost its contents, since the plan was made.
                     Err(error) if error.code == ErrorCode::Invalid && !was_invalid => {
                         was_invalid = true;
-                        replica.confirm().await?;
+                        host.confirm().await?;
                     }
                     Err(error) => return Err(error),
                 }
@@ -297,13 +297,13 @@ enum Plan {
 }
 
 fn plan(
-    replica: &Replica,
-    live: &LiveState,
+    host: &dyn Host,
+    live: &dyn Tables,
     context: &RequestContext,
     target: &Target,
     will_wait: bool,
 ) -> Result<Plan> {
-    let (info, grant) = (replica.state.info(), &context.caller().grant);
+    let (info, grant) = (host.info(), &context.caller().grant);
     let top = LoadedVersion::newest(live, &context.budget, &target.id)?;
     let (record, newest) = (&top.reviewed.record, &top.reviewed.version);
     require_open(record, newest, &info)?;
@@ -328,7 +328,7 @@ fn plan(
         })
     });
     let changesets = changesets.collect::<Result<Vec<_>>>()?;
-    validate_stack(&changesets, grant, &replica.limits)?;
+    host.validate_stack(&changesets, grant)?;
 
     let mut needs = match target.override_reason {
         Some(_) => Vec::new(),
@@ -336,7 +336,7 @@ fn plan(
         None if is_any_full(live, &stack, info.feature_level)? => {
             return Err(refusal_error(Refusal::DraftFull));
         }
-        None => stack.policy_needs(&replica.state.policies().1, Some(context.caller())),
+        None => stack.policy_needs(&host.policies().1, Some(context.caller())),
     };
     if !stack.conflicts.is_empty()
         && stack.parent_needs.is_empty()
@@ -375,7 +375,7 @@ fn plan(
     Ok(Plan::Land(stack, request))
 }
 
-fn is_any_full(live: &LiveState, stack: &Stack, feature_level: u32) -> Result<bool> {
+fn is_any_full(live: &dyn Tables, stack: &Stack, feature_level: u32) -> Result<bool> {
     for draft in &stack.drafts {
         let room = DraftRoom::read(live, &draft.reviewed.record, feature_level);
         if room.map_err(disk_error)?.is_full() {
@@ -387,7 +387,7 @@ fn is_any_full(live: &LiveState, stack: &Stack, feature_level: u32) -> Result<bo
 
 /// Asks CI to run the checks that the policy has come to require since the versions were saved.
 async fn request_checks(
-    replica: &Replica,
+    host: &dyn Host,
     context: &RequestContext,
     stack: &Stack,
     needs: &[Need],
@@ -404,7 +404,7 @@ async fn request_checks(
             let retry_id = RetryId::of(format!("{version} {names:?} {}", draft.revision));
             // A refusal means that the draft has moved on, so that these runs are no longer wanted.
             let _ = record(
-                replica,
+                host,
                 context,
                 &draft.id,
                 retry_id,

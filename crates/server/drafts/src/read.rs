@@ -8,25 +8,30 @@ use trunkline_model::{
 use trunkline_policy::Standing;
 use trunkline_protocol::{Draft, DraftEvents, FEED_BATCH_BYTES, PostedComment, Result, Thread};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftRecord, read_draft_event, version_changes};
+use trunkline_state::{DraftRecord, Tables, disk_error, read_draft_event, version_changes};
 
-use super::stack::{LoadedVersion, Stack};
-use super::{read_existing_version, read_record, state_of};
-use crate::service::{READ_WAIT_MAX, Replica, disk_error};
-use crate::state::LiveState;
+use crate::Host;
+use crate::records::{READ_WAIT_MAX, read_existing_version, read_record, state_of};
+use crate::stack::{LoadedVersion, Stack};
 
 /// A page of a file list ends after 1 MiB, and is held both encoded and decoded.
 const CHANGES_PAGE_BYTES_MAX: usize = 3 << 20;
 const EVENTS_AT_ONCE: u64 = 256;
 
-pub(super) async fn draft(
-    replica: &Replica,
+/// A draft with its whole review, as a quorum confirms it.
+pub async fn draft(host: &dyn Host, context: &RequestContext, id: ChangeId) -> Result<Draft> {
+    host.confirm().await?;
+    as_known(host, context, id).await
+}
+
+pub(crate) async fn as_known(
+    host: &dyn Host,
     context: &RequestContext,
     id: ChangeId,
 ) -> Result<Draft> {
     let budget = context.budget.clone();
-    let read = move |replica: &Replica, live: &LiveState| {
-        let (info, record) = (replica.state.info(), read_record(live, &id)?);
+    let read = move |host: &dyn Host, live: &dyn Tables| {
+        let (info, record) = (host.info(), read_record(live, &id)?);
         // The history is held decoded, and once more in the answer.
         budget.keep(budget.try_reserve(2 * record.history_bytes as usize)?);
         let versions = record.versions.iter().map(|number| read_existing_version(live, *number));
@@ -36,7 +41,7 @@ pub(super) async fn draft(
         let mut standings = Vec::new();
         if state == DraftState::Open {
             let top = LoadedVersion::of(live, &budget, record.clone(), newest.clone())?;
-            let (_, policies) = replica.state.policies();
+            let (_, policies) = host.policies();
             standings = top.standings(&policies);
             needs = Stack::load(live, &budget, &info, top)?.needs(&policies);
         }
@@ -59,11 +64,11 @@ pub(super) async fn draft(
             approvals_without_ownership: names_with(&standings, Standing::NotAnOwner),
         })
     };
-    replica.compute(&context.budget, read).await
+    host.compute(&context.budget, read).await
 }
 
 /// `None` in place of an empty list.
-pub(super) fn names_with(
+pub(crate) fn names_with(
     standings: &[(String, Standing)],
     wanted: Standing,
 ) -> Option<Vec<String>> {
@@ -72,7 +77,7 @@ pub(super) fn names_with(
 }
 
 /// A draft's comments as threads, and its other events.
-fn read_history(live: &LiveState, record: &DraftRecord) -> Result<(Vec<Thread>, Vec<DraftEvent>)> {
+fn read_history(live: &dyn Tables, record: &DraftRecord) -> Result<(Vec<Thread>, Vec<DraftEvent>)> {
     let (mut threads, mut events) = (Vec::<Thread>::new(), Vec::new());
     for &number in &record.events {
         let event = read_draft_event(live, number).map_err(disk_error)?;
@@ -101,42 +106,44 @@ fn read_history(live: &LiveState, record: &DraftRecord) -> Result<(Vec<Thread>, 
     Ok((threads, events))
 }
 
-pub(super) async fn version(
-    replica: &Replica,
+/// One version of any draft.
+pub async fn version(
+    host: &dyn Host,
     context: &RequestContext,
     number: VersionNumber,
 ) -> Result<DraftVersion> {
-    replica.check_ready()?;
+    host.check_ready()?;
     // A version never changes, so only "not found" needs a quorum.
-    if replica.state.info().drafts.is_none_or(|totals| totals.last_version < number) {
-        replica.confirm().await?;
+    if host.info().drafts.is_none_or(|totals| totals.last_version < number) {
+        host.confirm().await?;
     }
-    replica.compute(&context.budget, move |_, live| read_existing_version(live, number)).await
+    host.compute(&context.budget, move |_, live| read_existing_version(live, number)).await
 }
 
-pub(super) async fn changes(
-    replica: &Replica,
+/// A page of a version's changes.
+pub async fn changes(
+    host: &dyn Host,
     context: &RequestContext,
     number: VersionNumber,
     after: RepoPath,
 ) -> Result<Page<DraftChange, RepoPath>> {
-    let version = version(replica, context, number).await?;
+    let version = version(host, context, number).await?;
     let _page = context.budget.reserve(CHANGES_PAGE_BYTES_MAX).await?;
-    let read = move |live: &LiveState| version_changes(live, &version, &after);
-    replica.compute(&context.budget, move |_, live| read(live).map_err(disk_error)).await
+    let read = move |live: &dyn Tables| version_changes(live, &version, &after);
+    host.compute(&context.budget, move |_, live| read(live).map_err(disk_error)).await
 }
 
-pub(super) async fn events(
-    replica: &Replica,
+/// The events from a number on. Without a number, the answer only tells where the feed ends.
+pub async fn events(
+    host: &dyn Host,
     context: &RequestContext,
     from: Option<EventNumber>,
 ) -> Result<DraftEvents> {
-    replica.check_ready()?;
+    host.check_ready()?;
     let Some(from) = from.map(|from| from.max(1)) else {
-        replica.confirm().await?;
-        let info = replica.state.info();
-        let has_lost_data =
-            replica.state.progress().revocations.first_serial_after_old_losses() > 0;
+        host.confirm().await?;
+        let info = host.info();
+        let has_lost_data = host.logged_revocations().first_serial_after_old_losses() > 0;
         return Ok(DraftEvents {
             week: Some(info.week()),
             was_restored: info.was_restored.or(has_lost_data.then_some(true)),
@@ -144,14 +151,13 @@ pub(super) async fn events(
         });
     };
     let Ok(info) =
-        timeout(READ_WAIT_MAX, replica.state.reach(move |info| info.last_draft_event() >= from))
-            .await
+        timeout(READ_WAIT_MAX, host.reach(move |info| info.last_draft_event() >= from)).await
     else {
         // A replica that is cut off must fail, so that its follower moves to another.
-        replica.confirm().await?;
+        host.confirm().await?;
         return Ok(no_events(from));
     };
-    let read = move |_: &Replica, live: &LiveState| {
+    let read = move |_: &dyn Host, live: &dyn Tables| {
         let (mut events, mut bytes) = (Vec::new(), 0);
         for number in from..=info.last_draft_event().min(from + EVENTS_AT_ONCE - 1) {
             let event = read_draft_event(live, number).map_err(disk_error)?;
@@ -163,7 +169,7 @@ pub(super) async fn events(
         }
         Ok(DraftEvents { next: from + events.len() as u64, events, week: None, was_restored: None })
     };
-    replica.compute(&context.budget, read).await
+    host.compute(&context.budget, read).await
 }
 
 /// The answer to a reader who has come to the end of the feed, and will go on at `next`.

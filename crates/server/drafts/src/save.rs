@@ -11,44 +11,44 @@ use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Week,
-    find_change, version_landed_as,
+    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, LandRecord, NewVersion, Refusal,
+    Tables, Week, disk_error, find_change, proposal_error, refusal_error, version_landed_as,
 };
 
-use super::base_tree::{files_replaced, with_changes};
-use super::evidence::{carry_approvals, drop_lapsed_results};
-use super::stack::{LoadedVersion, ancestry, read_changes};
-use super::{
-    ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, expired, keeps_changing,
+use crate::Host;
+use crate::base_tree::{files_replaced, with_changes};
+use crate::evidence::{carry_approvals, drop_lapsed_results};
+use crate::policy_gate::{read_edits, touched_file};
+use crate::records::{
+    ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, begin_write, expired, keeps_changing,
     read_existing_version, record,
 };
-use crate::service::policy_gate::{read_edits, touched_file};
-use crate::service::validate::validate_stack;
-use crate::service::{Replica, disk_error, git_files, kept_modes, staging, views};
-use crate::state::{LiveState, proposal_error, refusal_error};
+use crate::stack::{LoadedVersion, ancestry, read_changes};
 
 /// How many checks one save asks CI to run. A submit asks for any others.
 const REQUESTED_CHECKS_MAX: usize = 256;
 
 /// How a version comes to be.
-pub(super) enum Origin {
+pub(crate) enum Origin {
     Save,
     Rebase { merged_authors: Option<Vec<String>> },
 }
 
 /// A version that is ready to be compared with its draft's newest version.
-pub(super) struct Unsaved<'a> {
-    pub(super) changeset: &'a NewChangeset,
-    pub(super) base: Seq,
-    pub(super) parent: Option<VersionNumber>,
-    pub(super) week: Week,
+pub(crate) struct Unsaved<'a> {
+    pub(crate) changeset: &'a NewChangeset,
+    pub(crate) base: Seq,
+    pub(crate) parent: Option<VersionNumber>,
+    pub(crate) week: Week,
 }
 
-pub(super) async fn save(
-    replica: &Replica,
+/// Saves a version of each draft of a stack, and gives their numbers.
+pub async fn save(
+    host: &dyn Host,
     context: &RequestContext,
     request: SaveRequest,
 ) -> Result<Vec<VersionNumber>> {
+    begin_write(host, context).await?;
     let SaveRequest {
         retry_id,
         base,
@@ -66,22 +66,25 @@ pub(super) async fn save(
         budget.reserve(cost.memory_bytes().min(LandCost::MAX.memory_bytes()) as usize).await?,
     );
     let own_context = context.clone();
-    let prepare = move |replica: &Replica, live: &LiveState| {
-        validate(replica, &own_context, &stack)?;
+    let prepare = move |host: &dyn Host, live: &dyn Tables| {
+        validate(host, &own_context, &stack)?;
         // A caller who reuses a retry id for other changes must not be told that they were saved.
         let retry_id =
             stack.iter().fold(retry_id.step(codec::encode(&(base, parent))), |id, it| {
                 id.step(codec::encode(&(&it.change_id, &it.message, it.changes.digest())))
             });
-        let head = replica.state.info().head;
+        let head = host.info().head;
         match base_id.filter(|_| base > Seq::ZERO) {
-            Some(id) if base > head || live.record(base).map_err(disk_error)?.id != id => {
+            Some(id)
+                if base > head
+                    || LandRecord::read_existing(live, base).map_err(disk_error)?.id != id =>
+            {
                 return Err(Error::lost_base(base));
             }
             _ if base > head => return Err(refusal_error(Refusal::UnknownBase { base, head })),
             _ => {}
         }
-        let beneath = Beneath::load(replica, live, &own_context.budget, base, parent, &stack)?;
+        let beneath = Beneath::load(host, live, &own_context.budget, base, parent, &stack)?;
         let unnamed = if spares_other_saves { Replaces::OwnSave } else { Replaces::Anything };
         let replaced = replaced_versions(live, &stack, &replaces, unnamed)?;
         stack
@@ -89,22 +92,22 @@ pub(super) async fn save(
             .try_for_each(|changeset| refuse_id_like_version(live, &changeset.change_id))?;
         Ok((stack, beneath, replaced, retry_id))
     };
-    let (mut stack, beneath, replaced, retry_id) = replica.compute(budget, prepare).await?;
+    let (mut stack, beneath, replaced, retry_id) = host.compute(budget, prepare).await?;
 
-    let mut tree = views::view(replica, budget, base).await?;
+    let mut tree = host.trunk_view(budget, base).await?;
     let (mut befores, mut below) = (Vec::new(), &beneath.changes[..]);
     for changeset in &stack {
         if !below.is_empty() {
             tree.view = with_changes(&tree, below).into();
         }
-        befores.push(files_replaced(replica, budget, &tree, &changeset.changes).await?);
+        befores.push(files_replaced(host, budget, &tree, &changeset.changes).await?);
         below = &changeset.changes;
     }
     let (actor, first_befores, own_replaced) =
         (context.caller().actor(), befores[0].clone(), replaced.clone());
     // A save that is sure to be refused must stage nothing.
-    let check = move |_: &Replica, live: &LiveState| {
-        kept_modes::apply(&mut stack[0].changes, &keeps_mode, &first_befores)?;
+    let check = move |_: &dyn Host, live: &dyn Tables| {
+        stack[0].keep_modes(&keeps_mode, &first_befores)?;
         for (changeset, replaced) in stack.iter().zip(own_replaced) {
             // The receipt is read last, so that a concurrent copy is not taken for another save.
             let (id, newest) = (&changeset.change_id, newest_of(live, &changeset.change_id));
@@ -121,24 +124,21 @@ pub(super) async fn save(
         }
         Ok(stack)
     };
-    let stack = replica.compute(budget, check).await?;
-    read_edits(replica, context, &stack, &objects).await?;
-    if git_files::is_needed(&stack) {
-        git_files::check(replica, context, &stack, &objects).await?;
-    }
-    let week = staging::stage(replica, context, &stack, objects).await?;
+    let stack = host.compute(budget, check).await?;
+    read_edits(host, context, &stack, &objects).await?;
+    let week = host.stage(context, &stack, objects).await?;
 
     let (mut parent, mut numbers) = (parent, Vec::new());
     for ((changeset, before), replaced) in stack.iter().zip(befores).zip(replaced) {
         let unsaved = Unsaved { changeset, base, parent, week };
-        let saved = save_one(replica, context, retry_id, &unsaved, &before, replaced).await?;
+        let saved = save_one(host, context, retry_id, &unsaved, &before, replaced).await?;
         numbers.push(saved);
         parent = Some(saved);
     }
     Ok(numbers)
 }
 
-fn validate(replica: &Replica, context: &RequestContext, stack: &[NewChangeset]) -> Result<()> {
+fn validate(host: &dyn Host, context: &RequestContext, stack: &[NewChangeset]) -> Result<()> {
     if stack.is_empty() {
         return Err(proposal_error(InvalidProposal::EmptyStack));
     }
@@ -149,11 +149,11 @@ fn validate(replica: &Replica, context: &RequestContext, stack: &[NewChangeset])
         let kib = MESSAGE_BYTES_MAX >> 10;
         return Err(Error::too_large(format!("a draft's message may have {kib} KiB; shorten it")));
     }
-    validate_stack(stack, &context.caller().grant, &replica.limits)
+    host.validate_stack(stack, &context.caller().grant)
 }
 
 /// Commands take a name such as `d7` for a version, so they could not name a new draft with that id.
-fn refuse_id_like_version(live: &LiveState, id: &ChangeId) -> Result<()> {
+fn refuse_id_like_version(live: &dyn Tables, id: &ChangeId) -> Result<()> {
     if id.as_str().parse::<VersionNumber>().is_ok() && newest_of(live, id)?.is_none() {
         return Err(Error::invalid(format!("{id} is the name of a version; choose another id")));
     }
@@ -169,8 +169,8 @@ struct Beneath {
 impl Beneath {
     /// Also checks that the whole stack could land at once.
     fn load(
-        replica: &Replica,
-        live: &LiveState,
+        host: &dyn Host,
+        live: &dyn Tables,
         budget: &Budget,
         base: Seq,
         parent: Option<VersionNumber>,
@@ -204,7 +204,7 @@ impl Beneath {
                 top.number, top.base
             )));
         }
-        let info = replica.state.info();
+        let info = host.info();
         for version in versions.iter().filter(|it| info.has_expired(it.week)) {
             // The contents of a version that has landed are stored for good.
             if version_landed_as(live, version).map_err(disk_error)?.is_none() {
@@ -222,7 +222,7 @@ fn as_invalid(error: Error) -> Error {
 
 /// For each changeset of the stack, the version that it must replace.
 fn replaced_versions(
-    live: &LiveState,
+    live: &dyn Tables,
     stack: &[NewChangeset],
     replaces: &[VersionNumber],
     unnamed: Replaces,
@@ -289,7 +289,7 @@ fn check_takeover(caller: &Caller, newest: &LoadedVersion) -> Result<()> {
 }
 
 /// A draft's record and newest version, if the draft exists. Fails if the change id has landed.
-fn newest_of(live: &LiveState, id: &ChangeId) -> Result<Option<(DraftRecord, DraftVersion)>> {
+fn newest_of(live: &dyn Tables, id: &ChangeId) -> Result<Option<(DraftRecord, DraftVersion)>> {
     if let Some(seq) = find_change(live, id).map_err(disk_error)? {
         return Err(refusal_error(Refusal::DraftLanded(seq)));
     }
@@ -307,7 +307,7 @@ enum Found {
 }
 
 async fn save_one(
-    replica: &Replica,
+    host: &dyn Host,
     context: &RequestContext,
     retry_id: RetryId,
     unsaved: &Unsaved<'_>,
@@ -317,7 +317,7 @@ async fn save_one(
     for _ in 0..ATTEMPTS_MAX {
         let (id, actor, budget) =
             (unsaved.changeset.change_id.clone(), context.caller().actor(), context.budget.clone());
-        let find = move |_: &Replica, live: &LiveState| {
+        let find = move |_: &dyn Host, live: &dyn Tables| {
             // The receipt is read last, so that a concurrent copy of this request is not taken for
             // somebody else's save.
             let newest = newest_of(live, &id);
@@ -329,15 +329,13 @@ async fn save_one(
             let Some((record, newest)) = newest? else { return Ok(Found::Nothing) };
             Ok(Found::Newest(LoadedVersion::of(live, &budget, record, newest)?))
         };
-        let previous = match replica.compute(&context.budget, find).await? {
+        let previous = match host.compute(&context.budget, find).await? {
             Found::Receipt(version) => return Ok(version),
-            Found::Newest(previous) if unsaved.equals(replica, &previous) => {
-                if let Some(kept) =
-                    unsaved.renew(replica, context, Some(retry_id), &previous).await?
-                {
+            Found::Newest(previous) if unsaved.equals(host, &previous) => {
+                if let Some(kept) = unsaved.renew(host, context, Some(retry_id), &previous).await? {
                     return Ok(kept);
                 }
-                replica.confirm().await?;
+                host.confirm().await?;
                 continue;
             }
             Found::Newest(previous) => Some(previous),
@@ -353,11 +351,11 @@ async fn save_one(
         });
         let changes = changes.collect();
         match unsaved
-            .propose(replica, context, retry_id, previous.as_ref(), changes, Origin::Save)
+            .propose(host, context, retry_id, previous.as_ref(), changes, Origin::Save)
             .await?
         {
             Some(saved) => return Ok(saved),
-            None => replica.confirm().await?,
+            None => host.confirm().await?,
         }
     }
     Err(keeps_changing())
@@ -365,8 +363,8 @@ async fn save_one(
 
 impl Unsaved<'_> {
     /// Whether the newest version can stand for this one, once it has been [renewed](Self::renew).
-    pub(super) fn equals(&self, replica: &Replica, newest: &LoadedVersion) -> bool {
-        let info = replica.state.info();
+    pub(crate) fn equals(&self, host: &dyn Host, newest: &LoadedVersion) -> bool {
+        let info = host.info();
         let (record, version) = (&newest.reviewed.record, &newest.reviewed.version);
         record.state == DraftState::Open
             && (version.base, version.parent) == (self.base, self.parent)
@@ -380,9 +378,9 @@ impl Unsaved<'_> {
     ///
     /// A request that gives its retry id leaves a receipt even if nothing changes. Otherwise a late
     /// copy of it would replace the next version.
-    pub(super) async fn renew(
+    pub(crate) async fn renew(
         &self,
-        replica: &Replica,
+        host: &dyn Host,
         context: &RequestContext,
         retry_id: Option<RetryId>,
         newest: &LoadedVersion,
@@ -394,7 +392,7 @@ impl Unsaved<'_> {
         let retry_id = retry_id
             .unwrap_or_else(|| RetryId::of(codec::encode(&("renewal", version.number, week))));
         let operation = DraftOperation::Renew { version: version.number, week };
-        match record(replica, context, &version.draft, retry_id, operation).await? {
+        match record(host, context, &version.draft, retry_id, operation).await? {
             Ok(receipt) => Ok(Some(receipt.version)),
             Err(Refusal::DraftChanged | Refusal::DraftLanded(_)) => Ok(None),
             Err(refusal) => Err(refusal_error(refusal)),
@@ -402,9 +400,9 @@ impl Unsaved<'_> {
     }
 
     /// Records the version. The result is `None` if `previous` is no longer the newest version.
-    pub(super) async fn propose(
+    pub(crate) async fn propose(
         &self,
-        replica: &Replica,
+        host: &dyn Host,
         context: &RequestContext,
         retry_id: RetryId,
         previous: Option<&LoadedVersion>,
@@ -433,8 +431,8 @@ impl Unsaved<'_> {
             week: self.week,
             merged_authors,
         };
-        let prepare = move |replica: &Replica, live: &LiveState| {
-            let (_, policies) = replica.state.policies();
+        let prepare = move |host: &dyn Host, live: &dyn Tables| {
+            let (_, policies) = host.policies();
             let files = Vec::from_iter(changes.iter().map(|it| touched_file(&it.change)));
             let mut results = Vec::new();
             if let Some(rebased) = rebased {
@@ -455,9 +453,9 @@ impl Unsaved<'_> {
             let checks = checks.map(|(name, _)| name.to_string()).collect();
             Ok(NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks))
         };
-        let new = replica.compute(&context.budget, prepare).await?;
+        let new = host.compute(&context.budget, prepare).await?;
         let operation = DraftOperation::Save(Box::new(new));
-        match record(replica, context, id, retry_id, operation).await? {
+        match record(host, context, id, retry_id, operation).await? {
             Ok(receipt) => Ok(Some(receipt.version)),
             Err(Refusal::DraftChanged) => Ok(None),
             Err(refusal) => Err(refusal_error(refusal)),

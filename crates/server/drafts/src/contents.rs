@@ -1,0 +1,38 @@
+//! Reads the few contents that a policy or a merge must look into.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use trunkline_model::{Content, ContentId, FileEntry, ObjectId};
+use trunkline_protocol::{Error, ErrorCode, PackedObject, Result};
+use trunkline_repo::RequestContext;
+
+use crate::Host;
+
+/// Reads files of one blob each, from the request or else from wherever the cluster has them.
+pub(crate) async fn read_blobs(
+    host: &dyn Host,
+    context: &RequestContext,
+    files: &[FileEntry],
+    inline: &[PackedObject],
+) -> Result<HashMap<ContentId, Bytes>> {
+    let mut sought =
+        HashMap::<ObjectId, _>::from_iter(files.iter().map(|file| (file.content.into(), *file)));
+    let mut found =
+        Vec::from_iter(inline.iter().filter_map(|it| Some((sought.remove(&it.id)?, it.clone()))));
+    let ids = sought.keys().copied().collect();
+    let fetched = host.read_objects(context, ids).await.map_err(|error| match error.code {
+        ErrorCode::NotFound => Error::invalid(format!("{error}; send that content again")),
+        _ => error,
+    })?;
+    found.extend(fetched.into_iter().filter_map(|it| Some((sought.remove(&it.id)?, it))));
+    let open = |(file, object): (FileEntry, PackedObject)| {
+        let object =
+            object.unpack().map_err(|cause| Error::invalid(format!("{cause}; pack it again")))?;
+        match file.open(object)? {
+            Content::Whole(bytes) => Ok((file.content, bytes)),
+            Content::Chunked(_) => Err(Error::too_large("a file is too large to read at once")),
+        }
+    };
+    host.compute(&context.budget, move |_, _| found.into_iter().map(open).collect()).await
+}

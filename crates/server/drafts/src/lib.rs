@@ -1,0 +1,41 @@
+//! Drafts, their review, and the gate that judges every land by the policies.
+//!
+//! This crate decides what a request about a draft means, and what a change still needs. The rows are
+//! in `trunkline-state`, and the rules of `POLICY` files in `trunkline-policy`. All that needs a log,
+//! a disk or a blob store is behind [`Host`], which a replica implements.
+//!
+//! Each kind of request has a file. Every request about a draft first confirms that its host is
+//! current, so its answer covers every record that was acknowledged before, on any node.
+
+mod agenda;
+mod base_tree;
+mod conditions;
+mod contents;
+mod evidence;
+mod host;
+mod lineage;
+mod list;
+mod policy_gate;
+mod policy_mistakes;
+mod read;
+mod rebase;
+mod records;
+mod review;
+mod save;
+mod stack;
+mod submit;
+mod update;
+mod voided;
+mod waiting;
+
+pub use conditions::is_one_line;
+pub use host::{Condition, Host, Work};
+pub use list::list;
+pub use policy_gate::{Judgement, PolicyGate, ReviewedVersion};
+pub use read::{changes, draft, events, version};
+pub use save::save;
+pub use stack::{CHANGE_MEMORY_BYTES, ancestry};
+pub use submit::submit;
+pub use update::update;
+pub use voided::voided_events;
+pub use waiting::land_waiting_drafts;

@@ -1,0 +1,50 @@
+//! Lists the votes and check results that revocations have voided. A revocation makes no event, so a
+//! backup must ask for them.
+
+use trunkline_model::{ChangeId, codec};
+use trunkline_protocol::{Result, VoidedEvents};
+use trunkline_repo::RequestContext;
+use trunkline_state::{Tables, disk_error, records_after};
+
+use crate::Host;
+
+/// A page ends once it has read about this many bytes of records and events.
+const PAGE_READ_BYTES_MAX: u64 = 8 << 20;
+/// What reading a record counts as, apart from its events.
+const RECORD_BYTES: u64 = 1024;
+
+/// The voided events of the drafts whose ids come after `after`.
+pub async fn voided_events(
+    host: &dyn Host,
+    context: &RequestContext,
+    after: Option<ChangeId>,
+) -> Result<VoidedEvents> {
+    host.confirm().await?;
+    let (info, budget) = (host.info(), context.budget.clone());
+    let revocations_version = info.revocations_version;
+    let mut page = VoidedEvents { revocations_version, ..Default::default() };
+    if revocations_version == 0 && info.was_restored.is_none() {
+        return Ok(page);
+    }
+    let read = move |_: &dyn Host, live: &dyn Tables| {
+        let mut read_bytes = 0;
+        for record in records_after(live, after.as_ref()) {
+            let record = record.map_err(disk_error)?;
+            read_bytes += RECORD_BYTES;
+            if record.landed_as.is_none() {
+                read_bytes += record.history_bytes;
+                for event in record.voided_events(live).map_err(disk_error)? {
+                    // The event is held decoded, and once more in the answer.
+                    budget.keep(budget.try_reserve(2 * codec::encoded_len(&event))?);
+                    page.events.push(event);
+                }
+            }
+            if read_bytes >= PAGE_READ_BYTES_MAX {
+                page.next = Some(record.id);
+                break;
+            }
+        }
+        Ok(page)
+    };
+    host.compute(&context.budget, read).await
+}
