@@ -1,7 +1,8 @@
 //! The kernel's requests, as operations on the tree.
 //!
 //! `open`, `opendir`, `create`, `flush` and extended attributes are answered with `ENOSYS`, after
-//! which the kernel does without them.
+//! which the kernel does without them. The removal of one attribute stands in for `syncfs`, which the
+//! kernel does not pass on.
 //!
 //! A request from the loopback thread never changes the tree. It replays a change for file watchers,
 //! as `watch_events` explains.
@@ -13,12 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{
-    Errno, FallocateFlags, FileAttr, FileHandle, Filesystem, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
-    SecurityContext, SetAttr, WriteFlags,
+    Errno, FallocateFlags, FileAttr, FileHandle, Filesystem, FopenFlags, Generation, INodeNo,
+    InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
+    ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
 };
 use rustix::fs::FileType;
+use trunkline_working_copy::SYNC_ATTRIBUTE;
 
 use crate::limits::{BACKGROUND_REQUESTS_MAX, NAME_BYTES_MAX, WRITE_BYTES_MAX};
 use crate::loopback;
@@ -227,6 +229,31 @@ impl Filesystem for FuseAdapter {
         self.make(request, (folder, name), NewEntry::Symlink(target.to_owned()), reply);
     }
 
+    fn tmpfile(
+        &self,
+        _: &Request,
+        folder: INodeNo,
+        mode: Mode,
+        _: Mode,
+        _: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        self.server.serve(
+            reply,
+            move |tree, _, _| Ok(tree.make_nameless(folder, mode.bits().into())?),
+            |reply, outcome| match outcome {
+                Ok(attributes) => {
+                    let flags = FopenFlags::FOPEN_KEEP_CACHE;
+                    reply.created(CACHE_TIME, &attributes, GENERATION, FileHandle(0), flags);
+                }
+                Err(errno) => reply.error(errno),
+            },
+        );
+    }
+
     fn link(
         &self,
         request: &Request,
@@ -365,6 +392,17 @@ impl Filesystem for FuseAdapter {
         reply: ReplyEmpty,
     ) {
         self.fsync(request, number, handle, data_only, reply);
+    }
+
+    fn removexattr(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if name != SYNC_ATTRIBUTE {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let server = self.server.clone();
+        self.server.runtime.spawn_blocking(move || {
+            server.tree.lock().unsynced.everything = true;
+            reply_done(reply, server.sync(INodeNo::ROOT).map_err(Errno::from));
+        });
     }
 
     fn readdirplus(

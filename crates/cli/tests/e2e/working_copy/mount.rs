@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use insta::assert_snapshot;
+use rustix::fs::{AtFlags, CWD, OFlags, linkat};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{elsewhere, kill_daemon, transcript};
@@ -579,4 +581,22 @@ fn a_new_folder_inherits_the_set_group_id_bit() {
     let Some(cluster) = cold_mount("touch file") else { return };
     let script = "cd work; umask 022; mkdir a; chmod g+s a; mkdir a/b; stat -c %a a/b";
     assert_eq!(cluster.shell(script).ok(), "2755\n");
+}
+
+#[test]
+fn a_nameless_file_can_be_written_and_given_a_name() {
+    let Some(cluster) = cold_mount("mkdir d; touch d/file") else { return };
+    let make = || {
+        let flags = OFlags::TMPFILE | OFlags::RDWR;
+        let file =
+            File::from(rustix::fs::open(cluster.path("work/d"), flags, 0o600.into()).unwrap());
+        file.write_all_at(b"new", 0).unwrap();
+        file
+    };
+    let (named, _discarded) = (make(), make());
+    let nameless = format!("/proc/self/fd/{}", named.as_raw_fd());
+    linkat(CWD, nameless, CWD, cluster.path("work/d/named"), AtFlags::SYMLINK_FOLLOW).unwrap();
+    named.write_all_at(b"er\n", 3).unwrap();
+    let script = "cd work; ls d; stat -c '%h %a' d/named; trunkline land -m Named >&2; trunkline cat d/named";
+    assert_eq!(cluster.shell(script).ok(), "file\nnamed\n1 600\nnewer\n");
 }

@@ -94,6 +94,15 @@ fn a_large_pull_survives_with_no_command_after_it() {
 }
 
 #[test]
+fn a_large_commit_survives_with_its_files() {
+    let script = "mkdir n; for n in {1..600}; do echo $n > n/$n; done; rm c; trunkline commit -m Many &> /dev/null
+        reboot; come_back; trunkline status | tail -1; trunkline land -m After; trunkline cat n/600";
+    for shown in Kind::all().into_iter().filter_map(|kind| with_power_cuts(kind, script)) {
+        assert!(shown.starts_with("Nothing to commit.\nLanded as 2.\n600\n"), "{shown}");
+    }
+}
+
+#[test]
 fn what_may_be_either_damage_or_an_edit_lands_only_when_the_user_says_so() {
     let script = "chmod +x a; : > b; rm c; mv e moved; sync b .
         reboot; come_back; trunkline land -m After 2>&1 || echo exit $?

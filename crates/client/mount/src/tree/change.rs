@@ -8,6 +8,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -66,8 +67,17 @@ impl MergedTree {
                 self.inodes.add_upper((folder, name), FileType::Symlink)
             }
             NewEntry::HardLink(number) => {
-                let original = self.inodes.path(*number)?;
-                fs::linkat(&self.upper, original, &self.upper, &path, AtFlags::empty())?;
+                match &self.inodes.get(*number)?.orphan {
+                    Some(file) => {
+                        let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
+                        fs::linkat(fs::CWD, nameless, &self.upper, &path, AtFlags::SYMLINK_FOLLOW)?;
+                        self.inodes.get_mut(*number)?.orphan = None;
+                    }
+                    None => {
+                        let original = self.inodes.path(*number)?;
+                        fs::linkat(&self.upper, original, &self.upper, &path, AtFlags::empty())?;
+                    }
+                }
                 self.inodes.share(*number, self.upper.stat(&path)?.ok_or(Errno::NOENT)?.st_ino);
                 *number
             }
@@ -75,6 +85,20 @@ impl MergedTree {
         self.inodes.link(number, folder, name)?;
         self.inodes.count_lookup(number);
         Ok(self.attributes(number)?)
+    }
+
+    /// Makes a file as `O_TMPFILE` does. A later link may give it a name.
+    pub fn make_nameless(&mut self, folder: INodeNo, permissions: u32) -> io::Result<FileAttr> {
+        self.copy_up_folder(folder)?;
+        let (path, mode) = (self.inodes.path(folder)?, fs::Mode::from_raw_mode(permissions));
+        let flags = OFlags::RDWR | OFlags::TMPFILE | OFlags::CLOEXEC;
+        let file = fs::openat(&self.upper, or_dot(&path), flags, mode)?;
+        fs::fchmod(&file, mode)?;
+        let number = self.inodes.add_upper((folder, OsStr::new("")), FileType::RegularFile);
+        self.inodes.get_mut(number)?.orphan = Some(Arc::new(file.into()));
+        self.inodes.count_lookup(number);
+        // The kernel takes one link away itself.
+        Ok(FileAttr { nlink: 1, ..self.attributes(number)? })
     }
 
     fn make_node(

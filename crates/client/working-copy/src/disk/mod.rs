@@ -26,10 +26,13 @@ use trunkline_model::{FileEntry, Mode, Name, RepoPath, identify_content};
 
 use self::in_steps::{lacks_a_safe_way_in, moved_away};
 use crate::error::{DESCRIPTORS, Error, Result, WithPath};
+use crate::mount_table::Mounted;
 use crate::{mapped_writes, mount_table, parallel};
 
 /// The folder at a working copy's root that holds its own state.
 pub const STATE_FOLDER: &str = ".trunkline";
+/// Removing this extended attribute, which no file has, makes a mount sync all its files.
+pub const SYNC_ATTRIBUTE: &str = "user.trunkline.sync";
 
 /// What is at a path on disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -459,8 +462,11 @@ impl Disk {
 
     /// How to sync this many files that are about to be committed.
     pub(crate) fn sync_method_for_commit(&self, file_count: usize) -> SyncMethod {
-        // The kernel does not pass `syncfs` on to a FUSE server.
-        match file_count > EACH_FILE_COUNT_MAX && !self.is_live_fuse_mount() {
+        // The kernel does not pass `syncfs` on to a FUSE server, and a node cache of release 0.1.0
+        // refuses the request that stands in for it.
+        let can_sync_all =
+            || !self.is_live_fuse_mount() || self.is_mount() && self.sync_all().is_ok();
+        match file_count > EACH_FILE_COUNT_MAX && can_sync_all() {
             true => SyncMethod::AllAtOnce,
             false => SyncMethod::EachFile,
         }
@@ -514,7 +520,19 @@ impl Disk {
     }
 
     pub(crate) fn sync_all(&self) -> Result<()> {
-        fs::syncfs(File::open(self.state_folder()).at(&self.path)?).at(&self.path)
+        let state = File::open(self.state_folder()).at(&self.path)?;
+        fs::syncfs(&state).at(&self.path)?;
+        if self.is_mount() {
+            fs::fremovexattr(&state, SYNC_ATTRIBUTE).at(&self.path)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the root is that of a mount that a node cache serves.
+    fn is_mount(&self) -> bool {
+        let is_ours = |mount: &Mounted| mount.place == self.path && mount.source == b"trunkline";
+        self.is_live_fuse_mount()
+            && mount_table::mounts_within(&self.path).is_ok_and(|mounts| mounts.iter().any(is_ours))
     }
 }
 
