@@ -22,6 +22,28 @@ None of the rejected options was built.
 
 The lock is an `flock` on a file of its own. The working copy's lock would not do, because a command that waits for it could say only that the folder is busy.
 
+## What it gains
+
+`tools/bench/scripts/mount_speed.py --files 10000` ran each release build three times, alternately, on two cores of a machine with a load of about 100. The times are in ms, and include [entry 113](113-mapped-writes-in-a-mount.md).
+Only the rows of commands depend on that entry.
+
+| In a mount | 0.1.0 | Now |
+|---|---|---|
+| First read of all files | 3,280, 3,744, 2,979 | 2,395, 1,435, 1,510 |
+| Second read | 1,798, 1,974, 1,654 | 94, 111, 88 |
+| Later reads | 1,825, 1,684, 1,562 | 105, 96, 88 |
+| The same, over a plain checkout's time | 10.6, 20.3, 16.2 | 1.09, 1.17, 0.92 |
+| `make -j4` | 4,026, 4,291, 2,790 | 2,758, 2,803, 2,430 |
+| `make` with nothing to do | 26, 34, 30 | 9, 7, 8 |
+| `status` with ten edits | 2,566, 2,422, 2,426 | 14, 10, 12 |
+| `diff` | 2,699, 2,603, 2,406 | 15, 10, 13 |
+| `commit` | 2,658, 2,384, 2,269 | 32, 40, 67 |
+| `pull` | 2,431, 2,644, 2,724 | 55, 48, 70 |
+
+Three earlier runs with 4,000 files gave ratios of 1.38, 1.67 and 1.35 for later reads. Those reads took only 30 to 50 ms, on the same busy machine.
+
+The thread that renews a file's attributes after its first read came back with the caching, as it was before. Its gain was not measured again by itself.
+
 ## The migration
 
 A new mount starts in the old layout and is migrated at once, so there is one path, and every test runs it. `crates/client/mount/src/migration.rs` lists the steps. Two details were not obvious:

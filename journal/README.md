@@ -24,6 +24,7 @@ section "What holds today", and leave the rest.
 | [111](111-private-folder-of-a-mount.md) | A mount keeps local work in a private folder, under a lock, and the kernel caches everything again |
 | [112](112-times-and-numbers-in-a-mount.md) | A mount keeps the times of changed files in a journal, and derives inode numbers from names |
 | [113](113-mapped-writes-in-a-mount.md) | `syncfs` tells a mount which files have been written through memory maps |
+| [114](114-large-commits-in-a-mount.md) | A large commit in a mount syncs once, through an extended attribute |
 | [128](128-confirmed-revocations.md) | `token revoke` waits until every node has confirmed |
 | 132 | [Generated files that resemble their neighbours](132-generated-source-code.md) |
 | 133 | [Jobs of the real size, and machines that are warm in a minute](133-warm-machines-and-real-jobs.md) |
