@@ -435,7 +435,9 @@ fn the_daemon_does_no_work_inside_its_own_mounts() {
         trunkline mount outer/third 2>&1 | grep -o 'one inside the other' || true
         cat outer/inner/src/1/1; trunkline release --force outer/inner
         kill $!; wait $! || true
-        grep -q openat calls; ! grep -F $PWD/outer/ calls"
+        # This one thread may, since it has given up the process's descriptors.
+        apart=$(grep -lx refresh /proc/{pid}/task/*/comm | cut -d/ -f5)
+        grep -q openat calls; ! grep -v \"^$apart \" calls | grep -F $PWD/outer/"
     );
     let expected = "plain\nexit 1\none inside the other\nfile 1\nReleased outer/inner.\n";
     assert_eq!(cluster.shell(&script).ok(), expected);
