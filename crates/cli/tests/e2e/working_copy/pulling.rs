@@ -99,7 +99,7 @@ fn a_mount_writes_only_the_edited_file_of_a_folder_that_the_trunk_has_renamed() 
     let cluster =
         Kind::Mount.in_new_cluster("mkdir old; seq 9 > old/edited; seq 11 19 > old/other");
     let script = "echo mine >> old/edited; elsewhere 'mv old new'; quietly pull
-        tail -qn1 new/*; cd ..; quietly daemon stop; ls work/new";
+        tail -qn1 new/*; cd ..; quietly daemon stop; ls work/.trunkline/upper/new";
     assert_eq!(printed(&cluster, script), "mine\n19\nedited\n");
 }
 
