@@ -72,7 +72,7 @@ def write_project(folder: Path) -> None:
 
 def work_in(bench: Bench, kind: str, paths: list[str], new_files: int, rng: random.Random) -> None:
     root, author = bench.top / kind, bench.top / "author"
-    bench.cli(bench.top, *(["mount", root] if kind == "mount" else ["checkout", "--method", "plain", root]))
+    bench.cli(bench.top, *(["mount"] if kind == "mount" else ["checkout", "--method", "plain"]), root)
 
     def read() -> None:
         counts = bench.run(root, "grep", "-r", "-c", ".", "data").splitlines()
