@@ -1,16 +1,12 @@
 //! The `.gitignore` files of a working copy and the user's global rules, read as they are needed.
-//!
-//! Anyone who can land can write these rules, so their cost must stay in proportion to their size.
-//! They are matched one by one, as Git does, and never compiled.
 
 mod outer;
 
 use std::collections::{BTreeSet, HashMap};
 
-use gix_ignore::glob::pattern::Case;
-use gix_ignore::glob::{Pattern, wildmatch};
 use rustix::io::Errno;
 use trunkline_git_format::attributes::attributes_path;
+use trunkline_git_format::ignore::{IGNORE_FILE, IgnoreRules};
 use trunkline_model::{Mode, Name, RepoPath};
 
 use crate::disk::{Disk, DiskEntry, folders_above};
@@ -21,8 +17,6 @@ use crate::state::Origin;
 
 pub(crate) use self::outer::OuterFiles;
 
-const RULES_FILE: &str = ".gitignore";
-
 pub(crate) struct Ignores<'a> {
     disk: &'a Disk,
     origin: &'a Origin,
@@ -30,8 +24,8 @@ pub(crate) struct Ignores<'a> {
     /// Files and folders that count as ignored, whatever the rules say.
     hidden: Option<&'a BTreeSet<RepoPath>>,
     host: Option<&'a dyn WorkingCopyHost>,
-    global: Option<Rules>,
-    by_folder: HashMap<RepoPath, Rules>,
+    global: Option<IgnoreRules>,
+    by_folder: HashMap<RepoPath, IgnoreRules>,
     ignored_folders: HashMap<RepoPath, bool>,
     /// Whether a mount has failed to fetch some rules. No more rules are read then, because each
     /// read would wait for the trunk too.
@@ -40,11 +34,11 @@ pub(crate) struct Ignores<'a> {
 
 /// The path of the `.gitignore` in `folder`.
 pub(crate) fn rules_path(folder: &RepoPath) -> Option<RepoPath> {
-    Name::new(RULES_FILE).and_then(|name| folder.join(&name)).ok()
+    Name::new(IGNORE_FILE).and_then(|name| folder.join(&name)).ok()
 }
 
 pub(crate) fn is_rules_path(path: &RepoPath) -> bool {
-    path.elements().next_back() == Some(RULES_FILE.as_bytes())
+    path.elements().next_back() == Some(IGNORE_FILE.as_bytes())
 }
 
 impl<'a> Ignores<'a> {
@@ -68,7 +62,7 @@ impl<'a> Ignores<'a> {
 
     /// Leaves out the user's global rules.
     pub(crate) fn without_global_rules(self) -> Self {
-        Ignores { global: Some(Rules(Vec::new())), ..self }
+        Ignores { global: Some(IgnoreRules::default()), ..self }
     }
 
     /// Also ignores these files and folders.
@@ -129,13 +123,13 @@ impl<'a> Ignores<'a> {
             }
         }
         if let (None, Some(host)) = (&self.global, self.host) {
-            self.global = Some(Rules::parse(&host.global_ignore_rules()?));
+            self.global = Some(IgnoreRules::parse(&host.global_ignore_rules()?));
         }
         let verdict = self.global.as_ref().and_then(|it| it.ignores(path.as_bytes(), is_folder));
         Ok(verdict.unwrap_or(false))
     }
 
-    fn rules(&mut self, folder: RepoPath) -> Result<&Rules> {
+    fn rules(&mut self, folder: RepoPath) -> Result<&IgnoreRules> {
         if !self.by_folder.contains_key(&folder) {
             let path = rules_path(&folder).filter(|_| !self.is_incomplete);
             let text = match path.map(|path| self.read(&path)).transpose() {
@@ -145,7 +139,7 @@ impl<'a> Ignores<'a> {
                 }
                 other => other?,
             };
-            self.by_folder.insert(folder.clone(), Rules::parse(&text.unwrap_or_default()));
+            self.by_folder.insert(folder.clone(), IgnoreRules::parse(&text.unwrap_or_default()));
         }
         Ok(&self.by_folder[&folder])
     }
@@ -166,25 +160,5 @@ impl<'a> Ignores<'a> {
             }
             _ => Ok(self.outer.text(path)),
         }
-    }
-}
-
-/// The patterns of one file, in their order.
-struct Rules(Vec<Pattern>);
-
-impl Rules {
-    fn parse(text: &[u8]) -> Self {
-        Rules(gix_ignore::parse(text, false).map(|(pattern, ..)| pattern).collect())
-    }
-
-    /// The verdict of the last pattern that matches `path`, which is relative to the rules' folder.
-    fn ignores(&self, path: &[u8], is_folder: bool) -> Option<bool> {
-        let name_start = path.iter().rposition(|byte| *byte == b'/').map(|slash| slash + 1);
-        let matches = |pattern: &&Pattern| {
-            let mode = wildmatch::Mode::NO_MATCH_SLASH_LITERAL;
-            let (path, case) = (path.into(), Case::Sensitive);
-            pattern.matches_repo_relative_path(path, name_start, Some(is_folder), case, mode)
-        };
-        self.0.iter().rfind(matches).map(|pattern| !pattern.is_negative())
     }
 }
