@@ -11,7 +11,7 @@ use trunkline_protocol::{Error, FeedEvent, Landed, LogRequest, Result, Stream, S
 use crate::Payer;
 use crate::limits::{FILE_LISTS_AT_ONCE, LOG_PAGE_LANDS};
 use crate::repository::RepositoryName;
-use crate::trunk::TrunkFollower;
+use crate::trunk::TrunkState;
 
 /// A land, with those of its changes that lie inside a repository's folder.
 pub(crate) struct Land {
@@ -31,7 +31,7 @@ impl Land {
 /// The lands after `after` and up to `through`. A folder's repository has only the lands that
 /// changed something inside the folder. This waits while the payer has too many such streams.
 pub(crate) async fn lands_between(
-    trunk: &TrunkFollower,
+    trunk: &TrunkState,
     payer: &Payer,
     name: &RepositoryName,
     after: Seq,

@@ -4,7 +4,7 @@
 //! trunk, or one folder as a repository of its own. Each repository is a line of commits that is a
 //! pure function of the log, so all gateways agree on every id.
 //!
-//! - `trunk` follows the feed, for the head, the revoked tokens and the most recent lands.
+//! - `trunk` keeps the head and the most recent lands, as `trunkline_follower` delivers them.
 //! - `repository` brings a repository up to a head when a request needs it. `lands` finds the lands
 //!   that touched its folder, and `derive` turns them into Git objects. A repository that nobody
 //!   uses costs nothing.
@@ -53,7 +53,7 @@ use crate::limits::{
 };
 use crate::repository::{OverdueFolder, Repository, RepositoryName};
 use crate::store::{Store, is_disk_full};
-use crate::trunk::TrunkFollower;
+use crate::trunk::TrunkState;
 
 /// A running Git gateway.
 pub struct GitGateway {
@@ -67,7 +67,7 @@ pub struct GitGateway {
     /// For each caller, the permits that become [`Payer::land_readers`].
     caller_land_readers: Cache<String, Arc<Semaphore>>,
     store: Arc<Store>,
-    trunk: TrunkFollower,
+    trunk: TrunkState,
     folders: Cache<RepoPath, Arc<Repository>>,
     trunk_repository: OnceLock<Arc<Repository>>,
     /// Notified when the whole trunk's repository is asked for. It is kept current from then on.
@@ -136,7 +136,7 @@ impl GitGateway {
         let gateway = Arc::new(GitGateway {
             name: config.name.clone(),
             fetch_limits: config.fetch,
-            trunk: TrunkFollower::new(store.clone()),
+            trunk: TrunkState::new(store.clone()),
             client,
             client_config,
             caller_clients: Cache::new(CALLER_CLIENTS_MAX),

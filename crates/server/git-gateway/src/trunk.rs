@@ -1,34 +1,30 @@
-//! Follows the feed, for the head, the revoked tokens and the most recent lands.
+//! The trunk as this gateway knows it from the feed: the head, the revoked tokens and the most recent lands.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::TryStreamExt;
+use futures::TryFutureExt;
 use parking_lot::RwLock;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 use trunkline_client::Client;
+use trunkline_follower::{FeedConsumer, Follower, retry_for_ever};
 use trunkline_model::{ChangesetId, RepoPath, Seq};
-use trunkline_protocol::{
-    Error, ErrorCode, FeedEvent, Landed, LogRequest, Result, Revocations, Summary,
-};
+use trunkline_protocol::{Error, FeedEvent, Landed, LogRequest, Result, Revocations, Summary};
 
 use crate::limits::{FEED_WAIT, RECENT_LANDS_BYTES, RETRY_PAUSE};
 use crate::store::{CommitRecord, Store};
 
 const LOST_LANDS: &str = "the replicas have lost lands that this gateway has seen";
 
-pub(crate) struct TrunkFollower {
+pub(crate) struct TrunkState {
     store: Arc<Store>,
     recent: RwLock<RecentLands>,
     /// The newest land that the feed has delivered. It starts at a confirmed head.
     head: watch::Sender<Seq>,
-    /// The number and the id of that land, once the gateway has started to follow.
-    newest: RwLock<Option<(Seq, ChangesetId)>>,
-    revocations: RwLock<Option<Arc<Revocations>>>,
-    /// Set while this gateway's own token is refused, so that it hears of no revocation.
-    is_refused: AtomicBool,
+    follower: Follower,
+    /// Notified when the feed's source is behind this gateway. It may lag, or may have lost lands.
+    source_is_behind: Notify,
     /// Why the feed does not flow, in words for an operator.
     problem: RwLock<Option<String>>,
 }
@@ -40,15 +36,14 @@ struct RecentLands {
     bytes: usize,
 }
 
-impl TrunkFollower {
+impl TrunkState {
     pub(crate) fn new(store: Arc<Store>) -> Self {
-        TrunkFollower {
+        TrunkState {
             store,
             recent: RwLock::default(),
             head: watch::Sender::default(),
-            newest: RwLock::default(),
-            revocations: RwLock::default(),
-            is_refused: AtomicBool::new(false),
+            follower: Follower::default(),
+            source_is_behind: Notify::new(),
             problem: RwLock::new(Some("it is starting".into())),
         }
     }
@@ -58,7 +53,7 @@ impl TrunkFollower {
     }
 
     pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
-        self.revocations.read().clone().filter(|_| !self.is_refused.load(Ordering::Acquire))
+        self.follower.revocations()
     }
 
     pub(crate) fn problem(&self) -> Option<String> {
@@ -103,52 +98,26 @@ impl TrunkFollower {
 
     /// Runs for as long as the gateway does.
     pub(crate) async fn follow(&self, client: &Client) {
-        let mut last_code = None;
-        loop {
-            let Err(error) = self.read_feed(client).await;
-            if error.code == ErrorCode::WrongTrunk && self.newest.read().is_some() {
-                self.store.discard(LOST_LANDS);
-            } else if last_code.replace(error.code) != Some(error.code) {
-                tracing::warn!(%error, "cannot follow the trunk; retrying");
+        let consumer = Consumer { trunk: self, client };
+        let find_start =
+            || self.find_start(client).inspect_err(|error| consumer.note_failure(error));
+        let (seq, id) = retry_for_ever("reach the trunk", find_start).await;
+        self.head.send_replace(seq);
+        let confirm = async {
+            loop {
+                self.source_is_behind.notified().await;
+                retry_for_ever("confirm the head", || self.ask_quorum(client, self.head())).await;
             }
-            self.is_refused.fetch_or(error.code == ErrorCode::Unauthenticated, Ordering::Release);
-            *self.problem.write() = Some(error.message);
-            sleep(if error.code.is_retryable() { RETRY_PAUSE } else { 20 * RETRY_PAUSE }).await;
-        }
+        };
+        tokio::join!(confirm, self.follower.follow((seq, id), &consumer));
     }
 
-    async fn read_feed(&self, client: &Client) -> Result<std::convert::Infallible> {
+    async fn find_start(&self, client: &Client) -> Result<(Seq, ChangesetId)> {
         // One round of attempts at a time keeps the pauses short while the cluster starts.
-        let head = self.ask_quorum(&client.with_deadline(RETRY_PAUSE), self.head()).await?;
-        let newest = *self.newest.read();
-        let (seq, id) = match newest {
-            Some(newest) => newest,
-            None if head == Seq::ZERO => (head, ChangesetId::ROOT),
-            None => (head, summary(client, head).await?.id),
-        };
-        *self.newest.write() = Some((seq, id));
-        self.head.send_replace(seq);
-        let mut feed = client.feed_after(seq, id);
-        while let Some(event) = feed.try_next().await? {
-            match event {
-                FeedEvent::Landed(land) => {
-                    *self.newest.write() = Some((land.summary.seq, land.summary.id));
-                    self.push(land);
-                }
-                FeedEvent::Revocations(received) => {
-                    let mut known = self.revocations.write();
-                    *known = Some(Arc::new(received.merged_with(known.as_deref())));
-                    self.is_refused.store(false, Ordering::Release);
-                    *self.problem.write() = None;
-                }
-                // The feed's source may only lag, or the replicas may have lost lands.
-                FeedEvent::Heartbeat(head) if head < self.head() => {
-                    self.ask_quorum(client, self.head()).await?;
-                }
-                _ => {}
-            }
+        match client.with_deadline(RETRY_PAUSE).quorum_head().await? {
+            Seq::ZERO => Ok((Seq::ZERO, ChangesetId::ROOT)),
+            head => Ok((head, summary(client, head).await?.id)),
         }
-        Err(Error::unavailable("the feed ended"))
     }
 
     fn push(&self, land: Arc<Landed>) {
@@ -161,6 +130,38 @@ impl TrunkFollower {
             recent.bytes -= oldest.memory_bytes();
         }
         self.head.send_replace(seq);
+    }
+}
+
+/// Applies the feed to a gateway.
+struct Consumer<'a> {
+    trunk: &'a TrunkState,
+    client: &'a Client,
+}
+
+impl FeedConsumer for Consumer<'_> {
+    fn source(&self) -> (Client, impl Future<Output = ()> + Send) {
+        (self.client.clone(), std::future::pending())
+    }
+
+    fn apply(&self, event: FeedEvent) {
+        match event {
+            FeedEvent::Landed(land) => self.trunk.push(land),
+            // Every feed begins with these.
+            FeedEvent::Revocations(_) => *self.trunk.problem.write() = None,
+            FeedEvent::Heartbeat(head) if head < self.trunk.head() => {
+                self.trunk.source_is_behind.notify_one()
+            }
+            _ => {}
+        }
+    }
+
+    fn note_failure(&self, error: &Error) {
+        *self.trunk.problem.write() = Some(error.message.clone());
+    }
+
+    fn forget_lost_lands(&self) {
+        self.trunk.store.discard(LOST_LANDS);
     }
 }
 

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use futures::{TryFutureExt, TryStreamExt};
+use futures::TryFutureExt;
 use metrics::counter;
-use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use trunkline_client::Client;
+use trunkline_follower::{FeedConsumer, retry_for_ever};
 use trunkline_model::{Change, ChangesetId, Checkpoint, RepoPath, Seq};
 use trunkline_protocol::{Error, ErrorCode, FeedEvent, Freshness, LogRequest, Result};
 
@@ -17,32 +18,38 @@ use crate::replicas::hide_own_token_error;
 use crate::trees::VisitedNodes;
 use crate::trunk::TreeLocation;
 
-/// Tries until it succeeds, and logs each new kind of failure once.
-pub(crate) async fn retry_for_ever<T, F: Future<Output = Result<T>>>(
-    what: &str,
-    mut attempt: impl FnMut() -> F,
-) -> T {
-    let mut last = None;
-    loop {
-        match attempt().await {
-            Ok(outcome) => return outcome,
-            Err(error) if last.replace(error.code) != Some(error.code) => {
-                tracing::warn!(%error, "cannot {what}; retrying");
-            }
-            Err(_) => {}
-        }
-        sleep(RETRY_PAUSE).await;
-    }
-}
-
-/// The state that is kept when the feed reconnects.
-struct FollowState {
+/// Applies the replicas' feed to a cache.
+struct FollowState<'a> {
+    cache: &'a RegionalCache,
     /// Lands up to this number are older than this run, and are not prefetched.
     started_at: Seq,
-    newest_land: Mutex<(Seq, ChangesetId)>,
+    /// The feed starts after this land.
+    first_land: (Seq, ChangesetId),
     checkpoints: watch::Sender<Checkpoint>,
     /// Notified when the source is behind this cache. The source may lag, or may have lost lands.
     source_is_behind: Notify,
+}
+
+impl FeedConsumer for FollowState<'_> {
+    /// The leader applies a land first, and a follower can lag without falling silent.
+    fn source(&self) -> (Client, impl Future<Output = ()> + Send) {
+        let mut leader = self.cache.replicas.leader();
+        (self.cache.replicas.client(), async move { drop(leader.changed().await) })
+    }
+
+    fn apply(&self, event: FeedEvent) {
+        self.cache.apply_event(event, self);
+    }
+
+    fn note_failure(&self, error: &Error) {
+        if error.code == ErrorCode::Unauthenticated {
+            *self.cache.last_start_error.lock() = Some(hide_own_token_error(error.clone()).message);
+        }
+    }
+
+    fn forget_lost_lands(&self) {
+        self.cache.trunk.restart_after_data_loss();
+    }
 }
 
 impl RegionalCache {
@@ -63,12 +70,12 @@ impl RegionalCache {
         };
         tokio::join!(
             confirm,
-            retry_for_ever("follow the replicas' feed", || self.read_feed(&state)),
+            self.trunk.follower.follow(state.first_land, &state),
             self.get_trees(state.checkpoints.subscribe()),
         );
     }
 
-    async fn find_start(&self) -> Result<FollowState> {
+    async fn find_start(&self) -> Result<FollowState<'_>> {
         let client = self.replicas.client();
         let view = client.view(client.head(Freshness::Known).await?).await?;
         let checkpoint = view.checkpoint();
@@ -78,48 +85,16 @@ impl RegionalCache {
         self.trunk.record_seq(view.seq());
         Ok(FollowState {
             started_at: view.seq(),
-            newest_land: Mutex::new((checkpoint.seq, id)),
+            cache: self,
+            first_land: (checkpoint.seq, id),
             checkpoints: watch::Sender::new(checkpoint),
             source_is_behind: Notify::new(),
         })
     }
 
-    /// Ends only with an error.
-    async fn read_feed(&self, state: &FollowState) -> Result<()> {
-        let mut leader = self.replicas.leader();
-        loop {
-            leader.mark_unchanged();
-            let (seq, id) = *state.newest_land.lock();
-            let mut feed = self.replicas.client().feed_after(seq, id);
-            loop {
-                let event = tokio::select! {
-                    event = feed.try_next() => event,
-                    // The leader applies a land first, and a follower can lag without falling silent.
-                    _ = leader.changed() => break,
-                };
-                match event {
-                    Ok(Some(event)) => self.apply_event(event, state),
-                    Ok(None) => return Err(Error::unavailable("the feed ended")),
-                    Err(error) if error.code == ErrorCode::WrongTrunk => {
-                        return Err(self.trunk.restart_after_data_loss());
-                    }
-                    // Replicas that cannot be reached are no reason to stop serving, but a refusal is.
-                    Err(error) if error.code == ErrorCode::Unauthenticated => {
-                        *self.last_start_error.lock() =
-                            Some(hide_own_token_error(error.clone()).message);
-                        self.trunk.record_own_token_refused();
-                        return Err(error);
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-        }
-    }
-
-    fn apply_event(&self, event: FeedEvent, state: &FollowState) {
+    fn apply_event(&self, event: FeedEvent, state: &FollowState<'_>) {
         match &event {
             FeedEvent::Landed(land) => {
-                *state.newest_land.lock() = (land.summary.seq, land.summary.id);
                 let changes = land.changes.as_deref().unwrap_or_default();
                 // Little of a flood is ever read, and this cache is too busy to fetch it.
                 if self.background.must_yield_for(&land.summary.header.landed_by) {
@@ -141,7 +116,7 @@ impl RegionalCache {
         self.trunk.apply_event(event);
     }
 
-    fn prefetch_if_new(&self, seq: Seq, changes: &[Change], state: &FollowState) {
+    fn prefetch_if_new(&self, seq: Seq, changes: &[Change], state: &FollowState<'_>) {
         if seq > state.started_at {
             self.prefetcher.on_landed(changes);
         }

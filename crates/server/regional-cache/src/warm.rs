@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::gauge;
 use trunkline_admission::Budget;
+use trunkline_follower::retry_for_ever;
 use trunkline_model::{
     Content, FileChange, FileEntry, ObjectId, RepoPath, Selection, Seq, TreeFetcher, TreeId,
     TreeNode, TreeSource, View, resolve,
@@ -12,7 +13,6 @@ use trunkline_model::{
 use trunkline_protocol::{Error, Freshness, Result};
 
 use crate::RegionalCache;
-use crate::follow::retry_for_ever;
 use crate::limits::{WARM_BATCH_CHUNKS, WARM_BATCH_OBJECTS, WARM_BATCHES_AT_ONCE, WARM_PAGE_FILES};
 use crate::objects::Purpose;
 

@@ -15,7 +15,7 @@ use crate::Payer;
 use crate::lands::lands_between;
 use crate::limits::FILE_LISTS_AT_ONCE;
 use crate::repository::Repository;
-use crate::trunk::{TrunkFollower, summary};
+use crate::trunk::{TrunkState, summary};
 
 /// Each attempt but the last is undone by a concurrent push of some of the same commits.
 const ATTEMPTS_MAX: usize = 4;
@@ -31,7 +31,7 @@ const LATER_COMMITS_STAY: &str = "The trunk has later commits than the one that 
 
 /// A push whose pack has been read.
 pub(super) struct PushInProgress<'a> {
-    pub(super) trunk: &'a TrunkFollower,
+    pub(super) trunk: &'a TrunkState,
     pub(super) payer: &'a Payer,
     pub(super) repository: &'a Repository,
     pub(super) caller: &'a Caller,

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::{Budget, FairPool};
 use trunkline_client::Client;
+use trunkline_follower::Follower;
 use trunkline_model::{Change, ChangeId, ChangesetId, Checkpoint, Page, RepoPath, Seq, View};
 use trunkline_protocol::{
     Caller, Error, FeedEvent, Freshness, LogRequest, Result, Revocations, Summary,
@@ -45,9 +46,7 @@ pub(crate) struct TrunkState {
     is_head_confirmed: AtomicBool,
     /// Signals every event that followers must be told of. Its value counts the heartbeats.
     signal: watch::Sender<u64>,
-    revocations: RwLock<Option<Arc<Revocations>>>,
-    /// Set while the replicas refuse this cache's own token, so that it hears of no revocation.
-    is_refused: AtomicBool,
+    pub(crate) follower: Follower,
     pub(crate) revocation_lease: RevocationLease,
     /// The replicas' feeds that are open for followers who are behind the recent lands.
     history_feeds: Arc<FairPool>,
@@ -81,8 +80,7 @@ impl TrunkState {
             head: watch::Sender::default(),
             is_head_confirmed: AtomicBool::new(false),
             signal: watch::Sender::default(),
-            revocations: RwLock::default(),
-            is_refused: AtomicBool::new(false),
+            follower: Follower::default(),
             revocation_lease: RevocationLease::default(),
             history_feeds: FairPool::new(HISTORY_FEEDS_MAX),
             run,
@@ -116,7 +114,8 @@ impl TrunkState {
             FeedEvent::Checkpoint(checkpoint) => {
                 self.record_checkpoint(checkpoint, TreeLocation::Upstream)
             }
-            FeedEvent::Revocations(received) => self.revoke(&received),
+            // The follower has recorded them, and the signal below passes them on.
+            FeedEvent::Revocations(_) => {}
             FeedEvent::Heartbeat(head) => {
                 self.revocation_lease.renew_by_heartbeat();
                 self.record_seq(head);
@@ -125,20 +124,6 @@ impl TrunkState {
             FeedEvent::Uploaded(_) => return,
         }
         self.signal.send_modify(|heartbeats| *heartbeats += u64::from(is_heartbeat));
-    }
-
-    fn revoke(&self, received: &Revocations) {
-        let mut known = self.revocations.write();
-        let all = received.merged_with(known.as_deref());
-        if known.as_deref() != Some(&all) {
-            *known = Some(Arc::new(all));
-        }
-        self.is_refused.store(false, Ordering::Release);
-    }
-
-    /// Lets nobody in until the feed delivers the revocations again.
-    pub(crate) fn record_own_token_refused(&self) {
-        self.is_refused.store(true, Ordering::Release);
     }
 
     pub(crate) fn record_checkpoint(&self, checkpoint: Checkpoint, nodes: TreeLocation) {
@@ -167,7 +152,7 @@ impl TrunkState {
     }
 
     pub(crate) fn revocations_from_log(&self) -> Option<Arc<Revocations>> {
-        self.revocations.read().clone().filter(|_| !self.is_refused.load(Ordering::Acquire))
+        self.follower.revocations()
     }
 
     /// The highest number that this run has learned of.
