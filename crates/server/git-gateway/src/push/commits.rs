@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use metrics::counter;
 use trunkline_admission::Budget;
+use trunkline_git_format::attributes::ATTRIBUTES_FILE;
 use trunkline_git_format::commit::GitCommit;
+use trunkline_git_format::ignore::IGNORE_FILE;
 use trunkline_git_format::pack::{self, PackObjects};
 use trunkline_git_format::request::RefUpdate;
 use trunkline_git_format::tree::{Entry, EntryKind, GitTree};
@@ -17,7 +19,6 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Error, NewChangeset, Result};
 
-use super::outer_rules::{RULE_FILES, WrittenFile, is_plain};
 use super::renames::{self, Unpaired};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
@@ -64,6 +65,25 @@ impl PushedCommit {
             git_commit: Some(self.raw.to_vec()),
         }
     }
+}
+
+/// The files in which Git finds rules about other files.
+pub(super) const RULE_FILES: [&str; 2] = [IGNORE_FILE, ATTRIBUTES_FILE];
+
+/// A file that a commit writes.
+#[derive(Clone)]
+pub(super) struct WrittenFile {
+    pub(super) path: RepoPath,
+    pub(super) file: FileEntry,
+    /// The version that it replaces.
+    pub(super) old: Option<FileEntry>,
+    /// Whether the commit adds the file, and does not only move it unchanged.
+    pub(super) is_new: bool,
+}
+
+/// Git reads no rules through a link, and converts no link.
+pub(super) fn is_plain(file: &FileEntry) -> bool {
+    matches!(file.mode, Mode::File | Mode::Exec)
 }
 
 /// Jujutsu's change id, or else Gerrit's.

@@ -11,29 +11,17 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use trunkline_admission::Budget;
-use trunkline_git_format::attributes::{ATTRIBUTES_FILE, Attributes, Conversions};
+use trunkline_git_format::attributes::{Attributes, Conversions};
 use trunkline_git_format::ignore::{IGNORE_FILE, IgnoreRules};
-use trunkline_model::{ContentId, FileEntry, Mode, Name, RepoPath, resolve};
+use trunkline_model::{ContentId, FileEntry, Name, RepoPath, resolve};
 use trunkline_protocol::{Error, Result};
 
-use super::commits::PushedCommit;
+use super::commits::{PushedCommit, RULE_FILES, WrittenFile, is_plain};
 use super::land::PushInProgress;
 use crate::limits::MEMORY_PER_RULE_BYTE;
 
 /// The push option that lands the files as they are.
 pub(super) const SKIP_OPTION: &str = "skip-outer-rules";
-pub(super) const RULE_FILES: [&str; 2] = [IGNORE_FILE, ATTRIBUTES_FILE];
-
-/// A file that a commit writes.
-#[derive(Clone)]
-pub(super) struct WrittenFile {
-    pub(super) path: RepoPath,
-    pub(super) file: FileEntry,
-    /// The version that it replaces.
-    pub(super) old: Option<FileEntry>,
-    /// Whether the commit adds the file, and does not only move it unchanged.
-    pub(super) is_new: bool,
-}
 
 /// What the rules above the folder ask of a file, beyond what its clone has done.
 enum Objection {
@@ -158,11 +146,6 @@ impl PushInProgress<'_> {
         }
         Ok(needed.map(|needed| format!("{needed}, says a .gitattributes above this folder")))
     }
-}
-
-/// Git reads no rules through a link, and converts no link.
-pub(super) fn is_plain(file: &FileEntry) -> bool {
-    matches!(file.mode, Mode::File | Mode::Exec)
 }
 
 /// The path of a file inside `folder`, as a clone of that folder has it.
