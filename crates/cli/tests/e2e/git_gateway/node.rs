@@ -266,6 +266,10 @@ fn a_clone_from_before_a_restore_is_refused_with_any_login() {
 #[test]
 fn a_clone_from_before_a_loss_of_data_is_refused_and_keeps_its_commits() {
     let mut cluster = for_git(Cluster::with("--caches 1"));
+    // The level could not rise later, while the lost replicas are away.
+    wait_until("the feature level has risen", || {
+        cluster.run("cluster status --json").json()["feature_level"].as_u64() >= Some(5)
+    });
     cluster.land("Start", &[("app/a", "a\n")]);
     cluster.shell("git clone -q $(trunkline git-url app)").ok();
     wait_until("the survivor has it", || {

@@ -67,7 +67,8 @@ fn a_push_for_review_saves_drafts_that_keep_their_ids_and_land_once_approved() {
     for (id, version) in &amended {
         post(&cluster, id, "review", json!({"version": version, "vote": "approve"}));
     }
-    assert_eq!(post(&cluster, &amended[2].0, "submit", json!({})), json!({"seq": 5}));
+    let (id, version) = &amended[2];
+    assert_eq!(post(&cluster, id, "submit", json!({"version": version})), json!({"seq": 5}));
     expect_refusal(cluster.in_app("git push origin HEAD:refs/for/main"), "has landed");
     let pulled = cluster.in_app(
         "git pull -q --rebase; git status -sb; cat a b; trunkline cat app/large | cmp - large",
@@ -82,10 +83,12 @@ fn a_push_replaces_a_colleagues_version_only_if_it_names_that_version() {
     cluster.land("Meanwhile", &[("other/c", "later\n")]);
     assert!(post(&cluster, id, "rebase", json!({}))["error"].is_null());
     let amend = |text| format!("echo {text} > a; git commit -qa --amend --no-edit");
-    assert_eq!(push_for_review(&cluster, &amend(2))[0].0, *id);
+    let (same_id, own) = push_for_review(&cluster, &amend(2)).remove(0);
+    assert_eq!(same_id, *id);
 
     let changes = json!([{"path": "app/a", "text": "2\n"}, {"path": "app/fix", "text": "fix"}]);
-    let body = json!({"base": 2, "message": "Fixed", "changes": changes}).to_string();
+    let body =
+        json!({"base": 2, "message": "Fixed", "changes": changes, "replaces": own}).to_string();
     let saved =
         cluster.curl("cache-1", &format!("/v1/draft/{id}"), &["-X", "PUT", "--json", &body]);
     let theirs = saved.json()["version"].as_str().unwrap().to_owned();
