@@ -71,11 +71,11 @@ fn names_that_were_revoked_work_on_the_new_trunk_and_can_be_revoked_again() {
     cluster.stop_the_survivor_at(cluster.land("Kept", &[]));
     for name in ["cache:cache-1", "admin"] {
         let url = cluster.node("replica-2").url;
-        cluster.run(&format!("token revoke {name} --url {url}")).ok();
+        cluster.run(&format!("token revoke --no-wait {name} --url {url}")).ok();
     }
     cluster.lose_all_but_the_survivor();
     let boss = cluster.run("token create --name boss --role admin").ok();
-    cluster.run(&format!("token revoke admin --token {boss}")).ok();
+    cluster.run(&format!("token revoke --no-wait admin --token {boss}")).ok();
     wait_until("the folder's token is void", || cluster.run("head").code() == 1);
 }
 

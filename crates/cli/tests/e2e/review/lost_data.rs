@@ -61,7 +61,7 @@ fn a_revocation_that_only_the_lost_replicas_held_still_voids_its_votes() {
         Person::named(cluster, "olga").vote("fix", &version, "approve");
         version
     });
-    cluster.run("token revoke olga").ok();
+    cluster.run("token revoke --no-wait olga").ok();
     cluster.lose_all_but_the_survivor();
     let ada = Person::named(&cluster, "ada");
     assert_eq!(ada.submit("fix").needs(), ["approval of lib/a from olga"]);
