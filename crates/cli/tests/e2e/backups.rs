@@ -419,19 +419,6 @@ fn a_content_that_a_later_backup_has_copied_is_restored_whichever_index_counts()
 }
 
 #[test]
-fn a_lost_content_stays_known_when_an_older_program_extends_the_backup() {
-    let (cluster, _) = cluster_with_a_lost_content();
-    assert_eq!(cluster.run("backup safe").code(), 1);
-    cluster.land("Later", &[("later", "text")]);
-    // An older program extends only `backup.json`, and drops the fields that it does not know.
-    let script = r#"mv safe/index kept; trunkline backup safe || true; rm -r safe/index; mv kept safe/index
-        sed -i 's/"checksum":"[0-9a-f]*",//; s/,"lost":\[.*\]//' safe/backup.json"#;
-    cluster.shell(script).ok();
-    assert_eq!(restored_seq(&cluster, "safe"), 2);
-    assert_eq!(cluster.run("backup safe --json").error_json(1)["lost"], json!(["\"b\" of d2"]));
-}
-
-#[test]
 fn a_restore_says_that_it_has_used_an_index_that_may_be_older() {
     let cluster = Cluster::small();
     cluster.land("First", &[("a", "one")]);

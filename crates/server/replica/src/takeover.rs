@@ -12,9 +12,10 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::{Member, Position, Takeover, Witness};
 use trunkline_model::TrunkId;
-use trunkline_state::{Command, STRICT_RULES_FEATURE_LEVEL};
+use trunkline_state::Command;
 use trunkline_store::{BlobStore, StoredRevocations};
 
+use crate::feature_level::BASE_LEVEL;
 use crate::{State, StoreWitness};
 
 /// Closes the earlier trunks in the blob store, and prepares their state for the new trunk.
@@ -51,7 +52,7 @@ impl TrunkTakeover {
             );
         }
         // Numbers of lands and versions may have been lost, exactly as if a backup had been restored.
-        commands.push(Command::RaiseFeatureLevel(STRICT_RULES_FEATURE_LEVEL));
+        commands.push(Command::RaiseFeatureLevel(BASE_LEVEL));
         commands.push(Command::FinishRestore);
         Ok(commands.into_iter().map(|command| command.encode()).collect())
     }

@@ -58,7 +58,7 @@ fn a_header_field_from_a_newer_version_is_stored_and_passed_on() {
     let (sandbox, id) = (Sandbox::new(), changeset.id());
     let (file, objects) = pack_content(&codec::encode(&[changeset]), Mode::File);
     sandbox.write(&format!("newer/{}", BlobStore::key(objects[0].id())), objects[0].packed());
-    let segment = json!({"through": {"seq": 1, "id": id}, "changesets": file, "format": 2});
+    let segment = json!({"through": {"seq": 1, "id": id}, "changesets": file, "format": 4});
     let index = json!({"format": 2, "segments": [segment], "new_field": true});
     sandbox.write("newer/backup.json", index.to_string());
     sandbox.run("restore newer --dir cluster").ok();
