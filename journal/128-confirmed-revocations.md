@@ -22,6 +22,11 @@ Only the last was built.
 
 The waiting is in the command, so no request stays open for a minute. The first answer waits up to 2 s, because a caller who revokes their own token cannot ask again.
 
+## What failed
+
+At first a cache served as soon as it had the revocations, and confirmed them in the background. The independent check paused a cache in the first second of a new cluster,
+and `token revoke` did not wait for it. A cache now lets nobody in until the log knows of it, which delays a new cluster's first read until its feature level has risen.
+
 ## What it costs
 
 With any node down, a revocation takes 65 s unless `--no-wait` is given. The revocation is in force on all other nodes from the start.

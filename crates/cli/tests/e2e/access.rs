@@ -276,6 +276,13 @@ fn nodes_without_a_majority_learn_of_a_revocation_from_the_blob_store_and_serve_
 #[test]
 fn a_revocation_returns_only_once_every_node_refuses_the_token() {
     let cluster = Cluster::with("--caches 2");
+    cluster.signal("cache-2", Signal::STOP);
+    let first = format!("token revoke nobody --no-wait --url {}", cluster.node("replica-1").url);
+    assert!(
+        cluster.run(&first).to_string().contains("cache:cache-2"),
+        "a new cache counts at once"
+    );
+    cluster.signal("cache-2", Signal::CONT);
     let [ada, bob] =
         ["ada", "bob"].map(|name| create_token(&cluster, &format!("--name {name} --role read")));
     let nodes = [cluster.names("replica"), cluster.names("cache")].concat();

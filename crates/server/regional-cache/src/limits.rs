@@ -120,7 +120,7 @@ pub(crate) const CONFIRMATION_WAITERS_MAX: usize = 65_536;
 /// callers together have twice as many, which is half of the streams that one connection allows.
 pub(crate) const DRAFT_POLLS_MAX: usize = 2048;
 /// How often a cache looks for revocations to confirm. `token revoke` takes this much longer.
-pub(crate) const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cache without a feed waits for one source of revocations, before it asks the next.
 pub(crate) const REVOCATIONS_WAIT: Duration = Duration::from_secs(2);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);

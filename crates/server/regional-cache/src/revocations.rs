@@ -70,10 +70,15 @@ pub(crate) async fn keep_confirming(trunk: Arc<TrunkState>, replicas: Client) {
         if confirmed.as_ref().is_some_and(|confirmed| Arc::ptr_eq(confirmed, &known)) {
             continue;
         }
-        match replicas.confirm_revocations(known.clone()).await {
-            Ok(true) => confirmed = Some(known),
-            Ok(false) => {}
-            Err(_) => sleep(REVOCATIONS_WAIT).await,
+        let is_current = match replicas.confirm_revocations(known.clone()).await {
+            Ok(is_current) => is_current,
+            // Until the replicas are upgraded, `token revoke` waits for no node, and says so.
+            Err(error) if error.code == ErrorCode::Unsupported => false,
+            Err(_) => continue,
+        };
+        trunk.admit_callers();
+        if is_current {
+            confirmed = Some(known);
         }
     }
 }

@@ -48,6 +48,8 @@ pub(crate) struct TrunkState {
     signal: watch::Sender<u64>,
     pub(crate) follower: Follower,
     pub(crate) revocation_lease: RevocationLease,
+    /// Set once `token revoke` would wait for this cache. It lets nobody in before that.
+    is_known_to_log: AtomicBool,
     /// The replicas' feeds that are open for followers who are behind the recent lands.
     history_feeds: Arc<FairPool>,
     /// Cancelling it restarts the cache.
@@ -82,6 +84,7 @@ impl TrunkState {
             signal: watch::Sender::default(),
             follower: Follower::default(),
             revocation_lease: RevocationLease::default(),
+            is_known_to_log: AtomicBool::new(false),
             history_feeds: FairPool::new(HISTORY_FEEDS_MAX),
             run,
         }
@@ -126,6 +129,13 @@ impl TrunkState {
         self.signal.send_modify(|heartbeats| *heartbeats += u64::from(is_heartbeat));
     }
 
+    /// Records that the log knows of this cache, and tells this cache's followers.
+    pub(crate) fn admit_callers(&self) {
+        if !self.is_known_to_log.swap(true, Ordering::AcqRel) {
+            self.signal.send_modify(|_| ());
+        }
+    }
+
     pub(crate) fn record_checkpoint(&self, checkpoint: Checkpoint, nodes: TreeLocation) {
         self.recent.write().record_checkpoint(checkpoint, nodes);
     }
@@ -141,7 +151,9 @@ impl TrunkState {
 
     pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
         let from_log = self.revocations_from_log()?;
-        self.revocation_lease.current(from_log)
+        self.revocation_lease
+            .current(from_log)
+            .filter(|_| self.is_known_to_log.load(Ordering::Acquire))
     }
 
     /// Adds revocations that the feed has not brought, and tells this cache's followers.

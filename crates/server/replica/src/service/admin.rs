@@ -48,9 +48,11 @@ pub(super) async fn admin(
         }
         AdminRequest::RevokeTokenAndWait { name } => {
             revoke(replica, caller, name).await?;
-            list_uninformed(replica, replica.state.info().revocations_version).await
+            list_uninformed(replica, context, replica.state.info().revocations_version).await
         }
-        AdminRequest::ListUninformedNodes { version } => list_uninformed(replica, version).await,
+        AdminRequest::ListUninformedNodes { version } => {
+            list_uninformed(replica, context, version).await
+        }
         AdminRequest::GetFileLimit => Ok(AdminReply::FileLimit(replica.limits.file_bytes_max)),
         AdminRequest::ListMembers => {
             Ok(AdminReply::Members(replica.log.members().into_iter().map(member_info).collect()))

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
-use trunkline_protocol::{AdminReply, Caller, Error, Result, Revocations};
+use tokio::time::{Instant, sleep, timeout};
+use trunkline_protocol::{AdminReply, Caller, Error, ErrorCode, Result, Revocations};
+use trunkline_repo::RequestContext;
 use trunkline_state::{Command, INFORMED_NODES_FEATURE_LEVEL, StateInfo, TokenId, informed_nodes};
 
 use super::{Replica, disk_error};
@@ -14,6 +15,10 @@ use crate::state::token_id;
 
 /// A connected node confirms within a few tenths of a second.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+/// A caller who has revoked their own token must get the answer before their connection is closed.
+const REVOKED_CALLER_WAIT: Duration = Duration::from_millis(500);
+/// A new cluster raises its feature level about a second after it starts.
+const NEW_CLUSTER_WAIT: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -39,7 +44,8 @@ pub(super) async fn keep_confirming(replica: Replica) {
     }
 }
 
-/// Records a regional cache's confirmation, if the cache knows all that this replica knows.
+/// Records a regional cache's confirmation, and tells whether the cache knows all that this replica
+/// knows. After either answer, revocations wait for that cache.
 pub(super) async fn confirm(
     replica: &Replica,
     caller: &Caller,
@@ -48,12 +54,16 @@ pub(super) async fn confirm(
     if !caller.grant.is_regional_cache() {
         return Err(Error::forbidden("only a regional cache confirms revocations"));
     }
+    let can_record = replica.state.reach(|info| info.feature_level >= INFORMED_NODES_FEATURE_LEVEL);
+    if timeout(NEW_CLUSTER_WAIT, can_record).await.is_err() {
+        return Err(Error::new(ErrorCode::Unsupported, "the replicas are still being upgraded"));
+    }
     let progress = replica.state.progress();
     let is_current = progress.revocations.0.iter().all(|(name, serial)| known.voids(name, *serial));
-    if !is_current || progress.info.feature_level < INFORMED_NODES_FEATURE_LEVEL {
-        return Ok(false);
-    }
-    record(replica, token_id(caller), progress.info.revocations_version).await.map(|()| true)
+    // This writes nothing for a cache that the log knows, so such a cache restarts without a majority.
+    record(replica, token_id(caller), 0).await?;
+    let version = progress.info.revocations_version;
+    Ok(is_current && record(replica, token_id(caller), version).await.is_ok())
 }
 
 async fn record(replica: &Replica, token: TokenId, version: u64) -> Result<()> {
@@ -65,11 +75,18 @@ async fn record(replica: &Replica, token: TokenId, version: u64) -> Result<()> {
 }
 
 /// Waits briefly for every node to confirm this version, and names those that have not.
-pub(super) async fn list_uninformed(replica: &Replica, version: u64) -> Result<AdminReply> {
+pub(super) async fn list_uninformed(
+    replica: &Replica,
+    context: &RequestContext,
+    version: u64,
+) -> Result<AdminReply> {
     if replica.state.info().feature_level < INFORMED_NODES_FEATURE_LEVEL {
         return Ok(AdminReply::Done);
     }
-    let deadline = Instant::now() + CONFIRMATION_WAIT;
+    let deadline = match context.token.check_revocation(&replica.state.progress().revocations) {
+        Ok(()) => Instant::now() + CONFIRMATION_WAIT,
+        Err(_) => Instant::now() + REVOKED_CALLER_WAIT,
+    };
     loop {
         let mut recorded =
             replica.state.read(|live| informed_nodes(live)).await.map_err(disk_error)?;
