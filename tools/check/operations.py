@@ -28,15 +28,17 @@ STORE_OF = {  # The faults that need one kind of blob store.
 
 
 class Operations(Faults):
-    OF_REPLICAS = Faults.OF_REPLICAS + [
+    OF_REPLICAS = (
+        *Faults.OF_REPLICAS,
         "fill_minority",
         "fill_all",
         "fill_beside_a_dead_one",
         "add_and_remove",
         "remove_and_add",
         "flood",
-    ]
-    BESIDE = Faults.BESIDE + [
+    )
+    BESIDE = (
+        *Faults.BESIDE,
         "fill_cache",
         "fill_gateway",
         "kill_garage_node",
@@ -44,7 +46,7 @@ class Operations(Faults):
         "forget_newest_puts",
         "slow_down_bucket",
         "lose_an_endpoint",
-    ]
+    )
 
     def is_possible(self, name):
         if STORE_OF.get(name, self.rig.store) != self.rig.store:

@@ -7,7 +7,9 @@ import signal
 import time
 
 from harness import each, need, run, until
+from operations import Operations
 from record import now
+from scenarios.actor import METHODS, numbered
 from scenarios.servers import (
     add_replicas,
     copy_disk,
@@ -86,10 +88,12 @@ def newest_record_vanishes(it):
     all_records_vanish(it, count=1)
 
 
-def overrides_overlap_or_are_killed(it):
+def overrides_overlap_or_are_killed(it, is_new=False):
     """Three replicas of five die under load, and one survivor lags. `accept-data-loss` is killed several times, and then
     runs twice at once. The new trunk must have all that the better survivor had, and be one history on all five."""
     rig = it.rig
+    if not is_new:
+        need(Operations(rig, it, []).has_risen(), "the feature level did not rise")
     *lost, ahead, behind = rig.ranked()
     with landing(it, lost) as before:
         more_lands(before)
@@ -98,10 +102,14 @@ def overrides_overlap_or_are_killed(it):
         held, old_trunk = rig.status(ahead)["head"], it.trunk_id(ahead)
         rig.kill(*lost)
     rig.start(behind)
-    until(lambda: rig.status(ahead)["role"] != "leader", "the survivors to have no leader", 30)
+    time.sleep(2)  # The command is refused until the survivors have noticed that their leader is gone.
     rig.tokens["old"] = it.env["TRUNKLINE_TOKEN"]
     codes = [it.try_override(kill=1) for _ in range(4)]
-    until(lambda: 0 in each(lambda _: it.try_override(), range(2)), "an override", 90)
+    # A run that follows one which had decided is refused, so only the new token tells that the work is done.
+    settings = rig.cluster.dir / "client.toml"
+    until(
+        lambda: each(lambda _: it.try_override(), range(2)) and rig.tokens["old"] not in settings.read_text(), "an override", 90
+    )
     rig.adopt_the_new_trunk()
     it.env["TRUNKLINE_TOKEN"] = rig.tokens["admin"]
     note_fault(it, "two_overrides")
@@ -112,6 +120,10 @@ def overrides_overlap_or_are_killed(it):
         False,
         codes,
     )
+    answer, got = it.call("/v1/land", {"change_id": "first", "base": 0, "message": "First", "changes": []}, ahead)
+    it.observe("P34 P60", "the answer to a land within 60 s after a loss that two replicas survived", answer, "ok", got)
+    if answer != "ok":
+        return
     with landing(it, rig.replicas + rig.caches) as after:
         more_lands(after)
         rig.start(*lost)
@@ -130,6 +142,11 @@ def overrides_overlap_or_are_killed(it):
             True,
             f"whether {cache['name']} has the new trunk after two overrides",
         )
+
+
+def new_cluster_loses_its_majority(it):
+    """The same, in the cluster's first seconds."""
+    overrides_overlap_or_are_killed(it, is_new=True)
 
 
 def lost_replicas_return_as_they_were(it):
@@ -162,6 +179,40 @@ def lost_replicas_return_as_they_were(it):
         rig.start(*lost)
         more_lands(acknowledged)
     read_ledger(it, "P60", acknowledged)
+
+
+def reattach_on_a_lost_base(it):
+    """Each kind of working copy has two commits and an edit on a base that only the lost replicas held."""
+    rig = it.rig
+    it.put({method: numbered() for method in METHODS})
+    need(rig.settle(), "the cluster did not settle")
+    *lost, survivor = rig.ranked()
+    rig.kill(survivor, how=signal.SIGTERM)
+    it.put({"lost": "lost\n"})
+    copies = [it.copy(method) for method in METHODS]
+    for work in copies:
+        work.commit({work.method: numbered(l2="first")})
+        work.commit({work.method: numbered(l2="first", l20="second")})
+        work.write({f"{work.method}.new": "uncommitted\n"})
+    before = [[commit["message"] for commit in work.do("status")["commits"]] for work in copies]
+    rig.kill(*lost)
+    rig.start(survivor)
+    it.go_on_after_a_loss()
+    rig.start(*lost)
+    note_fault(it, "accept_data_loss")
+    need(rig.settle(), "the cluster did not settle after the loss")
+    for work, messages in zip(copies, before):
+        it.do("daemon", "stop")
+        code = work.attempt("pull", "--reattach")[0]
+        found = [
+            code,
+            [commit["message"] for commit in work.attempt("status")[1].get("commits", [])],
+            work.texts().get(f"{work.method}.new"),
+        ]
+        kind = "mount" if work.method == "mount" else "checkout"
+        it.observe(
+            "P157", f"the exit code, commits and edit of a {kind} after `pull --reattach`", found, [0, messages, "uncommitted\n"]
+        )
 
 
 def single_replica_without_the_store(it):
@@ -277,10 +328,12 @@ REPLICAS = {
     newest_record_vanishes: 1,
     single_replica_without_the_store: 1,
     overrides_overlap_or_are_killed: 5,
+    new_cluster_loses_its_majority: 5,
     lost_replicas_return_as_they_were: 3,
 }
 ALONE = [
     *REPLICAS,
+    reattach_on_a_lost_base,
     restart_without_the_store,
     rename_without_the_store,
     revoke_beside_a_cache_that_reaches_nothing,

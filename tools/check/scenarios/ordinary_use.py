@@ -2,6 +2,7 @@
 
 import os
 import time
+from pathlib import Path
 
 from harness import files_in, need, run
 from scenarios.actor import METHODS, Actor, numbered
@@ -69,7 +70,11 @@ def move_a_folder_with_ignored_files(actor: Actor) -> None:
     with actor.copy() as work:
         work.write({"old/logs/edited.log": (edited := numbered(l3="edited")), "old/logs/untracked.log": "output\n"})
         (work.top / "old").rename(work.top / "new")
-        work.do("land", "-m", "Move")
+        code, said = work.attempt("land", "-m", "Move")
+        if code:  # The command may instead name the files, and leave the choice to the user.
+            named = [name for name in ("edited.log", "same.log") if f"new/logs/{name}" in said["message"]]
+            work.do("track", *(work.top / "new/logs" / name for name in named))
+            work.do("land", "-m", "Move")
     wanted = {".gitignore": rule + "\n", "new/parser.c": numbered(), "new/logs/edited.log": edited, "new/logs/same.log": "same\n"}
     landed = actor.trunk()
     wrong = sorted(path for path in landed | wanted if landed.get(path) != wanted.get(path))
@@ -147,7 +152,7 @@ def revert_keeps_new_files(actor: Actor) -> None:
         work.write({"folder/old": "edited\n", "folder/deep/new": (text := actor.mark() + "\n")})
         target = actor.rng.choice([work.top / "folder", work.top / "folder/deep/new", "--all"])
         said = work.attempt("revert", target)[1]
-        places = [*work.top.rglob("*"), *work.root.glob(".trunkline/displaced/**/*")]
+        places = [*work.top.rglob("*"), *Path(said.get("kept_in") or work.top).rglob("*")]
         is_kept = any(place.is_file() and place.read_bytes() == text.encode() for place in places)
         actor.observe(
             "P154", "whether a new file or a copy of it is left after `revert`", is_kept, True, f"{work.method}, {target}: {said}"

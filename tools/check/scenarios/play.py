@@ -136,7 +136,7 @@ class Stage:
     def start(self):
         """Returns the processes that play the scenarios."""
         chosen = list(filter(self.is_chosen, ALONE))
-        jobs = [lambda first=first: [self.alone(it) for it in chosen[first::3]] for first in range(3)]
+        jobs = [lambda first=first: [self.alone(it) for it in chosen[first::4]] for first in range(4)]
         processes = [
             multiprocessing.Process(target=it)
             for it in (lambda: self.on_a_cluster("shared", self.replicas, self.under_faults, limits={}), *jobs)
