@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """The trunk's history has an imported merge. `git fetch --filter=blob:none` into an empty repository must bring a history
 that `git log` can read, or fail."""
+
 from git_lib import *
 
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """A clone is up to date, and adds one commit. `git push --force-with-lease` must land it."""
+
 from git_lib import *
 
 

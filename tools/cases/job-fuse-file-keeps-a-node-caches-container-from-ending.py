@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A job that has /dev/fuse sends the shared node cache a file whose closing it never answers. The node cache is the first process of a
 PID namespace, as in a container. That container must still end when the node cache is told to stop, or at least when it is killed."""
+
 from job_lib import *
 
 CLONE_NEWUSER, PR_SET_DUMPABLE = 0x10000000, 4

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A shared node cache in a PID namespace, as in a container, is killed while one overlay of a single small file is mounted, and another takes
 its place. The 30 MB of contents that no checkout uses must be freed."""
+
 from job_lib import *
 
 

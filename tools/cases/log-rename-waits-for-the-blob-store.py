@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """P40: lands continue while the blob store is down. Here a draft that only renames a file is submitted through the HTTP API."""
+
 from log_lib import *
 
 

@@ -1,5 +1,7 @@
+#!/usr/bin/env python3
 """P40: lands go on while the blob store is down, even if all replicas restart during the outage.
 First it checks what holds: the replicas say what they wait for, and go on by themselves once the blob store is back."""
+
 from log_lib import *
 
 
@@ -24,7 +26,9 @@ def main(tmp):
     if eventually(land, 15):
         return "a land was accepted"
 
-    need(b"bring the blob store back" in cluster.cli("cluster", "status", code=None)[1], "the status does not name the blob store")
+    need(
+        b"bring the blob store back" in cluster.cli("cluster", "status", code=None)[1], "the status does not name the blob store"
+    )
     away.rename(store)
     until(land, "a land with the blob store back")
     expect(False, "the restarted replicas took no land until the blob store was back")

@@ -1,4 +1,5 @@
 """What the cases about a caller's memory share."""
+
 from log_lib import *
 
 
@@ -18,4 +19,8 @@ def growth_mib(node, work):
 
 
 def land_of_many_files(name, count, path_of):
-    return {"change_id": name, "base": 0, "changes": [{"path": f"{name}/{path_of(number)}", "text": ""} for number in range(count)]}
+    return {
+        "change_id": name,
+        "base": 0,
+        "changes": [{"path": f"{name}/{path_of(number)}", "text": ""} for number in range(count)],
+    }

@@ -1,4 +1,6 @@
+#!/usr/bin/env python3
 """P33: while the replicas are down, a regional cache serves what it holds, even after a restart."""
+
 from servers_lib import *
 
 

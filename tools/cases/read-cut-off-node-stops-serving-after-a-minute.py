@@ -1,4 +1,6 @@
+#!/usr/bin/env python3
 """P33: without a majority, a node serves the files that it holds, even while the blob store is down too."""
+
 from servers_lib import *
 
 

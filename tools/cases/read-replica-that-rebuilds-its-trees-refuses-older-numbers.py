@@ -1,7 +1,9 @@
+#!/usr/bin/env python3
 """P33: without a majority, a replica serves the numbers that it knows, even while it rebuilds its trees.
 
 The history has twice as many changes as a view may hold. So the older number is refused
 until the backfill has passed a third of the history, and no other reader is needed to show that."""
+
 from servers_lib import *
 
 LANDS, FILES = 200, 4096
@@ -29,8 +31,11 @@ def main(tmp):
     step("read earlier numbers")
     replies = {seq: read(seq) for seq in (LANDS - 1, LANDS - 40)}
     refused = {seq: reply for seq, reply in replies.items() if reply.status != 200}
-    expect(not refused, f"with the head at {LANDS}, " + "; ".join(
-        f"a read at {seq} gets {reply.status}: {reply.body[:120].decode()}" for seq, reply in refused.items()))
+    expect(
+        not refused,
+        f"with the head at {LANDS}, "
+        + "; ".join(f"a read at {seq} gets {reply.status}: {reply.body[:120].decode()}" for seq, reply in refused.items()),
+    )
     for seq, reply in replies.items():
         same(reply.body, str(seq).encode(), f"the file at {seq}")
     need(gap_lands(cluster, survivor) > LANDS * 4 // 5, "the backfill had gone too far before the reads")

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """P40: lands go on while the blob store is down. Here one replica of three comes back with an empty disk, and a second restarts
 before the new disk has become a voter. The simulation first met this in the seeds 5008300, 5016324 and 5100086 of commit 5629311."""
+
 from log_lib import *
 
 

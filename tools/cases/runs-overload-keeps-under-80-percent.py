@@ -1,4 +1,6 @@
+#!/usr/bin/env python3
 """P39: offered ten times its best rate, the cluster keeps 80% of that rate. It needs a release build and a quiet machine."""
+
 from servers_lib import *
 
 

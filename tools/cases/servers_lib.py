@@ -1,4 +1,5 @@
 """What the cases about servers, tokens and Git gateways share."""
+
 from harness import *
 
 
@@ -39,11 +40,27 @@ def try_land(cluster, node, path, text, base=0, **options):
 
 def draft_request(cluster, method, path, body, token):
     """The status and the JSON of the first answer that is not retryable."""
+
     def answer():
         url = f"{cluster.replicas[0]['url']}/v1/draft/{path}"
-        text, _, status = run("curl", "-s", "--noproxy", "*", "-X", method, "--oauth2-bearer", token, "--json", json.dumps(body),
-                              "-w", "\n%{http_code}", url, code=None)[1].rpartition(b"\n")
+        text, _, status = run(
+            "curl",
+            "-s",
+            "--noproxy",
+            "*",
+            "-X",
+            method,
+            "--oauth2-bearer",
+            token,
+            "--json",
+            json.dumps(body),
+            "-w",
+            "\n%{http_code}",
+            url,
+            code=None,
+        )[1].rpartition(b"\n")
         return int(status) not in (0, 429, 503) and (int(status), json.loads(text))
+
     return until(answer, f"an answer to {method} {path}")
 
 

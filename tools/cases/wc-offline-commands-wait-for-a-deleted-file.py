@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """In a mount, a file that was never read is deleted, and another is added. While the cluster is silent, `status` and `commit` must not
 wait for it."""
+
 from wc_lib import *
 
 

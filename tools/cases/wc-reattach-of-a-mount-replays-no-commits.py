@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """A cluster is restored from a backup that is older than a mount's base. `pull --reattach` must carry its commit over."""
+
 from wc_lib import *
 
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A pull in a mount is killed before it has merged a file that both the user and the trunk have changed. The cluster then falls silent.
 `status` must still list the user's edit."""
+
 from wc_lib import *
 
 KILLER = ("strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync", "-e")

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A pull in a mount is killed after it has saved its plan, but before the mount has moved. The cluster then falls silent. `commit` must
 still take the user's edit."""
+
 from wc_lib import *
 
 KILLER = ("strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync", "-e")

@@ -1,4 +1,5 @@
 """What the scripts in this folder share: their flags, the generated repository, and result lines."""
+
 import argparse
 import contextlib
 import json

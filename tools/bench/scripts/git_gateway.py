@@ -13,6 +13,7 @@ The cores are divided as separate machines would divide them: three eighths for 
 (or for `git daemon`, which also gets the gateway's), an eighth for the gateway, an eighth for native
 clients, and three eighths for Git clients. With --cluster, only `clone` runs, and nothing is landed.
 """
+
 import contextlib
 import itertools
 import json
@@ -40,7 +41,7 @@ CORES = sorted(os.sched_getaffinity(0))
 
 
 def eighths(first, last):
-    return CORES[len(CORES) * first // 8:len(CORES) * last // 8] or CORES
+    return CORES[len(CORES) * first // 8 : len(CORES) * last // 8] or CORES
 
 
 SERVER_CORES, GATEWAY_CORES, NATIVE_CORES, GIT_CORES = eighths(0, 3), eighths(3, 4), eighths(4, 5), eighths(5, 8)
@@ -60,6 +61,7 @@ def timed(step, *arguments):
 
 class Gateway(Git):
     """The Git client of systems.py, pointed at a cluster's gateway."""
+
     name = "gateway"
 
     def __init__(self, trunkline):
@@ -86,6 +88,7 @@ class Gateway(Git):
             self.commit(where, "mine", [{path.removeprefix(folder + "/"): text for path, text in files.items()}])
             self.git(where, "push", "-q", url, "mine:main")
             return True
+
         return land
 
 
@@ -109,8 +112,15 @@ def clone(gateway, projects, scratch):
         gateway.trunkline.release(scratch / "native")
         sh("rm", "-r", scratch / "first", scratch / "second")
     for use, seconds in (("first", first), ("second", second)):
-        result(test="clone", use=use, clones=len(seconds), files_min=min(counts), files_max=max(counts),
-               p50_ms=percentiles(seconds)["p50_ms"], max_ms=1e3 * max(seconds))
+        result(
+            test="clone",
+            use=use,
+            clones=len(seconds),
+            files_min=min(counts),
+            files_max=max(counts),
+            p50_ms=percentiles(seconds)["p50_ms"],
+            max_ms=1e3 * max(seconds),
+        )
 
 
 def paced_lands(bed, trunkline, writer, start, seconds, after_land=lambda files, at: None):
@@ -130,12 +140,12 @@ def paced_lands(bed, trunkline, writer, start, seconds, after_land=lambda files,
 
 def fetch(bed, gateway, seconds):
     """Each writer fetches some of its own lands. One writer in five fetches the whole trunk."""
+
     def writer(number, start):
         os.sched_setaffinity(0, GIT_CORES)
         folder = bed.projects[-1 - number] if number % 5 else ""
         where, delays = bed.clients / f"fetcher{number}", []
-        sh("git", "clone", "-q", "--bare", *([] if folder else ["--depth=1", "--filter=blob:none"]),
-           gateway.view(folder), where)
+        sh("git", "clone", "-q", "--bare", *([] if folder else ["--depth=1", "--filter=blob:none"]), gateway.view(folder), where)
 
         def fetch_land(files, acknowledged):
             os.sched_setaffinity(0, GIT_CORES)
@@ -144,8 +154,9 @@ def fetch(bed, gateway, seconds):
             path, text = next(iter(files.items()))
             blob = sh("git", "hash-object", "--stdin", input=text.encode()).strip()
             # The writer's later lands may have changed the file again, so the whole history is searched.
-            changed = gateway.git(where, "log", "--raw", "--no-abbrev", "--no-renames", "main", "--",
-                                  path.removeprefix(folder + "/"))
+            changed = gateway.git(
+                where, "log", "--raw", "--no-abbrev", "--no-renames", "main", "--", path.removeprefix(folder + "/")
+            )
             assert blob in changed, "the fetch lacks the land"
 
         with ThreadPoolExecutor(1) as fetcher:
@@ -179,8 +190,15 @@ def push(bed, system, trunk, count, seconds):
     answers, cpu_s = together(system, count, writer)
     verdicts = [verdict for own, _ in answers for verdict in own]
     assert trunk.head() - before == sum(verdicts), "the history does not have one commit for each accepted push"
-    result(test="push", server=system.name, writers=count, accepted=sum(verdicts), rejected=verdicts.count(False),
-           accepted_per_s=sum(verdicts) / (seconds + max(late for _, late in answers)), server_cpu_s=cpu_s)
+    result(
+        test="push",
+        server=system.name,
+        writers=count,
+        accepted=sum(verdicts),
+        rejected=verdicts.count(False),
+        accepted_per_s=sum(verdicts) / (seconds + max(late for _, late in answers)),
+        server_cpu_s=cpu_s,
+    )
     sh("rm", "-rf", *bed.clients.glob("pusher*"))
 
 
@@ -193,8 +211,7 @@ def neighbour(bed, gateway, git_clients, seconds):
         rng, cache, where, latencies = random.Random(), f"job{number}", bed.clients / f"job{number}", []
         end = start() + seconds
         while time.monotonic() < end:
-            latencies.append(timed(trunkline.cli, cache, "checkout", "--method=plain", where,
-                                   *rng.sample(bed.projects, 2)))
+            latencies.append(timed(trunkline.cli, cache, "checkout", "--method=plain", where, *rng.sample(bed.projects, 2)))
             trunkline.cli(cache, "daemon", "stop")
             sh("rm", "-rf", where, trunkline.caches / cache)
         return "checkout", latencies

@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """What a job costs its machine, which has two cores. Prints one JSON line for each measurement.
 
-  warm       The CPU of checkout + read + release on a warm machine, each job at a new number, against that of
-             only reading a plain copy of such files. The node cache's CPU counts. The jobs are all the `same`,
-             or `mixed` from the projects that the machine holds, or name `scattered` files of those.
-  move       The time to move a checkout to the head after 100 lands.
-  scattered  What a job of scattered files fetches, against the compressed bytes of the contents that it lacks.
-  pile-up    The time until read of four jobs that start within 0.3 s, with a cache of 10% of the head.
-  old        The time of a job on an empty machine at a number 2,000 lands old, against one at the head.
+warm       The CPU of checkout + read + release on a warm machine, each job at a new number, against that of
+           only reading a plain copy of such files. The node cache's CPU counts. The jobs are all the `same`,
+           or `mixed` from the projects that the machine holds, or name `scattered` files of those.
+move       The time to move a checkout to the head after 100 lands.
+scattered  What a job of scattered files fetches, against the compressed bytes of the contents that it lacks.
+pile-up    The time until read of four jobs that start within 0.3 s, with a cache of 10% of the head.
+old        The time of a job on an empty machine at a number 2,000 lands old, against one at the head.
 """
+
 import contextlib
 import os
 import random
@@ -82,8 +83,15 @@ class Machine:
             costs.append(self.cost(lambda: self.job(paths))[0])
         time.sleep(2)  # work that the node cache puts off counts too
         daemon_cpu, commands_cpu = (cpu_seconds(daemon) - daemon_before) / self.repeats, statistics.mean(costs)
-        result(test="warm", jobs=kind, files=files, reading_ms=1e3 * floor, commands_ms=1e3 * commands_cpu,
-               daemon_ms=1e3 * daemon_cpu, ratio=(commands_cpu + daemon_cpu) / floor)
+        result(
+            test="warm",
+            jobs=kind,
+            files=files,
+            reading_ms=1e3 * floor,
+            commands_ms=1e3 * commands_cpu,
+            daemon_ms=1e3 * daemon_cpu,
+            ratio=(commands_cpu + daemon_cpu) / floor,
+        )
 
     def move(self, files):
         projects, took = self.rng.sample(self.bed.projects, files // FILES_IN_PROJECT), []
@@ -99,22 +107,29 @@ class Machine:
 
     def scattered(self, files):
         """Comes before any land, since Git says which contents are distinct."""
+
         def fetched():
             metrics = self.daemon()["metrics"]
-            return [int(re.search(rf"^trunkline_cache_upstream_{it}_total\S* (\d+)", metrics, re.M)[1])
-                    for it in ("objects", "bytes")]
+            return [
+                int(re.search(rf"^trunkline_cache_upstream_{it}_total\S* (\d+)", metrics, re.MULTILINE)[1])
+                for it in ("objects", "bytes")
+            ]
 
         listing = sh("git", "-C", self.bed.source, "ls-tree", "-r", "HEAD").splitlines()
         blobs = {path: blob for _, _, blob, path in map(str.split, listing)}
         paths = self.scatter(self.bed.projects, files)
-        held, lacked = paths[: files // 2], paths[files // 2:]
+        held, lacked = paths[: files // 2], paths[files // 2 :]
         self.job(held)
         before = fetched()
         with self.checked_out(paths) as answer:
             objects, wire_bytes = (after - it for after, it in zip(fetched(), before))
         lacked_objects = len({blobs[path] for path in lacked} - {blobs[path] for path in held})
-        result(test="scattered", files=files, objects_ratio=objects / lacked_objects,
-               bytes_ratio=answer["fetched_bytes"] / (wire_bytes - FRAMING_BYTES * objects))
+        result(
+            test="scattered",
+            files=files,
+            objects_ratio=objects / lacked_objects,
+            bytes_ratio=answer["fetched_bytes"] / (wire_bytes - FRAMING_BYTES * objects),
+        )
 
     def pile_up(self, files):
         """Projects are Zipf-popular, and one job in twenty names scattered files."""

@@ -134,8 +134,14 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("--bin", type=Path, default=Path(__file__).resolve().parents[3] / "target/release")
     parser.add_argument("--methods", nargs="+", default=["plain", "overlay"])
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS),
-                        metavar="NAME", help="\n".join(f"{n}: {s}" for n, s in SCENARIOS.items()).replace("%", "%%"))
+    parser.add_argument(
+        "--scenarios",
+        nargs="+",
+        choices=SCENARIOS,
+        default=list(SCENARIOS),
+        metavar="NAME",
+        help="\n".join(f"{n}: {s}" for n, s in SCENARIOS.items()).replace("%", "%%"),
+    )
     parser.add_argument("--keep", action="store_true", help="leave the cluster up, for the next run")
     options = parser.parse_args()
     folder, cores = options.folder.resolve(), sorted(os.sched_getaffinity(0))
@@ -151,10 +157,10 @@ def main():
         head = json.loads(run("trunkline", "--json", "import", "git", workload / "repo.git"))["head"]
         run("trunkline-bench", "warm", "--cluster", cluster / "cluster.json")
         os.sync()
-        events = map(json.loads, open(workload / "trace.jsonl"))
+        events = map(json.loads, (workload / "trace.jsonl").read_text().splitlines())
         # The lands are not played, so the files that they bring are left out.
         jobs = [event["paths"][: -1 if event["after"] else None] for event in events if event["op"] == "checkout"]
-        cache_bytes = json.load(open(workload / "workload.json"))["node_cache_bytes"]
+        cache_bytes = json.loads((workload / "workload.json").read_text())["node_cache_bytes"]
 
         os.sched_setaffinity(0, cores[-2:])
         print("scenario   method   CPU ms (daemon) x floor  until read ms  fetched MB")
@@ -163,8 +169,11 @@ def main():
                 bills, floor = measure(scenario, folder / "machine", method, jobs, head, cache_bytes)
                 took_s, fetched, children_s, daemon_s = (sum(column) / len(bills) for column in zip(*bills))
                 ratio = f"{(children_s + daemon_s) / floor:.2f}" if floor else "-"
-                print(f"{scenario:10} {method:8} {(children_s + daemon_s) * 1e3:6.1f} {daemon_s * 1e3:8.1f} "
-                      f"{ratio:>7} {took_s * 1e3:14.1f} {fetched / 1e6:11.2f}", flush=True)
+                print(
+                    f"{scenario:10} {method:8} {(children_s + daemon_s) * 1e3:6.1f} {daemon_s * 1e3:8.1f} "
+                    f"{ratio:>7} {took_s * 1e3:14.1f} {fetched / 1e6:11.2f}",
+                    flush=True,
+                )
     finally:
         if not options.keep:
             run("trunkline", "down", "--dir", cluster)

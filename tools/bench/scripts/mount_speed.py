@@ -4,6 +4,7 @@
 It starts a cluster of its own with the given binary, which may be of release 0.1.0 or later.
 The last line holds the medians in milliseconds, and the ratio of the mount's to the checkout's.
 """
+
 import argparse
 import contextlib
 import json
@@ -49,7 +50,7 @@ class Bench:
 
 
 def write_files(folder: Path, count: int, rng: random.Random) -> list[str]:
-    paths = [f"{number // FILES_PER_FOLDER ** 2}/{number // FILES_PER_FOLDER}/{number}.txt" for number in range(count)]
+    paths = [f"{number // FILES_PER_FOLDER**2}/{number // FILES_PER_FOLDER}/{number}.txt" for number in range(count)]
     for path in paths:
         (folder / path).parent.mkdir(parents=True, exist_ok=True)
         (folder / path).write_text(rng.randbytes(rng.randrange(200, 3000)).hex("\n", 30) + "\n")
@@ -67,7 +68,8 @@ def write_project(folder: Path) -> None:
     (folder / ".gitignore").write_text("*.o\n")
     (folder / "Makefile").write_text(
         "CFLAGS = -O1 -Iinclude\nobjects = $(patsubst %.c,%.o,$(wildcard *.c))\n"
-        "all: $(objects)\n$(objects): $(wildcard include/*.h)\n")
+        "all: $(objects)\n$(objects): $(wildcard include/*.h)\n"
+    )
 
 
 def work_in(bench: Bench, kind: str, paths: list[str], new_files: int, rng: random.Random) -> None:

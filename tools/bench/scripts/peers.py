@@ -13,6 +13,7 @@ since an overlay cannot be mounted out of tmpfs.
 Every system gets the same jobs, and the same files change before its updates. Every working copy, and a
 checkout of what the writers landed, is compared with a plain folder. Any difference ends the run.
 """
+
 import contextlib
 import math
 import multiprocessing
@@ -50,7 +51,7 @@ def together(system, count, client):
     def answer(number):
         try:
             answers.put((number, client(number, start)))
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001
             barrier.abort()
             answers.put((number, RuntimeError(repr(error))))
 
@@ -83,8 +84,10 @@ class Contest:
         self.original = bed.clients / "original"
         self.original.mkdir()
         unpack = 'git -C "$0" archive HEAD "$1" | tar -xC "$2"'
-        in_parallel(lambda top: sh("sh", "-c", unpack, bed.source, top, self.original),
-                    {project.split("/")[0] for project in bed.projects})
+        in_parallel(
+            lambda top: sh("sh", "-c", unpack, bed.source, top, self.original),
+            {project.split("/")[0] for project in bed.projects},
+        )
 
     def expected(self, system, projects):
         where = self.bed.clients / f"expected{threading.get_ident()}"
@@ -149,8 +152,15 @@ class Contest:
             answers, cpu = together(system, count, checkout)
             methods, unread, fingerprints, took = map(list, zip(*answers))
             self.check(system, self.jobs, fingerprints)
-            self.note("checkout", system, how, **percentiles(took), unread_p99_ms=percentiles(unread)["p99_ms"],
-                      server_cpu_ms=1e3 * cpu / count, overlays=methods.count("overlay"))
+            self.note(
+                "checkout",
+                system,
+                how,
+                **percentiles(took),
+                unread_p99_ms=percentiles(unread)["p99_ms"],
+                server_cpu_ms=1e3 * cpu / count,
+                overlays=methods.count("overlay"),
+            )
             if how != "export":
                 self.land_before_update(system)
                 sh("sync")
@@ -183,22 +193,36 @@ class Contest:
                 self.landed.setdefault(system, {}).update(mine)
             system.checkout(system.checkouts[0], 0, copies[-1], projects)
             self.check(system, [projects], [self.bed.read(copies[-1], system.state_folder)])
-        self.note("land", system, how, writers=writers, per_s=sum(in_time for _, in_time in landed) / seconds,
-                  **percentiles(took for took, _ in landed), starved_writers=sum(not took for took, _ in answers),
-                  server_cpu_ms=1e3 * cpu / len(landed))
+        self.note(
+            "land",
+            system,
+            how,
+            writers=writers,
+            per_s=sum(in_time for _, in_time in landed) / seconds,
+            **percentiles(took for took, _ in landed),
+            starved_writers=sum(not took for took, _ in answers),
+            server_cpu_ms=1e3 * cpu / len(landed),
+        )
 
     def ratios(self):
         """How many times better Trunkline did than the peers in their best way."""
+
         def best(pick, figure, test, *names):
-            return pick((it[figure] for it in self.results
-                         if it["test"] == test and (it["system"] in names or it["how"] in names)), default=math.nan)
+            return pick(
+                (it[figure] for it in self.results if it["test"] == test and (it["system"] in names or it["how"] in names)),
+                default=math.nan,
+            )
 
         def less(figure, test, *peers):
             return best(min, figure, test, *peers) / best(min, figure, test, "one-node-cache")
 
-        result(test="ratios", lands=best(max, "per_s", "land", "connection") / best(max, "per_s", "land", "svn"),
-               cold_p99=less("p99_ms", "checkout", "git", "svn"), server_cpu=less("server_cpu_ms", "checkout", "git"),
-               update_p99=less("p99_ms", "update", "svn"))
+        result(
+            test="ratios",
+            lands=best(max, "per_s", "land", "connection") / best(max, "per_s", "land", "svn"),
+            cold_p99=less("p99_ms", "checkout", "git", "svn"),
+            server_cpu=less("server_cpu_ms", "checkout", "git"),
+            update_p99=less("p99_ms", "update", "svn"),
+        )
 
 
 def main():
@@ -213,7 +237,7 @@ def main():
     with contextlib.ExitStack() as stack:
         bed = Bed(args, stack, args.keep)
         with ThreadPoolExecutor() as pool:
-            peers = dict(git=(Git, bed.source, bed.work), svn=(Subversion, bed.source, bed.work, bed.clients))
+            peers = {"git": (Git, bed.source, bed.work), "svn": (Subversion, bed.source, bed.work, bed.clients)}
             loading = [pool.submit(*peers[name]) for name in args.peers]
             loading.append(pool.submit(Trunkline, bed.source, bed.work, bed.programs, bed.work))
             preparing = pool.submit(Contest, bed, args)

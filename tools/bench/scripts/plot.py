@@ -32,10 +32,14 @@ def draw(name, x_label, panels):
 def burst():
     seconds = report("fleet/burst-1")["timeline"]
     line = lambda label, key: (label, [s["second"] for s in seconds], [s.get(key) for s in seconds])
-    draw("burst", "seconds", [
-        ("land-to-checkout, ms", [line("p99", "job_p99_ms"), line("p50", "job_p50_ms")]),
-        ("busy cores", [line("regional caches, of 24", "cache_cores"), line("replicas, of 12", "replica_cores")]),
-    ])
+    draw(
+        "burst",
+        "seconds",
+        [
+            ("land-to-checkout, ms", [line("p99", "job_p99_ms"), line("p50", "job_p50_ms")]),
+            ("busy cores", [line("regional caches, of 24", "cache_cores"), line("replicas, of 12", "replica_cores")]),
+        ],
+    )
 
 
 def scaling():
@@ -47,19 +51,27 @@ def scaling():
         busy = [[s[key] for s in run["timeline"] if s["jobs"] > 10 and s.get(key)] for run in runs]
         return (label, machines, [sum(seconds) / len(seconds) for seconds in busy])
 
-    draw("scaling", "CI machines", [
-        ("land-to-checkout, ms", [jobs("p99_ms"), jobs("p50_ms")]),
-        ("busy cores during a burst", [cores("regional caches", "cache_cores"), cores("replicas", "replica_cores")]),
-    ])
+    draw(
+        "scaling",
+        "CI machines",
+        [
+            ("land-to-checkout, ms", [jobs("p99_ms"), jobs("p50_ms")]),
+            ("busy cores during a burst", [cores("regional caches", "cache_cores"), cores("replicas", "replica_cores")]),
+        ],
+    )
 
 
 def load():
     steps = report("load")
     line = lambda label, key: (label, [s["offered_per_s"] for s in steps], [s[key] for s in steps])
-    draw("load", "lands offered a second", [
-        ("land latency, ms", [line("p99", "p99_ms"), line("p50", "p50_ms")]),
-        ("lands a second", [line("accepted", "accepted_per_s")]),
-    ])
+    draw(
+        "load",
+        "lands offered a second",
+        [
+            ("land latency, ms", [line("p99", "p99_ms"), line("p50", "p50_ms")]),
+            ("lands a second", [line("accepted", "accepted_per_s")]),
+        ],
+    )
 
 
 if __name__ == "__main__":

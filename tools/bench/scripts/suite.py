@@ -13,6 +13,7 @@
 
 Each starts a new cluster, unless --one-cluster is given. Latencies are [p50, p99, worst] in milliseconds.
 """
+
 import contextlib
 import json
 import os
@@ -41,18 +42,30 @@ def digest(report):
     lands, jobs, roles = report["lands"], report["jobs"], report["roles"]
     backlog = [int(second["write_behind_backlog"]) for second in report["timeline"]]
     elections = sum(count for name, count in roles["replica"]["counters"].items() if "elections_total" in name)
-    line = dict(wrong=report["wrong"], failed=report["failed"], writers=lands["writers_connected"],
-                accepted_per_s=lands["accepted_per_s"], refused=lands["refused"], land=spread(lands),
-                readable=spread(report["readable"][0]), backlog_peak=max(backlog), elections=int(elections),
-                small_land=spread(lands["small_by_region"][0]), retries=lands["retries"],
-                peak_mib={role: roles[role]["peak_bytes"] >> 20 for role in ("replica", "cache")})
+    line = {
+        "wrong": report["wrong"],
+        "failed": report["failed"],
+        "writers": lands["writers_connected"],
+        "accepted_per_s": lands["accepted_per_s"],
+        "refused": lands["refused"],
+        "land": spread(lands),
+        "readable": spread(report["readable"][0]),
+        "backlog_peak": max(backlog),
+        "elections": int(elections),
+        "small_land": spread(lands["small_by_region"][0]),
+        "retries": lands["retries"],
+        "peak_mib": {role: roles[role]["peak_bytes"] >> 20 for role in ("replica", "cache")},
+    }
     if len(backlog) >= 30:
         line.update(backlog_each_10_s=backlog[9::10])
     if lands["huge"]["count"]:
         line.update(huge_land_ms=spread(lands["huge"])[2])
     if jobs["count"] > 1:  # a run of lands has one job, to check the head
-        line.update(jobs=jobs["count"], job=spread(jobs),
-                    job_cpu_ms={role: roles[role]["cpu_ms_per_job"] for role in ("job", "node_cache", "cache")})
+        line.update(
+            jobs=jobs["count"],
+            job=spread(jobs),
+            job_cpu_ms={role: roles[role]["cpu_ms_per_job"] for role in ("job", "node_cache", "cache")},
+        )
     else:
         line.update(land_cpu_ms={role: roles[role]["cpu_ms_per_land"] for role in ("replica", "cache")})
     if examples := report["wrong_examples"] + report["failure_examples"]:
@@ -93,14 +106,18 @@ class Cluster:
             assert importer.returncode == 0, "the import failed"
             self.imported_head = json.load(importer.stdout)["head"]
         seconds = time.monotonic() - began
-        self.imported = dict(seconds=seconds, until_stored_s=seconds + self.drain(), importer_mib=importer_mib,
-                             server_mib=max(peak_mib(node["pid"]) for node in self.address["nodes"]))
+        self.imported = {
+            "seconds": seconds,
+            "until_stored_s": seconds + self.drain(),
+            "importer_mib": importer_mib,
+            "server_mib": max(peak_mib(node["pid"]) for node in self.address["nodes"]),
+        }
 
     def backlog(self, node):
         request = urllib.request.Request(node["url"] + "/metrics")
         request.add_header("Authorization", f"Bearer {self.address['token']}")
         with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=self.address["ca"])) as answer:
-            return sum(map(float, re.findall(r"^trunkline_write_behind_backlog (\S+)", answer.read().decode(), re.M)))
+            return sum(map(float, re.findall(r"^trunkline_write_behind_backlog (\S+)", answer.read().decode(), re.MULTILINE)))
 
     def drain(self):
         """Waits until the blob store has everything, and returns the seconds that took."""
@@ -135,11 +152,25 @@ class Cluster:
         trace, start_at = self.trace(workload), time.time() + lead_s
         records, slices = [self.dir / f"record{number}" for number in range(len(parts))], []
         for record, (cores, *own) in zip(records, parts):
-            command = ["taskset", "-c", ",".join(map(str, cores)), self.suite.bench, "slice", *trace, *self.flags,
-                       "--start-at", start_at, "--linger-s", 1, "--record", record, *own]
+            command = [
+                "taskset",
+                "-c",
+                ",".join(map(str, cores)),
+                self.suite.bench,
+                "slice",
+                *trace,
+                *self.flags,
+                "--start-at",
+                start_at,
+                "--linger-s",
+                1,
+                "--record",
+                record,
+                *own,
+            ]
             command += [] if slices else ["--audit", self.imported_head]
             slices.append(subprocess.Popen(map(str, command), stdout=subprocess.DEVNULL))
-        assert not any([it.wait() for it in slices]), "a replayer failed"
+        assert not any(it.wait() for it in slices), "a replayer failed"
         return self.checked("merge", *trace, *records)
 
     def replay_after(self, filling, *workload):
@@ -165,8 +196,16 @@ class Suite:
         self.generate("lands", "--seed", self.seed, "--out", work)
 
     def generate(self, *workload):
-        sh(self.bench, "generate", *workload, "--files", self.args.files, "--repo-seed", self.seed,
-           *["--small-files"] * self.args.small_files)
+        sh(
+            self.bench,
+            "generate",
+            *workload,
+            "--files",
+            self.args.files,
+            "--repo-seed",
+            self.seed,
+            *["--small-files"] * self.args.small_files,
+        )
 
     def seconds(self, usual):
         return "--seconds", self.args.seconds or usual
@@ -239,7 +278,7 @@ class Suite:
 
     def apart(self):
         os.environ["TRUNKLINE_CHECKOUT_METHOD"] = "overlay"
-        ours, theirs = CORES[:len(CORES) // 2], CORES[len(CORES) // 2:]
+        ours, theirs = CORES[: len(CORES) // 2], CORES[len(CORES) // 2 :]
         with self.cluster() as cluster:
             for node in cluster.address["nodes"]:
                 sh("taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, ours)), node["pid"])
@@ -262,7 +301,9 @@ class Suite:
 
 def main():
     parser = flags(__doc__)
-    parser.add_argument("tests", nargs="+", choices="compare load ceiling peak big big_file apart history huge".split())
+    parser.add_argument(
+        "tests", nargs="+", choices=["compare", "load", "ceiling", "peak", "big", "big_file", "apart", "history", "huge"]
+    )
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
     parser.add_argument("--servers", type=Path, help="the trunkline program to measure, if not this build's")
     parser.add_argument("--cache-disk-bytes", type=int, help="for each regional cache, where the disk is short")

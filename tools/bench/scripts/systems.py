@@ -3,6 +3,7 @@
 Every system is loaded from the same generated Git repository, serves from the same disk with fsync
 on, and is driven by its own command line client.
 """
+
 import contextlib
 import http.client
 import json
@@ -17,6 +18,7 @@ import urllib.parse
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import ClassVar
 
 os.environ.update(GIT_CONFIG_GLOBAL=os.devnull, GIT_CONFIG_NOSYSTEM="1", LC_ALL="C")
 # Otherwise svn sleeps until the next whole second after each checkout and update.
@@ -25,7 +27,7 @@ os.environ["SVN_I_LOVE_CORRUPTED_WORKING_COPIES_SO_DISABLE_SLEEP_FOR_TIMESTAMPS"
 
 def sh(*argv, **options):
     """Runs a command and returns what it printed."""
-    done = subprocess.run([str(word) for word in argv], capture_output=True, **options)
+    done = subprocess.run([str(word) for word in argv], capture_output=True, check=False, **options)
     if done.returncode:
         raise RuntimeError(f"{argv[:6]} exited {done.returncode}: {(done.stdout + done.stderr).decode()[-500:]}")
     return done.stdout.decode()
@@ -43,8 +45,7 @@ class Daemons:
     def serve(self, count, command):
         """Starts `command(port)` on `count` free ports."""
         with contextlib.ExitStack() as held:
-            self.ports = [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-                          for _ in range(count)]
+            self.ports = [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
         self.servers = [subprocess.Popen(command(port), stderr=subprocess.DEVNULL) for port in self.ports]
         self.pids = [server.pid for server in self.servers]
         for port, server in zip(self.ports, self.servers):
@@ -66,14 +67,28 @@ class Daemons:
 
 class Git(Daemons):
     name, state_folder = "git", ".git"
-    checkouts = ["blobless", "blobless-shallow"]
-    landers = ["process"]
+    checkouts: ClassVar = ["blobless", "blobless-shallow"]
+    landers: ClassVar = ["process"]
     DAEMONS = 16  # git daemon queues only five connections
-    CLIENT = ["core.fsync=none", "gc.auto=0", "maintenance.auto=false", "checkout.workers=4", "index.sparse=true",
-              "push.useBitmaps=false"]
-    SERVER = ["core.fsync=all", "gc.auto=0", "receive.autogc=false", "receive.denyNonFastForwards=true",
-              "daemon.receivepack=true", "uploadpack.allowFilter=true", "uploadpack.allowAnySHA1InWant=true",
-              "pack.writeBitmapLookupTable=true", "pack.threads=1"]
+    CLIENT: ClassVar = [
+        "core.fsync=none",
+        "gc.auto=0",
+        "maintenance.auto=false",
+        "checkout.workers=4",
+        "index.sparse=true",
+        "push.useBitmaps=false",
+    ]
+    SERVER: ClassVar = [
+        "core.fsync=all",
+        "gc.auto=0",
+        "receive.autogc=false",
+        "receive.denyNonFastForwards=true",
+        "daemon.receivepack=true",
+        "uploadpack.allowFilter=true",
+        "uploadpack.allowAnySHA1InWant=true",
+        "pack.writeBitmapLookupTable=true",
+        "pack.threads=1",
+    ]
 
     def __init__(self, source, work):
         self.repo = work / "served.git"
@@ -82,8 +97,14 @@ class Git(Daemons):
             sh("git", "-C", self.repo, "config", *setting.split("="))
         # The generated files share nothing, so a search for deltas would only take time.
         sh("git", "-C", self.repo, "repack", "-adbq", "--window=0")
-        daemon = [sh("git", "--exec-path").strip() + "/git-daemon", "--listen=127.0.0.1", "--reuseaddr",
-                  "--export-all", "--max-connections=0", f"--base-path={work}"]
+        daemon = [
+            sh("git", "--exec-path").strip() + "/git-daemon",
+            "--listen=127.0.0.1",
+            "--reuseaddr",
+            "--export-all",
+            "--max-connections=0",
+            f"--base-path={work}",
+        ]
         self.serve(self.DAEMONS, lambda port: daemon + [f"--port={port}"])
 
     def git(self, where, *argv, **options):
@@ -132,14 +153,15 @@ class Git(Daemons):
                     raise
                 return False
             return True
+
         return land
 
 
 class Subversion(Daemons):
     name, state_folder = "svn", ".svn"
-    checkouts = ["export", "sparse"]
-    landers = ["process"]
-    CLIENT = ["-q", "--non-interactive", "--config-option=config:working-copy:exclusive-locking=true"]
+    checkouts: ClassVar = ["export", "sparse"]
+    landers: ClassVar = ["process"]
+    CLIENT: ClassVar = ["-q", "--non-interactive", "--config-option=config:working-copy:exclusive-locking=true"]
 
     def __init__(self, source, work, scratch):
         """It is loaded in `scratch`, which takes seconds in tmpfs and minutes on a disk, and served from `work`."""
@@ -150,10 +172,26 @@ class Subversion(Daemons):
         with multiprocessing.get_context("spawn").Pool() as pool:
             pool.starmap(self.load, [(source, top) for top in tops], chunksize=1)
         self.repo = Path(shutil.move(self.repo, work / "served.svn"))
-        self.serve(1, lambda port: [
-            "svnserve", "-d", "--foreground", "--listen-host=127.0.0.1", f"--listen-port={port}", "-r", self.repo,
-            "--threads", "--min-threads=128", "--memory-cache-size=4096", "--compression=1", "--cache-txdeltas=yes",
-            "--cache-fulltexts=yes", "--cache-revprops=yes", "--client-speed=10000"])
+        self.serve(
+            1,
+            lambda port: [
+                "svnserve",
+                "-d",
+                "--foreground",
+                "--listen-host=127.0.0.1",
+                f"--listen-port={port}",
+                "-r",
+                self.repo,
+                "--threads",
+                "--min-threads=128",
+                "--memory-cache-size=4096",
+                "--compression=1",
+                "--cache-txdeltas=yes",
+                "--cache-fulltexts=yes",
+                "--cache-revprops=yes",
+                "--client-speed=10000",
+            ],
+        )
         self.url = f"svn://127.0.0.1:{self.ports[0]}"
 
     def load(self, source, top):
@@ -165,6 +203,7 @@ class Subversion(Daemons):
     @staticmethod
     def dump(source, top):
         """One top folder of a Git repository's head as a dump file, with a revision for each project."""
+
         def section(headers, properties=b"", text=None):
             properties += b"PROPS-END\n"
             headers += b"Prop-content-length: %d\n" % len(properties)
@@ -173,7 +212,7 @@ class Subversion(Daemons):
             return b"%sContent-length: %d\n\n%s\n" % (headers, len(body), body)
 
         yield b"SVN-fs-dump-format-version: 2\n\n"
-        revision, pipes = 0, dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        revision, pipes = 0, {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         with subprocess.Popen(["git", "-C", source, "cat-file", "--batch"], **pipes) as blobs:
             for line in sh("git", "-C", source, "ls-tree", "-rt", "HEAD", top).encode().splitlines():
                 mode, kind, blob, path = line.split()
@@ -228,14 +267,16 @@ class Subversion(Daemons):
             answer = sh("svnmucc", "--non-interactive", "-m", "Edit", "-r", base, "-U", self.url, *puts)
             base = int(answer.split()[0].lstrip("r"))
             return True
+
         return land
 
 
 class Trunkline:
     """Three replicas and two regional caches, with TLS and a token, which neither peer pays for."""
+
     name, state_folder = "trunkline", ".trunkline"
-    checkouts = ["one-node-cache", "one-node-cache-plain", "one-node-cache-overlay", "node-cache-each"]
-    landers = ["connection", "process"]
+    checkouts: ClassVar = ["one-node-cache", "one-node-cache-plain", "one-node-cache-overlay", "node-cache-each"]
+    landers: ClassVar = ["connection", "process"]
 
     def __init__(self, source, work, programs, clients):
         self.program, self.dir, self.caches = programs / "trunkline", work / "cluster", clients / "caches"
@@ -250,8 +291,12 @@ class Trunkline:
             raise
 
     def cli(self, cache, *argv, **options):
-        settings = dict(TRUNKLINE_URL=self.cluster["url"], TRUNKLINE_TOKEN=self.cluster["token"],
-                        TRUNKLINE_CA=self.cluster["ca"], TRUNKLINE_CACHE_DIR=str(self.caches / str(cache)))
+        settings = {
+            "TRUNKLINE_URL": self.cluster["url"],
+            "TRUNKLINE_TOKEN": self.cluster["token"],
+            "TRUNKLINE_CA": self.cluster["ca"],
+            "TRUNKLINE_CACHE_DIR": str(self.caches / str(cache)),
+        }
         return json.loads(sh(self.program, "--json", *argv, env=os.environ | settings, **options))
 
     @staticmethod
@@ -267,6 +312,7 @@ class Trunkline:
 
     def between_tests(self):
         """Every test starts with no node cache, on disk or running."""
+
         def remove(cache):
             self.cli(cache.name, "daemon", "stop")
             sh("rm", "-rf", cache)
@@ -298,6 +344,7 @@ class Trunkline:
             for path, text in files.items():
                 (where / path).write_text(text)
             return bool(self.cli("shared", "land", "-m", "Edit", cwd=where))
+
         return land
 
     def connection_lander(self, client):
@@ -321,4 +368,5 @@ class Trunkline:
             assert "error" not in answer, answer
             base = answer["seq"]
             return True
+
         return land

@@ -14,6 +14,7 @@
 For the project, `cargo info ripgrep@14.1.1` unpacks one under ~/.cargo/registry/src; `cargo fetch` there brings the rest.
 Every time is that of a whole process. Prints one JSON line for each measurement.
 """
+
 import contextlib
 import os
 import random
@@ -71,7 +72,9 @@ class Day:
             where = self.work / "mount"
             mounts.append(timed(lambda: fetched.append(self.cli("mount", where)["fetched_bytes"])))
             reads.append(timed(sh, "cat", where / self.rng.choice(self.paths)))
-            counters = re.findall(r"^trunkline_cache_upstream_bytes_total.* (\d+)$", self.cli("daemon", "status")["metrics"], re.M)
+            counters = re.findall(
+                r"^trunkline_cache_upstream_bytes_total.* (\d+)$", self.cli("daemon", "status")["metrics"], re.MULTILINE
+            )
             then_fetched.append(sum(map(int, counters)))
             self.trunkline.release(where)
         result(test="mount", runs=20, **percentiles(mounts), most_fetched_bytes=max(fetched))
@@ -100,7 +103,10 @@ class Day:
     def history(self):
         first, again, logs = [], [], []
         for _ in range(3):
-            path, lines = f"history/file{self.rng.getrandbits(32)}.rs", [f"let name_{at} = {self.rng.getrandbits(96)};\n" for at in range(1000)]
+            path, lines = (
+                f"history/file{self.rng.getrandbits(32)}.rs",
+                [f"let name_{at} = {self.rng.getrandbits(96)};\n" for at in range(1000)],
+            )
             for _ in range(1000):
                 for at in self.rng.sample(range(1, 1000), 2):
                     lines[at] = f"let name_{at} = {self.rng.getrandbits(96)};\n"
@@ -147,7 +153,7 @@ class Day:
             "remove them": "rm -r copy large",
         }
         with self.copy("plain", "checkout", *PROJECTS) as plain, self.copy("mount", "mount") as root:
-            folders = dict(plain=plain / "target", mount=root / "target", bypassed=root / "out")
+            folders = {"plain": plain / "target", "mount": root / "target", "bypassed": root / "out"}
             (root / ".gitignore").write_text("/target\n/out\n")
             for folder in folders.values():
                 folder.mkdir()
@@ -213,7 +219,18 @@ def main():
             (work / "build").mkdir()
             build(args, work / "build")
         if days := [name for name in args.tests if name != "build"]:
-            sh(args.programs / "trunkline-bench", "generate", "cold", "--small-files", "--files", args.files, "--seed", args.seed, "--out", work)
+            sh(
+                args.programs / "trunkline-bench",
+                "generate",
+                "cold",
+                "--small-files",
+                "--files",
+                args.files,
+                "--seed",
+                args.seed,
+                "--out",
+                work,
+            )
             trunkline = Trunkline(work / "repo.git", work, args.programs, work)
             try:
                 day = Day(args, work, trunkline)
