@@ -5,6 +5,7 @@ tools=${XDG_CACHE_HOME:-$HOME/.cache}/trunkline/tools
 export PATH=$PATH:$tools/bin
 schemathesis=$tools/schemathesis-4.32.5/bin/schemathesis
 git_libraries=$tools/git-libraries-1
+python_linters=$tools/python-linters-1
 
 # Once a run, and only as root; anybody else makes do with the lists that are there.
 update_package_lists() {
@@ -39,6 +40,13 @@ need_schemathesis() {
   "$schemathesis" --version >/dev/null 2>&1 && return
   python3 -c 'import ensurepip' 2>/dev/null || install_package python3-venv || return
   python3 -m venv --clear "$home" && "$home/bin/pip" install --quiet "schemathesis==${home##*-}"
+}
+
+# Change the folder's number with a version.
+need_python_linters() {
+  [[ -x $python_linters/bin/ruff && -x $python_linters/bin/mypy ]] && return
+  python3 -c 'import ensurepip' 2>/dev/null || install_package python3-venv || return
+  python3 -m venv --clear "$python_linters" && "$python_linters/bin/pip" install --quiet ruff==0.17.9 mypy==2.5.0
 }
 
 # Git libraries with which the tests use the Git gateway. Change the folder's number with a version.
