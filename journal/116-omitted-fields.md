@@ -4,7 +4,7 @@
 
 | Field | Without it |
 |---|---|
-| `version` of a submit | The draft must have been saved once, or last by the submitter's token name. After a rebase, so must each draft beneath |
+| `version` of a submit | The draft must have been saved once, or last by the submitter's token name, or the submitter has approved the newest version. After a rebase, so must each draft beneath |
 | `replaces` of a save | The last save must be that of the caller's token name |
 | `mode` of a change | An executable stays executable. A symlink is refused, because the text may be a new target or a file in its place |
 

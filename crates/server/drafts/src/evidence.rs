@@ -12,8 +12,8 @@ use trunkline_protocol::Result;
 use trunkline_state::{DraftRecord, Tables, disk_error, version_changes};
 
 use crate::lineage::Lineage;
-use crate::policy_gate::touched_file;
 use crate::records::read_existing_version;
+use crate::reviewed::touched_file;
 
 /// A version is compared with this many approved versions, and as many tested ones. Evidence for
 /// older versions lapses, which bounds the time that judging a draft takes.

@@ -15,7 +15,7 @@ use trunkline_protocol::{
 use trunkline_repo::{HeldView, RequestContext};
 use trunkline_state::{DraftCommand, Reply, StateInfo, Tables, Week};
 
-use crate::ReviewedVersion;
+use crate::reviewed::ReviewedVersion;
 
 /// Blocking work on the replicated state. The tables are live, and so may change while it runs.
 pub type Work = Box<dyn FnOnce(&dyn Host, &dyn Tables) + Send>;

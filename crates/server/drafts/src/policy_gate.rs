@@ -10,13 +10,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use metrics::counter;
 use trunkline_admission::{Budget, QuotaPurpose};
-use trunkline_model::{
-    Actor, Change, ChangeId, DraftVersion, Extensions, FileEntry, Header, Mode, RepoPath, RetryId,
-    Review, Vote,
-};
+use trunkline_model::{Actor, ChangeId, Extensions, FileEntry, Header, Mode, RepoPath, RetryId};
 use trunkline_policy::{
-    DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies,
-    Policy, TouchedFile, Writer, policy_folder,
+    Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies, Policy,
+    TouchedFile, Writer, policy_folder,
 };
 use trunkline_protocol::{
     Caller, Error, ErrorCode, LandRequest, NewChangeset, PackedObject, Result,
@@ -31,6 +28,7 @@ use crate::Host;
 use crate::conditions::validate_conditions;
 use crate::contents::read_blobs;
 use crate::policy_mistakes;
+use crate::reviewed::{ReviewedVersion, touched_file};
 
 /// A land of up to this many files is judged in less time than a hop to another thread takes.
 const INLINE_FILES_MAX: usize = 256;
@@ -42,40 +40,6 @@ const CHANGESET_POLICY_BYTES_MAX: usize = 768 << 10;
 const STACK_POLICY_BYTES_MAX: u64 = 16 << 20;
 /// What a refusal counts against the caller's quota, since it is kept for good.
 const REFUSAL_BYTES: u64 = 1024;
-
-/// A version of a draft with all that a policy looks at.
-pub struct ReviewedVersion {
-    /// It lists only the check results that hold for the version.
-    pub(crate) record: DraftRecord,
-    pub(crate) version: DraftVersion,
-    /// Who saved the version, or the version of which it is a rebase.
-    pub(crate) saved_by: Actor,
-    /// The paths that the version touches.
-    pub files: Vec<TouchedFile>,
-}
-
-impl ReviewedVersion {
-    pub(crate) fn review(&self) -> DraftReview<'_> {
-        let DraftRecord { authors, reviews, checks, .. } = &self.record;
-        DraftReview { version: &self.version, authors, reviews, checks }
-    }
-
-    /// What the draft is exempt from when `lander` submits it.
-    ///
-    /// Anyone can add a version just before a submit. So an administrator's submit exempts only the
-    /// `POLICY` files that this administrator has written alone, or has approved.
-    pub(crate) fn exemptions(&self, lander: &Actor, is_admin: bool) -> Exemptions {
-        let DraftRecord { authors, reviews, .. } = &self.record;
-        let is_sole_author = || authors.iter().all(|author| lander.names().any(|it| it == author));
-        let has_approved = |review: &Review| {
-            let mut policies = self.files.iter().filter(|it| policy_folder(&it.path).is_some());
-            (&review.actor, review.vote) == (lander, Vote::Approve)
-                && policies.all(|file| file.approvable_since <= review.version)
-        };
-        let policy_files = is_admin && (is_sole_author() || reviews.iter().any(has_approved));
-        Exemptions { policy_files, imported_policies: false }
-    }
-}
 
 /// One changeset of the land.
 enum Subject {
@@ -390,10 +354,6 @@ pub(crate) async fn refuse_for_good(
     let command = Command::RefuseAttempt(attempt).encode();
     host.propose_entry(budget, command).await?.map_err(refusal_error)?;
     host.confirm().await
-}
-
-pub(crate) fn touched_file(change: &Change) -> TouchedFile {
-    TouchedFile::new(change.path.clone(), change.file.map(|file| file.size))
 }
 
 /// For each `POLICY` file of a stack: its changeset's place, its folder, and its new entry.

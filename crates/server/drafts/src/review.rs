@@ -14,8 +14,8 @@ use trunkline_state::{
 
 use crate::Host;
 use crate::conditions::is_one_line;
-use crate::policy_gate::ReviewedVersion;
 use crate::records::{read_record, record, require_open};
+use crate::reviewed::ReviewedVersion;
 use crate::stack::LoadedVersion;
 
 /// One comment. The feed of events carries it to every follower.

@@ -18,11 +18,12 @@ use trunkline_state::{
 use crate::Host;
 use crate::base_tree::{files_replaced, with_changes};
 use crate::evidence::{carry_approvals, drop_lapsed_results};
-use crate::policy_gate::{read_edits, touched_file};
+use crate::policy_gate::read_edits;
 use crate::records::{
     ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, begin_write, expired, keeps_changing,
     read_existing_version, record,
 };
+use crate::reviewed::touched_file;
 use crate::stack::{LoadedVersion, ancestry, read_changes};
 
 /// How many checks one save asks CI to run. A submit asks for any others.

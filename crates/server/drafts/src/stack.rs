@@ -14,8 +14,8 @@ use trunkline_state::{
 };
 
 use crate::evidence::{approvable_files, drop_lapsed_results};
-use crate::policy_gate::ReviewedVersion;
 use crate::records::{read_existing_version, read_record, state_of};
+use crate::reviewed::ReviewedVersion;
 
 /// The memory of one change beside its paths: as it was read, as it is judged, and as it lands.
 pub const CHANGE_MEMORY_BYTES: usize = 512;

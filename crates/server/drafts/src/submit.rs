@@ -1,7 +1,7 @@
 //! Lands a draft together with the drafts beneath it.
 
 use trunkline_admission::Workload;
-use trunkline_model::{Actor, ChangeId, Changes, RetryId, Seq, VersionNumber, codec};
+use trunkline_model::{Actor, ChangeId, Changes, RetryId, Review, Seq, VersionNumber, Vote, codec};
 use trunkline_protocol::{
     Error, ErrorCode, LandRequest, Need, NewChangeset, Result, SubmitRequest, Submitted,
 };
@@ -146,7 +146,8 @@ async fn refuse_if_cancelled(
 }
 
 /// Fails unless the submitter can know which files a submit without a version lands. That is so if
-/// the draft was saved only once, or last by the submitter. A rebase brings in the newest saves of the
+/// the draft was saved only once, or last by the submitter, or if the submitter has approved that
+/// very version. A rebase brings in the newest saves of the
 /// drafts beneath, so the same must then hold for those.
 fn require_known_files(live: &dyn Tables, newest: VersionNumber, submitter: &Actor) -> Result<()> {
     for version in ancestry(live, Some(newest))?.into_iter().rev() {
@@ -159,7 +160,13 @@ fn require_known_files(live: &dyn Tables, newest: VersionNumber, submitter: &Act
             writers
                 .extend(read_existing_version(live, number)?.merged_authors.into_iter().flatten());
         }
-        if let Some(other) = writers.iter().find(|name| **name != submitter.name) {
+        let has_approved = |review: &Review| {
+            (&review.actor, review.vote, review.version)
+                == (submitter, Vote::Approve, version.number)
+        };
+        if !record.reviews.iter().any(has_approved)
+            && let Some(other) = writers.iter().find(|name| **name != submitter.name)
+        {
             let message = format!(
                 "{other} has changed the draft {:?} since its first version, so its id does not say \
                  which files you mean; read {newest}, and send it as `version`",

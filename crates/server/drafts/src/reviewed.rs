@@ -1,0 +1,43 @@
+//! A version of a draft in the form in which a policy judges it.
+
+use trunkline_model::{Actor, Change, DraftVersion, Review, Vote};
+use trunkline_policy::{DraftReview, Exemptions, TouchedFile, policy_folder};
+use trunkline_state::DraftRecord;
+
+/// A version of a draft with all that a policy looks at.
+pub struct ReviewedVersion {
+    /// It lists only the check results that hold for the version.
+    pub(crate) record: DraftRecord,
+    pub(crate) version: DraftVersion,
+    /// Who saved the version, or the version of which it is a rebase.
+    pub(crate) saved_by: Actor,
+    /// The paths that the version touches.
+    pub files: Vec<TouchedFile>,
+}
+
+impl ReviewedVersion {
+    pub(crate) fn review(&self) -> DraftReview<'_> {
+        let DraftRecord { authors, reviews, checks, .. } = &self.record;
+        DraftReview { version: &self.version, authors, reviews, checks }
+    }
+
+    /// What the draft is exempt from when `lander` submits it.
+    ///
+    /// Anyone can add a version just before a submit. So an administrator's submit exempts only the
+    /// `POLICY` files that this administrator has written alone, or has approved.
+    pub(crate) fn exemptions(&self, lander: &Actor, is_admin: bool) -> Exemptions {
+        let DraftRecord { authors, reviews, .. } = &self.record;
+        let is_sole_author = || authors.iter().all(|author| lander.names().any(|it| it == author));
+        let has_approved = |review: &Review| {
+            let mut policies = self.files.iter().filter(|it| policy_folder(&it.path).is_some());
+            (&review.actor, review.vote) == (lander, Vote::Approve)
+                && policies.all(|file| file.approvable_since <= review.version)
+        };
+        let policy_files = is_admin && (is_sole_author() || reviews.iter().any(has_approved));
+        Exemptions { policy_files, imported_policies: false }
+    }
+}
+
+pub(crate) fn touched_file(change: &Change) -> TouchedFile {
+    TouchedFile::new(change.path.clone(), change.file.map(|file| file.size))
+}
