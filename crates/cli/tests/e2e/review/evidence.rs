@@ -314,7 +314,7 @@ fn an_interrupted_backup_does_not_end_between_a_voided_approval_and_the_next_vot
         std::fs::create_dir_all(obstacle.join("folder")).unwrap();
         assert_ne!(cluster.run(&format!("backup {place}")).code(), 0);
         let index = std::fs::read_to_string(cluster.path(place).join("backup.json")).unwrap();
-        assert!(!index.contains("drafts"), "{index}");
+        assert!(index.contains(r#""drafts":{"week":0,"segments":[]}"#), "{index}");
         std::fs::remove_dir_all(obstacle).unwrap();
         cluster.run(&format!("backup {place}")).ok();
     };
