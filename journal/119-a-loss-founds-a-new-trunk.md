@@ -53,3 +53,5 @@ The survey no longer waits for the members that an override had left without a v
 ## Evidence
 
 The simulation's `--losses` runs begin with one or two losses. The takeover is interrupted by kills, power cuts, a full disk and outages of the blob store. Old replicas return with either configuration, one disk goes back to before the loss, and the usual random faults follow.
+
+The first run of seeds 700000 to 700599 failed on every seed. The takeover had raised a young cluster to feature level 3, where lands wait for level 4, and the lost members kept the level from rising. The takeover now raises it to the base level, as a restore does. The same 600 seeds then had 900 losses, 176,935 accepted lands and no violation.
