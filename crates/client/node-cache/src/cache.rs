@@ -17,7 +17,7 @@ use crate::bundle::Bundle;
 use crate::bundle_index::BundleIndex;
 use crate::in_flight::{Caller, InFlightBytes};
 use crate::limits::{
-    BUNDLE_CAPACITY_DIVISOR, DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, IDLE_MEMORY_DIVISOR,
+    DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, IDLE_MEMORY_DIVISOR, SEGMENT_CAPACITY_DIVISOR,
     SEGMENTS_MAX,
 };
 use crate::memory::MemoryStore;
@@ -111,11 +111,10 @@ impl NodeCache {
         self.capacity_bytes().min(idle_bytes.unwrap_or(u64::MAX))
     }
 
-    /// Bundles get their own share of the capacity, or all that does not fit into memory.
+    /// This does not depend on the machine's memory.
     pub(crate) fn bundle_capacity_bytes(&self) -> u64 {
         let capacity_bytes = self.capacity_bytes();
-        let spare_bytes = capacity_bytes.saturating_sub(self.segment_capacity_bytes());
-        spare_bytes.max(capacity_bytes / BUNDLE_CAPACITY_DIVISOR)
+        capacity_bytes - capacity_bytes / SEGMENT_CAPACITY_DIVISOR
     }
 
     /// Evicts bundles and segments until the rest fit the capacity.

@@ -33,9 +33,9 @@ pub(crate) const USER_MEMORY_PERCENT: u64 = 75;
 
 /// The capacity is at most this fraction of the cache's disk, which the jobs often need too.
 pub(crate) const DISK_DIVISOR: u64 = 2;
-/// Bundles may take at least this fraction of the capacity. An object from a bundle must be unpacked
-/// again, which is most of the cost of a miss, so segments get the larger share.
-pub(crate) const BUNDLE_CAPACITY_DIVISOR: u64 = 8;
+/// Bundles may take all but this fraction of the capacity, and segments get what bundles leave. A
+/// bundle holds four times as many files, and a burst of jobs is limited by the bytes that it fetches.
+pub(crate) const SEGMENT_CAPACITY_DIVISOR: u64 = 8;
 /// At most the bundles' capacity is written in this time. A machine that fetches more would spend
 /// its jobs' time on bundles that are evicted within seconds.
 pub(crate) const BUNDLE_TURNOVER_MIN: Duration = Duration::from_secs(600);
