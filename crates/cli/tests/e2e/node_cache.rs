@@ -164,6 +164,18 @@ fn a_killed_daemon_and_a_damaged_cache_cost_only_a_fetch() {
 }
 
 #[test]
+fn a_copy_of_a_cache_folder_is_warm_at_another_path() {
+    let mut cluster = cluster_with_files();
+    let (cold, warm) = (fetched_bytes(&cluster, "cold"), fetched_bytes(&cluster, "warm"));
+    cluster.shell("trunkline daemon stop; cp -r cache image; rm -r cache").ok();
+    let image = cluster.path("image");
+    cluster.set_variable("TRUNKLINE_CACHE_DIR", image.display());
+    assert!(warm < cold && fetched_bytes(&cluster, "job") == warm);
+    expect_files(&cluster, "job");
+    cluster.shell("trunkline release job; trunkline daemon stop").ok();
+}
+
+#[test]
 fn a_checkout_outlives_its_daemon_and_is_undone_if_it_is_interrupted() {
     let cluster = cluster_with_files();
     // Trunk 2 does not exist yet, so these wait with their folder claimed.

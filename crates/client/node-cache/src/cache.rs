@@ -13,8 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, PackedObject};
 
-use crate::bundle::Bundle;
-use crate::bundle_index::BundleIndex;
+use crate::bundles::{Bundle, Bundles};
 use crate::in_flight::{Caller, InFlightBytes};
 use crate::limits::{
     DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, IDLE_MEMORY_DIVISOR, SEGMENT_CAPACITY_DIVISOR,
@@ -39,7 +38,7 @@ pub(crate) struct CacheState {
     /// How many segments one caller may pin.
     pub pinned_segments_max: u64,
     pub segments: Mutex<SegmentIndex>,
-    pub bundles: Mutex<BundleIndex>,
+    pub bundles: Bundles,
     pub in_flight_bytes: InFlightBytes,
     /// How often a write has found the disk full.
     pub full_disk_count: AtomicU64,
@@ -66,7 +65,7 @@ impl NodeCache {
             capacity_bytes_max: if disk_bytes == 0 { u64::MAX } else { disk_bytes / DISK_DIVISOR },
             pinned_segments_max,
             segments: Mutex::new(segments),
-            bundles: Mutex::new(BundleIndex::load(folder)?),
+            bundles: Bundles::load(folder)?,
             in_flight_bytes: InFlightBytes::new(),
             full_disk_count: 0.into(),
         }));
@@ -93,6 +92,7 @@ impl NodeCache {
         // Every call of a command comes here, and should not wait for the index.
         if self.0.capacity_bytes.swap(capacity_bytes, Ordering::Relaxed) != capacity_bytes {
             self.0.segments.lock().capacity_bytes = self.segment_capacity_bytes();
+            self.0.bundles.set_capacity(self.bundle_capacity_bytes());
         }
     }
 
@@ -119,17 +119,14 @@ impl NodeCache {
 
     /// Evicts bundles and segments until the rest fit the capacity.
     pub(crate) fn evict(&self) {
-        let mut bundles = self.0.bundles.lock();
-        let (evicted_bundles, bundle_bytes) =
-            (bundles.evict(self.bundle_capacity_bytes()), bundles.bytes());
-        drop(bundles);
+        self.0.bundles.evict();
+        let bundle_bytes = self.0.bundles.disk_bytes();
         let room_bytes = self.capacity_bytes().saturating_sub(bundle_bytes);
         let mut segments = self.0.segments.lock();
         let evicted_segments = segments.evict(room_bytes.min(self.segment_capacity_bytes()));
         let cached_bytes = segments.charged_bytes() + bundle_bytes;
         drop(segments);
         metrics::gauge!("trunkline_cache_disk_bytes").set(cached_bytes as f64);
-        evicted_bundles.iter().for_each(|bundle| bundle.remove());
         drop(evicted_segments);
     }
 
@@ -170,8 +167,7 @@ impl NodeCache {
         let is_full =
             matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         if is_full {
-            let evicted = self.0.bundles.lock().evict(0);
-            evicted.iter().for_each(|bundle| bundle.remove());
+            self.0.bundles.evict_down_to(0);
             self.evict_idle_segments();
             self.0.full_disk_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -195,26 +191,16 @@ impl NodeCache {
         }
     }
 
-    /// Keeps verified objects for when their segment is gone, unless too many have been kept of late.
-    /// The cache works without bundles, so a failure is only logged.
+    /// Keeps verified objects. The cache works without bundles, so a failure is only logged.
     pub(crate) fn write_bundle(
         &self,
         trunk: TrunkId,
         objects: &[PackedObject],
         buffer: &mut Vec<u8>,
     ) -> Option<Arc<Bundle>> {
-        if objects.is_empty() {
-            return None;
-        }
-        let bytes = objects.iter().map(|object| object.packed.len() as u64).sum();
-        let number = self.0.bundles.lock().admit(bytes, self.bundle_capacity_bytes())?;
-        let path = self.0.folder.join(number.to_string());
-        let written =
-            self.in_folder(|| Bundle::write(number, path.clone(), trunk, objects, buffer));
-        let warn =
-            |cause: &_| tracing::warn!(path = %path.display(), %cause, "cannot keep objects");
-        let (bundle, table) = written.inspect_err(warn).ok()?;
-        Some(self.0.bundles.lock().add(bundle, table))
+        let written = self.in_folder(|| self.0.bundles.write(trunk, objects, buffer));
+        let folder = self.0.folder.display();
+        written.inspect_err(|cause| tracing::warn!(%folder, %cause, "cannot keep objects")).ok()?
     }
 
     /// Creates a file in the folder. Somebody may have cleared the cache by removing the folder.
@@ -235,15 +221,6 @@ impl NodeCache {
         tracing::warn!(%cause, "dropping a damaged segment");
         metrics::counter!("trunkline_cache_damaged_total").increment(1);
         self.discard(segment);
-    }
-
-    /// Drops a bundle that failed a check, unless it was evicted while it was being read.
-    pub(crate) fn discard_bundle(&self, bundle: &Bundle) {
-        if self.0.bundles.lock().remove(bundle.number).is_some() {
-            tracing::warn!(path = %bundle.path.display(), "dropping a damaged or missing file");
-            metrics::counter!("trunkline_cache_damaged_total").increment(1);
-            bundle.remove();
-        }
     }
 
     pub(crate) fn disk_error(&self, cause: &io::Error) -> Error {

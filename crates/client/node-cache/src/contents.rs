@@ -11,7 +11,6 @@ use trunkline_admission::CallerName;
 use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject};
 use trunkline_protocol::{Error, ErrorCode, PackedObject, Result, Stream};
 
-use crate::bundle_index::BundleReader;
 use crate::fetch::{self, Sources, wrong_size};
 use crate::in_flight::Caller;
 use crate::limits::{ATTEMPTS_MAX, JOIN_BYTES_PER_SECOND, JOIN_WAIT, SEGMENT_BYTES};
@@ -110,6 +109,7 @@ impl CachedContents {
             Wanted { key, size: Some(file.size) }
         };
         let wanted = Vec::from_iter(files.iter().map(wanted));
+        self.cache.0.bundles.count_reads(self.trunk, files.iter().map(|file| file.content.into()));
         let pinned = self.pin_keys(&wanted, self.pin_quota.as_deref()).await?;
         let matches = |(index, file): &(usize, &FileEntry)| {
             let slots = pinned.slots(*index);
@@ -193,13 +193,10 @@ impl CachedContents {
     }
 
     fn read_from_bundle(&self, id: ObjectId) -> Option<UnpackedObject> {
-        let (bundled, mut packed) = (self.cache.0.bundles.lock().find(self.trunk, id)?, Vec::new());
-        let read = BundleReader::default().read(&bundled, &mut packed).ok();
-        let object = read.and_then(|()| UnpackedObject::verify(id, &packed.into()).ok());
-        if object.is_none() {
-            self.cache.discard_bundle(&bundled.bundle);
-        }
-        object
+        let (bundles, mut packed, mut plain) = (&self.cache.0.bundles, Vec::new(), Vec::new());
+        let bundled = bundles.find(self.trunk, [id]).remove(0)?;
+        let kind = bundles.read(&[&bundled], &mut packed).unpack_onto(0, &mut plain)?;
+        Some(UnpackedObject { id, kind, plain: plain.into() })
     }
 
     async fn pin_keys(
@@ -270,7 +267,7 @@ impl CachedContents {
         }
         let Some(body) = segment.outcome.wait().await else { return false };
         if let Some(bundle) = body.bundle.as_ref().filter(|bundle| bundle.is_tampered_with()) {
-            self.cache.discard_bundle(bundle);
+            self.cache.0.bundles.discard(bundle);
             self.cache.discard(segment);
             return false;
         }

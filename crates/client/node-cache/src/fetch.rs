@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use trunkline_model::{DamagedObject, ObjectId, UnpackedObject};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
-use crate::bundle_index::{BundleReader, BundledObject};
+use crate::bundles::BundledObject;
 use crate::in_flight::Reservation;
 use crate::large::{self, LargeFile};
 use crate::limits::{BLOCK_BYTES, REQUEST_BYTES_MAX, REQUESTS_AT_ONCE, SMALL_OBJECT_BYTES_MAX};
@@ -193,9 +193,10 @@ async fn fetch_segments(
 }
 
 fn find_in_bundles(contents: &CachedContents, segment: &mut IncomingSegment) {
-    let bundles = contents.cache.0.bundles.lock();
-    for object in &mut segment.objects {
-        if let Some(bundled) = bundles.find(contents.trunk, object.id) {
+    let ids = segment.objects.iter().map(|object| object.id);
+    let found = contents.cache.0.bundles.find(contents.trunk, ids);
+    for (object, bundled) in segment.objects.iter_mut().zip(found) {
+        if let Some(bundled) = bundled {
             object.packed = PackedBytes::Bundled(bundled);
             segment.awaited_count -= 1;
         }
@@ -209,28 +210,28 @@ fn write(contents: &CachedContents, segment: IncomingSegment) -> Result<()> {
     let (cache, IncomingSegment { pending, objects, .. }) = (&contents.cache, segment);
     BUFFERS.with_borrow_mut(|[plain, scratch]| {
         plain.clear();
-        let (count, mut reader, mut source) = (objects.len(), BundleReader::default(), None);
-        let (mut slots, mut arrived) = (Vec::with_capacity(count), Vec::new());
-        for IncomingObject { id, expected_size, packed } in objects {
+        let bundled = Vec::from_iter(objects.iter().filter_map(|object| match &object.packed {
+            PackedBytes::Bundled(bundled) => Some(bundled),
+            _ => None,
+        }));
+        let (mut batch, mut batch_index) = (cache.0.bundles.read(&bundled, scratch), 0);
+        let source = bundled.first().map(|first| first.bundle.clone());
+        let (count, mut arrived) = (objects.len(), Vec::new());
+        let mut slots = Vec::with_capacity(count);
+        for &IncomingObject { id, expected_size, ref packed } in &objects {
             let start = plain.len();
             let kind = match packed {
                 PackedBytes::Awaited => unreachable!("a segment is written once it is complete"),
                 PackedBytes::Arrived(packed) => {
-                    check_size(id, &packed, expected_size)?;
-                    let kind = UnpackedObject::verify_onto(id, &packed, plain);
-                    arrived.push(PackedObject { id, packed });
-                    kind.map_err(arrived_damaged)?
+                    check_size(id, UnpackedObject::stated_len(packed), expected_size)?;
+                    arrived.push(PackedObject { id, packed: packed.clone() });
+                    UnpackedObject::verify_onto(id, packed, plain).map_err(arrived_damaged)?
                 }
-                PackedBytes::Bundled(bundled) => {
-                    let read = reader.read(&bundled, scratch).ok();
-                    let verify = |()| UnpackedObject::verify_onto(id, scratch, plain).ok();
-                    let Some(kind) = read.and_then(verify) else {
-                        cache.discard_bundle(&bundled.bundle);
-                        continue;
-                    };
+                PackedBytes::Bundled(_) => {
+                    batch_index += 1;
+                    let Some(kind) = batch.unpack_onto(batch_index - 1, plain) else { continue };
                     // Only now is it known that the bundle is not to blame for a wrong size.
-                    check_size(id, scratch, expected_size)?;
-                    source.get_or_insert(bundled.bundle);
+                    check_size(id, Some(plain.len() - start), expected_size)?;
                     kind
                 }
             };
@@ -266,8 +267,8 @@ fn store_last_object(contents: &CachedContents, plain: &mut Vec<u8>, start: usiz
 }
 
 /// A job's quota is charged by the sizes that the job states, so a larger object is not unpacked.
-fn check_size(id: ObjectId, packed: &[u8], expected_size: Option<u64>) -> Result<()> {
-    match (UnpackedObject::stated_len(packed), expected_size) {
+fn check_size(id: ObjectId, size: Option<usize>, expected_size: Option<u64>) -> Result<()> {
+    match (size, expected_size) {
         (Some(size), Some(expected)) if size as u64 > expected => Err(wrong_size(id, expected)),
         _ => Ok(()),
     }

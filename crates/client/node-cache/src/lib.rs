@@ -7,8 +7,8 @@
 //!   can damage one. Segments are kept in `memory` while there is room, and otherwise on the disk.
 //!   They last as long as this process, or as long as a checkout that uses them.
 //! - A *bundle* holds objects compressed, as they arrived. Bundles are the files in the cache's
-//!   folder, and outlast the process. An object from a bundle is verified like an object from the
-//!   network, so the folder may be damaged or emptied at any time.
+//!   folder, and outlast the process. Every object from a bundle is verified, so the folder may be
+//!   damaged, emptied or copied to another machine at any time.
 //!
 //! Callers that want the same object at the same time share one fetch. Both forms together fit the
 //! capacity, not counting [`PinnedFiles`]. Every key includes the trunk id: [`CachedContents`] is
@@ -16,8 +16,7 @@
 //!
 //! Only one process may have a folder open. The daemon ensures that.
 
-mod bundle;
-mod bundle_index;
+mod bundles;
 mod cache;
 mod contents;
 mod fetch;

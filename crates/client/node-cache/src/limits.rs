@@ -36,9 +36,27 @@ pub(crate) const DISK_DIVISOR: u64 = 2;
 /// Bundles may take all but this fraction of the capacity, and segments get what bundles leave. A
 /// bundle holds four times as many files, and a burst of jobs is limited by the bytes that it fetches.
 pub(crate) const SEGMENT_CAPACITY_DIVISOR: u64 = 8;
-/// At most the bundles' capacity is written in this time. A machine that fetches more would spend
-/// its jobs' time on bundles that are evicted within seconds.
-pub(crate) const BUNDLE_TURNOVER_MIN: Duration = Duration::from_secs(600);
+/// A bundle is the unit of eviction. This is about one project's files, and a full cache of the default
+/// size then has under 2,000 tables to load.
+pub(crate) const BUNDLE_BYTES: u64 = 4 << 20;
+/// A small cache has smaller bundles, so that it holds at least this many.
+pub(crate) const BUNDLES_MIN: u64 = 64;
+/// This bounds a bundle's table, however small its objects are.
+pub(crate) const BUNDLE_OBJECTS_MAX: usize = 8192;
+/// A read of a bundle counts half as much once this many times the capacity has been read.
+pub(crate) const BUNDLE_HALF_LIFE_CAPACITIES: u64 = 4;
+/// Of a job's files, at most this many are looked up only to count how popular their bundles are.
+pub(crate) const COUNTED_READS_MAX: usize = 4096;
+/// The newest bundles, up to this fraction of the capacity, are evicted last. Otherwise files that have
+/// just become popular would be evicted before their second read, again and again.
+pub(crate) const NEW_BUNDLES_DIVISOR: u64 = 8;
+/// The index holds one object for each so many bytes of capacity, at under 60 bytes of memory each.
+/// A source file takes about 3 KB compressed.
+pub(crate) const INDEXED_OBJECT_BYTES: u64 = 2 << 10;
+/// A small cache may hold this many objects all the same.
+pub(crate) const INDEXED_OBJECTS_FLOOR: usize = 1 << 20;
+/// Reading past a gap of this size costs less than another system call.
+pub(crate) const READ_GAP_BYTES_MAX: u32 = 4 << 10;
 
 /// The most uncompressed bytes that one user may have requested and not yet written. All users
 /// together may have twice as many, and one container half as many. This bounds the heap.

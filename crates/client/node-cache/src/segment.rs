@@ -13,7 +13,7 @@ use tokio::sync::SetOnce;
 use trunkline_model::{ObjectId, ObjectKind};
 
 use crate::MemoryFile;
-use crate::bundle::Bundle;
+use crate::bundles::Bundle;
 use crate::in_flight::Caller;
 use crate::limits::{BLOCK_BYTES, PAGE_BYTES, SMALL_OBJECT_BYTES_MAX};
 

@@ -197,6 +197,20 @@ impl UnpackedObject {
         packed: &[u8],
         buffer: &mut Vec<u8>,
     ) -> Result<ObjectKind, DamagedObject> {
+        let start = buffer.len();
+        let kind = Self::unpack_verified_onto(id, packed, buffer)?;
+        if kind.id_of(&buffer[start..]) != id {
+            return Err(DamagedObject { id, reason: "its bytes do not match its hash" });
+        }
+        Ok(kind)
+    }
+
+    /// Like [`Self::verify_onto`] without the hash, for packed bytes that have passed it before.
+    pub fn unpack_verified_onto(
+        id: ObjectId,
+        packed: &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> Result<ObjectKind, DamagedObject> {
         let damaged = |reason| DamagedObject { id, reason };
         let (kind, length, payload) = parts(packed).map_err(damaged)?;
         let start = buffer.len();
@@ -212,9 +226,6 @@ impl UnpackedObject {
             if written.ok() != Some(length) {
                 return Err(damaged("it does not decompress"));
             }
-        }
-        if kind.id_of(&buffer[start..]) != id {
-            return Err(damaged("its bytes do not match its hash"));
         }
         Ok(kind)
     }

@@ -19,6 +19,8 @@ use trunkline_model::{FileEntry, Mode, ObjectId, TrunkId, pack_content};
 use trunkline_node_cache::{CachedContents, FileLocation, NodeCache, PinnedFiles, Upstream};
 use trunkline_protocol::{Error, ErrorCode, PackedObject, Stream};
 
+mod bundles;
+
 const TRUNK: TrunkId = TrunkId([1; 16]);
 
 #[derive(Default)]
@@ -364,17 +366,6 @@ async fn contents_survive_a_restart_but_do_not_cross_trunks() {
     };
     assert_eq!(fetched(TRUNK).await, 0);
     assert!(fetched(TrunkId([2; 16])).await > 150_000);
-}
-
-#[tokio::test]
-async fn a_cache_that_churns_stops_writing_files_that_it_would_only_evict() {
-    let (folder, region, contents) = fixture(16 << 20);
-    for round in 0..10 {
-        contents.pin(&region.add_many(round * 10..round * 10 + 10, 100_000)).await.unwrap();
-    }
-    region.take_asked();
-    open(&folder, 16 << 20, &region).pin(&region.add_many(0..10, 100_000)).await.unwrap();
-    assert_eq!(region.take_asked(), 0, "the first files are still there");
 }
 
 #[tokio::test]
