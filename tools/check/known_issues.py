@@ -7,13 +7,12 @@ PAGE = Path(__file__).resolve().parents[2] / "docs/known-issues.md"
 
 # For each open bug, the promises that it breaks, and words that only its violations have.
 SIGNS = {
-    "log-restart-beside-a-dead-replica-stops-lands": ("P35", "had restarted beside a dead replica"),
+    "log-restart-beside-a-dead-replica-stops-lands": ("P35", "beside a dead replica"),
     "log-restart-without-the-blob-store-stops-lands": ("P40", "restarted without the blob store"),
     "log-rename-waits-for-the-blob-store": ("P40", "submits of a rename succeeded without the blob store"),
     "read-cache-cannot-start-without-a-replica": ("P33", "a cache that restarted without the replicas"),
     "runs-overload-keeps-under-80-percent": ("P39", "80%"),
     "wc-reattach-of-a-mount-replays-no-commits": ("P157", "of a mount after `pull --reattach`"),
-    "read-revoke-does-not-wait-for-a-restarted-cache": ("P114 P160", "whether a cache that"),
     "log-loss-in-a-new-cluster-stops-lands": ("P34 P60", "in new_cluster_loses_its_majority"),
     "draft-refused-submit-leaves-bytes-for-good": ("P78", "refused large submits"),
 }

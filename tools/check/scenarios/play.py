@@ -7,7 +7,7 @@ import shutil
 import threading
 import traceback
 
-from harness import each
+from harness import each, run
 from operations import Operations
 from record import now
 from rig import Rig
@@ -95,6 +95,7 @@ class Stage:
                     rig.cluster.cli("daemon", "stop", "--cache-dir", machine, code=None)
                 for log in tmp.glob("cluster/*/node.log"):
                     shutil.copy(log, self.tmp / f"{name}-{log.parent.name}.log")
+                run("rm", "-rf", "--one-file-system", tmp, code=None)
 
         self.guarded(name, play)
 
