@@ -34,6 +34,8 @@ section "What holds today", and leave the rest.
 | 108 | [Working copies convert nothing, and refuse what Git would convert](108-attributes.md) |
 | 109 | [The search for the conflicts after a killed pull in a mount](109-conflicts-after-a-killed-pull.md) |
 | 118 | [Drafts have a crate of their own](118-drafts-in-a-crate.md) |
+| 135 | [The independent check in CI](135-the-independent-check-in-ci.md) |
+| 136 | [Checking the fixes of release 0.2.0](136-checking-the-fixes.md) |
 
 ## Landing
 

@@ -13,7 +13,6 @@ SIGNS = {
     "read-cache-cannot-start-without-a-replica": ("P33", "a cache that restarted without the replicas"),
     "runs-overload-keeps-under-80-percent": ("P39", "80%"),
     "wc-reattach-of-a-mount-replays-no-commits": ("P157", "of a mount after `pull --reattach`"),
-    "log-loss-in-a-new-cluster-stops-lands": ("P34 P60", "in new_cluster_loses_its_majority"),
     "draft-refused-submit-leaves-bytes-for-good": ("P78", "refused large submits"),
 }
 

@@ -66,7 +66,6 @@ def delegate(it):
 def revoke_beside_a_cut_off_cache(it):
     if not (rig := it.rig).can_cut:
         return
-    it.outgrow_the_first_seconds()
     thief, cache = it.person("thief", role="read"), rig.caches[0]
     path = f"/v1/file/{it.put({'secret': 'text'})}/{it.folder}/secret"
     for node in rig.nodes:

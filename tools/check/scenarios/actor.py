@@ -6,7 +6,6 @@ import time
 from urllib.parse import quote
 
 from harness import need
-from operations import Operations
 from record import Record, now
 from recovery import Operator
 
@@ -65,11 +64,6 @@ class Actor(Operator):
         name = f"{name}-{self.folder}"
         self.rig.tokens[name] = self.do("token", "create", "--name", name, "--role", role, *flags, who=creator)["token"]
         return name
-
-    def outgrow_the_first_seconds(self):
-        """A new cluster has known bugs until its feature level has risen, which must not hide others."""
-        need(Operations(self.rig, self, []).has_risen(), "the feature level did not rise")
-        time.sleep(3)
 
     def newest(self):
         return self.saw(self.must("/v1/head?fresh=true")["seq"])

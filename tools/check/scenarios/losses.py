@@ -7,6 +7,7 @@ import signal
 import time
 
 from harness import each, need, run, until
+from operations import Operations
 from record import now
 from scenarios.actor import METHODS, numbered
 from scenarios.servers import (
@@ -92,7 +93,7 @@ def overrides_overlap_or_are_killed(it, is_new=False):
     runs twice at once. The new trunk must have all that the better survivor had, and be one history on all five."""
     rig = it.rig
     if not is_new:
-        it.outgrow_the_first_seconds()
+        need(Operations(rig, it, []).has_risen(), "the feature level did not rise")
     *lost, ahead, behind = rig.ranked()
     with landing(it, lost) as before:
         more_lands(before)
@@ -152,7 +153,6 @@ def lost_replicas_return_as_they_were(it):
     """The lost machines come back with their old settings and disks, and have a majority of the old trunk. Whatever they
     then acknowledge, the new trunk's nodes must keep their own lands, and no token may reach both trunks."""
     rig = it.rig
-    it.outgrow_the_first_seconds()
     *lost, survivor = rig.ranked()
     it.put({"file": "kept\n"})
     need(rig.settle(), "the cluster did not settle")
@@ -184,7 +184,6 @@ def lost_replicas_return_as_they_were(it):
 def reattach_on_a_lost_base(it):
     """Each kind of working copy has two commits and an edit on a base that only the lost replicas held."""
     rig = it.rig
-    it.outgrow_the_first_seconds()
     it.put({method: numbered() for method in METHODS})
     need(rig.settle(), "the cluster did not settle")
     *lost, survivor = rig.ranked()
@@ -276,7 +275,6 @@ def revoke_beside_a_cache_that_reaches_nothing(it):
     """The cache has a mount namespace of its own, in which an empty folder covers the blob store."""
     if not (rig := it.rig).can_cut:
         return
-    it.outgrow_the_first_seconds()
     thief, cache = it.person("thief", role="read"), rig.caches[0]
     with rig.killed(cache):
         cache["command"] = ["unshare", "--mount", *cache["command"]]

@@ -201,7 +201,6 @@ def emptied_machine_returns(it):
 
 def json_land_on_a_lost_base(it):
     rig, thief = it.rig, it.person("thief")
-    it.outgrow_the_first_seconds()
     it.put({"file": "kept\n"})
     need(rig.settle(), "the cluster did not settle")
     *lost, survivor = rig.ranked()
