@@ -221,6 +221,13 @@ fn keeps_lines(old: &[u8], ours: &[u8], merged: &[u8]) -> bool {
     ours.difference(&old).all(|line| line.is_empty() || merged.contains(line))
 }
 
+/// Whether `text` has every line of `wanted`, as often and in the same order.
+fn has_lines_in_order(text: &[u8], wanted: &[u8]) -> bool {
+    let mut lines = text.split(|byte| *byte == b'\n');
+    let wanted = wanted.strip_suffix(b"\n").unwrap_or(wanted);
+    wanted.split(|byte| *byte == b'\n').all(|wanted| lines.any(|line| line == wanted))
+}
+
 /// Whatever two people do at once, a pull keeps every uncommitted file that it does not merge,
 /// ends the same in every kind, and leaves a stack that the trunk accepts.
 #[test]
@@ -284,7 +291,7 @@ fn any_work_can_be_pulled_over_and_landed() {
             let ancestor =
                 sources.next_back().map(|it| base.get(Path::new(it)).map_or(&[][..], |old| &old.1));
             // If the trunk has deleted or renamed what we renamed, all of our file is between markers.
-            let is_conflict = said.lines().any(|line| Path::new(line.trim_start()) == path);
+            let stops = said.lines().filter(|line| Path::new(line.trim_start()) == path).count();
             let is_enclosed = |text: &[u8]| {
                 let first_line =
                     text.split_inclusive(|byte| *byte == b'\n').next().unwrap_or_default();
@@ -293,13 +300,17 @@ fn any_work_can_be_pulled_over_and_landed() {
             };
             let is_kept = |(now, it): (&PathBuf, &(&str, Vec<u8>))| {
                 (it == held
-                    || is_conflict && is_enclosed(&it.1)
+                    || stops > 0 && is_enclosed(&it.1)
+// The markers that one stop has kept get more markers between them at the next.
+|| stops > 1 && has_lines_in_order(&it.1, &held.1)
                     || ancestor.is_some_and(|old| keeps_lines(old, &held.1, &it.1)))
                     && (now == path || now.to_str().unwrap().contains("~local"))
             };
             assert!(
                 is_merged || after.iter().any(is_kept),
-                "round {round}: {path:?} is lost\n{said}"
+                "round {round}: {path:?} is lost: it held {:?}, and holds {:?}\n{said}",
+                String::from_utf8_lossy(&held.1),
+                after.get(path).map(|now| String::from_utf8_lossy(&now.1)),
             );
         }
 
