@@ -51,4 +51,4 @@ A new mount starts in the old layout and is migrated at once, so there is one pa
 - **Renaming a folder would take a shell along** into the upper layer. Folders are made anew, and only files are renamed. A program that has a file open since before the migration can still write to it, so the changelog says to close editors.
 - **A server of 0.1.0 holds no lock.** It does keep its whiteout journal open for writing, and the kernel refuses a lease on such a file, in any namespace. On a file system without leases the migration goes ahead. The old server then shows the signpost, so it can land nothing.
 
-The first version of the kill test expected every folder to keep its mode. A kill while a read-only folder is being emptied leaves it writable for its owner. Keeping the mode would need a record of its own, and no work is lost, so the test now checks folders' modes only without a kill.
+The first version of the kill test expected every folder to keep its mode. A kill while a read-only folder is being emptied leaves it writable for its owner. The test was loosened for a while. Now the marker records each folder's mode and time first, and the test is as strict as at first.

@@ -12,3 +12,5 @@ Separately, a program that was left beneath a mount could edit a file there, whi
 **Tests.** `a_folder_that_another_container_serves_is_not_mounted_or_changed` and `files_that_root_saves_beneath_a_mount_are_reported_and_kept` in `crates/cli/tests/e2e/working_copy/mount.rs`, and `crates/cli/tests/e2e/upgrades/mounts.rs`.
 
 **Cost.** The changed files of an unmounted folder are harder to find. A refused second mount first waits 3 s for the other server to end.
+
+**Attempt to break it.** A migration that was killed left a read-only folder writable, and with a new time. The marker file now records each folder's mode and time before the folder is emptied, and the kill test compares both again.
