@@ -21,4 +21,4 @@ None of the rejected options was built.
 A `statfs` after the `syncfs` is the barrier: one thread takes the kernel's requests in order, so the writes have arrived when it is answered.
 
 The kernel may put off a write-back while three quarters of its background requests are in use. If those are writes, the next round finds the rest, and `a_mount_sees_writes_to_many_files_that_are_still_mapped` tests that with 900 files.
-If they are 768 reads that wait for the network, one command can miss a write to a file that is still mapped. The limit was raised from 256 to 1,024 for that reason. A pull does not depend on this, because it writes back each file that it is about to replace.
+If they are reads that wait for the network, `syncfs` reveals nothing: with 900 of them, `status` said "Nothing to commit". So the limit was raised from 256 to 1,024, and a command exits with code 75 while more than 512 reads are waiting. A pull does not depend on this, because it writes back each file that it is about to replace.

@@ -13,3 +13,5 @@ Tier 2. Cases: `wc-status-in-a-mount-misses-an-open-memory-map`.
 **Attempt to break it.** Read how a page can become changed, and found none that the mount has not first read or written. Ran a node cache without `openat2`, which wrote nothing back. [That is fixed too](wc-mount-misses-a-mapped-write-without-openat2.md).
 
 **Cost.** Each command in a mount takes two system calls for each file that the kernel has cached. A watcher that asks for `IN_OPEN` or `IN_CLOSE_NOWRITE` hears them.
+
+**Second attempt, on [the design with `syncfs`](../113-mapped-writes-in-a-mount.md).** With the cluster paused and 900 read-aheads waiting, `status` missed a mapped write. A command is now refused retryably in that state, which `a_mount_with_many_waiting_reads_does_not_pass_over_a_mapped_write` tests.

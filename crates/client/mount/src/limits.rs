@@ -11,6 +11,8 @@ pub const IO_BYTES: u32 = 128 << 10;
 /// How many of the kernel's read-ahead requests may wait for the network at once.
 /// Beyond three quarters of this, the kernel puts off writing back memory maps.
 pub const BACKGROUND_REQUESTS_MAX: u16 = 1024;
+/// With more reads than this waiting, a command is refused, since it might miss a mapped write.
+pub const WAITING_READS_MAX: usize = BACKGROUND_REQUESTS_MAX as usize / 2;
 /// How often a command asks for more pages of memory maps, while programs keep changing new files.
 pub const WRITE_BACK_ROUNDS_MAX: usize = 100;
 /// How many upper files one mount keeps open. Any other is opened again when it is used.

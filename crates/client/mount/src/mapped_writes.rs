@@ -7,19 +7,21 @@
 //! closing them does the waiting.
 
 use std::collections::HashSet;
-use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
 use rustix::fs::{self, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 
-use crate::limits::WRITE_BACK_ROUNDS_MAX;
+use crate::error::Result;
+use crate::limits::{WAITING_READS_MAX, WRITE_BACK_ROUNDS_MAX};
 use crate::loopback;
 use crate::server::MountServer;
 
 /// Returns once the upper layer has all that had been written when the call began. This blocks.
-pub(crate) fn write_back(server: &MountServer) -> io::Result<()> {
+pub(crate) fn write_back(server: &MountServer) -> Result<()> {
     let root = server.root();
+    refuse_if_congested(server)?;
     loopback::run_now(|| {
         let mut closed = HashSet::new();
         for _ in 0..WRITE_BACK_ROUNDS_MAX {
@@ -31,7 +33,17 @@ pub(crate) fn write_back(server: &MountServer) -> io::Result<()> {
             }
             open_and_close(&root, &paths);
         }
-    })
+    })?;
+    refuse_if_congested(server)
+}
+
+/// While many reads wait for the network, `syncfs` may reveal nothing at all.
+fn refuse_if_congested(server: &MountServer) -> Result<()> {
+    if server.waiting_reads.load(Ordering::Relaxed) <= WAITING_READS_MAX {
+        return Ok(());
+    }
+    let message = "too many reads in the mount are waiting for the cluster; try again in a moment";
+    Err(trunkline_protocol::Error::unavailable(message).into())
 }
 
 /// Returns once the server has received the writes that were started.

@@ -114,7 +114,7 @@ impl Mount {
     }
 
     /// Makes the kernel send all that programs have written through memory maps, and waits for it.
-    pub fn write_back_maps(&self) -> io::Result<()> {
+    pub fn write_back_maps(&self) -> Result<()> {
         block_in_place(|| mapped_writes::write_back(&self.server))
     }
 

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -50,6 +50,8 @@ pub(crate) struct MountServer {
     has_expired: AtomicBool,
     /// Set once the FUSE device is open.
     pub busy_poll: Mutex<Option<BusyPoll>>,
+    /// How many of the kernel's reads are waiting for the network.
+    pub waiting_reads: AtomicUsize,
     /// Held while folders and whiteouts are being synced. Another `fsync` that relies on them waits.
     syncing: Mutex<()>,
     prefetch_permits: Arc<Semaphore>,
@@ -75,6 +77,7 @@ impl MountServer {
             is_token_refused: AtomicBool::new(false),
             has_expired: AtomicBool::new(false),
             busy_poll: Mutex::new(None),
+            waiting_reads: AtomicUsize::new(0),
             syncing: Mutex::new(()),
             prefetch_permits: Arc::new(Semaphore::new(PREFETCHES_MAX)),
             copying: KeyedMutex::default(),
@@ -258,9 +261,11 @@ impl MountServer {
                         source.read(&file, offset, READ_AHEAD_BYTES).await
                     });
                 }
+                server.waiting_reads.fetch_add(1, Ordering::Relaxed);
                 server.runtime.clone().spawn(async move {
                     let bytes = source.read(&file, offset, length).await.map_err(Error::from);
                     server.answer_read(number, length, reply, bytes);
+                    server.waiting_reads.fetch_sub(1, Ordering::Relaxed);
                 });
             }
         });

@@ -148,3 +148,28 @@ print(flush=True); input()",
     );
     assert_eq!(printed(&cluster, &script), "900\n");
 }
+
+/// The kernel may write nothing back for `syncfs` while its requests are taken up by reads.
+#[test]
+fn a_mount_with_many_waiting_reads_does_not_pass_over_a_mapped_write() {
+    if !(needs::fuse() && needs::programs(&["python3"])) {
+        return;
+    }
+    let files = "seq 9 > data; mkdir {1..900}; for n in {1..900}; do echo $n > $n/file; done";
+    let cluster = Kind::Mount.in_new_cluster(files);
+    let nodes = ["replica-1", "cache-1"].map(|name| cluster.node(name).pid.unwrap().to_string());
+    let nodes = nodes.join(" ");
+    let write = while_mapped(
+        "files = [os.open(f'{n}/file', os.O_RDONLY) for n in range(1, 901)]
+m[0]; print(flush=True); input()
+for file in files: os.posix_fadvise(file, 0, 0, os.POSIX_FADV_WILLNEED)
+m[0] = ord('X'); print(flush=True); input()",
+    );
+    let script = format!(
+        "coproc {{ {write}; }}
+        read <&${{COPROC[0]}}; kill -STOP {nodes}; echo >&${{COPROC[1]}}; read <&${{COPROC[0]}}
+        code diff --name-only; kill -CONT {nodes}
+        until trunkline diff --name-only 2> /dev/null; do :; done; echo >&${{COPROC[1]}}; wait"
+    );
+    assert_eq!(printed(&cluster, &script), "75\ndata\n");
+}
