@@ -24,6 +24,6 @@ A submodule link is the exception, and follows by itself. Its folder is empty, s
 ## What is not noticed
 
 - A file that leaves an ordinary name for an ignored one, such as `main.c` to `main.c~`. Editors make such backups all the time, and `status` shows the deletion.
-- A move that changes both the folder and the name, or that goes inside an ignored folder of another name.
+- A move that changes the folder, the name and the content, or that goes inside an ignored folder of another name.
 - An ignored file that leaves its rule if no tracked file has recognizably moved with it. It then is an ordinary new file, which `land -m` lists.
 - A link that is renamed, or whose folder holds files.

@@ -9,3 +9,5 @@ Tier 1.
 **Fix.** `moves.rs` looks for such moves after the scan. A commit is refused until the user has decided, and a link follows its empty folder. [Entry 107](../107-moves-across-ignore-rules.md) has the options.
 
 **Test.** `crates/client/working-copy/tests/working_copy/moves.rs` and `crates/cli/tests/e2e/working_copy/moved_folders.rs`.
+
+**Attempt to break it.** `mv old/expected.log app/wanted.log` still landed as a deletion. An unchanged file is now recognized under any ignored name that the scan has listed. A move into an ignored folder, such as `mv a.c build/`, stays a deletion, as it is in Git: it cannot be told from deleting a file of which a build has made a copy.

@@ -36,7 +36,7 @@ impl MoveSearch<'_> {
         }
         let mut hidden = self.moved_under_the_same_name(&deleted);
         hidden.extend(self.folders_renamed_in_place(&deleted, &gone_folders));
-        hidden.extend(self.files_renamed_in_place(&deleted)?);
+        hidden.extend(self.files_renamed_under_a_rule(&deleted)?);
         if hidden.is_empty() && gone_folders.is_empty() {
             return Ok(Vec::new());
         }
@@ -88,25 +88,25 @@ impl MoveSearch<'_> {
         moves
     }
 
-    /// The deleted files that were tracked despite a rule, and resemble an ignored file beside them.
-    /// Other files are left out, because editors keep ignored backups beside them.
-    fn files_renamed_in_place(&mut self, deleted: &[&FileEdit]) -> Result<Vec<Rename>> {
-        let by_folder = group_by(self.ignored, RepoPath::parent);
+    /// The deleted files that were tracked despite a rule, and resemble an ignored file beside them, or
+    /// equal one anywhere. Other files are left out, because editors and builds make ignored copies.
+    fn files_renamed_under_a_rule(&mut self, deleted: &[&FileEdit]) -> Result<Vec<Rename>> {
         let (mut edits, mut sizes, mut folders) = (Vec::new(), HashSet::new(), HashSet::new());
-        for edit in deleted.iter().filter(|edit| by_folder.contains_key(&edit.path.parent())) {
+        for edit in deleted.iter().filter(|_| !self.ignored.is_empty()) {
             if self.ignores.is_ignored(&edit.path, false)? {
                 edits.push((*edit).clone());
-                sizes.extend(edit.old.map(|file| file.size));
+                sizes.extend(edit.old.map(|file| file.size).filter(|size| *size > 0));
                 folders.insert(edit.path.parent());
             }
         }
-        for path in folders.iter().flat_map(|folder| &by_folder[folder]) {
+        for path in self.ignored.iter().filter(|_| !folders.is_empty()) {
             // A large file is recognized only if it is unchanged.
             if let Some(DiskEntry::File(stat)) = self.disk.stat(path)?
-                && (stat.size <= BLOB_BYTES_MAX as u64 || sizes.contains(&stat.size))
+                && (sizes.contains(&stat.size)
+                    || stat.size <= BLOB_BYTES_MAX as u64 && folders.contains(&path.parent()))
                 && let Ok(file) = self.disk.identify(path, stat.mode)
             {
-                edits.push(FileEdit { path: (*path).clone(), old: None, new: Some(file) });
+                edits.push(FileEdit { path: path.clone(), old: None, new: Some(file) });
             }
         }
         Ok((self.find_renames)(&edits))

@@ -90,3 +90,10 @@ fn an_ignored_file_does_not_land_because_its_folder_has_left_its_rule() {
     let landed = sandbox.trunk.texts_at(Seq(2));
     assert!(landed.contains_key("service/new.c") && !landed.contains_key("service/.env"));
 }
+
+#[test]
+fn an_unchanged_file_is_noticed_under_any_ignored_name() {
+    let sandbox = with_ignored_files();
+    rename(&sandbox, "old/expected.log", "app/wanted.log");
+    assert_eq!(refused_moves(&sandbox), ["old/expected.log app/wanted.log"]);
+}
