@@ -1,6 +1,6 @@
 # After a restore from an older backup, `pull --reattach` replayed no commits (open)
 
-Tier 3. Cases: `wc-reattach-to-an-older-backup-replays-no-commits`.
+Tier 3. Case: `wc-reattach-of-an-unmounted-overlay-replays-no-commits`.
 
 **How it showed.** A cluster was restored from a backup that was older than a working copy's base. `pull --reattach` refused, and copied the files of each commit to `.trunkline/displaced/`.
 
@@ -21,6 +21,12 @@ A sound fix needs working copies that record the ids of their earlier bases, and
 
 **Cost.** None.
 
-**Fixed for checkouts in 0.2.0, and still open for mounts.** A checkout lists its base's files, so it compares that list with the new head, and the rest is an ordinary pull. If the ancestor's content is lost, the file counts as added on both sides. The files that the pull replaces are copied to `displaced`, because they may be the last copies of lost lands. The pull cannot be aborted, since there is no base to go back to. The tests are in `working_copy::lost_lands` and `working_copy::restored`.
+**Fixed for checkouts in 0.2.0.** A checkout lists its base's files, so it compares that list with the new head, and the rest is an ordinary pull. If the ancestor's content is lost, the file counts as added on both sides. The files that the pull replaces are copied to `displaced`, because they may be the last copies of lost lands. The pull cannot be aborted, since there is no base to go back to. The tests are in `working_copy::lost_lands` and `working_copy::restored`.
 
-A mount lists nothing. Its private folder holds whole files, some of which a pull has only pinned there, and nothing says from which version each was edited. Laying them over the new head would silently undo the lands in between, and calling each one a conflict needs a mount to be served, which needs a base. An unmounted overlay checkout cannot be mounted without its base either. Both still get the files of their commits copied out, so nothing is lost. The case is now `wc-reattach-of-a-mount-replays-no-commits`.
+A mount lists nothing. Its private folder holds whole files, some of which a pull has only pinned there, and nothing says from which version each was edited. Laying them over the new head would silently undo the lands in between, and calling each one a conflict needs a mount to be served, which needs a base. An unmounted overlay checkout cannot be mounted without its base either. Both still get the files of their commits copied out, so nothing is lost.
+
+**Then fixed for mounts.** The base that a mount is served on need not be the one that its work was written on. `pull --reattach` gives the stopped mount the head as its base, and records the lost base's id in the same write. Whichever command opens the mount next first replays the work without ancestors, so a kill in between lands nothing unseen. The price is a conflict for every file that differs from the trunk's, and a file that the new trunk has deleted comes back as an added one. Starting from the empty base 0 was rejected: it drops every deletion, and has no ignore rules. The test is `a_mount_of_a_lost_land_replays_its_work_and_overwrites_nothing_unseen`.
+
+**Attempt to break it.** Six mounts and a checkout were reattached after a restore. They had committed and uncommitted renames, deleted folders, a file added and deleted again, and files and folders in each other's way. No land of a colleague was overwritten. But a commit that only moved a file of a lost land could never land, since it held no copy of the content. A checkout now stores that content from its working file, which `working_copy::restored` tests. A mount has no bytes for such a file.
+
+**Still open for an unmounted overlay checkout.** Its lower layer must be built from the lost base before it can be mounted, and its later pulls lie in the upper layer. Mounting it on the head would change the files under a base list that says otherwise. No code was tried for that.

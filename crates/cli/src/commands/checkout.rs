@@ -73,9 +73,11 @@ pub fn run(context: &Context, args: Args) -> Result {
     }
     let (folder, mut daemon) = (std::path::absolute(&dir)?, daemon::client(context.settings()?)?);
     let spinner = trunkline_daemon::without_signals(|| context.ui.progress("Checking out", None));
+    let selection = Selection::from(paths);
     let CheckedOut { revision, files, fetched_bytes, method, absent } =
-        daemon.check_out(&folder, at.at.unwrap_or_default(), &Selection::from(paths), method)?;
+        daemon.check_out(&folder, at.at.unwrap_or_default(), &selection, method)?;
     drop(spinner);
+    crate::working_copy::warn_of_unobeyed_attributes(context, &folder, &selection);
 
     for path in absent.iter().take(WARNINGS_MAX) {
         let path = path.to_string();

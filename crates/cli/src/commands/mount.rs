@@ -2,14 +2,14 @@ use std::path::PathBuf;
 
 use rustix::io::Errno;
 use serde_json::json;
-use trunkline_model::Revision;
+use trunkline_model::{Revision, Selection};
 use trunkline_working_copy::Error;
 
 use crate::context::Context;
 use crate::error::Result;
 use crate::flags::AtRevision;
 use crate::render::with_revision;
-use crate::working_copy::NodeHost;
+use crate::working_copy::{NodeHost, warn_of_unobeyed_attributes};
 
 /// Mount the whole repository, and fetch each file on first use
 ///
@@ -33,6 +33,10 @@ pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     let (seq, fetched_bytes) = host.mount(&std::path::absolute(&dir)?, at.at)?;
     host.warn_of_stray_files();
     is_new.then(|| crate::daemon::apply_umask(&dir)).transpose().map_err(lost_if_io_failed)?;
+    // A mount that is only brought back must not wait for the cluster.
+    if is_new {
+        warn_of_unobeyed_attributes(context, &dir, &Selection::everything());
+    }
     if is_here {
         context.ui.note("A shell that is in it must `cd \"$PWD\"` to see the files.");
     }

@@ -50,6 +50,18 @@ pub fn mark_conflicts_reported(paths: &[RepoPath]) {
     }
 }
 
+/// Tells whoever has just made the working copy at `root` that Git would have converted some files.
+pub fn warn_of_unobeyed_attributes(context: &Context, root: &Path, selection: &Selection) {
+    let attributes = Vec::from_iter(trunkline_working_copy::unobeyed_attributes(root, selection));
+    if !attributes.is_empty() {
+        context.ui.note(format_args!(
+            "warning: Trunkline converts nothing, so files with these attributes are as Git stores \
+             them, and not as Git checks them out: {}",
+            harmless(&attributes[..attributes.len().min(NOTED_PATHS_MAX)].join(", "))
+        ));
+    }
+}
+
 /// An absolute path as it would be typed in the current folder.
 pub fn folder_text(folder: &Path) -> String {
     paths::from_here(folder, current_folder().unwrap_or(Path::new(""))).display().to_string()

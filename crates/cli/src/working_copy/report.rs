@@ -144,6 +144,9 @@ fn unconverted(
         NeededConversion::Filter(_) => {
             "commit a filtered file in a Git clone that has the filter, and push it; `trunkline git-url` gives the URL"
         }
+        NeededConversion::LeaveFilter(_) => {
+            "give the new name the same filter in `.gitattributes`, or move the file in a Git clone that has the filter"
+        }
         NeededConversion::Encoding(_) => "convert the encoding with `iconv -f ENCODING -t UTF-8`",
         NeededConversion::Ident => r"shorten the ids with `sed -i 's/\$Id:[^$]*\$/$Id$/g' FILE`",
         NeededConversion::LineEnds => r"convert the line ends with `sed -i 's/\r$//' FILE`",

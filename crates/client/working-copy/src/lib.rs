@@ -70,5 +70,5 @@ pub use working_copy::{
     ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
     PowerCutRecovery, PullOutcome, RevertOutcome, SaveOptions, SaveOutcome, WorkingCopy,
     WorkingCopyStatus, find_root, has_unlanded_work, mark_as_overlay, mark_conflicts_reported,
-    mark_unsynced, mark_untrusted, reattach,
+    mark_unsynced, mark_untrusted, reattach, unobeyed_attributes,
 };

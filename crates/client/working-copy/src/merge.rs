@@ -131,7 +131,7 @@ impl Merger<'_> {
         Ok(texts.iter().all(|text| is_text(text)).then_some(texts))
     }
 
-    fn store(self, text: &[u8], mode: Mode) -> Result<FileEntry> {
+    pub(crate) fn store(self, text: &[u8], mode: Mode) -> Result<FileEntry> {
         self.contents.prepare(self.disk)?;
         let stored = self.contents.store(self.disk, text, mode, SyncMethod::EachFile);
         let file = stored.at(self.disk.state_folder())?;

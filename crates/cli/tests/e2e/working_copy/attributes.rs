@@ -44,3 +44,12 @@ fn the_attributes_above_a_checkouts_paths_apply() {
     elsewhere(&cluster, "sed -i s/9/theirs/ app/lock");
     assert_eq!(printed(&cluster, "code pull"), "3\n");
 }
+
+#[test]
+fn a_new_working_copy_names_the_attributes_that_it_does_not_obey() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster(RULES);
+        let said = cluster.shell(&format!("{} second 2>&1", kind.command())).ok();
+        assert!(said.contains("not as Git checks them out: eol=crlf, filter=cipher\n"), "{said}");
+    }
+}

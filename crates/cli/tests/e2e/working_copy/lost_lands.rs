@@ -95,3 +95,28 @@ fn a_lost_version_of_a_draft_is_not_taken_for_the_one_that_lands() {
     cluster.shell("cd work; trunkline submit d1; trunkline pull; trunkline land").ok();
     assert_eq!(cluster.run("cat a").ok(), "newer\n");
 }
+
+#[test]
+fn a_mount_of_a_lost_land_replays_its_work_and_overwrites_nothing_unseen() {
+    if !Kind::all().contains(&Kind::Mount) {
+        return;
+    }
+    let mut cluster = before_a_loss();
+    elsewhere(&cluster, "echo lost > new");
+    Kind::Mount.make(&cluster, "work");
+    let work = "cd work; echo mine > added; trunkline commit -m Add
+        sed -i s/5/mine/ a; mv b moved; trunkline commit -m Change; rm c; trunkline daemon stop";
+    cluster.shell(work).ok();
+    cluster.lose_all_but_the_survivor();
+    elsewhere(&cluster, "sed -i s/1/theirs/ a c; echo theirs > other");
+
+    assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3);
+    assert_eq!(cluster.run_in("work", "pull --abort").code(), 1);
+    assert_eq!(cluster.run_in("work", "land").code(), 3);
+    cluster.shell("cd work; grep theirs$ a; grep mine$ a; echo both > a").ok();
+    assert_eq!(cluster.run_in("work", "pull --continue").code(), 3);
+    cluster.shell("cd work; grep theirs$ c; rm c; trunkline land -m Delete").ok();
+    assert_eq!(cluster.run_in("work", "status --json").json()["base"], 5);
+    let landed = cluster.shell("trunkline checkout all >&2; cd all; ls; cat a").ok();
+    assert_eq!(landed, "a\nadded\nmoved\nother\nboth\n");
+}

@@ -16,9 +16,9 @@ fn local_commits_land_on_the_restored_trunk() {
             .ok();
     }
     cluster.run("backup safe").ok();
-    elsewhere(&cluster, "echo 2 > start");
+    elsewhere(&cluster, "echo 2 > start; echo lost > new");
     cluster
-        .shell("trunkline checkout ahead; cd ahead; echo 3 > start; trunkline commit -m Ahead")
+        .shell("trunkline checkout ahead --method plain; cd ahead; echo 3 > start; mv new moved; trunkline commit -m Ahead")
         .ok();
     let cluster = destroy_and_restore(cluster, "safe");
 
@@ -41,8 +41,10 @@ fn local_commits_land_on_the_restored_trunk() {
         assert_eq!(cluster.run(&format!("cat {name}")).ok(), "ours\n");
     }
     // Its base is newer than the backup, so even the ancestor of its edit is lost.
+    cluster.shell("trunkline daemon stop; rm -r ${TRUNKLINE_CACHE_DIR:?}").ok();
     assert_eq!(cluster.run_in("ahead", "pull --reattach").code(), 3);
     assert_eq!(cluster.shell("cat ahead/.trunkline/displaced/2/*/start").ok(), "3\n");
     cluster.shell("cd ahead; echo resolved > start; trunkline land").ok();
     assert_eq!(cluster.run("cat start").ok(), "resolved\n");
+    assert_eq!(cluster.run("cat moved").ok(), "lost\n");
 }

@@ -82,6 +82,9 @@ pub(crate) struct State {
     /// Set while a land is unanswered, so that a refusal of its next copy also holds for the first.
     #[n(20)]
     pub(crate) land_retry_id: Option<trunkline_model::RetryId>,
+    /// Set while a mount shows a new trunk's head, and its work has yet to be replayed from this land.
+    #[n(21)]
+    pub(crate) lost_base_id: Option<ChangesetId>,
 }
 
 /// What a land asks of the trunk, beside its commits.
@@ -383,6 +386,7 @@ impl State {
             drafts: None,
             land_conditions: None,
             land_retry_id: None,
+            lost_base_id: None,
             formerly_ignored: None,
         }
     }

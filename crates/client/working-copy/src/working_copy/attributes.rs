@@ -7,14 +7,18 @@
 //! again before it is sent, because a pull may have brought other attributes.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::Path;
 
-use trunkline_git_format::attributes::{Attributes, MergeDriver, attributes_path};
+use trunkline_git_format::attributes::{
+    ATTRIBUTES_FILE, Attributes, Conversions, MergeDriver, attributes_path, checkout_conversions,
+};
 use trunkline_model::{
-    ContentId, FileChange, FileEntry, Mode, RepoPath, identify_content, net_changes,
+    BLOB_BYTES_MAX, ContentId, FileChange, FileEntry, Mode, RepoPath, Selection, identify_content,
+    net_changes,
 };
 
 use super::WorkingCopy;
-use crate::disk::{folders_above, write_durably};
+use crate::disk::{Disk, DiskEntry, folders_above, write_durably};
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, can_be_text};
 use crate::ignores::OuterFiles;
@@ -31,15 +35,39 @@ enum OuterAttributes {
     OnlyCached,
 }
 
+/// The conversions at a path before a commit, and after it.
+#[derive(Default)]
+struct ChangedConversions {
+    old: Conversions,
+    new: Conversions,
+}
+
+fn is_attributes_path(path: &RepoPath) -> bool {
+    path.elements().next_back() == Some(ATTRIBUTES_FILE.as_bytes())
+}
+
+/// The attributes that would make Git check files out in another form than the stored one, as far as
+/// the `.gitattributes` at the top of each selected folder tells. A search of all files would slow
+/// down every checkout.
+pub fn unobeyed_attributes(root: &Path, selection: &Selection) -> BTreeSet<String> {
+    let Ok(disk) = Disk::open(root) else { return BTreeSet::new() };
+    let read = |path: RepoPath| match disk.stat(&path) {
+        Ok(Some(DiskEntry::File(stat))) if stat.size <= BLOB_BYTES_MAX as u64 => {
+            disk.read(&path, stat.mode).ok()
+        }
+        _ => None,
+    };
+    let texts = selection.paths().iter().filter_map(attributes_path).filter_map(read);
+    texts.flat_map(|text| checkout_conversions(&text)).collect()
+}
+
 impl WorkingCopy<'_> {
     /// Fails if Git would convert one of these edits, whose contents are stored.
     pub(super) fn refuse_unconverted_edits(&self, edits: &[FileEdit]) -> Result<()> {
-        let changes = self.state.stack_changes().into_iter();
-        let changes = Vec::from_iter(changes.chain(edits.iter().map(FileEdit::outcome)));
-        let paths = edits.iter().map(|edit| &edit.path);
+        let own = Vec::from_iter(edits.iter().map(FileEdit::outcome));
         let checked = self
-            .attributes(paths, &changes, OuterAttributes::OnlyCached)
-            .and_then(|mut attributes| self.refuse_unconverted(&mut attributes, edits, None));
+            .conversions(&self.state.stack_changes(), &own, OuterAttributes::OnlyCached)
+            .and_then(|conversions| self.refuse_unconverted(&conversions, edits, None));
         match checked {
             Err(Error::Trunk(cause)) if cause.is_retryable() => Ok(()),
             other => other,
@@ -50,13 +78,12 @@ impl WorkingCopy<'_> {
     pub(super) fn refuse_unconverted_commits(&self) -> Result<()> {
         let stack = &self.state.stack;
         for (index, commit) in stack.iter().enumerate() {
-            let changes =
-                net_changes(stack[..=index].iter().flat_map(|below| below.changes.iter()));
-            let paths = || commit.changes.iter().map(|change| &change.path);
-            let mut attributes = self.attributes(paths(), &changes, OuterAttributes::Fetched)?;
-            if paths().any(|path| !attributes.of(path).conversions.is_empty()) {
+            let below = net_changes(stack[..index].iter().flat_map(|below| below.changes.iter()));
+            let own = net_changes(commit.changes.iter());
+            let conversions = self.conversions(&below, &own, OuterAttributes::Fetched)?;
+            if !conversions.is_empty() {
                 let subject = commit.message.lines().next().unwrap_or_default();
-                self.refuse_unconverted(&mut attributes, &self.edits_of(index)?, Some(subject))?;
+                self.refuse_unconverted(&conversions, &self.edits_of(index)?, Some(subject))?;
             }
         }
         Ok(())
@@ -101,32 +128,65 @@ impl WorkingCopy<'_> {
         read_cache(&self.contents.folder().join(TAKEN_FILE)).unwrap_or_default()
     }
 
+    /// The conversions at the paths of the changes `own`, which follow the changes `below`. Paths that
+    /// have none are left out.
+    fn conversions(
+        &self,
+        below: &[FileChange],
+        own: &[FileChange],
+        outer: OuterAttributes,
+    ) -> Result<HashMap<RepoPath, ChangedConversions>> {
+        let paths = || own.iter().map(|change| &change.path);
+        let mut after = self.attributes(paths(), below.iter().chain(own), outer)?;
+        let changes_rules = paths().any(is_attributes_path);
+        let mut before =
+            changes_rules.then(|| self.attributes(paths(), below, outer)).transpose()?;
+        let mut found = HashMap::new();
+        for path in paths() {
+            let new = after.of(path).conversions;
+            let old = before.as_mut().map_or(new.clone(), |before| before.of(path).conversions);
+            if !old.is_empty() || !new.is_empty() {
+                found.insert(path.clone(), ChangedConversions { old, new });
+            }
+        }
+        Ok(found)
+    }
+
     fn refuse_unconverted(
         &self,
-        attributes: &mut Attributes,
+        conversions_at: &HashMap<RepoPath, ChangedConversions>,
         edits: &[FileEdit],
         commit: Option<&str>,
     ) -> Result<()> {
-        let edits = edits.iter().map(|edit| (edit, attributes.of(&edit.path).conversions));
-        let edits = Vec::from_iter(edits.filter(|(_, conversions)| !conversions.is_empty()));
+        if conversions_at.is_empty() {
+            return Ok(());
+        }
         // A file that has only moved, or changed its mode, is already in the form that its old
         // attributes ask for.
-        let mut stored_under: HashMap<_, Vec<_>> = HashMap::new();
-        for (edit, conversions) in &edits {
+        let (none, mut stored_under) = (ChangedConversions::default(), HashMap::<_, Vec<_>>::new());
+        let at = |edit: &FileEdit| conversions_at.get(&edit.path).unwrap_or(&none);
+        for edit in edits {
             if let Some(old) = edit.old {
-                stored_under.entry(old.content).or_default().push(conversions);
+                stored_under.entry(old.content).or_default().push(&at(edit).old);
             }
         }
         let from_cluster = self.taken_from_cluster();
-        let needs = parallel::map(&edits, 16, |(edit, conversions)| {
+        let needs = parallel::map(edits, 16, |edit| {
             let is_unchecked = |file: &FileEntry| {
                 matches!(file.mode, Mode::File | Mode::Exec)
                     && !from_cluster.contains(&file.content)
-                    && !stored_under
-                        .get(&file.content)
-                        .is_some_and(|old| old.contains(&conversions))
             };
             let Some(file) = edit.new.filter(is_unchecked) else { return Ok(None) };
+            let conversions = &at(edit).new;
+            let earlier = stored_under.get(&file.content).map_or(&[][..], Vec::as_slice);
+            if earlier.contains(&conversions) {
+                return Ok(None);
+            }
+            if let Some(needed) =
+                earlier.iter().find_map(|old| old.needed_to_leave(conversions, &file))
+            {
+                return Ok(Some((edit.path.clone(), needed)));
+            }
             let old = edit.old.filter(|old| old.mode != Mode::Gitlink);
             let needed = conversions.needed_by(&file, old, |file, sink| {
                 self.contents.copy(file, &mut |piece| {

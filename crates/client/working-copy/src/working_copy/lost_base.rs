@@ -1,29 +1,91 @@
-//! Moves a checkout to a trunk that lacks its base, as after a loss of data or an older backup.
+//! Moves a working copy to a trunk that lacks its base, as after a loss of data or an older backup.
 //!
 //! The trunk cannot say how its head differs from a land that it does not have. But a checkout lists
 //! its base's files, so it can work that out, and the rest is an ordinary pull.
+//!
+//! A mount lists nothing, and cannot even be served without a base. So it first moves to the head,
+//! which gives it the right version of every file without local work. Its work is then replayed
+//! without ancestors, so each file that differs from the trunk's is a conflict.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{FileChange, Mode, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::Freshness;
 
 use super::{PullOutcome, WorkingCopy};
+use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
-use crate::state::{LandStatus, Origin};
+use crate::host::WorkingCopyHost;
+use crate::state::{LandStatus, Origin, State};
 
 /// The name of the folder of displaced files that holds the lost base's versions.
 const LOST_BASE: &str = "lost-base";
 
+impl State {
+    /// Finishing or aborting a pull needs the old base, and a draft's files exist only on that base.
+    pub(super) fn can_leave_lost_base(&self) -> bool {
+        self.before_pull.is_none() && self.plan.is_none() && self.origin.draft.is_none()
+    }
+
+    /// A land on top of the lost base is lost too, so its commits have yet to land.
+    fn forget_what_was_lost(&mut self, host: &dyn WorkingCopyHost, head: Seq) -> Result<()> {
+        (self.land_status, self.land_conditions) = (LandStatus::Idle, None);
+        for (id, record) in self.drafts.iter_mut().flatten() {
+            record.forget_lost_versions(host.draft(id)?.as_ref(), head);
+        }
+        Ok(())
+    }
+}
+
+/// Gives a stopped mount the head of `trunk` as its base. Its files and commits stay as they are.
+pub(super) fn move_mount_to_head(
+    state: &mut State,
+    disk: &Disk,
+    trunk: TrunkId,
+    host: &dyn WorkingCopyHost,
+) -> Result<()> {
+    let base = host.head(Seq::ZERO, Freshness::Confirmed)?;
+    let base_id = host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id;
+    state.forget_what_was_lost(host, base)?;
+    state.lost_base_id = Some(state.origin.base_id);
+    state.origin = Origin { trunk, base, base_id, ..state.origin.clone() };
+    state.save(&disk.state_folder())
+}
+
 impl WorkingCopy<'_> {
+    /// Finishes what [`move_mount_to_head`] has begun, if it has. Until then the local work would
+    /// overwrite the trunk's files unseen, so this comes before anything else.
+    pub(super) fn replay_mount_from_lost_base(&mut self) -> Result<()> {
+        let Some(base_id) = self.state.lost_base_id.take() else { return Ok(()) };
+        let edits = self.edits(&Selection::everything())?;
+        let committed = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
+        let work = committed.map(|change| (&change.path, change.file));
+        let mut first_versions = BTreeMap::new();
+        for (path, file) in work.chain(edits.iter().map(|edit| (&edit.path, edit.new))) {
+            first_versions.entry(path.clone()).or_insert(file);
+        }
+        let head = self.base(&first_versions.keys().cloned().collect())?;
+        let head = head.under(&RepoPath::root());
+        // A deletion needs an ancestor to count as a change, and an empty one merges with nothing.
+        let empty = self.merger().store(b"", Mode::File)?;
+        let deleted = head.iter().filter(|(path, _)| first_versions.get(path) == Some(&None));
+        let ancestors =
+            FileList::from_sorted(deleted.map(|(path, _)| (path.clone(), empty)).collect());
+        let changes = head.iter().filter(|(path, file)| ancestors.get(path) != Some(*file));
+        let changes =
+            changes.map(|(path, file)| FileChange { path: path.clone(), file: Some(*file) });
+        let (from, changes) = (Origin { base_id, ..self.state.origin.clone() }, changes.collect());
+        self.change_base_from(from, Some(ancestors), changes, None)
+    }
+
     /// Makes this checkout one of `trunk`, and replays its work on the head. This pull cannot be aborted.
     ///
     /// The base's versions may be the last copies of lost lands. So each one that the pull replaces
     /// is first copied to the `displaced` folder.
     pub fn pull_from_lost_base(&mut self, trunk: TrunkId) -> Result<PullOutcome> {
         let lost_seq = self.state.origin.base;
-        let is_movable = self.state.before_pull.is_none() && self.state.origin.draft.is_none();
+        let is_movable = self.state.can_leave_lost_base();
         let Some(old_base) = self.listed_base()?.filter(|_| is_movable) else {
             return Err(Error::BaseNotOnTrunk(lost_seq, self.displaced()));
         };
@@ -40,12 +102,9 @@ impl WorkingCopy<'_> {
         let worked_on = BTreeSet::from_iter(committed.chain(edited));
         self.keep_lost_versions(paths.difference(&worked_on), &old_base)?;
         self.forget_lost_ancestors(paths.intersection(&worked_on), &old_base)?;
+        self.store_moved_files()?;
 
-        // A land on top of the lost base is lost too, so its commits have yet to land.
-        (self.state.land_status, self.state.land_conditions) = (LandStatus::Idle, None);
-        for (id, record) in self.state.drafts.iter_mut().flatten() {
-            record.forget_lost_versions(self.host.draft(id)?.as_ref(), seq);
-        }
+        self.state.forget_what_was_lost(self.host, seq)?;
         // The number says that no land lies between the two bases, so no history is asked for. The id
         // stays the lost one, so that no abort can put the old commits on this base without a merge.
         let from = Origin { trunk, base: seq, ..self.state.origin.clone() };
@@ -56,6 +115,14 @@ impl WorkingCopy<'_> {
         self.forget_files_that_stayed_unignored()?;
         let unresolved = self.conflicts_just_met()?;
         Ok(PullOutcome { seq, file_count, unresolved, ..PullOutcome::default() })
+    }
+
+    /// A commit holds no copy of a file that it has only moved, and the trunk may have lost that file.
+    fn store_moved_files(&self) -> Result<()> {
+        let mut changes = self.state.stack_changes();
+        changes.retain(|change| change.file.is_some_and(|file| !self.contents.is_local(&file)));
+        let as_new = |FileChange { path, file }| FileEdit { path, old: None, new: file };
+        self.store_contents(changes.into_iter().map(as_new).collect()).map(drop)
     }
 
     fn keep_lost_versions<'p>(

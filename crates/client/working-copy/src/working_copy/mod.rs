@@ -40,6 +40,7 @@ use crate::staging::Staging;
 use crate::state::{LandStatus, Layout, Origin, Plan, State, hide_from_git};
 use crate::{checked_files, renames};
 
+pub use self::attributes::unobeyed_attributes;
 pub use self::commit::RevertOutcome;
 pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
@@ -114,8 +115,9 @@ pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
 /// restore from a backup. A land's id covers all history before it. So if `trunk` has the base under
 /// the same id, the working copy is as valid there as it was on its own trunk.
 ///
-/// Otherwise nothing changes, except that the files of each local commit are copied out for the user.
-/// A checkout can then use [`WorkingCopy::pull_from_lost_base`].
+/// Otherwise the files of each local commit are copied out for the user. A mount then moves to the
+/// head, and replays its work when it is next opened. A checkout stays as it is, and can use
+/// [`WorkingCopy::pull_from_lost_base`].
 pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Result<()> {
     let (_lock, disk, mut state) = lock_and_load(root)?;
     let base = state.origin.base;
@@ -131,6 +133,9 @@ pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Resu
                 };
                 contents.copy_displaced(&disk, base, &short_id(commit), &change.path, file)?;
             }
+        }
+        if state.origin.layout == Layout::Mount && state.can_leave_lost_base() {
+            return lost_base::move_mount_to_head(&mut state, &disk, trunk, host);
         }
         let copies = Some(displaced_folder(&disk, base)).filter(|folder| folder.exists());
         return Err(Error::BaseNotOnTrunk(base, copies.as_deref().map(display_path)));
@@ -199,6 +204,7 @@ impl<'a> WorkingCopy<'a> {
         if let Err(error) = working_copy.resume_plan() {
             return working_copy.leave_plan_unfinished(error);
         }
+        working_copy.replay_mount_from_lost_base()?;
         working_copy.recovered = working_copy.recover_from_power_cut()?;
         if may_be_upper_folder {
             working_copy.maybe_not_copied = working_copy.question_missing_files()?;

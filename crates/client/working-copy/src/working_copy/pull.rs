@@ -220,11 +220,22 @@ impl WorkingCopy<'_> {
     pub(super) fn change_base(
         &mut self,
         from: Origin,
+        changes: Vec<FileChange>,
+        landed: Option<LandedCommits>,
+    ) -> Result<()> {
+        self.change_base_from(from, None, changes, landed)
+    }
+
+    /// Like [`Self::change_base`]. `old_files`, if given, stands for the old base.
+    pub(super) fn change_base_from(
+        &mut self,
+        from: Origin,
+        old_files: Option<FileList>,
         mut changes: Vec<FileChange>,
         landed: Option<LandedCommits>,
     ) -> Result<()> {
         assert!(self.state.before_pull.is_none(), "an unfinished pull is continued first");
-        let (replay, local) = self.replay_onto(from.base, &changes, landed)?;
+        let (replay, local) = self.replay_onto(from.base, old_files, &changes, landed)?;
         let formerly_ignored = self.state.formerly_ignored.clone();
         let changing = replay.rebase.paths().chain(changes.iter().map(|change| &change.path));
         self.note_files_at_risk_of_losing_their_rule(&from, changing)?;
@@ -265,6 +276,7 @@ impl WorkingCopy<'_> {
     fn replay_onto(
         &self,
         old_base: Seq,
+        old_files: Option<FileList>,
         changes: &[FileChange],
         mut landed: Option<LandedCommits>,
     ) -> Result<(Replay, LocalFindings)> {
@@ -275,7 +287,7 @@ impl WorkingCopy<'_> {
         committed_paths.extend(landed.iter().flat_map(|it| &it.changes).map(|it| it.path.clone()));
         let near = self.near_local_work(changes, committed_paths.iter().cloned().collect())?;
         let paths = near.iter().map(|it| &it.path).chain(&committed_paths).cloned().collect();
-        let mut old_files = self.base_at(&paths)?;
+        let mut old_files = old_files.map_or_else(|| self.base_at(&paths), Ok)?;
         let (mut incoming, mut waiting) = (old_files.edits_by(near), self.state.stack.clone());
         if let LandStatus::Acknowledged(_) = self.state.land_status {
             incoming = past_landed_changes(incoming, &committed, &old_files);

@@ -151,3 +151,23 @@ fn a_pull_merges_as_the_new_attributes_say() {
         assert_eq!(&sandbox.texts()["list"], merged.as_ref().unwrap_or(&ours), "{attribute}");
     }
 }
+
+#[test]
+fn a_filtered_file_moves_only_with_its_filter() {
+    for (name, stored) in [("cipher", "svefg"), ("lfs", LFS_POINTER)] {
+        let rule = format!("old/* filter={name}");
+        let sandbox = Sandbox::new(&[(".gitattributes", &rule), ("old/key", stored)]);
+        fs::rename(sandbox.path("old"), sandbox.path("new")).unwrap();
+        assert_eq!(refusal(&sandbox), Some(NeededConversion::LeaveFilter(name.to_owned())));
+        sandbox.replace(".gitattributes", "old", "new");
+        assert_eq!(refusal(&sandbox), None);
+    }
+}
+
+#[test]
+fn a_folder_moves_with_its_own_attributes() {
+    let rules = ("old/.gitattributes", "* text=auto\nkey filter=cipher");
+    let sandbox = Sandbox::new(&[rules, ("old/dos", "a\r\n"), ("old/key", "svefg")]);
+    fs::rename(sandbox.path("old"), sandbox.path("new")).unwrap();
+    assert_eq!(refusal(&sandbox), None);
+}

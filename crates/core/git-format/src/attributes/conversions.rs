@@ -17,6 +17,8 @@ const LFS_POINTER_BYTES_MAX: u64 = 1023;
 pub enum NeededConversion {
     /// Run the filter with this name.
     Filter(String),
+    /// Undo the filter with this name, because the file has moved out of its reach.
+    LeaveFilter(String),
     /// Convert from this encoding to UTF-8.
     Encoding(String),
     /// Shorten each `$Id: ...$` to `$Id$`.
@@ -30,6 +32,9 @@ impl fmt::Display for NeededConversion {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Filter(name) => write!(out, "must pass through the filter `{name}`"),
+            Self::LeaveFilter(name) => {
+                write!(out, "has moved out of the filter `{name}`, and is still in its form")
+            }
             Self::Encoding(name) => write!(out, "must be stored as UTF-8, not as {name}"),
             Self::Ident => out.write_str("must be stored with `$Id$` for each `$Id: ...$`"),
             Self::LineEnds => out.write_str("must be stored with LF line ends, not CRLF"),
@@ -75,6 +80,14 @@ impl Conversions {
                 LineEnds::Kept
             },
         }
+    }
+
+    /// What `file`, which was stored under these conversions, lacks at a path that has `new` ones.
+    /// Git would have moved the plain file, and nobody could read it in the filter's form.
+    pub fn needed_to_leave(&self, new: &Conversions, file: &FileEntry) -> Option<NeededConversion> {
+        let name = self.filter.as_ref().filter(|_| self.filter != new.filter)?;
+        let is_plain = file.size == 0 || name == "lfs" && file.size > LFS_POINTER_BYTES_MAX;
+        (!is_plain).then(|| NeededConversion::LeaveFilter(name.clone()))
     }
 
     /// The conversion that `file` lacks, if it is not in the form that Git stores. `old` is the version

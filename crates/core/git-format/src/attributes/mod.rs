@@ -2,12 +2,12 @@
 
 mod conversions;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gix_attributes::glob::pattern::Case;
 use gix_attributes::glob::search::pattern::List;
 use gix_attributes::search::{MetadataCollection, Outcome};
-use gix_attributes::{Search, StateRef};
+use gix_attributes::{AssignmentRef, Search, StateRef};
 use trunkline_model::{Name, RepoPath};
 
 use self::conversions::LineEnds;
@@ -50,6 +50,18 @@ pub struct Attributes {
 /// The path of the `.gitattributes` in `folder`.
 pub fn attributes_path(folder: &RepoPath) -> Option<RepoPath> {
     Name::new(ATTRIBUTES_FILE).and_then(|name| folder.join(&name)).ok()
+}
+
+/// The attributes in the text of a `.gitattributes` that make Git convert files when it checks them out.
+pub fn checkout_conversions(text: &[u8]) -> BTreeSet<String> {
+    let assignments =
+        gix_attributes::parse(text).flatten().flat_map(|(_, assignments, _)| assignments);
+    let converts = |found: &AssignmentRef<'_>| match (found.name.as_str(), value(found.state)) {
+        ("eol", Some(end)) => end == "crlf",
+        ("filter" | "working-tree-encoding", Some(_)) => true,
+        (name, _) => name == "ident" && found.state.is_set(),
+    };
+    assignments.flatten().filter(converts).map(|found| found.to_string()).collect()
 }
 
 impl Attributes {
