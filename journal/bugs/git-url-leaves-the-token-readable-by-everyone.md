@@ -12,3 +12,6 @@ A URL with a short-lived password fails later, because Git never asks a helper o
 **Cost.** A command that only printed now writes two files. A URL that is used under other Git settings needs `--with-token`.
 
 **Test.** `git_url_keeps_the_token_out_of_the_clone_and_each_clone_keeps_its_token` in the end-to-end tests.
+
+**Attempt to break it.** Clones worked with another helper, with settings under `~/.config/git`, with odd characters in the home folder and the token's name, and twelve at once. With `credential.useHttpPath`, which the guides of
+several hosts turn on for all URLs, every clone asked for a password. `git-url` now turns that off for its own origin. An empty `credential.helper` that the user adds later still turns the helper off, as Git intends.

@@ -33,6 +33,8 @@ pub fn save(ui: &Ui, origin: &str, token: &str) -> Result {
     )?;
 
     let key = format!("credential.{origin}.helper");
+    // The token is saved for all of the gateway's repositories, whatever the user has set for other hosts.
+    let by_path = format!("credential.{origin}.useHttpPath");
     // Git runs a helper through the shell.
     let helper = format!("store --file '{}'", file.replace('\'', r"'\''"));
     let mut attempts = 1;
@@ -41,7 +43,8 @@ pub fn save(ui: &Ui, origin: &str, token: &str) -> Result {
     while !run_git(&["config", "--global", "--get-all", &key], "")
         .is_ok_and(|set| set.ends_with(&values))
     {
-        let written = run_git(&["config", "--global", "--add", &key, ""], "")
+        let written = run_git(&["config", "--global", "--replace-all", &by_path, "false"], "")
+            .and_then(|_| run_git(&["config", "--global", "--add", &key, ""], ""))
             .and_then(|_| run_git(&["config", "--global", "--add", &key, &helper], ""));
         match written {
             Ok(_) => {

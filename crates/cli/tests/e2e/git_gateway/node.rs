@@ -214,6 +214,7 @@ fn git_url_keeps_the_token_out_of_the_clone_and_each_clone_keeps_its_token() {
     let other = cluster.new_token("--name neil@example.com:1 --role land");
     let script = format!(
         "umask 022; export XDG_CONFIG_HOME=\"$HOME/it's mine\"; mkdir -p $HOME
+        git config --global credential.useHttpPath true
         git clone -q $(trunkline git-url app --token {other}) app
         git clone -q $(trunkline git-url app) second
         for n in 1 2 3 4; do trunkline git-url > /dev/null & done; wait
