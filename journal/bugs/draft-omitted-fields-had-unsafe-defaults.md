@@ -7,3 +7,7 @@
 **Fix.** A field may be left out only where it has one possible meaning. [The decision](../116-omitted-fields.md) has the rules.
 
 **Tests.** `a_save_or_a_submit_without_a_version_does_not_touch_a_colleagues_work` and `a_change_without_a_mode_keeps_an_executable_and_does_not_guess_at_a_symlink`.
+
+**Attempt to break it.** Saves and submits without a version were tried after a colleague's save, after one's own rebase of it, on an abandoned draft, and above an amended lower draft. All were refused.
+But a draft that added a script landed it as a plain file once it was saved again without `mode`, because only the files beneath the draft counted. A save now also keeps a mode that the newest version has set.
+A mode that this version only inherited does not count, or a save on a newer base would undo the trunk's change of that mode.

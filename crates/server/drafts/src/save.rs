@@ -104,11 +104,14 @@ pub async fn save(
         befores.push(files_replaced(host, budget, &tree, &changeset.changes).await?);
         below = &changeset.changes;
     }
-    let (actor, first_befores, own_replaced) =
-        (context.caller().actor(), befores[0].clone(), replaced.clone());
+    let (actor, first_befores, own_replaced, own_budget) =
+        (context.caller().actor(), befores[0].clone(), replaced.clone(), budget.clone());
     // A save that is sure to be refused must stage nothing.
     let check = move |_: &dyn Host, live: &dyn Tables| {
-        stack[0].keep_modes(&keeps_mode, &first_befores)?;
+        if keeps_mode.contains(&true) {
+            let modes = with_modes_of_draft(live, &own_budget, &stack[0], first_befores)?;
+            stack[0].keep_modes(&keeps_mode, &modes)?;
+        }
         for (changeset, replaced) in stack.iter().zip(own_replaced) {
             // The receipt is read last, so that a concurrent copy is not taken for another save.
             let (id, newest) = (&changeset.change_id, newest_of(live, &changeset.change_id));
@@ -297,6 +300,29 @@ fn newest_of(live: &dyn Tables, id: &ChangeId) -> Result<Option<(DraftRecord, Dr
     let Some(record) = DraftRecord::read(live, id).map_err(disk_error)? else { return Ok(None) };
     let newest = read_existing_version(live, record.newest())?;
     Ok(Some((record, newest)))
+}
+
+/// The files whose modes a save keeps. They are the files `beneath` it, except where the draft's
+/// newest version has chosen a mode of its own.
+fn with_modes_of_draft(
+    live: &dyn Tables,
+    budget: &Budget,
+    changeset: &NewChangeset,
+    mut beneath: Vec<Option<FileEntry>>,
+) -> Result<Vec<Option<FileEntry>>> {
+    let Some(record) = DraftRecord::read(live, &changeset.change_id).map_err(disk_error)? else {
+        return Ok(beneath);
+    };
+    let newest = read_existing_version(live, record.newest())?;
+    for DraftChange { change, before, .. } in read_changes(live, budget, &newest)? {
+        if let Some(file) = change.file
+            && before.is_none_or(|before| before.mode != file.mode)
+            && let Ok(at) = changeset.changes.binary_search_by(|other| other.path.cmp(&change.path))
+        {
+            beneath[at] = Some(file);
+        }
+    }
+    Ok(beneath)
 }
 
 /// What a save finds of its draft.

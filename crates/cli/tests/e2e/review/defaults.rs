@@ -52,6 +52,11 @@ fn a_change_without_a_mode_keeps_an_executable_and_does_not_guess_at_a_symlink()
     ada.save("draft", &[("z", "newer")]);
     assert_eq!(modes(&ada.submit("draft").ok()["seq"]), ["exec"]);
 
+    let script = json!({"base": ada.head(), "message": "Add", "changes": [file("run", "exec")]});
+    ada.send("PUT", "/v1/draft/script", &script).ok();
+    ada.save("script", &[("run", "amended")]);
+    assert_eq!(modes(&ada.submit("script").ok()["seq"]), ["exec"], "a draft's own mode is kept");
+
     cluster.land_changes("A stated mode holds", json!([file("z", "file")]));
     assert_eq!(modes(&ada.head().into()), ["file"]);
     assert_eq!(ada.land("edit", &edits).ok(), landed, "a retry on any base gets its number");
