@@ -1,6 +1,6 @@
 # 127. Retain stored contents, and seal the store's folder
 
-**What holds today.** The replicas keep a content for 10 to 20 minutes after the blob store has acknowledged it. The leader then reads it back, puts it again if
+**What holds today.** The replicas keep a content for 10 minutes after the blob store has acknowledged it. The leader then reads it back, puts it again if
 it is missing or damaged, and only then lets the replicas drop it. A store in a folder must also hold the newest *seal*, a numbered file that the log records.
 
 ## The problem
@@ -24,7 +24,7 @@ None of the rejected options was built. Their numbers are computed from the rate
 | **A third status, *retained*** | The row stays where it is. The mark moves its size from the backlog to a total of its own, and a later command releases it. Each object costs one small marker row and one read of the store |
 
 Retention yields to lands. Above half of `backlog_bytes_max`, the oldest contents are read back and released at once. At the peak of 80 lands per second,
-20 minutes hold about 1.3 GB, which is below that. A fast import gets a shorter window and not a lower rate. Puts wait only if reading back falls behind by the other half.
+20 minutes hold about 1.3 GB, which is below that. A fast import gets a shorter window, which [has a floor for buckets](bugs/log-an-acknowledged-put-was-never-checked.md). Puts wait only if reading back falls behind by the other half.
 
 Caches do not get retained contents from their first question to a replica. Otherwise cold reads of the last 20 minutes would move from the blob store to the voters.
 The replicas' full search does serve them, so a content that the store has lost stays readable until it is put again.
@@ -48,5 +48,5 @@ An empty `founders` folder is accepted without a seal. That keeps the documented
 
 ## What is left
 
-- A draft's contents never pass through the log, so a store that does not sync can still lose a draft. So can a submit that is too large for the log.
+- A draft's contents never pass through the log, so a store that does not sync can still lose a draft.
 - A second blob store would add a put and a read-back for each store to the same two steps. The state would not change.

@@ -458,6 +458,27 @@ fn a_restore_deletes_and_overwrites_nothing_that_it_did_not_write() {
 }
 
 #[test]
+fn a_restored_cluster_does_not_start_on_a_store_that_lacks_its_contents() {
+    let cluster = Cluster::small();
+    cluster.land("Old", &[("a", "old")]);
+    cluster.wait_until_stored(1);
+    cluster.shell("cp -a cluster/blobs older-copy").ok();
+    cluster.land("New", &[("a", "new")]);
+    cluster.run("backup safe").ok();
+    cluster.run("down --dir cluster").ok();
+    fs::remove_dir_all(cluster.path("cluster")).unwrap();
+    cluster.run("restore safe --dir cluster").ok();
+
+    cluster.shell("mv cluster/blobs volume; mv older-copy cluster/blobs").ok();
+    let up =
+        format!("up --detach --dir cluster --replicas 1 --caches 1 --port {}", cluster.port(0));
+    let refusal = cluster.run(&up).to_string();
+    assert!(refusal.contains("lacks the content"), "{refusal}");
+    cluster.shell("rm -r cluster/blobs; mv volume cluster/blobs").ok();
+    cluster.start_again("").run("verify").ok();
+}
+
+#[test]
 fn a_repair_is_refused_while_the_volume_of_the_blob_store_is_away() {
     let cluster = Cluster::small();
     cluster.land("First", &[("a", "one")]);

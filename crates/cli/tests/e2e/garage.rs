@@ -239,6 +239,26 @@ fn contents_outlive_the_log_a_replica_and_a_store_node() {
     expect_all_after_losses(&cluster, &garage);
 }
 
+/// An import fills the room for retained contents within seconds, before a store need have synced them.
+#[test]
+fn contents_that_a_bucket_has_just_acknowledged_do_not_make_way_for_new_lands() {
+    let garage = Garage::start();
+    let cluster = garage.cluster();
+    for replica in cluster.names("replica") {
+        cluster.stop(&replica, Signal::KILL);
+        cluster.configure(&replica, "backlog_bytes_max", 1000);
+    }
+    cluster.restart();
+    let leader = cluster.leader();
+    let noise = |seed: u8| blake3::hash(&[seed]).to_string();
+    let text = |first: u8| String::from_iter((first..first + 20).map(noise));
+    cluster.wait_until_stored(cluster.land("First", &[("a", &text(0))]));
+    let first_bytes = cluster.metric(&leader, "trunkline_retained_bytes");
+    assert!(first_bytes > 500, "the first land must crowd the room, but has {first_bytes} bytes");
+    cluster.wait_until_stored(cluster.land("Second", &[("b", &text(20))]));
+    assert!(cluster.metric(&leader, "trunkline_retained_bytes") > first_bytes + 500);
+}
+
 #[test]
 fn snapshots_carry_the_contents_that_the_store_could_not_take() {
     let garage = Garage::start();

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
+use trunkline_model::ContentId;
 use trunkline_store::{self as store, BlobStore, FOUNDERS};
 
 use crate::{ReplicaConfig, ReplicaError};
@@ -38,6 +39,19 @@ impl BootstrapRecord {
             }
             _ => Ok(BootstrapRecord { store, note, text: text.into() }),
         }
+    }
+
+    /// Fails unless the blob store holds these contents of a restored history. The restore may have
+    /// written them beneath the mount point of a volume that was mounted later.
+    pub(crate) async fn check_restored(
+        &self,
+        contents: impl IntoIterator<Item = ContentId>,
+    ) -> Result<(), ReplicaError> {
+        for content in contents {
+            let found = patiently(|| self.store.get(content.into())).await?;
+            found.ok_or(ReplicaError::NotRestored(content))?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn write(self) -> Result<(), ReplicaError> {

@@ -12,9 +12,9 @@ pub struct Limits {
     /// While the blob store lacks this many bytes of uploads, further uploads wait. From half of
     /// this on, the oldest uploads that no land has named move to the blob store's staging area.
     pub upload_backlog_bytes_max: u64,
-    /// The replicas keep a content for at least this long after the blob store has acknowledged it,
-    /// and about twice as long at most. The oldest leave sooner while such contents take more than
-    /// half of `backlog_bytes_max`. Each is read back first. The leader's setting applies.
+    /// The replicas keep a content for at least this long after the blob store has acknowledged it.
+    /// The oldest leave sooner while such contents take more than half of `backlog_bytes_max`, but with
+    /// a bucket not within 45 s. Each is read back first. The leader's setting applies.
     pub stored_keep_s: u64,
     /// An upload that no land names is kept at least this long, and about twice as long at most.
     pub upload_keep_s: u64,

@@ -3,15 +3,16 @@
 //!
 //! A store may acknowledge a put that a power cut then undoes. The read must therefore come long
 //! after the put, because an early read is answered from the store's memory. Each round waits for
-//! `stored_keep_s`, and then covers the batches that were stored before it began. A new leader
-//! starts a new round.
+//! `stored_keep_s`, and then covers the batches that were stored before it began. The rounds
+//! overlap. A new leader starts with a round of all retained batches.
 
 use std::io;
 use std::time::Duration;
 
 use futures::StreamExt;
 use metrics::counter;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use trunkline_database::damaged;
 use trunkline_model::{Object, ObjectId};
 use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo};
@@ -26,34 +27,68 @@ use crate::write_behind::{RETRY_PAUSE, propose, until_done};
 const STEP_OBJECTS: usize = 2048;
 const STEP_BYTES: u64 = 32 << 20;
 
+/// A round begins this often while contents are being stored.
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// With more rounds waiting, the next one begins later and covers more.
+const WAITING_ROUNDS_MAX: usize = 1024;
+/// Contents in a bucket are kept for this long even if lands must wait for the room. Linux writes a
+/// file back within 35 s by default. A folder needs no such time, because each put syncs it.
+const BUCKET_KEEP_MIN: Duration = Duration::from_secs(45);
+
+/// The batches that had been stored by a certain time.
+struct Round {
+    last: RetainedNumber,
+    began: Instant,
+}
+
 /// Runs until the state cannot be read.
 pub(crate) async fn keep_releasing(replica: &Replica) -> io::Result<()> {
+    // A repair discards the waiting rounds, because what was put again must wait as long again.
     loop {
-        let has_retained =
-            |info: &StateInfo| info.retained().last > info.retained().released_through;
-        let last = replica.state.reach(has_retained).await.retained().last;
-        release_through(replica, last).await?;
+        let (sender, mut rounds) = mpsc::channel(WAITING_ROUNDS_MAX);
+        let release_until_repair = async {
+            while let Some(round) = rounds.recv().await
+                && release(replica, round).await?
+            {}
+            io::Result::Ok(())
+        };
+        tokio::select! {
+            outcome = release_until_repair => outcome?,
+            () = begin_rounds(replica, sender) => {}
+        }
     }
 }
 
-/// One round. It ends early after a repair, because what was put again must wait as long again.
-async fn release_through(replica: &Replica, last: RetainedNumber) -> io::Result<()> {
+async fn begin_rounds(replica: &Replica, rounds: mpsc::Sender<Round>) {
+    let mut last = replica.state.info().retained().released_through;
+    while let Ok(room) = rounds.reserve().await {
+        last = replica.state.reach(move |info| info.retained().last > last).await.retained().last;
+        room.send(Round { last, began: Instant::now() });
+        sleep(ROUND_INTERVAL).await;
+    }
+}
+
+/// Releases a round once it is due, and returns true. Returns false after a repair.
+async fn release(replica: &Replica, Round { last, began }: Round) -> io::Result<bool> {
     let keep = Duration::from_secs(replica.limits.stored_keep_s.min(u32::MAX.into()));
-    let (due, bytes_max) = (Instant::now() + keep, replica.limits.backlog_bytes_max);
+    let bytes_max = replica.limits.backlog_bytes_max;
+    if !replica.store.is_folder() {
+        sleep_until(began + keep.min(BUCKET_KEEP_MIN)).await;
+    }
     let mut after = replica.state.info().retained().released_through;
     while after < last {
-        // The oldest contents leave early if room is short, so that retention never slows a land.
+        // The oldest contents leave early if room is short, so that retention seldom slows a land.
         let is_crowded = move |info: &StateInfo| info.retained().bytes > bytes_max / 2;
-        timeout_at(due, replica.state.reach(is_crowded)).await.ok();
+        timeout_at(began + keep, replica.state.reach(is_crowded)).await.ok();
         replica.background.yield_while(|| !is_crowded(&replica.state.info())).await;
         let (through, was_intact) = check_step(replica, after, last).await?;
         if !was_intact {
-            return repair_after(replica, through).await;
+            return repair_after(replica, through).await.map(|()| false);
         }
         propose(replica, Command::Release(through)).await;
         after = through;
     }
-    Ok(())
+    Ok(true)
 }
 
 /// A store that has lost some contents has probably lost the later ones too.

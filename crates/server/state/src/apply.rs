@@ -131,6 +131,11 @@ fn execute(
                 state.info.seal = Some(seal);
             }
         }
+        Command::NamedUpload(objects) => {
+            let number = uploads::hold(state, objects, header.uploader);
+            uploads::mark_named(state, &[number])?;
+            return Ok(Ok(Outcome::Uploaded(number)));
+        }
         Command::Upload(objects) => {
             return Ok(Ok(Outcome::Uploaded(uploads::hold(state, objects, header.uploader))));
         }

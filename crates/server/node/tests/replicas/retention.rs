@@ -47,6 +47,25 @@ async fn contents_that_the_store_forgets_after_acknowledging_them_are_served_and
 }
 
 #[tokio::test]
+async fn a_land_that_is_too_large_for_the_log_survives_a_store_that_forgets_it() {
+    let mut cluster = Cluster::create(1, &[]).await;
+    cluster.configs[0].limits.upload_backlog_bytes_max = 1 << 20;
+    start_retaining(&mut cluster).await;
+    let mut land = request("large", 0, &incompressible("a", 1));
+    let id = land.objects[0].id;
+    cluster.client.upload_for_draft(std::mem::take(&mut land.objects)).await.unwrap();
+    assert_eq!(cluster.client.land(land).await, Ok(Seq(1)));
+    cluster.wait_until_left_to_store(id).await;
+    fs::remove_file(cluster.store_folder().join(BlobStore::key(id))).unwrap();
+    fs::remove_dir_all(cluster.store_folder().join("staging")).unwrap();
+
+    cluster.stop_all().await;
+    cluster.configs[0].limits.stored_keep_s = 0;
+    cluster.start_all().await;
+    until(async || cluster.store().get(id).await.ok()?).await;
+}
+
+#[tokio::test]
 async fn retained_contents_make_way_for_new_lands() {
     let mut cluster = Cluster::create(1, &[]).await;
     cluster.configs[0].limits.backlog_bytes_max = 100_000;

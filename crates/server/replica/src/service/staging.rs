@@ -10,9 +10,9 @@ use tokio::time::Instant;
 use trunkline_model::{Chunk, Object, ObjectId, ObjectKind};
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, Refusal, Week};
+use trunkline_state::{Command, RETENTION_FEATURE_LEVEL, Refusal, Week};
 
-use super::contents::{Contents, MOVE_BATCH_BYTES, remember_stored};
+use super::contents::{Contents, LOGGED_OBJECT_BYTES_MAX, MOVE_BATCH_BYTES, remember_stored};
 use super::staged_blobs::{is_fresh, remember_staged, verify_staged};
 use super::staging_writes::put;
 use super::{Replica, disk_error, uploads};
@@ -130,12 +130,21 @@ pub(super) async fn stage(
 pub(super) async fn store_for_good(
     replica: &Replica,
     context: &RequestContext,
-    objects: Vec<Object>,
+    mut objects: Vec<Object>,
 ) -> Result<()> {
+    let token = &context.caller().grant.name;
+    tracing::info!(token, objects = objects.len(), "copying staged contents ahead of a land");
+    // The replicas retain only what has passed through the log.
+    if replica.state.info().feature_level >= RETENTION_FEATURE_LEVEL {
+        let fits = |object: &mut Object| object.packed().len() <= LOGGED_OBJECT_BYTES_MAX;
+        let logged = objects.extract_if(.., fits).collect();
+        uploads::replicate_for_good(replica, context, logged).await?;
+    }
+    if objects.is_empty() {
+        return Ok(());
+    }
     replica.store.put_all(objects.clone()).await?;
     objects.iter().for_each(|object| remember_stored(replica, object));
-    let token = &context.caller().grant.name;
-    tracing::info!(token, objects = objects.len(), "copied staged contents ahead of a land");
     let blobs = objects.iter().filter(|object| object.kind() == ObjectKind::Blob);
     let blobs = blobs.map(|blob| Chunk { blob: blob.id(), size: blob.plain_len() as u32 });
     replica.propose(Command::BlobsStored(blobs.collect()).encode()).await.map(drop)

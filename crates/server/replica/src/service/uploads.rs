@@ -128,7 +128,6 @@ pub(super) async fn replicate(
     context: &RequestContext,
     objects: Vec<Object>,
 ) -> Result<Vec<UploadNumber>> {
-    let uploader = uploader(context.caller());
     wait_for_room(replica).await?;
     // Without a majority nothing can be stored, and the caller's retries must cost no quota.
     replica.confirm().await?;
@@ -143,14 +142,37 @@ pub(super) async fn replicate(
         let stored = replica.store.put_all(too_long).await;
         stored.inspect_err(|_| charge.refund(quota_bytes))?;
     }
-    let entries = stream::iter(entries(objects, replica.entry_bytes));
-    let numbers = entries
-        .map(|entry| propose(replica, uploader, &charge, entry))
-        .buffer_unordered(ENTRIES_AT_ONCE);
-    let numbers = numbers.try_collect().await?;
+    let numbers = propose_all(replica, context, &charge, objects, Command::Upload).await?;
     charge.finish().await;
     counter!("trunkline_uploaded_bytes_total").increment(bytes as u64);
     Ok(numbers)
+}
+
+/// Sends staged objects through the log to their permanent keys, whether or not a land follows. The
+/// caller's quota was charged when they were staged.
+pub(super) async fn replicate_for_good(
+    replica: &Replica,
+    context: &RequestContext,
+    objects: Vec<Object>,
+) -> Result<()> {
+    wait_for_room(replica).await?;
+    let charge = QuotaCharge::spend(replica, &context.budget, QuotaPurpose::Upload, 0)?;
+    propose_all(replica, context, &charge, objects, Command::NamedUpload).await.map(drop)
+}
+
+async fn propose_all(
+    replica: &Replica,
+    context: &RequestContext,
+    charge: &QuotaCharge,
+    objects: Vec<Object>,
+    command: fn(Vec<UploadedObject>) -> Command,
+) -> Result<Vec<UploadNumber>> {
+    let uploader = uploader(context.caller());
+    stream::iter(entries(objects, replica.entry_bytes))
+        .map(|entry| propose(replica, uploader, charge, entry, command))
+        .buffer_unordered(ENTRIES_AT_ONCE)
+        .try_collect()
+        .await
 }
 
 async fn wait_for_room(replica: &Replica) -> Result<()> {
@@ -221,6 +243,7 @@ async fn propose(
     uploader: Option<u64>,
     charge: &QuotaCharge,
     objects: Vec<Object>,
+    command: fn(Vec<UploadedObject>) -> Command,
 ) -> Result<UploadNumber> {
     if let Some(uploader) = uploader {
         wait_for_share(replica, uploader).await?;
@@ -231,7 +254,7 @@ async fn propose(
     flushed.map_err(|_| Error::overloaded("this replica's disk is far behind; retry shortly"))?;
     let quota_bytes = quota_bytes(&objects);
     charge.keep(quota_bytes);
-    let mut entry = Command::Upload(objects.iter().map(UploadedObject::from).collect()).encode();
+    let mut entry = command(objects.iter().map(UploadedObject::from).collect()).encode();
     if let Some(uploader) = uploader {
         entry = EntryHeader::uploaded_by(&entry, uploader).map_err(disk_error)?;
     }

@@ -301,6 +301,10 @@ pub enum Command {
     /// Records that the blob store holds this seal. A late duplicate changes nothing.
     #[n(51)]
     RecordSeal(#[n(0)] crate::Seal),
+    /// Like [`Self::Upload`], but the upload counts as [named](crate::UploadStatus::Named) at once. It
+    /// is for a land whose contents do not all fit into the room for uploads.
+    #[n(53)]
+    NamedUpload(#[n(0)] Vec<UploadedObject>),
     /// Records that a node refuses the tokens of this version of the revocations. A late duplicate
     /// changes nothing.
     #[n(52)]
@@ -476,7 +480,9 @@ impl Command {
             Command::Land { objects, .. } | Command::FinishLand { objects, .. } => {
                 (2 * WRITE_OVERHEAD_BYTES * objects.len()) as u64
             }
-            Command::Upload(objects) => (3 * WRITE_OVERHEAD_BYTES * objects.len()) as u64,
+            Command::Upload(objects) | Command::NamedUpload(objects) => {
+                (3 * WRITE_OVERHEAD_BYTES * objects.len()) as u64
+            }
             Command::StoredThrough(_)
             | Command::UploadsStored(_)
             | Command::ExpireUploads(_)
@@ -523,7 +529,9 @@ impl Command {
                 STAGING_FEATURE_LEVEL
             }
             Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
-            Command::Release(_) | Command::RecordSeal(_) => RETENTION_FEATURE_LEVEL,
+            Command::Release(_) | Command::RecordSeal(_) | Command::NamedUpload(_) => {
+                RETENTION_FEATURE_LEVEL
+            }
             Command::RecordInformed { .. } => INFORMED_NODES_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
