@@ -9,3 +9,6 @@ Cases: `use-token-list-lacks-a-token-from-before-a-loss`, `log-upgrade-after-a-l
 **Fix.** [A loss founds a new trunk](../119-a-loss-founds-a-new-trunk.md). No old token is valid, a replica has nothing to catch up on, and the command sends the replicas only a question.
 
 **Tests.** `data_loss::a_loss_founds_a_new_trunk_that_caches_and_returning_replicas_follow` checks the tokens and their list. `upgrades::earlier_loss` upgrades a cluster in which 0.1.0 has accepted a loss.
+
+**Attempt to break it.** Nothing was found with two runs at once, lost replicas that returned with longer disks, a waiting submit, a revocation that only the lost replicas held, an older backup, and checkouts and clones of both releases.
+A cluster that had accepted a loss under 0.1.0 was upgraded node by node under load, and then lost its majority again. Its replicas never differed, and a checkout kept the files of its own lost land.

@@ -12,3 +12,5 @@ It also covers pushes for review, and every commit of a push. The matching is th
 **Cost.** Each push to a folder reads one view, and looks up two files in each folder above. The gateway cannot see `.git/info/attributes`, so a filter that is set only there needs `-o skip-outer-rules`.
 
 **Tests.** `git_gateway::outer_rules` in the end-to-end tests.
+
+**Attempt to break it.** Nothing was found with negated and CRLF rules, a negation inside an ignored folder, a clone of an ignored folder, or an ignored file that a later commit of the push deletes.

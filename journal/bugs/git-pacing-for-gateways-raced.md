@@ -8,3 +8,6 @@ filling such a folder while its edits were on their way to the log. A stack that
 **Fix.** The estimate is deleted, and a gateway that is behind serves its newest commit. [Decision 123](../123-a-gateway-that-is-behind.md) has the design and its cost.
 
 **Tests.** `git_gateway::behind` in the end-to-end tests, and `lands_are_not_paced_for_a_git_gateway` in `crates/server/node`.
+
+**Attempt to break it.** By reading only: the gateway that lists a late head remembers that in its own memory. If another gateway sends the pack of a fetch of `main` alone, the warning is missing, although the head still never goes back.
+Warning whenever the wanted commit is not the newest would warn in every busy repository, so the promise names this exception. On one replica, a fetch of a new commit also needs the blob store, because it writes to the log.

@@ -24,3 +24,7 @@ The test above checks that too.
 
 Drawing the trunk id and the key at the first start was considered and not built. `init` would write an enrolment secret instead, and that secret would be just as good in a second deployment as its tokens are now.
 The caches would also have to enrol, and the folder would no longer hold the key that adding a node needs. What stays open is a token that was read from the folder before its first use, or from a cache's folder. The case now uses such a token.
+
+**One more option, which is not built.** The argument above assumes that both histories read the same bytes. They would differ if `init` left a permit in the blob store, which a bootstrap requires and the first start consumes.
+A copy could then not start on an emptied store. But `init` would have to reach the store, and today it runs on a machine that needs neither the store's volume nor its keys. A permit that is written only where the store
+happens to be reachable would protect by chance. So the fix needs a further step in every setup, against a second deployment by somebody who already holds the signing key.
