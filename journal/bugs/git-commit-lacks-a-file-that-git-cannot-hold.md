@@ -10,9 +10,13 @@ Tier 3. It has no case.
 So the check would add about 30% to a replica's work on each uploaded byte. It would also be incomplete. A large file arrives as chunks, in any order and through several replicas, or reuses stored chunks,
 and SHA-1 needs them all in order. The replica would have to read back up to 8 GiB for each such file before its land. An attacker would simply use a large file.
 
-**Fix.** The tree has the file under the substitute id that `sha1dc` gives it, as a crafted tree already had. A fetch that needs the blob fails, and says how to find the file. No commit id changes in practice,
-because no collision is known that has Git's header. Whoever pays for one can make full clones of that history fail for good, while partial and shallow clones work.
+Hashing only in clusters with a gateway does not help, because a gateway can be added later, and derives the whole history. Chunks cannot be judged one by one either, because the detection needs the hash of all bytes before them.
+
+**The first fix** put the file in its tree under the substitute id of `sha1dc`, and failed each fetch that needed it. No bytes have that id, so whoever paid for a collision could end all full clones for good.
+
+**Fix.** The tree has a short text as a stand-in, which names the content. A fetch fails, and says how to find the file, only while the commit that it asks for has that file. So nobody checks out a stand-in as the head,
+and deleting the file from the trunk ends the outage. The older commits keep the stand-in. No commit id changes in practice, because no collision is known that has Git's header.
 
 **What stays.** A file whose name Git refuses is still left out, with a warning. No supported version lands one, and failing would end the clones of such a history.
 
-**Test.** `a_commit_has_a_file_that_was_crafted_for_a_collision_and_a_fetch_of_that_file_fails` in `crates/server/git-gateway/src/fetch/objects.rs`. It records the hasher's verdict itself, so no real collision has been tried.
+**Test.** `a_file_that_was_crafted_for_a_collision_stops_fetches_only_until_it_is_replaced` in `crates/server/git-gateway/src/fetch/objects.rs`. It records the hasher's verdict itself, so no real collision has been tried.

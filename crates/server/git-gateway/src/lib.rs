@@ -27,6 +27,7 @@ mod push;
 mod repository;
 mod routes;
 mod service;
+mod stand_in;
 mod store;
 mod trunk;
 

@@ -52,7 +52,7 @@ enum Row {
     Piece = b'p',
     /// A blob id gives a [`FileEntry`].
     Blob = b'b',
-    /// The substitute id of a blob that was crafted for a SHA-1 collision gives a [`FileEntry`].
+    /// The id of the stand-in for a file that was crafted for a SHA-1 collision gives a [`FileEntry`].
     CraftedBlob = b'x',
     /// A content id, and whether it is a submodule link, give an `Option<GitId>`.
     Content = b'n',
@@ -179,14 +179,14 @@ impl Batch {
 
     /// Records what hashing this file as a blob gave.
     ///
-    /// A file that was crafted for a SHA-1 collision is in its tree under a substitute id, so that no
-    /// commit lacks it. No fetch can get that blob.
+    /// A file that was crafted for a SHA-1 collision has a [stand-in](crate::stand_in) in its tree.
     pub(crate) fn put_blob(&mut self, file: FileEntry, hashed: Result<GitId, Collision>) {
         match hashed {
             Ok(id) => self.put_content(file, Some(id)),
-            Err(Collision { safe_id }) => {
-                self.put(content_key(file), &Some(safe_id));
-                self.put(Row::CraftedBlob.key(&safe_id.0, b""), &file);
+            Err(_) => {
+                let id = crate::stand_in::id(file);
+                self.put(content_key(file), &Some(id));
+                self.put(Row::CraftedBlob.key(&id.0, b""), &file);
             }
         }
     }
@@ -463,7 +463,7 @@ impl Store {
         self.get(&Row::Blob.key(&id.0, b""))
     }
 
-    /// The content behind the substitute id of a blob that was crafted for a SHA-1 collision.
+    /// The content behind the stand-in for a file that was crafted for a SHA-1 collision.
     pub(crate) fn find_crafted_blob(&self, id: GitId) -> Result<Option<FileEntry>> {
         self.get(&Row::CraftedBlob.key(&id.0, b""))
     }

@@ -15,10 +15,10 @@ use trunkline_model::{FileEntry, Mode};
 use trunkline_protocol::{Error, Result};
 
 use super::history::CommitSelection;
-use crate::FetchLimits;
 use crate::limits::{LISTED_OBJECT_BYTES, MEMORY_STEP_BYTES};
 use crate::repository::Repository;
 use crate::store::Store;
+use crate::{FetchLimits, stand_in};
 
 /// The objects that a client names.
 #[derive(Default)]
@@ -58,13 +58,15 @@ pub(super) struct PackList {
     /// Each with its size.
     pub(super) trees: Vec<(GitId, u64)>,
     pub(super) blobs: Vec<FileEntry>,
+    /// The files for which a [stand-in](crate::stand_in) is sent.
+    pub(super) crafted: Vec<FileEntry>,
     /// Whether one of the trees brings a submodule that the client lacks.
     pub(super) has_new_submodule: bool,
 }
 
 impl PackList {
     pub(super) fn len(&self) -> usize {
-        self.commits.len() + self.trees.len() + self.blobs.len()
+        self.commits.len() + self.trees.len() + self.blobs.len() + self.crafted.len()
     }
 
     /// Lists a pack. Its memory stays charged to `budget` until the request ends.
@@ -110,6 +112,12 @@ impl PackList {
                 walk.count(commit.bytes.len() as u64)?;
                 walk.add_tree(neighbour.replace(commit.tree), commit.tree, 1)?;
             }
+        }
+        if !walk.list.crafted.is_empty() {
+            let commits =
+                wants.commits.iter().map(|position| Ok(repository.commit(*position)?.tree));
+            let trees = commits.chain(wants.trees.iter().copied().map(Ok));
+            walk.refuse_crafted_files_in(trees.collect::<Result<_>>()?)?;
         }
         walk.list.commits.sort_unstable_by(|left, right| right.cmp(left));
         Ok(walk.list)
@@ -204,6 +212,22 @@ impl Walk<'_> {
         blobs.into_iter().try_for_each(|id| self.add_blob(id))
     }
 
+    /// Fails if the client would check out a stand-in. Only the history behind these trees may have one.
+    fn refuse_crafted_files_in(&self, mut trees: Vec<GitId>) -> Result<()> {
+        let stand_ins = BTreeSet::from_iter(self.list.crafted.iter().copied().map(stand_in::id));
+        let mut visited = BTreeSet::new();
+        while let Some(id) = trees.pop() {
+            self.budget.check_cancelled()?;
+            for entry in self.store.tree(Some(id))?.entries() {
+                if stand_ins.contains(&entry.id) {
+                    return Err(crafted_blob(entry.id));
+                }
+                trees.extend((entry.is_folder() && visited.insert(entry.id)).then_some(entry.id));
+            }
+        }
+        Ok(())
+    }
+
     fn mark_as_had(&mut self, id: GitId, level: u64) {
         if level <= self.filter.depth_limit {
             self.seen.entry(id).or_insert(level);
@@ -215,8 +239,9 @@ impl Walk<'_> {
         slot.insert(0);
         let Some(file) = self.store.find_blob(id)? else {
             let crafted = self.store.required(self.store.find_crafted_blob(id)?)?;
-            let is_needed = crafted.size < self.filter.blob_bytes_limit;
-            return if is_needed { Err(crafted_blob(id)) } else { self.count(0) };
+            let is_sent = crafted.size < self.filter.blob_bytes_limit;
+            self.list.crafted.extend(is_sent.then_some(crafted));
+            return self.count(0);
         };
         let is_sent = file.size < self.filter.blob_bytes_limit;
         self.list.blobs.extend(is_sent.then_some(file));
@@ -260,25 +285,29 @@ mod tests {
 
     /// No collision is known that has Git's header, so the test records the hasher's verdict itself.
     #[test]
-    fn a_commit_has_a_file_that_was_crafted_for_a_collision_and_a_fetch_of_that_file_fails() {
-        let (folder, safe_id) = (tempfile::tempdir().unwrap(), GitId([7; 20]));
-        let files = [("a", Ok(GitId([1; 20]))), ("b.pdf", Err(Collision { safe_id }))];
+    fn a_file_that_was_crafted_for_a_collision_stops_fetches_only_until_it_is_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let collision = Err(Collision { safe_id: GitId([7; 20]) });
+        let files =
+            [("a", Ok(GitId([1; 20]))), ("b.pdf", collision), ("b.pdf", Ok(GitId([2; 20])))];
         let repository = repository_of(folder.path(), &files);
-        let tree = repository.store.tree(Some(repository.commit(2).unwrap().tree)).unwrap();
-        assert!(tree.entries().any(|entry| (entry.name, entry.id) == (b"b.pdf", safe_id)));
-
         let fetch = |id, filter| {
             let wants = Wants::find(&repository, &[id])?;
             let commits =
                 CommitSelection::new(&repository, &wants.commits, &[], BTreeSet::new(), None)?;
             let (budget, limits) = (Budget::unlimited(), FetchLimits::default());
-            PackList::new(&repository, &budget, limits, &wants, &commits, filter).map(drop)
+            let list = PackList::new(&repository, &budget, limits, &wants, &commits, filter)?;
+            Ok(Vec::from_iter(list.crafted.into_iter().map(stand_in::id)))
         };
-        let [first, second] = [1, 2].map(|position| repository.commit(position).unwrap().id);
+        let [first, second, third] = [1, 2, 3].map(|position| repository.commit(position).unwrap());
+        let tree = repository.store.tree(Some(second.tree)).unwrap();
+        let stand_in = tree.entries().find(|entry| entry.name == b"b.pdf").unwrap().id;
+
         let all = Filter::default();
-        assert_eq!(fetch(first, all), Ok(()));
-        assert_eq!(fetch(second, all), Err(crafted_blob(safe_id)));
-        assert_eq!(fetch(safe_id, all), Err(crafted_blob(safe_id)));
-        assert_eq!(fetch(second, Filter { blob_bytes_limit: 0, ..all }), Ok(()));
+        assert_eq!(fetch(first.id, all), Ok(vec![]));
+        assert_eq!(fetch(second.id, all), Err(crafted_blob(stand_in)));
+        assert_eq!(fetch(stand_in, all), Err(crafted_blob(stand_in)));
+        assert_eq!(fetch(second.id, Filter { blob_bytes_limit: 0, ..all }), Ok(vec![]));
+        assert_eq!(fetch(third.id, all), Ok(vec![stand_in]));
     }
 }
