@@ -14,7 +14,8 @@ use tokio_util::sync::CancellationToken;
 use trunkline_auth::{CertificateAuthority, NodeKind, SigningKey};
 use trunkline_client::Client;
 use trunkline_model::{
-    Change, ChangeId, Changes, Changeset, Mode, ObjectId, RepoPath, Selection, Seq, pack_content,
+    Change, ChangeId, Changes, Changeset, Mode, Object, ObjectId, RepoPath, Selection, Seq,
+    pack_content,
 };
 use trunkline_node::{Member, ReplicaConfig, ReplicaError};
 use trunkline_protocol::{
@@ -43,7 +44,7 @@ impl Cluster {
     }
 
     /// With TLS on every port.
-    pub async fn create(replicas: usize, history: &[Changeset]) -> Self {
+    pub async fn create(replicas: usize, history: &[(Changeset, Vec<Object>)]) -> Self {
         let _ = tracing_subscriber::fmt().with_env_filter(LOGS).with_test_writer().try_init();
         let folder = TempDir::new().unwrap();
         let key = SigningKey::generate(trunkline_model::TrunkId([7; 16]));
@@ -54,6 +55,11 @@ impl Cluster {
         let (for_clients, for_peers) = addresses.split_at(replicas);
         let member = |at| Member { name: format!("r{at}"), address: format!("{}", for_peers[at]) };
         let members: Vec<_> = (0..replicas).map(member).collect();
+
+        let store = trunkline_store::Config::Folder(folder.path().join("blobs"));
+        for (_, contents) in history {
+            BlobStore::open(&store).unwrap().put_all(contents.clone()).await.unwrap();
+        }
 
         let mut configs = Vec::new();
         for (at, Member { name, .. }) in members.iter().enumerate() {
@@ -68,13 +74,15 @@ impl Cluster {
                 peer_listen: for_peers[at],
                 members: members.clone(),
                 server: trunkline_auth::ListenConfig { listen: for_clients[at], tls: tls.ok() },
-                store: trunkline_store::Config::Folder(folder.path().join("blobs")),
+                store: store.clone(),
                 limits: Limits::default(),
                 admission: Default::default(),
             };
             trunkline_node::create_replica(
                 &config,
-                history.iter().cloned().map(trunkline_replica::HistoryItem::Land).map(Ok),
+                history
+                    .iter()
+                    .map(|(land, _)| Ok(trunkline_replica::HistoryItem::Land(land.clone()))),
                 1,
             )
             .await

@@ -164,7 +164,9 @@ async fn a_cluster_founded_on_a_history_has_its_ids_and_its_conflicts() {
     };
     let changes = old.stack[0].changes.clone();
     let changeset = Changeset { parent: ChangesetId::ROOT, header, changes };
-    let cluster = Cluster::create(3, std::slice::from_ref(&changeset)).await.started().await;
+    let contents =
+        Vec::from_iter(old.objects.iter().map(|object| object.clone().verify().unwrap()));
+    let cluster = Cluster::create(3, &[(changeset.clone(), contents)]).await.started().await;
 
     let log = LogRequest { from: Seq(1), path: RepoPath::root(), limit: 1 };
     assert_eq!(cluster.client.log(log).await.unwrap()[0].id, changeset.id());

@@ -368,9 +368,8 @@ async fn an_old_history_with_refused_files_can_be_restored_read_exported_and_cle
         changes.push(Change::write(path(name), file));
         objects.extend(packed);
     }
-    let cluster = Cluster::create(1, &[old_changeset("old", changes)]).await;
-    cluster.store().put_all(objects).await.unwrap();
-    let cluster = cluster.started().await;
+    let cluster =
+        Cluster::create(1, &[(old_changeset("old", changes), objects)]).await.started().await;
     let client = &cluster.client;
     assert_eq!(crate::harness::cat(client, 1, "x/.GIT/config").await.unwrap(), "text");
 
@@ -391,7 +390,7 @@ async fn an_import_does_not_take_a_squatted_change_id_for_its_commit() {
     let folder = tempfile::TempDir::new().unwrap();
     let commit = git_script(&folder, "echo 1 > a; git add a; git commit -qm one; git rev-parse @");
     let squat = old_changeset(&format!("git:{commit}"), Vec::new());
-    let cluster = Cluster::create(1, &[squat]).await.started().await;
+    let cluster = Cluster::create(1, &[(squat, Vec::new())]).await.started().await;
     let options = ImportOptions {
         path: folder.path().into(),
         reference: "HEAD".into(),
