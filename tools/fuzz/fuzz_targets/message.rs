@@ -14,7 +14,7 @@ fn check<T: Wire>(bytes: Bytes) {
     }
 }
 
-const DECODERS: [fn(Bytes); 21] = [
+const DECODERS: [fn(Bytes); 24] = [
     check::<Manifest>,
     check::<ManifestRequest>,
     check::<UploadCall>,
@@ -36,6 +36,9 @@ const DECODERS: [fn(Bytes); 21] = [
     check::<RevisionsCall>,
     check::<Vec<PathRevision>>,
     check::<Option<Seq>>,
+    check::<ReadReport>,
+    check::<PopularFilesRequest>,
+    check::<PopularFiles>,
 ];
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

@@ -29,6 +29,7 @@ mod ls;
 mod mount;
 mod paths;
 mod prefetch;
+mod prewarm;
 mod pull;
 mod release;
 mod resolve;
@@ -108,6 +109,7 @@ pub enum Command {
 
     // The rest.
     Daemon(daemon::Args),
+    Prewarm(prewarm::Args),
     Config(config::Args),
     Completions(completions::Args),
     #[command(hide = true)]
@@ -146,6 +148,7 @@ impl Command {
             Command::Mount(args) => mount::run(context, args),
             Command::Paths(args) => paths::run(context, args),
             Command::Prefetch(args) => prefetch::run(context, args),
+            Command::Prewarm(args) => prewarm::run(context, args),
             Command::Pull(args) => pull::run(context, args),
             Command::Release(args) => release::run(context, args),
             Command::Resolve(args) => resolve::run(context, args),

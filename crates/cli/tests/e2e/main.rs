@@ -27,6 +27,7 @@ mod local_cluster;
 mod main_job;
 mod node_cache;
 mod operations;
+mod prewarm;
 mod proxies;
 mod regional_cache;
 mod review;

@@ -41,6 +41,7 @@ mod files;
 mod floor;
 mod node;
 mod objects;
+mod popularity;
 mod request;
 mod retry;
 mod staging;

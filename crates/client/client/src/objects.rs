@@ -103,7 +103,9 @@ impl Client {
         let urls = match (self.retry_policy(), requester) {
             // A proxy connects only to the configured nodes.
             _ if self.shared.has_proxy() => Arc::default(),
-            (RetryPolicy::For(_), ObjectRequester::Client) => self.region_urls().await?,
+            (RetryPolicy::For(_), ObjectRequester::Client | ObjectRequester::Prewarm) => {
+                self.region_urls().await?
+            }
             _ => Arc::default(),
         };
         if urls.is_empty() {

@@ -87,6 +87,7 @@ calls! {
     23: Prefetch => Done;
     24: ReadRange => FileBytes;
     25: ReadFiles => FilesBytes;
+    50: Prewarm => PrewarmOutcome;
 
     30: StartMount => Mounted, or 130 with draft;
     31: StopMount => Done;
@@ -327,6 +328,23 @@ messages! {
         /// The mount's real path.
         #[cbor(n(0), with = "foreign")] root: PathBuf,
     }
+    /// Fetches the files that the region reads most.
+    Prewarm {
+        /// The compressed bytes of such files to hold.
+        #[n(0)] bytes: u64,
+        /// How long it may take.
+        #[n(1)] timeout_ms: u64,
+    }
+    /// The outcome of [`Prewarm`].
+    PrewarmOutcome {
+        /// The compressed bytes of the popular files that the cache holds.
+        #[n(0)] held_bytes: u64,
+        /// What has crossed the network for them.
+        #[n(1)] fetched_bytes: u64,
+        /// `complete`, `bytes`, `timeout` or `unsupported`.
+        #[n(2)] end: String,
+    }
+
     /// Where a mount differs from its base.
     TouchedPaths {
         /// Files and folders.

@@ -21,6 +21,10 @@ pub(crate) const PIECE_BYTES: usize = 128 << 10;
 /// Each has its own connections. A laptop uses one or two.
 pub(crate) const CLUSTERS_MAX: usize = 64;
 
+/// While this many checkouts are being reported to the region, further ones are not.
+pub(crate) const REPORTS_AT_ONCE: usize = 4;
+pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Beyond these, comparing two trees is cheaper than replaying the lands between them.
 pub(crate) const REPLAYED_LANDS_MAX: u64 = 50_000;
 pub(crate) const REPLAYED_CHANGES_MAX: usize = 500_000;

@@ -13,13 +13,14 @@ use rustix::process::{Resource, getrlimit};
 use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, PackedObject};
 
-use crate::bundles::{Bundle, Bundles};
+use crate::bundles::{Bundle, Bundles, Verified};
 use crate::in_flight::{Caller, InFlightBytes};
 use crate::limits::{
     DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, IDLE_MEMORY_DIVISOR, SEGMENT_CAPACITY_DIVISOR,
     SEGMENTS_MAX,
 };
 use crate::memory::MemoryStore;
+use crate::prewarm::PrewarmGate;
 use crate::segment::{Segment, SegmentBody};
 use crate::segment_index::SegmentIndex;
 use crate::{CachedContents, MemoryFile, Upstream, janitor};
@@ -40,6 +41,7 @@ pub(crate) struct CacheState {
     pub segments: Mutex<SegmentIndex>,
     pub bundles: Bundles,
     pub in_flight_bytes: InFlightBytes,
+    pub prewarm_gate: PrewarmGate,
     /// How often a write has found the disk full.
     pub full_disk_count: AtomicU64,
 }
@@ -67,6 +69,7 @@ impl NodeCache {
             segments: Mutex::new(segments),
             bundles: Bundles::load(folder)?,
             in_flight_bytes: InFlightBytes::new(),
+            prewarm_gate: PrewarmGate::default(),
             full_disk_count: 0.into(),
         }));
         cache.set_capacity(capacity_bytes);
@@ -198,13 +201,14 @@ impl NodeCache {
         objects: &[PackedObject],
         buffer: &mut Vec<u8>,
     ) -> Option<Arc<Bundle>> {
-        let written = self.in_folder(|| self.0.bundles.write(trunk, objects, buffer));
+        let written =
+            self.in_folder(|| self.0.bundles.write(trunk, objects, Verified::Yes, buffer));
         let folder = self.0.folder.display();
         written.inspect_err(|cause| tracing::warn!(%folder, %cause, "cannot keep objects")).ok()?
     }
 
     /// Creates a file in the folder. Somebody may have cleared the cache by removing the folder.
-    fn in_folder<T>(&self, mut create: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    pub(crate) fn in_folder<T>(&self, mut create: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         create().or_else(|cause| match cause.kind() {
             io::ErrorKind::NotFound => make_folder(&self.0.folder).and_then(|()| create()),
             _ => Err(cause),
@@ -225,6 +229,10 @@ impl NodeCache {
 
     pub(crate) fn disk_error(&self, cause: &io::Error) -> Error {
         self.make_room_after(cause);
+        self.unusable(cause)
+    }
+
+    pub(crate) fn unusable(&self, cause: &io::Error) -> Error {
         let folder = self.0.folder.display();
         Error::unavailable(format!("cannot use the node cache in {folder}: {cause}"))
     }

@@ -19,6 +19,7 @@ use crate::bundles::BundledObject;
 use crate::in_flight::Reservation;
 use crate::large::{self, LargeFile};
 use crate::limits::{BLOCK_BYTES, REQUEST_BYTES_MAX, REQUESTS_AT_ONCE, SMALL_OBJECT_BYTES_MAX};
+use crate::prewarm::PrewarmPause;
 use crate::segment::{Segment, SegmentBody, Slot, SlotStorage};
 use crate::segment_index::{Key, SegmentPlan, Wanted};
 use crate::{CachedContents, NodeCache};
@@ -301,6 +302,7 @@ pub(crate) async fn reserve(contents: &CachedContents, part_bytes: Vec<u64>) -> 
 pub(crate) struct Download {
     batches: Stream<Vec<PackedObject>>,
     pub received_bytes: u64,
+    _pauses_prewarming: Option<PrewarmPause>,
 }
 
 impl Download {
@@ -308,7 +310,12 @@ impl Download {
         metrics::counter!("trunkline_cache_misses_total").increment(ids.len() as u64);
         let batches =
             if ids.is_empty() { stream::empty().boxed() } else { contents.upstream.objects(ids) };
-        Download { batches, received_bytes: 0 }
+        let _pauses_prewarming = Some(contents.cache.0.prewarm_gate.pause());
+        Download { batches, received_bytes: 0, _pauses_prewarming }
+    }
+
+    pub fn for_prewarming(batches: Stream<Vec<PackedObject>>) -> Self {
+        Download { batches, received_bytes: 0, _pauses_prewarming: None }
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<PackedObject>>> {

@@ -26,6 +26,7 @@ mod large;
 mod limits;
 mod memory;
 mod pinned;
+mod prewarm;
 mod segment;
 mod segment_index;
 
@@ -34,3 +35,4 @@ pub use contents::{CachedContents, PinQuota, Upstream};
 pub use limits::{BLOCK_BYTES, SMALL_OBJECT_BYTES_MAX};
 pub use memory::{MemoryFile, MemoryFileName, default_memory_bytes};
 pub use pinned::{FileCopier, FileLocation, PinnedFiles};
+pub use prewarm::{PrewarmEnd, PrewarmLimits, Prewarmed};

@@ -50,9 +50,9 @@ pub(crate) const COUNTED_READS_MAX: usize = 4096;
 /// The newest bundles, up to this fraction of the capacity, are evicted last. Otherwise files that have
 /// just become popular would be evicted before their second read, again and again.
 pub(crate) const NEW_BUNDLES_DIVISOR: u64 = 8;
-/// The index holds one object for each so many bytes of capacity, at under 60 bytes of memory each.
-/// A source file takes about 3 KB compressed.
-pub(crate) const INDEXED_OBJECT_BYTES: u64 = 2 << 10;
+/// The index holds one object for each so many bytes of capacity, at about 75 bytes of memory each.
+/// That keeps the default cache's index under 250 MB. A source file takes about 2,850 bytes compressed.
+pub(crate) const INDEXED_OBJECT_BYTES: u64 = 2400;
 /// A small cache may hold this many objects all the same.
 pub(crate) const INDEXED_OBJECTS_FLOOR: usize = 1 << 20;
 /// Reading past a gap of this size costs less than another system call.
@@ -80,3 +80,10 @@ pub(crate) const JOIN_WAIT: Duration = Duration::from_secs(10);
 pub(crate) const JOIN_BYTES_PER_SECOND: u64 = 1 << 20;
 /// For dividing objects of unknown size among segments.
 pub(crate) const SIZE_GUESS_BYTES: u64 = 8 << 10;
+
+/// Prewarming fills at most this share of the bundles' capacity, so that it does not evict its own
+/// first and most popular files.
+pub(crate) const PREWARM_CAPACITY_PERCENT: u64 = 85;
+/// The uncompressed bytes in one request of prewarming. A job that starts may have to share the
+/// machine's link with the rest of these.
+pub(crate) const PREWARM_REQUEST_BYTES: u64 = 32 << 20;

@@ -51,7 +51,7 @@ pub use id::{
 };
 pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
-    UnpackedObject,
+    PACKED_HEADER_BYTES, UnpackedObject,
 };
 pub use patch::{ChangedLines, FilePatch};
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath};

@@ -18,8 +18,8 @@ use crate::{ObjectId, encode_as};
 pub const BLOB_BYTES_MAX: usize = 1 << 20;
 /// The largest object of any kind, packed. A chunk list of this size describes about 200 GiB.
 pub const OBJECT_BYTES_MAX: usize = 16 << 20;
-
-const HEADER_BYTES: usize = 5;
+/// What the packed form adds to bytes that do not compress.
+pub const PACKED_HEADER_BYTES: usize = 5;
 
 thread_local! {
     // Making a zstd context costs more than packing a typical source file.
@@ -81,7 +81,7 @@ impl ObjectKind {
     pub(crate) fn plain_bytes_max(self) -> usize {
         match self {
             Self::Blob => BLOB_BYTES_MAX,
-            Self::ChunkList | Self::Tree => OBJECT_BYTES_MAX - HEADER_BYTES,
+            Self::ChunkList | Self::Tree => OBJECT_BYTES_MAX - PACKED_HEADER_BYTES,
         }
     }
 
@@ -239,7 +239,8 @@ fn share(plain: Cow<'_, [u8]>, packed: &Bytes) -> Bytes {
 }
 
 fn header(packed: &[u8]) -> Result<(ObjectKind, usize), &'static str> {
-    let [kind, length @ ..] = *packed.first_chunk::<HEADER_BYTES>().ok_or("it is truncated")?;
+    let [kind, length @ ..] =
+        *packed.first_chunk::<PACKED_HEADER_BYTES>().ok_or("it is truncated")?;
     let kind = ObjectKind::from_byte(kind).ok_or("its kind is unknown")?;
     Ok((kind, u32::from_le_bytes(length) as usize))
 }
@@ -247,7 +248,7 @@ fn header(packed: &[u8]) -> Result<(ObjectKind, usize), &'static str> {
 /// The kind, the plain length and the payload, which is compressed if it is shorter.
 fn parts(packed: &[u8]) -> Result<(ObjectKind, usize, &[u8]), &'static str> {
     let (kind, length) = header(packed)?;
-    let payload = &packed[HEADER_BYTES..];
+    let payload = &packed[PACKED_HEADER_BYTES..];
     // Checking the length before allocating defends against a decompression bomb.
     if length > kind.plain_bytes_max() || payload.len() > length {
         return Err("it is larger than allowed");

@@ -12,6 +12,7 @@ mod git_head;
 mod history;
 mod history_name;
 mod land;
+mod popularity;
 mod read;
 mod receive_buffer;
 mod region;
@@ -37,6 +38,9 @@ pub use git_head::GitHeadOffer;
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;
 pub use land::{Authorship, LandRequest, NewChangeset};
+pub use popularity::{
+    CountedJobsCall, PopularFiles, PopularFilesRequest, PopularityRank, ReadReport,
+};
 pub use read::{
     FeatureLevels, Freshness, LogRequest, Manifest, ManifestRequest, NodeRole, ObjectRequester,
     PackedObject, Status,

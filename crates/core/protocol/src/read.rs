@@ -178,6 +178,9 @@ pub enum ObjectRequester {
     /// uploads, which would hide the loss of a permanent copy until they are deleted.
     #[n(9)]
     Verifier,
+    /// A client that is prewarming. It is served like [`Self::Client`], but only while no job waits.
+    #[n(10)]
+    Prewarm,
 }
 
 /// An object as it is sent. Its bytes have not been verified against its id.

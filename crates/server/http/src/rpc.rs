@@ -19,8 +19,9 @@ use trunkline_protocol::wire::{
     encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, DraftQuery, DraftUpdate, Error, GitHeadOffer, LandRequest,
-    LogRequest, ManifestRequest, PackedObject, Result, SaveRequest, Stream, SubmitRequest,
+    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, GitHeadOffer,
+    LandRequest, LogRequest, ManifestRequest, PackedObject, PopularFilesRequest, ReadReport,
+    Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -54,6 +55,16 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             Ok(repo.context().compute(move || Ok(overlay.encode())).await?.into())
         })
         .raw(RoutePolicy::READ, objects)
+        .call(RoutePolicy::HISTORY, |repo, report: ReadReport| async move {
+            repo.report_reads(report).await
+        })
+        .call(
+            RoutePolicy::HISTORY,
+            |repo, CountedJobsCall| async move { repo.counted_jobs().await },
+        )
+        .call(RoutePolicy::HISTORY, |repo, request: PopularFilesRequest| async move {
+            repo.popular_files(request).await
+        })
         .raw(RoutePolicy::WATCH, feed)
         .call(
             RoutePolicy::HISTORY,

@@ -10,6 +10,7 @@
 //! - `prefetch` fetches new contents as they are uploaded or land, and `warm` fetches the whole head
 //!   when the cache starts.
 //! - `send_queue` orders the responses while `congestion` finds that the network link is full.
+//! - `prewarm_lane` sends to machines that are prewarming, while no job needs the link.
 //! - Writes, and reads that need a quorum, are forwarded to the `replicas`.
 //!
 //! A cache keeps nothing that it cannot fetch again, and verifies whatever it reads from its disk.
@@ -23,6 +24,7 @@ mod limits;
 mod memory;
 mod objects;
 mod prefetch;
+mod prewarm_lane;
 mod replicas;
 mod revocations;
 mod send_queue;
@@ -50,6 +52,8 @@ pub struct RegionalCache {
     trees: Arc<trees::TreeCache>,
     send_queues: Arc<send_queue::SendQueues>,
     prefetcher: prefetch::Prefetcher,
+    prewarm_lane: prewarm_lane::PrewarmLane,
+    popularity: trunkline_repo::Popularity,
     background: trunkline_admission::BackgroundPriority,
     /// The requests for events of drafts that wait at a replica.
     draft_polls: Arc<trunkline_admission::FairPool>,

@@ -73,6 +73,15 @@ pub(crate) const WARM_BATCHES_AT_ONCE: usize = 4;
 /// Chunks are up to 1 MiB each, and a batch must fit in the disk's write queue.
 pub(crate) const WARM_BATCH_CHUNKS: usize = 16;
 
+// Prewarming CI machines.
+
+/// The counts of popular folders may take this fraction of the configured memory, on top of it. Three
+/// million files need about 50 MB.
+pub(crate) const POPULARITY_MEMORY_DIVISOR: u64 = 32;
+/// How many prewarming responses of one token are sent at once. They cannot be called back from the
+/// link's queue when a job arrives, so there are few.
+pub(crate) const PREWARM_RESPONSES_AT_ONCE: usize = 2;
+
 // Views and trees.
 
 /// How long a read waits for a number that the cache does not know to exist.

@@ -11,6 +11,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{FutureExt, StreamExt, stream};
 use metrics::gauge;
@@ -30,6 +31,7 @@ use crate::limits::{
 pub(crate) struct SendQueues {
     by_token_name: Mutex<HashMap<String, TokenQueue>>,
     became_busy: Notify,
+    is_congested: AtomicBool,
 }
 
 struct TokenQueue {
@@ -87,11 +89,21 @@ impl SendQueues {
             .boxed()
     }
 
+    /// Whether the link is free, and no response is making progress on it or waiting for it. Asking
+    /// keeps the link probed often.
+    pub(crate) fn has_spare_capacity(&self) -> bool {
+        self.became_busy.notify_one();
+        let is_sending = |queue: &TokenQueue| queue.has_sent || !queue.waiting.is_empty();
+        !self.is_congested.load(Ordering::Relaxed)
+            && !self.by_token_name.lock().values().any(is_sending)
+    }
+
     /// Runs for as long as the cache does.
     pub(crate) async fn keep_adjusting_limits(self: Arc<Self>, mut probe: CongestionProbe) {
         loop {
             let next_due = Instant::now() + PROBE_INTERVAL;
             let is_congested = probe.is_congested().await;
+            self.is_congested.store(is_congested, Ordering::Relaxed);
             let is_busy = {
                 let mut queues = self.by_token_name.lock();
                 queues.values_mut().for_each(|queue| queue.adjust_limit(is_congested));

@@ -16,7 +16,9 @@ use trunkline_protocol::{
     NodeRole, ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status, Stream,
     Summary,
 };
-use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
+use trunkline_repo::{
+    AdminService, HeldView, Popularity, ReadService, RequestContext, WriteService,
+};
 
 use crate::RegionalCache;
 use crate::limits::UPSTREAM_TIMEOUT;
@@ -89,6 +91,7 @@ impl ReadService for RegionalCache {
         ids: Vec<ObjectId>,
         requester: ObjectRequester,
     ) -> Stream<Vec<PackedObject>> {
+        let is_prewarm = requester == ObjectRequester::Prewarm;
         // Another cache has already charged the fetch to its caller. Making that cache wait here
         // would let one of its callers delay the others. A client cannot claim to be a cache.
         let (requester, budget) = match context.caller().grant.is_regional_cache() {
@@ -96,7 +99,9 @@ impl ReadService for RegionalCache {
             false => (ObjectRequester::Client, context.budget.clone()),
         };
         let purpose = match requester {
-            ObjectRequester::Client | ObjectRequester::Verifier => Purpose::Client,
+            ObjectRequester::Client | ObjectRequester::Verifier | ObjectRequester::Prewarm => {
+                Purpose::Client
+            }
             ObjectRequester::Peer => Purpose::Peer,
             ObjectRequester::LocalOnly => Purpose::MemoryOnly,
             ObjectRequester::OwnerOffering => {
@@ -105,11 +110,19 @@ impl ReadService for RegionalCache {
             }
         };
         let mut batches = self.objects.get(ids, purpose, budget);
+        if is_prewarm {
+            let batches = batches.map_ok(|batch| batch.into_iter().map(Into::into).collect());
+            return self.prewarm_lane.schedule(&context.caller().account().into(), batches.boxed());
+        }
         // What another cache fetches is awaited by many jobs, and so does not queue.
         if !context.caller().grant.is_regional_cache() {
             batches = self.send_queues.schedule(context.caller().account(), batches);
         }
         batches.map_ok(|batch| batch.into_iter().map(Into::into).collect()).boxed()
+    }
+
+    fn popularity(&self) -> Option<&Popularity> {
+        Some(&self.popularity)
     }
 
     async fn log(&self, context: &RequestContext, request: LogRequest) -> Result<Vec<Summary>> {

@@ -11,15 +11,17 @@ use tokio_util::sync::CancellationToken;
 use trunkline_admission::{BackgroundPriority, FairPool};
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
+use trunkline_repo::Popularity;
 use trunkline_store::{BlobStore, DiskCache, StoredRevocations};
 
 use crate::congestion::CongestionProbe;
 use crate::limits::{
     DOWNLOAD_WINDOW_BYTES, DRAFT_POLLS_MAX, FLUSH_WAIT, MEMORY_SIXTEENTHS, NEW_ITEMS_SHARE,
-    READY_WAIT, REGION_RETRY_FOR,
+    POPULARITY_MEMORY_DIVISOR, READY_WAIT, REGION_RETRY_FOR,
 };
 use crate::objects::{LocalObjects, ObjectCache, Origin, Peers};
 use crate::prefetch::Prefetcher;
+use crate::prewarm_lane::PrewarmLane;
 use crate::replicas::Replicas;
 use crate::send_queue::SendQueues;
 use crate::trees::TreeCache;
@@ -107,6 +109,8 @@ async fn assemble(
         git_gateways: config.git_gateways.clone(),
         trunk,
         trees: Arc::new(TreeCache::new(objects.clone(), trees_bytes)),
+        prewarm_lane: PrewarmLane::new(send_queues.clone(), background.clone()),
+        popularity: Popularity::new((config.memory_bytes / POPULARITY_MEMORY_DIVISOR) as usize),
         send_queues,
         draft_polls: FairPool::new(DRAFT_POLLS_MAX),
         last_start_error: Default::default(),

@@ -18,7 +18,7 @@ use trunkline_protocol::{
     Summary, VoidedEvents,
 };
 
-use crate::RequestContext;
+use crate::{Popularity, RequestContext};
 
 /// A view that a request is using.
 ///
@@ -106,6 +106,11 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         ids: Vec<ObjectId>,
         requester: ObjectRequester,
     ) -> Stream<Vec<PackedObject>>;
+
+    /// What this node's clients read most. Only a regional cache counts that.
+    fn popularity(&self) -> Option<&Popularity> {
+        None
+    }
 
     /// Landed changesets without their files, newest first.
     async fn log(&self, context: &RequestContext, request: LogRequest) -> Result<Vec<Summary>>;

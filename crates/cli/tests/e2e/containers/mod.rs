@@ -56,6 +56,19 @@ fn a_job_without_privileges_or_network_gets_an_overlay_and_works_in_it() {
 }
 
 #[test]
+fn a_container_without_a_network_prewarms_the_shared_node_cache() {
+    let Some(machine) = Machine::start() else { return };
+    let other_machine = "export TRUNKLINE_CACHE_DIR=$PWD/other
+        trunkline checkout elsewhere --method plain
+        until trunkline prewarm --json | grep -q '\"held_bytes\":[1-9]'; do sleep 0.01; done
+        trunkline daemon stop";
+    machine.cluster.shell(other_machine).ok();
+    machine.start_job(User::ALICE, "trunkline prewarm; trunkline checkout src").finish();
+    assert!(machine.metric("trunkline_cache_prewarm_bytes_total") > 0.0);
+    assert_eq!(machine.metric("trunkline_cache_misses_total"), 0.0);
+}
+
+#[test]
 fn jobs_of_different_users_share_one_fetch_and_see_nothing_of_each_other() {
     let Some(machine) = Machine::start() else { return };
     let (path, text) = numbered(7);

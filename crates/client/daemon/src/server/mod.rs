@@ -6,6 +6,7 @@ mod descriptors;
 mod mounts;
 mod orphans;
 mod peer;
+mod prewarm;
 mod quota;
 mod reads;
 mod session;

@@ -211,6 +211,7 @@ impl Request<'_> {
             Prefetch => prefetch,
             ReadRange => read_range,
             ReadFiles => read_files,
+            Prewarm => prewarm,
             GetDraftBase => get_draft_base,
             StartMount => start_mount,
             CheckMountLayout => check_mount_layout,

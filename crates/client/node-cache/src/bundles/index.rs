@@ -28,6 +28,12 @@ pub(crate) struct BundledObject {
     pub(super) tag: Tag,
 }
 
+impl BundledObject {
+    pub fn packed_bytes(&self) -> u64 {
+        self.range.len() as u64
+    }
+}
+
 /// One object of a bundle. There are millions of these, so it is kept at 44 bytes.
 struct Entry {
     id: ObjectId,

@@ -40,6 +40,14 @@ struct UnfilledBundle {
     object_count: usize,
 }
 
+/// Whether objects have been checked against their ids.
+#[derive(Clone, Copy)]
+pub(crate) enum Verified {
+    Yes,
+    /// They are checked when they are first read.
+    NotYet,
+}
+
 impl Bundles {
     /// Indexes the bundles in `folder`, and removes those that are damaged or of another version.
     /// The capacity is 0 until it is set.
@@ -99,12 +107,13 @@ impl Bundles {
         }
     }
 
-    /// Keeps verified objects, and evicts others if necessary. It gives the last bundle that it wrote to,
+    /// Keeps the objects, and evicts others if necessary. It gives the last bundle that it wrote to,
     /// and uses `buffer` as scratch space.
     pub fn write(
         &self,
         trunk: TrunkId,
         mut objects: &[PackedObject],
+        verified: Verified,
         buffer: &mut Vec<u8>,
     ) -> io::Result<Option<Arc<Bundle>>> {
         if objects.is_empty() {
@@ -130,7 +139,11 @@ impl Bundles {
             }
             appended?;
             let entries = Vec::from_iter(part.iter().map(|PackedObject { id, packed }| {
-                ((*id, packed.len() as u32), self.tag_key.tag(*id, packed, buffer))
+                let tag = match verified {
+                    Verified::Yes => self.tag_key.tag(*id, packed, buffer),
+                    Verified::NotYet => Tag::UNVERIFIED,
+                };
+                ((*id, packed.len() as u32), tag)
             }));
             object_count += part.len();
             let disk_bytes = bundle.disk_bytes(object_count);

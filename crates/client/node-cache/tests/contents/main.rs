@@ -20,6 +20,7 @@ use trunkline_node_cache::{CachedContents, FileLocation, NodeCache, PinnedFiles,
 use trunkline_protocol::{Error, ErrorCode, PackedObject, Stream};
 
 mod bundles;
+mod prewarm;
 
 const TRUNK: TrunkId = TrunkId([1; 16]);
 

@@ -7,14 +7,15 @@ use trunkline_model::{
     RepoPath, Revision, Seq, VersionNumber, View, codec,
 };
 
-use super::reader::{NoFields, Reader, put_objects};
+use super::reader::{ListLength, NoFields, Reader, put_objects};
 use super::{Call, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
-    AdminReply, AdminRequest, Blame, BlameRequest, Draft, DraftEvents, DraftPage, DraftQuery,
-    DraftUpdate, Freshness, GitHeadOffer, LandRequest, LogRequest, Manifest, ManifestRequest,
-    ObjectRequester, PackedObject, PathRevision, Result, SaveRequest, Status, SubmitRequest,
-    Submitted, Summary, VoidedEvents,
+    AdminReply, AdminRequest, Blame, BlameRequest, CountedJobsCall, Draft, DraftEvents, DraftPage,
+    DraftQuery, DraftUpdate, Freshness, GitHeadOffer, LandRequest, LogRequest, Manifest,
+    ManifestRequest, ObjectRequester, PackedObject, PathRevision, PopularFiles,
+    PopularFilesRequest, ReadReport, Result, SaveRequest, Status, SubmitRequest, Submitted,
+    Summary, VoidedEvents,
 };
 
 /// The most objects that one call may ask for.
@@ -172,6 +173,22 @@ impl Wire for DraftUploadCall {
     }
 }
 
+impl Wire for ReadReport {
+    fn encode(&self) -> Bytes {
+        codec::encode(self).into()
+    }
+
+    fn decode(bytes: Bytes) -> Result<Self> {
+        Reader::all(&bytes, Reader::fields)
+    }
+
+    fn decoded_bytes(bytes: &Bytes) -> Result<usize> {
+        const FOLDER_BYTES: usize = 80;
+        let SingleField(ListLength(count)) = Reader::all(bytes, Reader::fields)?;
+        Ok(count.saturating_mul(FOLDER_BYTES).saturating_add(bytes.len()))
+    }
+}
+
 macro_rules! calls {
     ($($route:literal: $call:ty => $reply:ty $(, up to $bytes_max:expr)? $(, version $version:path)?;)*) => {$(
         impl Call for $call {
@@ -188,6 +205,7 @@ calls! {
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
     "confirm-revocations": ConfirmRevocationsCall => bool, up to 4 << 20;
+    "counted-jobs": CountedJobsCall => u64;
     "draft": DraftCall => Draft;
     "draft-base": DraftBaseCall => Seq;
     "draft-changes": DraftChangesCall => Page<DraftChange, RepoPath>;
@@ -209,6 +227,8 @@ calls! {
     "missing-draft-blobs": MissingDraftBlobsCall => Vec<ObjectId>, up to 4 << 20;
     "objects": ObjectsCall => Frame, up to 34 * OBJECT_IDS_MAX + 1024;
     "offer-git-head": GitHeadOffer => Option<Seq>;
+    "popular-files": PopularFilesRequest => PopularFiles;
+    "report-reads": ReadReport => (), up to ReadReport::BYTES_MAX;
     "revisions": RevisionsCall => Vec<PathRevision>;
     "revocation-news": RevocationNewsCall => RevocationNews;
     "status": StatusCall => Status;
@@ -241,6 +261,7 @@ as_message! {
     GitHeadOffer, HeadCall, LogRequest, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
     StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
+    CountedJobsCall, PopularFilesRequest, PopularFiles,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }
 
@@ -263,7 +284,7 @@ macro_rules! as_single_field {
     )*};
 }
 
-as_single_field! { bool, Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
+as_single_field! { bool, u64, Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
 
 impl Wire for () {
     fn encode(&self) -> Bytes {

@@ -11,7 +11,8 @@ use trunkline_model::{
 };
 use trunkline_protocol::wire::{Frame, FrameReader, StatusCall, Wire, encode_objects};
 use trunkline_protocol::{
-    Error, ErrorBody, ErrorCode, LandRequest, Manifest, ManifestRequest, NewChangeset, PackedObject,
+    Error, ErrorBody, ErrorCode, LandRequest, Manifest, ManifestRequest, NewChangeset,
+    PackedObject, PopularFiles, PopularityRank, ReadReport,
 };
 
 fn path() -> impl Strategy<Value = RepoPath> {
@@ -52,6 +53,21 @@ proptest! {
         let items = files.into_iter().map(|(path, file)| FileChange { path, file }).collect();
         let manifest = Manifest { at_id: ChangesetId([1; 32]), since_id: ChangesetId([2; 32]), items, next };
         prop_assert_eq!(round_trip(&manifest), manifest);
+    }
+
+    #[test]
+    fn reports_and_popular_files_survive(
+        paths in prop::collection::btree_set(path(), 0..12),
+        items in prop::collection::vec(file(), 0..4),
+        next in prop::option::of((any::<u32>(), path())),
+    ) {
+        let report = ReadReport::of(&paths);
+        prop_assert_eq!(report.folders.iter().map(|(_, files)| *files as usize).sum::<usize>(), paths.len());
+        prop_assert!(ReadReport::decoded_bytes(&report.encode()).unwrap() > report.folders.len());
+        prop_assert_eq!(round_trip(&report), report);
+        let next = next.map(|(level, folder)| PopularityRank { level, folder });
+        let page = PopularFiles { items, next };
+        prop_assert_eq!(round_trip(&page), page);
     }
 
     #[test]

@@ -144,6 +144,21 @@ pub fn samples() -> Vec<Sample> {
         ),
         message("DraftUploadCall", DraftUploadCall(UploadCall(objects()))),
         message("MissingBlobsReply", vec![ObjectId([7; 32])]),
+        message("CountedJobsCall", CountedJobsCall),
+        message("CountedJobsReply", 7_u64),
+        message("ObjectsCall to prewarm", ObjectsCall(Vec::new(), ObjectRequester::Prewarm)),
+        message(
+            "PopularFiles",
+            PopularFiles {
+                items: vec![file],
+                next: Some(PopularityRank { level: 3, folder: path() }),
+            },
+        ),
+        message(
+            "PopularFilesRequest",
+            PopularFilesRequest { after: Some(PopularityRank { level: 3, folder: path() }) },
+        ),
+        message("ReadReport", ReadReport::of([&path()])),
         message("ObjectsCall", ObjectsCall(vec![file.content.into()], ObjectRequester::LocalOnly)),
         message("RevisionsCall", RevisionsCall(log())),
         message("RevisionsReply", vec![revision]),

@@ -1,0 +1,64 @@
+//! Telling the region's caches what is read, and asking them what is read most.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::time::timeout;
+use trunkline_model::FileEntry;
+use trunkline_protocol::{CountedJobsCall, Error, PopularFilesRequest, ReadReport, Result, Stream};
+
+use crate::Client;
+
+/// A cache that takes longer to say what it has counted is asked last.
+const COUNT_WAIT: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Tells one cache of the region, in one attempt. The cache is drawn at random, so that each gets
+    /// a fair sample, also after its restart. Without regional caches, this does nothing.
+    pub async fn report_reads(&self, report: ReadReport) -> Result<()> {
+        let urls = self.region_urls().await?;
+        let Some(url) = urls.choose(&mut rand::rng()) else { return Ok(()) };
+        // A client may be unable to reach the caches by the names that they use among themselves.
+        let cache = self.only(url)?;
+        if cache.is_cut_off() { self } else { &cache }.call_in_bulk(report).await
+    }
+
+    /// The head's files that the region reads most, in pages, the most popular first.
+    pub fn popular_files(&self) -> Stream<Vec<FileEntry>> {
+        let client = self.clone();
+        let start = async move {
+            let client = client.asking_informed_caches_first().await?;
+            Ok::<_, Error>(stream::try_unfold(Some(None), move |cursor| {
+                let client = client.clone();
+                async move {
+                    let Some(after) = cursor else { return Ok(None) };
+                    let page = client.call_in_bulk(PopularFilesRequest { after }).await?;
+                    Ok(Some((page.items, page.next.map(Some))))
+                }
+            }))
+        };
+        stream::once(start).try_flatten().boxed()
+    }
+
+    /// A cache that has just restarted has counted few jobs. Those that have counted at least half as
+    /// many as any other share the load.
+    async fn asking_informed_caches_first(&self) -> Result<Self> {
+        let mut urls = [&self.region_urls().await?[..], &self.urls()].concat();
+        urls.sort_unstable();
+        urls.dedup();
+        urls.shuffle(&mut rand::rng());
+        let ask = async |url: &String| {
+            timeout(COUNT_WAIT, self.only(url).ok()?.call(CountedJobsCall)).await.ok()?.ok()
+        };
+        let counts = join_all(urls.iter().map(ask)).await;
+        let enough = counts.iter().max().copied().flatten().map(|most| most.div_ceil(2));
+        let mut ranked = Vec::from_iter(counts.into_iter().zip(urls));
+        ranked.sort_by_key(|(count, _)| std::cmp::Reverse((*count).min(enough)));
+        let nodes = ranked.iter().map(|(_, url)| self.shared.node(url));
+        let mut client = self.clone();
+        client.nodes = nodes.collect::<Result<_>>()?;
+        Ok(client)
+    }
+}

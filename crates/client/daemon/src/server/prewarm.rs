@@ -1,0 +1,77 @@
+//! Tells the region what this machine's checkouts read, and prewarms the cache with what all read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use trunkline_checkout::Listing;
+use trunkline_client::Client;
+use trunkline_model::{ObjectId, codec};
+use trunkline_node_cache::{PrewarmEnd, PrewarmLimits, Prewarmed, Upstream};
+use trunkline_protocol::{Error, ErrorCode, ObjectRequester, PackedObject, ReadReport, Stream};
+
+use super::cluster::Remote;
+use super::session::Request;
+use crate::Result;
+use crate::calls::{Prewarm, PrewarmOutcome};
+use crate::limits::{REPORT_TIMEOUT, REPORTS_AT_ONCE};
+
+/// Reports a checkout's folders in the background. A report is only a hint, so it may be lost.
+pub(super) fn report_reads(remote: &Remote, files: &Listing) {
+    static UNDER_WAY: Semaphore = Semaphore::const_new(REPORTS_AT_ONCE);
+    let Ok(permit) = UNDER_WAY.try_acquire() else { return };
+    // The report's few bytes are not the checkout's.
+    let (client, files) = (remote.client.metered(Arc::default()), files.clone());
+    tokio::spawn(async move {
+        let report = ReadReport::of(files.iter().map(|(path, _)| path));
+        drop(files);
+        if !report.folders.is_empty() && codec::encoded_len(&report) <= ReadReport::BYTES_MAX {
+            let _ = timeout(REPORT_TIMEOUT, client.report_reads(report)).await;
+        }
+        drop(permit);
+    });
+}
+
+impl Request<'_> {
+    pub async fn prewarm(
+        &mut self,
+        Prewarm { bytes, timeout_ms }: Prewarm,
+    ) -> Result<PrewarmOutcome> {
+        let Remote { client, contents, .. } = self.remote().await?;
+        let limits = PrewarmLimits { bytes, time: Duration::from_millis(timeout_ms) };
+        let (pages, upstream) = (client.popular_files(), LowPriority(client));
+        // A job may be waiting for this daemon to make way for another.
+        let prewarm =
+            self.daemon.stopping.run_until_cancelled(contents.prewarm(pages, &upstream, limits));
+        let stopping = || Err(Error::unavailable("the node cache is stopping; try again"));
+        let outcome = prewarm.await.unwrap_or_else(stopping);
+        let Prewarmed { held_bytes, fetched_bytes, end } = match outcome {
+            // A machine must start all the same, before an upgrade and without regional caches.
+            Err(error) if error.code == ErrorCode::Unsupported => {
+                return Ok(PrewarmOutcome {
+                    held_bytes: 0,
+                    fetched_bytes: 0,
+                    end: "unsupported".into(),
+                });
+            }
+            other => other?,
+        };
+        let end = match end {
+            PrewarmEnd::Complete => "complete",
+            PrewarmEnd::Bytes => "bytes",
+            PrewarmEnd::Time => "timeout",
+        };
+        Ok(PrewarmOutcome { held_bytes, fetched_bytes, end: end.into() })
+    }
+}
+
+/// The regional caches, which answer when no job is waiting for them.
+struct LowPriority(Client);
+
+impl Upstream for LowPriority {
+    fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
+        self.0.objects(ids, ObjectRequester::Prewarm).map_err(Error::of_landed_object).boxed()
+    }
+}

@@ -1,0 +1,195 @@
+//! Fills bundles with popular files before any job asks for them.
+//!
+//! Objects are kept as they arrive, and verified when a job first reads them. Unpacking them now
+//! would take several times the CPU, on a machine whose start is waiting.
+
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use futures::TryStreamExt;
+use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
+use trunkline_model::{Content, FileEntry, ObjectId, PACKED_HEADER_BYTES};
+use trunkline_protocol::{Result, Stream};
+
+use crate::bundles::Verified;
+use crate::fetch::{Download, compute};
+use crate::limits::{PREWARM_CAPACITY_PERCENT, PREWARM_REQUEST_BYTES};
+use crate::{CachedContents, Upstream};
+
+/// When prewarming stops.
+#[derive(Debug, Clone, Copy)]
+pub struct PrewarmLimits {
+    /// The compressed bytes of popular files to hold, whether they are fetched or were there already.
+    pub bytes: u64,
+    /// The time that it may take, with all its waiting.
+    pub time: Duration,
+}
+
+/// What prewarming has done.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Prewarmed {
+    /// The compressed bytes of the popular files that the cache now holds.
+    pub held_bytes: u64,
+    /// What has crossed the network for those files.
+    pub fetched_bytes: u64,
+    /// Why it stopped.
+    pub end: PrewarmEnd,
+}
+
+/// Why prewarming has stopped.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum PrewarmEnd {
+    /// The cache holds every popular file.
+    #[default]
+    Complete,
+    /// It holds as many bytes as were asked for, or as its capacity allows.
+    Bytes,
+    /// The time is up.
+    Time,
+}
+
+/// Lets one caller prewarm at a time, and only while nobody else is fetching.
+#[derive(Default)]
+pub(crate) struct PrewarmGate {
+    turn: Mutex<()>,
+    pause_count: watch::Sender<usize>,
+}
+
+/// Keeps prewarming from sending its next request, until this is dropped.
+pub(crate) struct PrewarmPause(watch::Sender<usize>);
+
+impl PrewarmGate {
+    pub fn pause(&self) -> PrewarmPause {
+        self.pause_count.send_modify(|count| *count += 1);
+        PrewarmPause(self.pause_count.clone())
+    }
+
+    async fn until_unpaused(&self) {
+        drop(self.pause_count.subscribe().wait_for(|count| *count == 0).await);
+    }
+}
+
+impl Drop for PrewarmPause {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+struct Prewarm<'a> {
+    contents: &'a CachedContents,
+    upstream: &'a dyn Upstream,
+    bytes_max: u64,
+    progress: Prewarmed,
+}
+
+impl CachedContents {
+    /// Fetches the files of `pages` from `upstream`, in their order, until a limit is reached.
+    pub async fn prewarm(
+        &self,
+        pages: Stream<Vec<FileEntry>>,
+        upstream: &dyn Upstream,
+        limits: PrewarmLimits,
+    ) -> Result<Prewarmed> {
+        let room_bytes = self.cache.bundle_capacity_bytes() / 100 * PREWARM_CAPACITY_PERCENT;
+        let bytes_max = limits.bytes.min(room_bytes);
+        let mut prewarm =
+            Prewarm { contents: self, upstream, bytes_max, progress: Prewarmed::default() };
+        let end = timeout(limits.time, prewarm.run(pages)).await.unwrap_or(Ok(PrewarmEnd::Time));
+        // The new bundles may have taken room from idle segments.
+        self.cache.evict();
+        Ok(Prewarmed { end: end?, ..prewarm.progress })
+    }
+}
+
+impl Prewarm<'_> {
+    async fn run(&mut self, mut pages: Stream<Vec<FileEntry>>) -> Result<PrewarmEnd> {
+        let _turn = self.contents.cache.0.prewarm_gate.turn.lock().await;
+        let mut page = pages.try_next().await?;
+        while let Some(files) = page {
+            let is_whole;
+            (is_whole, page) = futures::try_join!(self.hold_files(files), pages.try_next())?;
+            if !is_whole {
+                return Ok(PrewarmEnd::Bytes);
+            }
+        }
+        Ok(PrewarmEnd::Complete)
+    }
+
+    /// Gives `false` if the limit on bytes has left something out.
+    async fn hold_files(&mut self, mut files: Vec<FileEntry>) -> Result<bool> {
+        let mut seen = HashSet::default();
+        files.retain(|file| seen.insert(file.content));
+        let (large, small): (Vec<_>, Vec<_>) = files.into_iter().partition(FileEntry::is_chunked);
+        let mut blobs = Vec::from_iter(small.iter().map(|file| (file.content.into(), file.size)));
+        for file in large {
+            // A list takes about 40 bytes for each chunk of 512 KiB.
+            self.hold_objects(&[(file.content.into(), file.size >> 13)]).await?;
+            let list = self.contents.cached(file.content.into()).map(|list| file.open(list));
+            if let Some(Ok(Content::Chunked(list))) = list {
+                let mut seen = HashSet::default();
+                let chunks = list.0.iter().filter(|chunk| seen.insert(chunk.blob));
+                blobs.extend(chunks.map(|chunk| (chunk.blob, chunk.size.into())));
+            }
+        }
+        self.hold_objects(&blobs).await
+    }
+
+    /// Takes ids with uncompressed sizes. Gives `false` if the limit on bytes has left one out.
+    async fn hold_objects(&mut self, mut objects: &[(ObjectId, u64)]) -> Result<bool> {
+        while !objects.is_empty() {
+            // The compressed sizes are not known yet, so a request keeps within the limit even if
+            // nothing is compressed.
+            let room_bytes = self.bytes_max.saturating_sub(self.progress.held_bytes);
+            let mut left_bytes = room_bytes.min(PREWARM_REQUEST_BYTES);
+            let fits = |(_, size): &&(ObjectId, u64)| {
+                left_bytes
+                    .checked_sub(size + PACKED_HEADER_BYTES as u64)
+                    .map(|left| left_bytes = left)
+                    .is_some()
+            };
+            let count = objects.iter().take_while(fits).count();
+            if count == 0 {
+                return Ok(false);
+            }
+            let part = objects.split_off(..count).expect("they were counted");
+            self.fetch_missing(part.iter().map(|(id, _)| *id).collect()).await?;
+        }
+        Ok(true)
+    }
+
+    async fn fetch_missing(&mut self, ids: Vec<ObjectId>) -> Result<()> {
+        let CachedContents { cache, trunk, .. } = self.contents.clone();
+        cache.0.prewarm_gate.until_unpaused().await;
+        let mut missing = Vec::new();
+        for (id, found) in ids.iter().zip(cache.0.bundles.find(trunk, ids.iter().copied())) {
+            match found {
+                Some(object) => self.progress.held_bytes += object.packed_bytes(),
+                None => missing.push(*id),
+            }
+        }
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let mut download = Download::for_prewarming(self.upstream.objects(missing.clone()));
+        let mut arrived = HashMap::default();
+        while let Some(batch) = download.next().await? {
+            let bytes = std::mem::take(&mut download.received_bytes);
+            self.progress.fetched_bytes += bytes;
+            metrics::counter!("trunkline_cache_prewarm_bytes_total").increment(bytes);
+            arrived.extend(batch.into_iter().map(|object| (object.id, object)));
+        }
+        // The region's caches answer in any order, but jobs read neighbours together.
+        let objects = Vec::from_iter(missing.iter().filter_map(|id| arrived.remove(id)));
+        let bytes: u64 = objects.iter().map(|object| object.packed.len() as u64).sum();
+        let write = move || {
+            let write =
+                || cache.0.bundles.write(trunk, &objects, Verified::NotYet, &mut Vec::new());
+            // A full disk ends the prewarming, but is no reason to drop what the cache holds.
+            cache.in_folder(write).map_err(|cause| cache.unusable(&cause))
+        };
+        compute(write).await?;
+        self.progress.held_bytes += bytes;
+        Ok(())
+    }
+}
