@@ -6,6 +6,8 @@ Tier 2. Case: `draft-conflict-with-its-parent-cannot-be-merged`.
 
 **Cause.** No command could replay a draft on a newer version of the draft beneath it, so no hint could be right.
 
-**Fix.** `draft take ID` does that replay with the machinery of `pull`, including `--continue` and `--abort`. Naming a version still gives exactly that version. The messages say only what is known, and none advises `--force`. The replay follows no rename in the lower draft, so that shows as a conflict.
+**Fix.** `draft take ID` does that replay with the machinery of `pull`, including `--continue` and `--abort`. Naming a version still gives exactly that version. The messages say only what is known, and none advises `--force`.
 
 **Test.** `crates/cli/tests/e2e/working_copy/restacking.rs`.
+
+**Attempt to break it.** Eleven restacks had renames and newer bases beneath them. The replay looked only at the drafts' own paths, which gave two wrong results. A deletion of a file that had been renamed beneath vanished without a conflict. A new file in the way of a folder of the newer base replayed cleanly, and the trunk's files were moved aside. The replay now follows renames, and knows the files above and beneath its paths, as a pull does.

@@ -25,7 +25,7 @@ A sound fix needs working copies that record the ids of their earlier bases, and
 
 A mount lists nothing. Its private folder holds whole files, some of which a pull has only pinned there, and nothing says from which version each was edited. Laying them over the new head would silently undo the lands in between, and calling each one a conflict needs a mount to be served, which needs a base. An unmounted overlay checkout cannot be mounted without its base either. Both still get the files of their commits copied out, so nothing is lost.
 
-**Then fixed for mounts.** The base that a mount is served on need not be the one that its work was written on. `pull --reattach` gives the stopped mount the head as its base, and records the lost base's id in the same write. Whichever command opens the mount next first replays the work without ancestors, so a kill in between lands nothing unseen. The price is a conflict for every file that differs from the trunk's, and a file that the new trunk has deleted comes back as an added one. Starting from the empty base 0 was rejected: it drops every deletion, and has no ignore rules. The test is `a_mount_of_a_lost_land_replays_its_work_and_overwrites_nothing_unseen`.
+**Then fixed for mounts.** The base that a mount is served on need not be the one that its work was written on. `pull --reattach` gives the stopped mount the head as its base, and records the lost base's id in the same write. Whichever command opens the mount next first replays the work, so a kill in between lands nothing unseen. The first version had no ancestors, so every edited file conflicted, and the independent check refused that. Now each commit and pull records the base's files at the committed paths. Any other edit conflicts if the trunk's file differs, and counts as added if the trunk has none. Starting from the empty base 0 was rejected: it drops every deletion, and has no ignore rules. The test is `a_mount_of_a_lost_land_replays_its_work_and_overwrites_nothing_unseen`.
 
 **Attempt to break it.** Six mounts and a checkout were reattached after a restore. They had committed and uncommitted renames, deleted folders, a file added and deleted again, and files and folders in each other's way. No land of a colleague was overwritten. But a commit that only moved a file of a lost land could never land, since it held no copy of the content. A checkout now stores that content from its working file, which `working_copy::restored` tests. A mount has no bytes for such a file.
 

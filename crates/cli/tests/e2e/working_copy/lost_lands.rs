@@ -105,10 +105,11 @@ fn a_mount_of_a_lost_land_replays_its_work_and_overwrites_nothing_unseen() {
     elsewhere(&cluster, "echo lost > new");
     Kind::Mount.make(&cluster, "work");
     let work = "cd work; echo mine > added; trunkline commit -m Add
-        sed -i s/5/mine/ a; mv b moved; trunkline commit -m Change; rm c; trunkline daemon stop";
+        sed -i s/1/mine/ a; sed -i s/9/mine/ b; mv b moved; trunkline commit -m Change; rm c
+        trunkline daemon stop";
     cluster.shell(work).ok();
     cluster.lose_all_but_the_survivor();
-    elsewhere(&cluster, "sed -i s/1/theirs/ a c; echo theirs > other");
+    elsewhere(&cluster, "sed -i s/1/theirs/ a b c; echo theirs > other");
 
     assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3);
     assert_eq!(cluster.run_in("work", "pull --abort").code(), 1);
@@ -117,6 +118,6 @@ fn a_mount_of_a_lost_land_replays_its_work_and_overwrites_nothing_unseen() {
     assert_eq!(cluster.run_in("work", "pull --continue").code(), 3);
     cluster.shell("cd work; grep theirs$ c; rm c; trunkline land -m Delete").ok();
     assert_eq!(cluster.run_in("work", "status --json").json()["base"], 5);
-    let landed = cluster.shell("trunkline checkout all >&2; cd all; ls; cat a").ok();
-    assert_eq!(landed, "a\nadded\nmoved\nother\nboth\n");
+    let landed = cluster.shell("trunkline checkout all >&2; cd all; ls; cat a; xargs < moved").ok();
+    assert_eq!(landed, "a\nadded\nmoved\nother\nboth\ntheirs 2 3 4 5 6 7 8 mine\n");
 }

@@ -2,7 +2,7 @@
 
 use insta::assert_snapshot;
 
-use super::{Kind, printed, transcript};
+use super::{Kind, elsewhere, printed, transcript};
 use crate::harness::Cluster;
 
 /// d1 adds a line, d2 adds one after it, and d3 changes the line of d1. `$TOP` is the id of d2.
@@ -82,4 +82,37 @@ fn a_restack_can_be_aborted_and_merges_distant_changes() {
     );
     let merged = "first zero one two";
     assert_eq!(printed(&cluster, &script), format!("3\nzero fixed\n0\n{merged}\n0\n0\n{merged}\n"));
+}
+
+/// Takes a draft that runs `upper`, after the draft beneath it has run `lower`, and has been moved
+/// onto a land that runs `landed`. Gives the exit code, the files and the lines that are no numbers.
+fn restacked(upper: &str, lower: &str, landed: &str) -> String {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > a; seq 30 50 > b");
+    let script = format!(
+        "echo 21 >> a; quietly draft save -m Lower; {upper}; quietly draft save -m Upper
+        trunkline draft show d2 --json | grep -oE '[0-9a-f]{{32}}' | head -n1 > ../top-id
+        quietly draft take d1; {lower}; quietly commit --amend"
+    );
+    printed(&cluster, &script);
+    elsewhere(&cluster, landed);
+    let script = "quietly pull; quietly draft save; code draft take $(cat ../top-id)
+        find * -type f | LC_ALL=C sort; grep -rx '[a-z]*' * | cat";
+    printed(&cluster, &format!("set +o pipefail; {script}")).replace('\n', " ")
+}
+
+#[test]
+fn a_restack_follows_the_renames_beneath_it() {
+    assert_eq!(
+        restacked("sed -i s/^5/x/ a; sed -i s/40/y/ b", "mv a c", "mv b d"),
+        "0 c d c:x d:y "
+    );
+    assert_eq!(restacked("rm b", "echo 22 >> a", "mv b d"), "3 a d ");
+}
+
+#[test]
+fn a_restack_moves_its_own_file_out_of_the_trunks_way() {
+    let files = restacked("echo ours > n", "echo 22 >> a", "mkdir n; echo 1 > n/1");
+    assert_eq!(files, "3 a b n/1 n~local n~local:ours ");
+    let files = restacked("mkdir n; echo ours > n/1", "echo 22 >> a", "echo 1 > n");
+    assert_eq!(files, "3 a b n n~local/1 n~local/1:ours ");
 }

@@ -170,6 +170,10 @@ impl WorkingCopy<'_> {
         edits.retain(|edit| edit.old != edit.new);
         let marked = self.adding_markers(&edits, |_, file| self.contents.read(file))?;
         if marked.is_empty() {
+            let committed = self.state.stack_changes().into_iter().map(|change| change.path);
+            let committed: HashSet<_> = committed.collect();
+            let first_edits = edits.iter().filter(|edit| !committed.contains(&edit.path));
+            self.record_ancestors(first_edits.map(|edit| edit.clone().reversed().outcome()));
             return self.refuse_unconverted_edits(&edits).map(|()| edits);
         }
         marked.iter().for_each(|path| self.state.note_conflict(path, OpenWhile::HasMarkers, None));

@@ -11,8 +11,11 @@ use trunkline_model::{ChangeId, FileChange, Revision, Selection, Seq, VersionNum
 use trunkline_protocol::{Draft, NewChangeset, SaveRequest, new_retry_id};
 
 use super::WorkingCopy;
+use crate::disk::folders_above;
 use crate::error::{Error, Result};
 use crate::files::FileList;
+use crate::rebase::later_names;
+use crate::renames::stored_renames;
 use crate::state::{BeforePull, LandStatus, Plan, Rebase, SavedDraft};
 
 /// How to save the stack as drafts.
@@ -285,6 +288,7 @@ impl WorkingCopy<'_> {
         for change in self.state.stack_changes() {
             rebase.include(&change.path, old_files.get(&change.path), change.file);
         }
+        self.follow_changes_beneath(&mut rebase, (parent, parent_base), &old_files)?;
         self.state.before_pull = Some(BeforePull {
             origin: self.state.origin.clone(),
             stack: self.state.stack.clone(),
@@ -303,6 +307,54 @@ impl WorkingCopy<'_> {
             return Ok(());
         }
         Err(Error::Unresolved(conflicts, self.unfinished_pull().map(Box::new)))
+    }
+
+    /// Tells a restack where the tip has files in the way of its drafts' files, and which of their
+    /// `old_files` have another name there than in the version `parent`.
+    fn follow_changes_beneath(
+        &mut self,
+        rebase: &mut Rebase,
+        (parent, parent_base): (VersionNumber, Seq),
+        old_files: &FileList,
+    ) -> Result<()> {
+        let changes = rebase.waiting.iter().flat_map(|commit| commit.changes.iter());
+        let own = BTreeSet::from_iter(changes.map(|change| change.path.clone()));
+        let (tip, base) = (self.tip(&own.iter().cloned().collect())?, self.state.origin.base);
+        let absent = || own.iter().filter(|path| tip.get(path).is_none());
+        let gone = || absent().filter(|path| old_files.get(path).is_some());
+        let mut names = later_names(self.host, gone(), (parent_base, base), &self.state.stack)?;
+        // No record leads from one version of a lower draft to the next, so their contents decide.
+        let unnamed = gone().filter(|path| !names.contains_key(path));
+        let mut edits =
+            old_files.edits_by(unnamed.map(|path| FileChange { path: path.clone(), file: None }));
+        let written = self.state.stack_changes().into_iter().filter(|change| change.file.is_some());
+        edits.extend(FileList::default().edits_by(written));
+        edits.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        names.extend(stored_renames(&edits, &self.contents));
+
+        let mut others = Vec::from_iter(names.values().cloned());
+        for folder in folders_above(absent()).into_iter().filter(|folder| !tip.has_folder(folder)) {
+            others
+                .extend((!folder.is_root() && self.host.is_file(base, &folder)?).then_some(folder));
+        }
+        let others = Selection::from(others);
+        self.select(&others)?;
+        self.finish_resolving()?;
+        let older =
+            self.host.manifest_between(Revision::Draft(parent), Revision::EMPTY, &others)?;
+        let older = FileList::of_manifest(older.items);
+        let paths = Selection::from_iter(own.iter().chain(others.paths()).cloned());
+        let tip = self.tip(&paths)?;
+        for (path, file) in paths.paths().iter().flat_map(|path| tip.under(path)) {
+            rebase.include(path, old_files.get(path).or(older.get(path)), Some(*file));
+        }
+        let mut taken = own.clone();
+        for (from, to) in names {
+            if older.get(&to).is_none() && tip.get(&to).is_some() && taken.insert(to.clone()) {
+                rebase.paths.entry(from).or_default().moved_to = Some(to);
+            }
+        }
+        Ok(())
     }
 
     fn refuse_unsaved_work(&mut self) -> Result<()> {

@@ -4,12 +4,14 @@
 //! its base's files, so it can work that out, and the rest is an ordinary pull.
 //!
 //! A mount lists nothing, and cannot even be served without a base. So it first moves to the head,
-//! which gives it the right version of every file without local work. Its work is then replayed
-//! without ancestors, so each file that differs from the trunk's is a conflict.
+//! which gives it the right version of every file without local work. Its work is then replayed. The
+//! ancestors of committed files were recorded. Any other file conflicts if the trunk's differs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{FileChange, Mode, RepoPath, Selection, Seq, TrunkId};
+use trunkline_model::{
+    ChangesetId, FileChange, FileEntry, Mode, RepoPath, Selection, Seq, TrunkId,
+};
 use trunkline_protocol::Freshness;
 
 use super::{PullOutcome, WorkingCopy};
@@ -17,10 +19,16 @@ use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::WorkingCopyHost;
-use crate::state::{LandStatus, Origin, State};
+use crate::state::file::{encode, read_cache};
+use crate::state::{LandStatus, Layout, Origin, State};
 
 /// The name of the folder of displaced files that holds the lost base's versions.
 const LOST_BASE: &str = "lost-base";
+/// Holds the id of a mount's base, and its [`Ancestors`].
+const ANCESTORS_FILE: &str = "ancestors";
+
+/// The base's file, or its absence, at each of some paths.
+type Ancestors = BTreeMap<RepoPath, Option<FileEntry>>;
 
 impl State {
     /// Finishing or aborting a pull needs the old base, and a draft's files exist only on that base.
@@ -66,17 +74,53 @@ impl WorkingCopy<'_> {
             first_versions.entry(path.clone()).or_insert(file);
         }
         let head = self.base(&first_versions.keys().cloned().collect())?;
-        let head = head.under(&RepoPath::root());
-        // A deletion needs an ancestor to count as a change, and an empty one merges with nothing.
-        let empty = self.merger().store(b"", Mode::File)?;
-        let deleted = head.iter().filter(|(path, _)| first_versions.get(path) == Some(&None));
-        let ancestors =
-            FileList::from_sorted(deleted.map(|(path, _)| (path.clone(), empty)).collect());
-        let changes = head.iter().filter(|(path, file)| ancestors.get(path) != Some(*file));
-        let changes =
-            changes.map(|(path, file)| FileChange { path: path.clone(), file: Some(*file) });
+        let mut recorded = self.recorded_ancestors(base_id);
+        // An empty ancestor merges with nothing, but lets a deletion count as a change.
+        let (empty, mut ancestors) = (self.merger().store(b"", Mode::File)?, Vec::new());
+        for (path, first) in &first_versions {
+            let theirs = head.get(path);
+            let is_usable = |old: &_| *old == theirs || self.contents.prefetch(*old).is_ok();
+            let unknown = theirs.and(first.is_none().then_some(empty));
+            let file = recorded.remove(path).filter(is_usable).unwrap_or(unknown);
+            ancestors.push(FileChange { path: path.clone(), file });
+        }
+        let ancestors = FileList::of_manifest(ancestors);
+        let changes = differences(&ancestors, &head).into_iter();
+        let changes = changes.map(|path| FileChange { file: head.get(&path), path });
         let (from, changes) = (Origin { base_id, ..self.state.origin.clone() }, changes.collect());
         self.change_base_from(from, Some(ancestors), changes, None)
+    }
+
+    /// Records what a mount's base has at some paths of its commits, for the case that the base is
+    /// lost. Without the record there are only more conflicts, so it is not synced.
+    pub(super) fn record_ancestors(&self, files: impl Iterator<Item = FileChange>) {
+        if self.state.origin.layout == Layout::Mount {
+            let base_id = self.state.origin.base_id;
+            let mut ancestors = self.recorded_ancestors(base_id);
+            ancestors.extend(files.map(|change| (change.path, change.file)));
+            let path = self.disk.state_folder().join(ANCESTORS_FILE);
+            let _ = std::fs::write(path, encode(&(base_id, ancestors)));
+        }
+    }
+
+    /// Records the ancestors of all commits, after a mount's base has moved.
+    pub(super) fn record_ancestors_of_stack(&self) {
+        if self.state.origin.layout == Layout::Mount && !self.state.stack.is_empty() {
+            let changes = self.state.stack_changes();
+            let paths = BTreeSet::from_iter(changes.into_iter().map(|change| change.path));
+            if let Ok(base) = self.base_at(&paths) {
+                let with_file = |path| FileChange { file: base.get(&path), path };
+                self.record_ancestors(paths.into_iter().map(with_file));
+            }
+        }
+    }
+
+    fn recorded_ancestors(&self, base_id: ChangesetId) -> Ancestors {
+        match read_cache::<(ChangesetId, Ancestors)>(&self.disk.state_folder().join(ANCESTORS_FILE))
+        {
+            Some((id, ancestors)) if id == base_id => ancestors,
+            _ => Ancestors::new(),
+        }
     }
 
     /// Makes this checkout one of `trunk`, and replays its work on the head. This pull cannot be aborted.
@@ -92,10 +136,7 @@ impl WorkingCopy<'_> {
         let seq = self.host.head(Seq::ZERO, Freshness::Confirmed)?;
         let manifest = self.host.manifest(seq, Seq::ZERO, &self.state.origin.selection)?;
         let new_base = FileList::of_manifest(manifest.items);
-        let files =
-            [&old_base, &new_base].into_iter().flat_map(|base| base.under(&RepoPath::root()));
-        let mut paths = BTreeSet::from_iter(files.map(|(path, _)| path.clone()));
-        paths.retain(|path| old_base.get(path) != new_base.get(path));
+        let paths = differences(&old_base, &new_base);
 
         let edited = self.edits(&Selection::everything())?.into_iter().map(|edit| edit.path);
         let committed = self.state.stack_changes().into_iter().map(|change| change.path);
@@ -154,4 +195,11 @@ impl WorkingCopy<'_> {
         }
         self.state.save_changing_base(&self.disk.state_folder(), lost)
     }
+}
+
+/// The paths at which two lists differ.
+fn differences(old: &FileList, new: &FileList) -> BTreeSet<RepoPath> {
+    let files = [old, new].into_iter().flat_map(|list| list.under(&RepoPath::root()));
+    let paths = files.map(|(path, _)| path).filter(|path| old.get(path) != new.get(path));
+    paths.cloned().collect()
 }

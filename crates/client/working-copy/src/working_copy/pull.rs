@@ -509,6 +509,7 @@ impl WorkingCopy<'_> {
         self.state.save_changing_base(&self.disk.state_folder(), listed)?;
         self.carry_out_plan(found)?;
         self.forget_files_that_kept_a_rule()?;
+        self.record_ancestors_of_stack();
         if self.state.stack.is_empty() && self.state.before_pull.is_none() {
             self.contents.clear();
         }
