@@ -5,6 +5,7 @@
 //! second may be a secret. Either could also be a coincidence of names, so this module only finds
 //! the doubtful cases, and the user decides.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use trunkline_model::{BLOB_BYTES_MAX, Mode, RepoPath};
@@ -54,14 +55,16 @@ impl MoveSearch<'_> {
         let by_name = group_by(self.ignored, RepoPath::name);
         let mut moves = BTreeMap::new();
         for FileEdit { path, .. } in deleted {
-            for source in std::iter::once(path.clone()).chain(path.parents()) {
-                for target in by_name.get(&source.name()).into_iter().flatten() {
-                    if !moves.contains_key(path) {
-                        let found = self.file_after_move(path, &source, target);
-                        moves.extend(found.map(|to| (path.clone(), to)));
-                    }
-                }
-            }
+            let move_of = |source: RepoPath| {
+                let mut targets = by_name.get(&source.name())?.clone();
+                // Many folders may have an ignored file of this name, and the user will track the
+                // one that is named.
+                targets.sort_by_cached_key(|target| Reverse(shared_last_names(&source, target)));
+                targets.into_iter().find_map(|target| self.file_after_move(path, &source, target))
+            };
+            let found = std::iter::once(path.clone()).chain(path.parents()).filter_map(move_of);
+            let best = found.max_by_key(|to| shared_last_names(path, to));
+            moves.extend(best.map(|to| (path.clone(), to)));
         }
         moves
     }
@@ -160,6 +163,12 @@ impl MoveSearch<'_> {
     }
 }
 
+/// How many names two paths have in common at their ends.
+fn shared_last_names(one: &RepoPath, other: &RepoPath) -> usize {
+    let names = one.elements().rev().zip(other.elements().rev());
+    names.take_while(|(one, other)| one == other).count()
+}
+
 fn group_by<Key: Eq + std::hash::Hash>(
     paths: &[RepoPath],
     key: impl Fn(&RepoPath) -> Key,
@@ -177,10 +186,7 @@ pub(crate) fn moved_links(edits: &[FileEdit], mut empty_folders: Vec<RepoPath>) 
     empty_folders.sort_unstable();
     let mut added = Vec::new();
     for link in edits.iter().filter(|edit| edit.new.is_none()).filter(is_link) {
-        let shared_names = |at: &usize| {
-            let names = link.path.elements().rev().zip(empty_folders[*at].elements().rev());
-            names.take_while(|(old, new)| old == new).count()
-        };
+        let shared_names = |at: &usize| shared_last_names(&link.path, &empty_folders[*at]);
         let best = (0..empty_folders.len()).rev().max_by_key(shared_names);
         if let Some(at) = best.filter(|at| shared_names(at) > 0) {
             added.push(FileEdit { path: empty_folders.remove(at), old: None, new: link.old });

@@ -97,3 +97,10 @@ fn an_unchanged_file_is_noticed_under_any_ignored_name() {
     rename(&sandbox, "old/expected.log", "app/wanted.log");
     assert_eq!(refused_moves(&sandbox), ["old/expected.log app/wanted.log"]);
 }
+
+#[test]
+fn files_of_one_name_are_each_found_at_their_own_new_path() {
+    let sandbox = Sandbox::new(&[(".gitignore", "lock"), ("v/a/lock", "a"), ("v/b/lock", "b")]);
+    rename(&sandbox, "v", "w");
+    assert_eq!(refused_moves(&sandbox), ["v/a/lock w/a/lock", "v/b/lock w/b/lock"]);
+}
