@@ -1,7 +1,7 @@
 //! Reading, replacing and removing the small files of a cluster's folder.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs::{self};
+use std::io::{self};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -52,11 +52,8 @@ pub fn replace_file(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
     let write = || {
         let folder = path.parent().unwrap_or(path);
         fs::create_dir_all(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(content.as_ref())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        let temporary = tempfile::NamedTempFile::new_in(folder)?;
+        trunkline_durable::replace(path, temporary.path(), content.as_ref())
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -23,6 +23,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{Mode, OFlags};
+use trunkline_durable::{replace, sync, write};
 use trunkline_working_copy::{MOUNT_UPPER, STATE_FOLDER, has_signpost, signpost};
 
 use crate::error::{Error, Result};
@@ -60,11 +61,9 @@ pub(crate) fn finish(root: &Path, lock_file: &str) -> Result<()> {
         File::create(&marker)?;
         create_private_folder(&upper)?;
         fs::create_dir_all(&upper_state)?;
-        write_durably(&upper_state.join(STATE_FILE), &fs::read(state.join(STATE_FILE))?)?;
+        write(&upper_state.join(STATE_FILE), &fs::read(state.join(STATE_FILE))?)?;
         [&upper_state, &upper, &state, root].into_iter().try_for_each(sync)?;
-        write_durably(&state.join("signpost"), &signpost())?;
-        fs::rename(state.join("signpost"), state.join(STATE_FILE))?;
-        sync(&state)?;
+        replace(&state.join(STATE_FILE), &state.join("signpost"), &signpost())?;
     }
     if !marker.try_exists()? {
         return Ok(());
@@ -190,14 +189,4 @@ fn open_folder(path: &Path) -> io::Result<File> {
 
 fn path_of(folder: &File) -> PathBuf {
     format!("/proc/self/fd/{}", folder.as_raw_fd()).into()
-}
-
-fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    file.write_all(bytes)?;
-    file.sync_data()
-}
-
-fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
 }

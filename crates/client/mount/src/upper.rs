@@ -86,11 +86,8 @@ impl UpperLayer {
 
     /// Replaces one of the mount's own files, atomically and durably.
     pub fn replace_private(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let next = self.private(name).with_extension("new");
-        std::fs::write(&next, bytes)?;
-        File::open(&next)?.sync_data()?;
-        std::fs::rename(next, self.private(name))?;
-        self.sync_folder(Path::new(PRIVATE_FOLDER))
+        let path = self.private(name);
+        trunkline_durable::replace(&path, &path.with_extension("new"), bytes)
     }
 
     pub fn stat(&self, path: &Path) -> io::Result<Option<Stat>> {

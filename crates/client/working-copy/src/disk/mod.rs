@@ -14,7 +14,7 @@ mod in_steps;
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{Cursor, Read, Write};
+use std::io::{Cursor, Read};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -622,11 +622,10 @@ pub(crate) fn folders_above<'a>(paths: impl Iterator<Item = &'a RepoPath>) -> BT
 }
 
 pub(crate) fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
-    let mut file = File::create(path).at(path)?;
-    file.write_all(bytes).and_then(|()| file.sync_data()).at(path)
+    trunkline_durable::write(path, bytes).at(path)
 }
 
 /// Makes a file's bytes or a folder's entries durable.
 pub(crate) fn sync_path(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).at(path)
+    trunkline_durable::sync(path).at(path)
 }

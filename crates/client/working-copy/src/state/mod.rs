@@ -25,7 +25,7 @@ use trunkline_model::{
 use trunkline_protocol::NewChangeset;
 
 use self::base::BaseFiles;
-use crate::disk::{STATE_FOLDER, sync_path, write_durably};
+use crate::disk::{STATE_FOLDER, sync_path};
 use crate::error::{Error, Result, WithPath, display_path};
 use crate::files::{FileEdit, Rename};
 use crate::host::WorkingCopyHost;
@@ -398,16 +398,14 @@ impl State {
     /// Replaces the state on disk, atomically and durably.
     pub(crate) fn save(&self, folder: &Path) -> Result<()> {
         self.assert_invariants();
-        let next = folder.join("state.new");
-        write_durably(&next, &file::encode(self))?;
         if let Some(list) = self.base.first_list(folder)
             && self.origin.layout == Layout::Checkout
         {
             // `create` did not sync this list, and the state is useless without it.
             sync_path(&list)?;
         }
-        fs::rename(&next, folder.join(STATE_FILE)).at(&next)?;
-        sync_path(folder)
+        let (path, next) = (folder.join(STATE_FILE), folder.join("state.new"));
+        trunkline_durable::replace(&path, &next, &file::encode(self)).at(&next)
     }
 
     /// Applies `changes` to the base, and saves the state.

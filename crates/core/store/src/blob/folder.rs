@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use trunkline_durable::sync;
 use trunkline_model::Object;
 
 use super::endpoints::TIMEOUT;
@@ -227,15 +228,8 @@ fn write_named(path: &Path, name: &Path, bytes: &[u8]) -> io::Result<()> {
     let subfolders = name.parent().expect("a name is not empty");
     make_inside(path, subfolders)?;
     let temporary = temporary_folder(path, 0);
-    let mut file = tempfile::Builder::new().make_in(temporary, |name| File::create_new(name))?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path.join(name))?;
-    sync(&path.join(subfolders))
-}
-
-fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    let file = tempfile::Builder::new().make_in(temporary, |name| File::create_new(name))?;
+    trunkline_durable::replace(&path.join(name), file.path(), bytes)
 }
 
 fn batches(objects: Vec<Object>) -> Vec<Vec<Object>> {

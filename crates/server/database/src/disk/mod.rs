@@ -4,7 +4,7 @@ mod preflight;
 mod stored_settings;
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write as _};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -109,13 +109,10 @@ impl Folder for DiskFolder {
     }
 
     fn make_current(&self, generation: u64) -> io::Result<()> {
-        let (folder, next) = (File::open(&self.path)?, self.path.join("next"));
-        let mut file = File::create(&next)?;
-        writeln!(file, "{generation}")?;
-        file.sync_all()?;
-        folder.sync_all()?;
-        fs::rename(next, self.path.join(CURRENT_FILE))?;
-        folder.sync_all()
+        // The generation's folder must be durable before anything names it.
+        trunkline_durable::sync(&self.path)?;
+        let (current, next) = (self.path.join(CURRENT_FILE), self.path.join("next"));
+        trunkline_durable::replace(&current, &next, format!("{generation}\n").as_bytes())
     }
 }
 
