@@ -12,3 +12,7 @@ Cases: `use-token-list-lacks-a-token-from-before-a-loss`, `log-upgrade-after-a-l
 
 **Attempt to break it.** Nothing was found with two runs at once, lost replicas that returned with longer disks, a waiting submit, a revocation that only the lost replicas held, an older backup, and checkouts and clones of both releases.
 A cluster that had accepted a loss under 0.1.0 was upgraded node by node under load, and then lost its majority again. Its replicas never differed, and a checkout kept the files of its own lost land.
+The command was also killed at six moments from 0.05 to 2.2 s. Each time, either the old trunk went on whole or a new one began.
+
+But `--yes` asked the replicas anew, and gave up a better disk that had fallen silent since the plan was shown. The folder now remembers the last plan, and a confirmation that would give up more is refused.
+An option that names the lost replicas would need no file, but would be one more thing to get right in an emergency.

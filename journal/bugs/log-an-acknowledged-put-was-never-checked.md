@@ -21,6 +21,9 @@ It cannot know the seal, so it still takes an older copy for the store. `verify`
 | An import at 200 MB/s fills the room of 2 GiB in 11 s, while Linux writes back after up to 35 s | Contents in a bucket stay for 45 s in any case. Rounds of reading back overlap, because separate rounds would have halved the ceiling of 4 GiB in 45 s (95 MB/s, computed) | `contents_that_a_bucket_has_just_acknowledged_do_not_make_way_for_new_lands` |
 | A restore wrote beneath a mount point, and the new cluster started on the volume, which lacked the contents | A bootstrap reads one file of each of the 32 newest lands | `a_restored_cluster_does_not_start_on_a_store_that_lacks_its_contents` |
 
+One commit of 3 GiB was imported into a folder store. Right after the acknowledgement the replica was killed, and the store's newest 1,900 MiB were deleted. Before the fix, `verify` found landed files missing.
+After it, the replica put 2,025 objects again, and nothing was missing. The import took 48 and 78 s before, and 59 and 71 s after, in a debug build on an overloaded machine, so the cost is not known.
+
 An ordinary upload and a separate mark lost on paper: the upload crowds the room, and can be moved to staging again before the mark arrives.
 
 Two gaps stay, and neither loses a land. A repair into an older copy of the store leaves the backup intact, and the replicas refuse that copy.

@@ -3,14 +3,27 @@
 //! This only chooses the survivor and rewrites the cluster folder. Each replica does the rest when it
 //! starts with its new folder.
 
+use std::fs;
+
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use trunkline_auth::NodeKind;
 use trunkline_model::TrunkId;
 use trunkline_protocol::{AdminReply, AdminRequest, DiskInfo, Error, ErrorCode};
 
 use crate::error::{ClusterError, Result};
+use crate::files::{ignore_not_found, read_toml, replace_file};
 use crate::folder::{ClusterFolder, NodeFolder};
 use crate::local;
+
+/// Holds a [`ShownPlan`], in the cluster folder.
+const SHOWN_PLAN: &str = "data-loss-plan.toml";
+
+/// What the operator was last told, and then confirms.
+#[derive(Serialize, Deserialize)]
+struct ShownPlan {
+    silent: Vec<String>,
+}
 
 /// Which replica the cluster would continue from.
 pub struct DataLossPlan {
@@ -62,9 +75,33 @@ impl DataLossPlan {
         }
     }
 
+    /// Records that the operator has seen this plan, so that a confirmation gives up no other replica.
+    pub fn note_shown(&self, cluster: &ClusterFolder) -> Result<()> {
+        let shown =
+            ShownPlan { silent: self.silent.iter().map(|(name, _)| name.clone()).collect() };
+        let text = toml::to_string(&shown).map_err(anyhow::Error::from)?;
+        Ok(replace_file(&cluster.dir.join(SHOWN_PLAN), text)?)
+    }
+
+    fn check_against_shown(&self, cluster: &ClusterFolder) -> Result<()> {
+        let file = cluster.dir.join(SHOWN_PLAN);
+        if !file.try_exists()? {
+            return Ok(());
+        }
+        let shown: ShownPlan = read_toml(&file)?;
+        match self.silent.iter().find(|(name, _)| !shown.silent.contains(name)) {
+            Some((name, _)) => refuse(format!(
+                "nothing was given up, because {name} answered when the plan was shown, and does not \
+                 now; start it again, or run the command without `--yes` to see a new plan"
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Gives the folder a new trunk, and returns its id. If `up` runs the cluster, the nodes that are
     /// running are restarted.
     pub async fn carry_out(&self, cluster: &ClusterFolder) -> Result<TrunkId> {
+        self.check_against_shown(cluster)?;
         let mut running = cluster.nodes();
         running.retain(|node| local::is_local(cluster) && local::is_running(node));
         // After an interruption, `up` would leave a node alone that still runs with the old keys.
@@ -72,6 +109,7 @@ impl DataLossPlan {
             local::stop(cluster)?;
         }
         let trunk = cluster.found_successor(&self.survivor)?;
+        ignore_not_found(fs::remove_file(cluster.dir.join(SHOWN_PLAN)))?;
         // The other nodes get ready only through the survivor.
         running.sort_by_key(|node| node.name != self.survivor);
         if let Some((survivor, others)) = running.split_first() {

@@ -66,6 +66,23 @@ fn the_best_disk_is_chosen_and_nothing_changes_without_a_confirmation() {
 }
 
 #[test]
+fn a_confirmation_gives_up_no_replica_that_answered_when_the_plan_was_shown() {
+    let mut cluster = Cluster::with("--caches 0 --git-gateways 0");
+    cluster.land("First", &[("a", "1")]);
+    cluster.stop("replica-3", Signal::TERM);
+    cluster.land("Second", &[("a", "2")]);
+    ["replica-1", "replica-2"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let [best, _lagging] = ["replica-1", "replica-3"].map(|name| cluster.start_alone(name));
+    assert_eq!(cluster.run(ACCEPT).code(), 2);
+    drop(best);
+    let refusal = cluster.run(&format!("{ACCEPT} --yes"));
+    assert!(refusal.code() == 1 && refusal.to_string().contains("replica-1 answered"), "{refusal}");
+
+    assert!(cluster.run(ACCEPT).to_string().contains("continue from replica-3"));
+    cluster.accept_data_loss();
+}
+
+#[test]
 fn names_that_were_revoked_work_on_the_new_trunk_and_can_be_revoked_again() {
     let mut cluster = Cluster::with("--caches 1 --git-gateways 0");
     cluster.stop_the_survivor_at(cluster.land("Kept", &[]));

@@ -109,9 +109,14 @@ impl Attack<'_> {
         let is_stored = |path: &std::path::PathBuf| !path.starts_with(store.join("drafts"));
         // The replicas delete old seals, old records and staged contents, but nothing else.
         let unless_deleted = |path: &std::path::Path, outcome: io::Result<()>| {
-            let may_go = ["founders", "positions", "staging"]
-                .iter()
-                .any(|it| path.starts_with(store.join(it)));
+            let is_seal = path.parent() == Some(&store.join("founders"))
+                && path
+                    .file_name()
+                    .is_some_and(|name| name.as_encoded_bytes().starts_with(b"seal-"));
+            let may_go = is_seal
+                || ["positions", "staging"]
+                    .iter()
+                    .any(|folder| path.starts_with(store.join(folder)));
             match outcome {
                 Err(cause) if may_go && cause.kind() == io::ErrorKind::NotFound => Ok(()),
                 outcome => outcome.with_context(|| format!("cannot change {}", path.display())),

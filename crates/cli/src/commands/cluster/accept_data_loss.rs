@@ -33,6 +33,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
         context.ui.note(format_args!("{name} does not answer, so its data is given up: {reason}"));
     }
     if !args.yes {
+        plan.note_shown(&cluster)?;
         let warning =
             format!("this would continue from {survivor}, and can lose acknowledged lands");
         return Err(CommandError::usage(warning)
