@@ -9,5 +9,8 @@ filling such a folder while its edits were on their way to the log. A stack that
 
 **Tests.** `git_gateway::behind` in the end-to-end tests, and `lands_are_not_paced_for_a_git_gateway` in `crates/server/node`.
 
-**Attempt to break it.** By reading only: the gateway that lists a late head remembers that in its own memory. If another gateway sends the pack of a fetch of `main` alone, the warning is missing, although the head still never goes back.
+**Attempt to break it.** With a stuck gateway, a second `git pull --rebase` said "Already up to date" and nothing else, because the clone already had the branch that tells the lag. That branch now gets a new name
+in every listing, which the test `behind` checks. Full, shallow and mirror clones warned, and a fetch waited for a draft of the caller's that somebody else had submitted.
+
+One more gap was found by reading. The gateway that lists a late head remembers that in its own memory. If another gateway sends the pack of a fetch of `main` alone, the warning is missing, although the head still never goes back.
 Warning whenever the wanted commit is not the newest would warn in every busy repository, so the promise names this exception. On one replica, a fetch of a new commit also needs the blob store, because it writes to the log.

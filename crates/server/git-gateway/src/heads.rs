@@ -14,7 +14,9 @@ use std::sync::Arc;
 use metrics::counter;
 use tokio::time::{sleep, timeout};
 use trunkline_model::Seq;
-use trunkline_protocol::{Caller, Error, ErrorCode, GitHeadOffer, LogRequest, Result};
+use trunkline_protocol::{
+    Caller, Error, ErrorCode, GitHeadOffer, LogRequest, Result, new_retry_id,
+};
 
 use crate::limits::{BEHIND_WAIT, LOG_PAGE_LANDS, UPSTREAM_RETRY_FOR};
 use crate::repository::{Repository, RepositoryName};
@@ -50,8 +52,10 @@ pub(crate) enum LagNotice {
 impl Lag {
     pub(crate) const BRANCH_PREFIX: &str = "refs/heads/gateway-is-behind/";
 
+    /// Each call gives another name, because Git says nothing of a branch that it has fetched before.
     pub(crate) fn branch(self) -> String {
-        format!("{}at-land-{}-of-{}", Self::BRANCH_PREFIX, self.through, self.head)
+        let unique = u128::from_le_bytes(new_retry_id().0) as u32;
+        format!("{}at-land-{}-of-{}-{unique:08x}", Self::BRANCH_PREFIX, self.through, self.head)
     }
 
     pub(crate) fn warning(self) -> String {

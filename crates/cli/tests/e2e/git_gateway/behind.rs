@@ -57,8 +57,9 @@ fn it_offers_its_newest_commit_and_says_so_but_never_goes_back_or_omits_the_call
         // This fetch brings no commit, and so no message.
         let fetch =
             format!("git -C {number} fetch origin 'refs/heads/*:refs/remotes/origin/*' 2>&1");
-        let said = cluster.shell(&fetch).ok();
-        assert!(said.contains("gateway-is-behind/at-land-1-of-2"), "{said}");
+        for said in [(); 2].map(|()| cluster.shell(&fetch).ok()) {
+            assert!(said.contains("gateway-is-behind/at-land-1-of-2"), "{said}");
+        }
 
         // These would see neither a message nor that branch, so they must wait.
         for git in ["git", "git -c protocol.version=0"] {
