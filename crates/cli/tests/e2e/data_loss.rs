@@ -124,6 +124,7 @@ fn up_finishes_an_interrupted_run_and_a_replica_with_old_keys_stays_out() {
 fn a_lost_record_is_rewritten_without_a_new_trunk() {
     let cluster = Cluster::with("--caches 0 --git-gateways 0");
     cluster.land("First", &[("a", "1")]);
+    wait_until("the leader has left a record", || cluster.path("cluster/blobs/positions").exists());
     cluster.shell("trunkline down --dir cluster; rm -r cluster/blobs/positions").ok();
     let _two = ["replica-1", "replica-2"].map(|name| cluster.start_alone(name));
     let refusal = cluster.run("cluster rewrite-record");
