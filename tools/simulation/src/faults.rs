@@ -247,6 +247,11 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         Fault::SlowDisk => world.slow_disk(host, time_ms),
         Fault::FullDisk => world.set_disk_full(host, true),
         Fault::HandOver => {
+            // Leaders then also hand over by themselves, in the midst of the other faults.
+            match world.leader() {
+                Some(leader) if coin => world.set_starved(leader, true),
+                _ => world.prefer_as_leader(others[0]),
+            }
             drop(world.hosts[host].call(|replica| async move { replica.hand_over().await }))
         }
         Fault::MembershipChange => change_membership(world, host, coin),

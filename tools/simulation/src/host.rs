@@ -43,6 +43,8 @@ pub(crate) struct Process {
 
 pub(crate) struct Host {
     pub config: Config,
+    /// What the replica is told about its machine.
+    pub is_starved: tokio::sync::watch::Sender<bool>,
     pub limits: Limits,
     pub lineage: Lineage,
     pub disk: Disk,

@@ -117,6 +117,16 @@ impl World {
         }
     }
 
+    /// Tells a replica that its machine starves it, or no longer does.
+    pub fn set_starved(&mut self, host: usize, is_starved: bool) {
+        self.hosts[host].is_starved.send_replace(is_starved);
+    }
+
+    /// Makes a replica a preferred leader from its next start on.
+    pub fn prefer_as_leader(&mut self, host: usize) {
+        self.hosts[host].config.is_preferred_leader = true;
+    }
+
     /// Moves a running process's clock forward.
     pub fn jump_clock(&mut self, host: usize, jump: Duration) {
         if let Some(process) = &mut self.hosts[host].process {
@@ -166,6 +176,7 @@ impl World {
             self.restore_disk_speed(host);
             self.set_disk_full(host, false);
             self.set_paused(host, false);
+            self.set_starved(host, false);
             self.delay_threads(host, 0);
         }
     }

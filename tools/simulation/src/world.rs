@@ -125,6 +125,8 @@ impl World {
             // Only then does the cluster reach the feature level of drafts.
             config.software = trunkline_replica::software();
         }
+        let is_starved = tokio::sync::watch::Sender::new(false);
+        config.is_starved = is_starved.subscribe();
         (self.options.configure)(&mut config);
         let disk = Disk::default();
         disk.contents().skips_fsync = self.options.bug == Some(Bug::AckBeforeFsync);
@@ -142,6 +144,7 @@ impl World {
         let last_info = StateInfo::default();
         self.hosts.push(Host {
             config,
+            is_starved,
             limits,
             lineage: self.lineage.clone(),
             disk,

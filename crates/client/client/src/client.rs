@@ -13,6 +13,7 @@ use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, Freshness, Result};
 
 use crate::connection::{CONNECTION_WINDOW_BYTES, Endpoint, TlsTrust};
+use crate::hedging::LocalReadHistory;
 use crate::node::Node;
 use crate::objects::KnownOwners;
 use crate::{HeadFloor, Proxy, Transport};
@@ -20,6 +21,8 @@ use crate::{HeadFloor, Proxy, Transport};
 const DEADLINE: Duration = Duration::from_secs(8);
 /// Several elections long, yet short enough that a lost majority is reported within 5 s.
 const QUORUM_DEADLINE: Duration = Duration::from_secs(3);
+/// A node is in a farther region than another if its round trip is this much longer.
+const REGION_DISTANCE: Duration = Duration::from_millis(10);
 
 /// Where the cluster is, and how to authenticate to it.
 #[derive(Clone, PartialEq, Eq)]
@@ -86,6 +89,7 @@ pub(crate) struct ClientState {
     by_url: Mutex<HashMap<String, Arc<Node>>>,
     pub(crate) floor: HeadFloor,
     pub(crate) owners: KnownOwners,
+    pub(crate) local_reads: Mutex<LocalReadHistory>,
 }
 
 impl ClientState {
@@ -165,6 +169,7 @@ impl Client {
             by_url: Mutex::default(),
             floor,
             owners: KnownOwners::default(),
+            local_reads: Mutex::default(),
         });
         let nodes = config.urls.iter().map(|url| shared.node(url));
         let mut nodes = nodes.collect::<Result<Vec<_>>>()?;
@@ -224,6 +229,22 @@ impl Client {
         Client { nodes: nodes.into(), ..self.clone() }
     }
 
+    /// A client that spreads its calls over the nodes, and tries this one last, such as the leader.
+    #[must_use]
+    pub fn sparing(&self, url: &str) -> Self {
+        let mut nodes = self.nodes.to_vec();
+        rand::seq::SliceRandom::shuffle(&mut nodes[..], &mut rand::rng());
+        nodes.sort_by_key(|node| node.url() == url.trim_end_matches('/'));
+        Client { nodes: nodes.into(), ..self.clone() }
+    }
+
+    /// A client that tries the nodes region by region, and keeps their order within a region.
+    pub(crate) fn nearest_first(&self) -> Self {
+        let mut nodes = self.nodes.to_vec();
+        nodes.sort_by_cached_key(|node| node.round_trip().div_duration_f64(REGION_DISTANCE) as u32);
+        Client { nodes: nodes.into(), ..self.clone() }
+    }
+
     /// The URLs of the nodes that this client asks.
     pub fn urls(&self) -> Vec<String> {
         self.nodes.iter().map(|node| node.url().to_owned()).collect()
@@ -232,8 +253,16 @@ impl Client {
     /// A client that makes one attempt at one node, for callers that do their own routing. The URL
     /// does not have to be one of the configured URLs.
     pub fn only(&self, url: &str) -> Result<Self> {
-        let nodes = [self.shared.node(url)?].into();
-        Ok(Client { nodes, retry_policy: Some(RetryPolicy::Once), ..self.clone() })
+        Ok(self.only_node(self.shared.node(url)?))
+    }
+
+    pub(crate) fn only_node(&self, node: Arc<Node>) -> Self {
+        Client { nodes: [node].into(), retry_policy: Some(RetryPolicy::Once), ..self.clone() }
+    }
+
+    /// Whether every node has lately said that it is starved, or been overtaken by another node.
+    pub fn is_slow(&self) -> bool {
+        self.nodes.iter().all(|node| node.health() == crate::node::Health::Slow)
     }
 
     /// Whether every node was unreachable when last tried. The call probes those nodes in the

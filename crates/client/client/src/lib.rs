@@ -7,7 +7,8 @@
 //!   node has been tried, attempts continue with jittered backoff until the deadline. Every call is
 //!   safe to repeat.
 //! - An unresponsive node is detected in about 0.4 s, and the call is then also sent to another
-//!   node. A node that is only slow may finish, so that overload does not cause more load.
+//!   node. A slow node is avoided while another is prompt. If all are slow, calls wait, so that
+//!   overload does not cause more load.
 //! - The head never goes back, because every number that the client sees raises its [`HeadFloor`].
 //! - The feed and object streams resume on another node, with nothing missed or repeated.
 //!
@@ -39,6 +40,7 @@ mod drafts;
 mod feed;
 mod files;
 mod floor;
+mod hedging;
 mod node;
 mod objects;
 mod popularity;

@@ -17,12 +17,17 @@ use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
+use trunkline_protocol::wire::STARVED_HEADER;
 use trunkline_protocol::{Error, Result};
 
 use crate::connection::{CONNECTION_WINDOW_BYTES, Connection, Endpoint};
 
+/// An answer is late once it has taken this much longer than it should.
+pub(crate) const LATE_AFTER: Duration = Duration::from_millis(25);
+/// How long a node is avoided after it was last found to be slow.
+const SLOW_FOR: Duration = Duration::from_secs(2);
 /// How long a request waits before the node is probed, and between probes.
-const PROBE_AFTER: Duration = Duration::from_millis(120);
+pub(crate) const PROBE_AFTER: Duration = Duration::from_millis(120);
 /// How long a probe may take, besides round trips.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A probe may have to dial: TCP, TLS, then the request.
@@ -47,6 +52,8 @@ const UPLOAD_CONNECTIONS: usize = 6;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Good,
+    /// The node serves, but another would be quicker. See [`crate::hedging`].
+    Slow,
     /// The node answers, but says that it cannot serve.
     Unready,
     /// The node refuses connections or does not answer.
@@ -94,6 +101,7 @@ impl Drop for OutstandingUpload<'_> {
 
 struct Liveness {
     health: Health,
+    slow_until: Instant,
     last_heard: Instant,
     round_trip: Duration,
     unanswered_probes: u32,
@@ -108,6 +116,7 @@ impl Node {
             |at| if is_bulk(at) { bulk_window_bytes } else { CONNECTION_WINDOW_BYTES };
         let liveness = Liveness {
             health: Health::Good,
+            slow_until: Instant::now(),
             last_heard: Instant::now(),
             round_trip: Duration::ZERO,
             unanswered_probes: 0,
@@ -150,6 +159,9 @@ impl Node {
             link.sender.send_request(request).await.map_err(|cause| self.lost(&cause))?;
         link.answered_within(sent.elapsed());
         self.heard();
+        if response.headers().contains_key(STARVED_HEADER) {
+            self.mark_slow();
+        }
         Ok(response)
     }
 
@@ -172,6 +184,19 @@ impl Node {
         self.liveness.lock().health = health;
     }
 
+    pub(crate) fn mark_slow(&self) {
+        self.liveness.lock().slow_until = Instant::now() + SLOW_FOR;
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        Instant::now() < self.liveness.lock().slow_until
+    }
+
+    /// The time since the node last sent something.
+    pub(crate) fn silence(&self) -> Duration {
+        self.liveness.lock().last_heard.elapsed()
+    }
+
     /// Notes that a connection broke.
     pub(crate) fn lost(&self, cause: &hyper::Error) -> Error {
         self.mark(Health::Down);
@@ -185,6 +210,7 @@ impl Node {
     /// The last known health. An unhealthy node is probed again in the background.
     pub(crate) fn health(self: &Arc<Self>) -> Health {
         let health = self.liveness.lock().health;
+        let health = if self.is_slow() { health.max(Health::Slow) } else { health };
         if health != Health::Good {
             drop(self.probe(RECHECK_AFTER));
         }
@@ -212,12 +238,17 @@ impl Node {
 
     async fn probe_until(self: Arc<Self>, bad: Health) {
         loop {
-            let is_talking = self.liveness.lock().last_heard.elapsed() < PROBE_AFTER;
+            let is_talking = self.silence() < PROBE_AFTER;
             if !(is_talking && bad == Health::Down) && self.probe(PROBE_AFTER).await >= bad {
                 return;
             }
             sleep(PROBE_AFTER).await;
         }
+    }
+
+    /// Probes the node, and gives up once the answer is late.
+    pub(crate) async fn probe_promptly(self: &Arc<Self>) -> Option<Health> {
+        self.within_round_trips(LATE_AFTER, self.probe(LATE_AFTER)).await
     }
 
     /// The outcome of a probe that is under way or began less than `age_max` ago, or of a new one.
@@ -238,21 +269,15 @@ impl Node {
         let began = Instant::now();
         let request = Request::get(format!("{}/healthz", self.url())).body(Full::default());
         let request = request.expect("the URL was checked");
-        let mut exchange = pin!(self.send(ConnectionKind::Interactive, request));
-        // The probe's own dial may show that the link is slower than was known.
-        let answer = loop {
-            let answer = timeout_at(began + self.probe_timeout(), &mut exchange).await;
-            if answer.is_ok() || began.elapsed() >= self.probe_timeout() {
-                break answer;
-            }
-        };
+        let exchange = self.send(ConnectionKind::Interactive, request);
+        let answer = self.within_round_trips(PROBE_TIMEOUT, exchange).await;
         let mut liveness = self.liveness.lock();
         liveness.health = match answer {
-            Ok(Ok(response)) if response.status().is_success() => Health::Good,
-            Ok(Ok(_)) => Health::Unready,
-            Ok(Err(_)) => Health::Down,
-            Err(_) if liveness.last_heard > began => Health::Good,
-            Err(_) => {
+            Some(Ok(response)) if response.status().is_success() => Health::Good,
+            Some(Ok(_)) => Health::Unready,
+            Some(Err(_)) => Health::Down,
+            None if liveness.last_heard > began => Health::Good,
+            None => {
                 liveness.unanswered_probes += 1;
                 if liveness.unanswered_probes.is_multiple_of(UNANSWERED_PROBES_MAX) {
                     self.connections.iter().for_each(Connection::forget);
@@ -263,12 +288,32 @@ impl Node {
         liveness.health
     }
 
-    fn probe_timeout(&self) -> Duration {
+    /// Waits for a probe for `patience`, besides the round trips that it needs.
+    async fn within_round_trips<F: Future>(
+        &self,
+        patience: Duration,
+        probe: F,
+    ) -> Option<F::Output> {
+        let (began, mut probe) = (Instant::now(), pin!(probe));
+        let limit = || {
+            let handshake = self.endpoint.recent_handshake(HANDSHAKE_AGE_MAX).unwrap_or_default();
+            let round_trip = self.round_trip().max(handshake.min(HANDSHAKE_ROUND_TRIP_MAX));
+            patience + round_trip * PROBE_ROUND_TRIPS
+        };
+        // The probe's own dial may show that the link is slower than was known.
+        loop {
+            let answer = timeout_at(began + limit(), &mut probe).await;
+            if answer.is_ok() || began.elapsed() >= limit() {
+                return answer.ok();
+            }
+        }
+    }
+
+    /// The shortest round trip that was measured, or zero before the first connection.
+    pub(crate) fn round_trip(&self) -> Duration {
         let measured = self.connections.iter().filter_map(Connection::round_trip).min();
         let mut liveness = self.liveness.lock();
         liveness.round_trip = measured.unwrap_or(liveness.round_trip).min(ROUND_TRIP_MAX);
-        let handshake = self.endpoint.recent_handshake(HANDSHAKE_AGE_MAX).unwrap_or_default();
-        let round_trip = liveness.round_trip.max(handshake.min(HANDSHAKE_ROUND_TRIP_MAX));
-        PROBE_TIMEOUT + round_trip * PROBE_ROUND_TRIPS
+        liveness.round_trip
     }
 }

@@ -14,6 +14,7 @@ use trunkline_protocol::{Error, ObjectRequester, PackedObject, Region, RequestId
 
 use crate::Client;
 use crate::client::RetryPolicy;
+use crate::hedging::until_overtaken;
 use crate::node::{ConnectionKind, Health, Node};
 use crate::request::{EncodedCall, ResponseBody, bad_response};
 use crate::retry::Backoff;
@@ -199,6 +200,11 @@ impl ObjectFetch {
         let records: Vec<_> = nodes.iter().zip(&self.failures).map(record).collect();
         let best = (0..nodes.len()).min_by_key(|at| records[*at]).expect("a client has a node");
         let usable = |at: usize| records[at] == records[best];
+        // Only nodes that have not failed this fetch take over from a slow one, so it cannot go in circles.
+        let may_hedge = matches!(self.client.retry_policy(), RetryPolicy::For(_));
+        let rivals =
+            nodes.iter().zip(&self.failures).filter(|(_, failures)| may_hedge && **failures == 0);
+        let rivals: Arc<[_]> = rivals.map(|(node, _)| node.clone()).collect();
         let mut shares = vec![vec![]; nodes.len()];
         for id in ids {
             let owner = region.as_ref().and_then(|region| region.owner(id, usable));
@@ -211,6 +217,7 @@ impl ObjectFetch {
                 id: self.id.clone(),
                 requester: self.requester,
                 node: nodes[at].clone(),
+                rivals: rivals.clone(),
                 start_at,
                 stall_timeouts,
                 not_requested: share.into_iter().filter(|id| missing.insert(*id)).collect(),
@@ -229,6 +236,8 @@ struct NodeFetch {
     id: RequestId,
     requester: ObjectRequester,
     node: Arc<Node>,
+    /// The nodes that may take over if this one is slow.
+    rivals: Arc<[Arc<Node>]>,
     start_at: Option<Instant>,
     /// This node's stall timeout, followed by those of the nodes that would take over.
     stall_timeouts: &'static [Duration],
@@ -253,10 +262,12 @@ impl NodeFetch {
                 sleep_until(when).await;
             }
             let (node, stall_timeouts) = (part.node.clone(), part.stall_timeouts);
+            let rivals = part.rivals.clone();
             let (batch, has_stalled) = tokio::select! {
                 biased;
                 batch = part.next_batch() => (batch, false),
                 () = node.until_health(Health::Down) => (Err(node.unresponsive()), false),
+                () = until_overtaken(&node, &rivals) => (Err(node.unresponsive()), true),
                 () = sleep(stall_timeouts[0]) => (Err(node.unresponsive()), true),
             };
             match batch {

@@ -13,7 +13,8 @@ use trunkline_protocol::wire::{
     Call, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, UploadCall, VERSION_HEADER,
 };
 use trunkline_protocol::{
-    Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result, SaveRequest, VersionRange,
+    AdminRequest, DraftUpdate, Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result,
+    SaveRequest, SubmitRequest, VersionRange,
 };
 
 use crate::Client;
@@ -59,6 +60,15 @@ impl EncodedCall {
 
     pub(crate) fn is_large(&self) -> bool {
         self.body.len() > QUICK_BYTES_MAX
+    }
+
+    /// Whether the call may be sent to a second node merely because the first is slow. The first may
+    /// then carry it out after the caller's next call, which would undo that call if both change
+    /// the same thing.
+    pub(crate) fn may_be_hedged(&self) -> bool {
+        const MUST_STAY_IN_ORDER: [&str; 4] =
+            [AdminRequest::ROUTE, DraftUpdate::ROUTE, SaveRequest::ROUTE, SubmitRequest::ROUTE];
+        !self.is_large() && !MUST_STAY_IN_ORDER.contains(&self.route)
     }
 
     pub(crate) fn on(self, kind: ConnectionKind) -> Self {

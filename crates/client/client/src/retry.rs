@@ -11,6 +11,7 @@ use trunkline_protocol::{Error, ErrorCode, RequestId, Result};
 
 use crate::Client;
 use crate::client::RetryPolicy;
+use crate::hedging::until_overtaken;
 use crate::node::{ConnectionKind, Health, Node};
 use crate::request::{EncodedCall, bad_response};
 
@@ -128,7 +129,7 @@ impl Client {
     }
 
     async fn call_encoded<Reply: Wire>(&self, encoded: &EncodedCall) -> Result<Reply> {
-        self.with_retries(encoded.is_large(), |node| async move {
+        self.with_retries(encoded, |node| async move {
             let answer = self.exchange(node, encoded).await?;
             Wire::decode(answer).map_err(|cause| match cause.code {
                 ErrorCode::Unsupported => cause,
@@ -139,11 +140,11 @@ impl Client {
     }
 
     /// Makes attempts until one succeeds or fails for good. If the newest attempt's node becomes
-    /// unhealthy, another attempt starts. The earlier attempt continues, because it may still
+    /// unhealthy or is overtaken, another attempt starts. The earlier attempt continues, because it may still
     /// answer first.
     pub(crate) async fn with_retries<'a, T, F>(
         &'a self,
-        is_large: bool,
+        encoded: &EncodedCall,
         attempt: impl Fn(&'a Arc<Node>) -> F,
     ) -> Result<T>
     where
@@ -158,6 +159,9 @@ impl Client {
         let mut newest = 0;
         let mut start_at = None;
         let mut is_due = true;
+        // What a cache relays is for the leader, and a detour would only add to the leader's load.
+        let mut may_hedge =
+            encoded.may_be_hedged() && matches!(self.retry_policy(), RetryPolicy::For(_));
         loop {
             if std::mem::take(&mut is_due)
                 && let Some(at) = rotation.next(|at| !busy[at])
@@ -194,11 +198,15 @@ impl Client {
                     (start_at, is_due) = (None, true);
                     continue;
                 }
+                () = until_overtaken(node, &self.nodes), if may_hedge && start_at.is_none() && can_move => {
+                    (may_hedge, is_due) = (false, true);
+                    continue;
+                }
                 () = node.until_health(unhealthy), if start_at.is_none() => node.unresponsive(),
             };
             // Sending a large request may have used up the deadline, so restart it after the first
             // failure.
-            if is_large && backoff.failures == 0 {
+            if encoded.is_large() && backoff.failures == 0 {
                 backoff.reset();
             }
             match backoff.after(&error) {

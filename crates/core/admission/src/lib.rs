@@ -12,6 +12,7 @@
 //!   fetches. The budget also tells long work that its caller has gone.
 //! - Work that no caller waits for has the lowest priority. [`BackgroundPriority`] tells it when to
 //!   yield to lands.
+//! - [`starvation`] tells whether the machine lets this process run only now and then.
 //! - [`Limits`] holds the settings. `docs/reference/limits.md` explains them to operators.
 //!
 //! A node decides from its own pools alone, and tells no other node about its load. Backpressure
@@ -26,6 +27,7 @@ mod node;
 mod pool;
 mod quota;
 mod refusal;
+mod starvation;
 
 pub use background::BackgroundPriority;
 pub use budget::{Budget, CancelOnDrop};
@@ -34,3 +36,4 @@ pub use node::{Admission, CallerName};
 pub use pool::{Acquire, FairPool, Permit};
 pub use quota::{QuotaPurpose, UnrecordedQuota};
 pub use refusal::Refusal;
+pub use starvation::starvation;

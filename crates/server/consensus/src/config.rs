@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::Takeover;
 
@@ -45,6 +46,10 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// What this replica tells peers that ask for its version.
     pub software: Software,
+    /// A leader that is not preferred hands over to a replica that is, once that one is well.
+    pub is_preferred_leader: bool,
+    /// Whether the machine lets this process run only now and then. A starved leader hands over.
+    pub is_starved: watch::Receiver<bool>,
     /// How often a leader shows that it is alive.
     pub heartbeat: Duration,
     /// The silence after which a follower starts to look for another leader.
@@ -86,6 +91,8 @@ impl Config {
             me,
             seeds,
             software: Software::default(),
+            is_preferred_leader: false,
+            is_starved: watch::channel(false).1,
             heartbeat: Duration::from_millis(50),
             election_timeout: Duration::from_millis(400),
             request_timeout: Duration::from_secs(3),

@@ -114,6 +114,7 @@ impl Node {
             Request::Raft { to, request } => self.session()?.answer(to, request).await,
             Request::Leader(request) => self.lead(request).await,
             Request::Report => guard::report(self).map(Response::Report),
+            Request::Fitness => self.fitness().map(Response::Fitness),
             Request::Software => Ok(Response::Software {
                 name: self.config.me.name.clone(),
                 software: self.config.software.clone(),

@@ -102,4 +102,7 @@ pub(crate) fn add_common_headers(headers: &mut HeaderMap, id: &RequestId) {
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     // Otherwise nginx holds back the events of a watch until its buffer is full.
     headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    if *trunkline_admission::starvation().borrow() {
+        headers.insert(trunkline_protocol::wire::STARVED_HEADER, HeaderValue::from_static("1"));
+    }
 }

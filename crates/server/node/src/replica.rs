@@ -371,6 +371,7 @@ impl LogRuntime {
             earlier_cluster_ids: config.earlier_trunks.iter().map(TrunkId::to_string).collect(),
             takeover: is_survivor.then(|| Arc::new(takeover) as _),
             software: trunkline_replica::software(),
+            is_starved: trunkline_admission::starvation().clone(),
             log_keep_count: config.limits.log_keep_count,
             ..consensus::Config::new(key.trunk().to_string(), me.clone(), seeds)
         };

@@ -74,6 +74,10 @@ impl Prefetcher {
 
     /// Queues the objects that this cache should hold and lacks, as far as the allowance goes.
     fn enqueue_share(&self, objects_and_sizes: impl Iterator<Item = (ObjectId, u64)>) {
+        // The standbys have taken over the keys of a starved cache.
+        if *trunkline_admission::starvation().borrow() {
+            return count_dropped(objects_and_sizes.count());
+        }
         let (mut owned, mut copies) = (Vec::new(), Vec::new());
         for (id, size) in objects_and_sizes.filter(|(id, _)| !self.objects.local.is_in_memory(*id))
         {

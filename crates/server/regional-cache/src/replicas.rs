@@ -1,7 +1,6 @@
 //! The replicas, as a cache reaches them: the leader first, and the others when it fails.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::join_all;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -24,7 +23,6 @@ pub(crate) struct Replicas {
     by_url: Vec<(String, Client)>,
     /// The replica that last reported that it leads. Any replica would do, but the leader saves a hop.
     leader: watch::Sender<usize>,
-    next_follower: AtomicUsize,
     confirmations: mpsc::Sender<Waiter>,
 }
 
@@ -40,7 +38,6 @@ impl Replicas {
             failover: client.relaying(REPLICA_RETRY_FOR),
             by_url: by_url.collect::<Result<_>>()?,
             leader: watch::Sender::new(0),
-            next_follower: AtomicUsize::new(0),
             confirmations,
         });
         tasks.spawn(replicas.clone().find_leader());
@@ -66,24 +63,17 @@ impl Replicas {
         self.client().with_token(&caller.token)
     }
 
-    /// A client for each replica alone: the leader first, and replicas that seem to be down last.
+    /// A client for each replica alone: the leader first, and replicas that are slow or down last.
     pub(crate) fn leader_first(&self) -> Vec<&Client> {
         let mut clients: Vec<_> = self.by_url.iter().map(|(_, client)| client).collect();
         clients.rotate_left(*self.leader.borrow());
-        clients.sort_by_cached_key(|client| client.is_cut_off());
+        clients.sort_by_cached_key(|client| (client.is_cut_off(), client.is_slow()));
         clients
     }
 
-    /// A client for each replica that seems to be up. The followers take turns at being first, and
-    /// the leader is last.
-    pub(crate) fn reachable_followers_first(&self) -> Vec<&Client> {
-        let mut clients: Vec<_> = self.by_url.iter().map(|(_, client)| client).collect();
-        let leader = clients.remove(*self.leader.borrow());
-        let first = self.next_follower.fetch_add(1, Ordering::Relaxed) % clients.len().max(1);
-        clients.rotate_left(first);
-        clients.push(leader);
-        clients.retain(|client| !client.is_cut_off());
-        clients
+    /// A client that spreads its requests over the followers, and tries the leader last.
+    pub(crate) fn followers_first(&self) -> Client {
+        self.failover.sparing(&self.by_url[*self.leader.borrow()].0)
     }
 
     /// Changes when another replica takes the lead.

@@ -94,6 +94,10 @@ pub enum Fault {
     CutFarRegion,
     /// The second region's caches are damaged, or return empty.
     ResetFarRegion,
+    /// The leader runs for only 10 ms in every 300 ms. It must hand over.
+    StarveLeader,
+    /// A follower or a cache runs for only 10 ms in every 300 ms.
+    StarveOne,
 }
 
 impl Fault {
@@ -102,9 +106,14 @@ impl Fault {
         use Fault::*;
         let has_garage = !rig.members(Role::Store).is_empty();
         match self {
-            // The first of these needs no second region, but is left to runs with one, so that the
+            // Some of these need no second region, but are left to runs with one, so that the
             // seeds of other runs keep their schedules.
-            ChangeReplicasAndKill | KillNearRegion | CutFarRegion | ResetFarRegion
+            ChangeReplicasAndKill
+            | KillNearRegion
+            | CutFarRegion
+            | ResetFarRegion
+            | StarveLeader
+            | StarveOne
                 if rig.members(Role::FarCache).is_empty() =>
             {
                 Some("--far-region")
@@ -211,6 +220,8 @@ impl<'a> Attack<'a> {
             Fault::KillEverything => self.kill_everything(),
             Fault::RollingRestart => self.restart_in_turn().await?,
             Fault::PauseLeader => self.pause_leader().await?,
+            Fault::StarveLeader => self.starve_leader().await?,
+            Fault::StarveOne => self.starve_one().await?,
             Fault::PauseSome => self.pause_some(),
             Fault::WipeReplicas => self.wipe_replicas()?,
             Fault::RollBackReplicas => self.roll_back_replicas().await?,

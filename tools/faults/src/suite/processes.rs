@@ -1,8 +1,11 @@
 //! Faults that end or pause processes.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
 use rand::Rng;
 use rustix::process::Signal;
+use tokio::time::{sleep, timeout};
 
 use super::Attack;
 use crate::rig::Role;
@@ -62,6 +65,37 @@ impl Attack<'_> {
         self.any_nodes(count).iter().for_each(|index| self.rig.nodes[*index].signal(Signal::STOP));
     }
 
+    pub(super) async fn starve_leader(&mut self) -> Result<()> {
+        let leader = self.leader().await?;
+        let replaced = async {
+            while self.rig.leader().await.is_none_or(|current| current == leader) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let replaced = self.starve_during(leader, timeout(Duration::from_secs(30), replaced)).await;
+        replaced.context("a starved leader has kept the lead")?;
+        self.expect_a_land().await
+    }
+
+    pub(super) async fn starve_one(&mut self) -> Result<()> {
+        let choices = [self.ranks().await?.pop(), self.shuffled(Role::Cache).pop()];
+        let node = choices[self.random.random_range(0..2)].context("a role has no node")?;
+        self.starve_during(node, sleep(Duration::from_secs(4))).await;
+        self.expect_a_land().await
+    }
+
+    async fn starve_during<T>(&self, index: usize, work: impl Future<Output = T>) -> T {
+        let (node, mut work) = (&self.rig.nodes[index], std::pin::pin!(work));
+        loop {
+            node.signal(Signal::STOP);
+            sleep(Duration::from_millis(290)).await;
+            node.signal(Signal::CONT);
+            if let Ok(outcome) = timeout(Duration::from_millis(10), &mut work).await {
+                return outcome;
+            }
+        }
+    }
+
     pub(super) async fn storm(&mut self) -> Result<()> {
         for _ in 0..10 {
             match self.random.random_range(0..6) {
@@ -72,7 +106,7 @@ impl Attack<'_> {
                 _ => self.repair().await?,
             }
             let pause_ms = self.random.random_range(0..900);
-            tokio::time::sleep(std::time::Duration::from_millis(pause_ms)).await;
+            sleep(Duration::from_millis(pause_ms)).await;
         }
         Ok(())
     }

@@ -51,6 +51,41 @@ fn a_hand_over_is_faster_than_an_election() -> Outcome {
 }
 
 #[test]
+fn a_starved_leader_hands_over_only_to_a_replica_that_is_well() -> Outcome {
+    let (mut world, hosts @ [leader, lagging, heir]) = cluster()?;
+    world.direct_clients_to(&[leader, heir]);
+    world.slow_disk(lagging, 5000);
+    hosts.iter().for_each(|host| world.set_starved(*host, true));
+    world.run_for_ms(3000);
+    world.set_starved(lagging, false);
+    world.run_for_ms(2000);
+    assert_eq!(world.leader(), Some(leader));
+
+    let gap = gap_around(&mut world, |world| world.set_starved(heir, false));
+    assert!(gap < Duration::from_millis(300), "{gap:?}");
+    assert_eq!(world.leader(), Some(heir));
+    world.finish()
+}
+
+#[test]
+fn the_lead_returns_to_a_preferred_replica_that_has_stayed_well() -> Outcome {
+    let (mut world, [leader, preferred, ..]) = cluster::<5>()?;
+    world.prefer_as_leader(preferred);
+    for _ in 0..3 {
+        world.kill(preferred);
+        world.run_for_ms(2000);
+        world.start(preferred);
+        world.run_for_ms(7000);
+        assert_eq!(world.leader(), Some(leader));
+    }
+    world.run_for_ms(3000);
+    let gap = gap_around(&mut world, |_| {});
+    assert!(gap < Duration::from_millis(300), "{gap:?}");
+    assert_eq!(world.leader(), Some(preferred));
+    world.finish()
+}
+
+#[test]
 fn everything_is_back_within_a_second_of_a_restart() -> Outcome {
     for replicas in [1, 3, 5] {
         let mut world = World::new(1, Options::new(replicas));

@@ -31,6 +31,8 @@ pub const ROUTE_PREFIX: &str = "/rpc/";
 pub const VERSION_HEADER: &str = "trunkline-wire";
 /// Carries the trunk id that the caller's numbers belong to. Any request may have it.
 pub const TRUNK_HEADER: &str = "trunkline-trunk";
+/// In each response of a node whose machine lets it run only now and then. Callers should prefer others.
+pub const STARVED_HEADER: &str = "trunkline-starved";
 /// Carries a [`RequestId`](crate::RequestId), both ways.
 pub const REQUEST_ID_HEADER: &str = "x-request-id";
 

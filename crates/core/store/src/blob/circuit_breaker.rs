@@ -2,7 +2,7 @@
 //!
 //! One slow read proves nothing, because it may only be far back in a queue. The store counts as
 //! unresponsive once it has answered no read at all for 3 s. Reads then fail at once, until a probe
-//! has finished.
+//! has finished. A store whose last answer was slow gets twice as long as that answer took.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,9 +15,13 @@ use super::Error;
 
 /// Longer than a store with several nodes takes to fail over from a dead node.
 const UNRESPONSIVE_AFTER: Duration = Duration::from_secs(3);
+/// Bounds what a read that waited out an outage adds to the next wait.
+const UNRESPONSIVE_AFTER_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct CircuitBreaker {
     last_answer: Mutex<Instant>,
+    /// The silence after which the store counts as unresponsive.
+    patience: Mutex<Duration>,
     is_probing: AtomicBool,
 }
 
@@ -25,6 +29,7 @@ impl CircuitBreaker {
     pub(super) fn new() -> Self {
         CircuitBreaker {
             last_answer: Mutex::new(Instant::now()),
+            patience: Mutex::new(UNRESPONSIVE_AFTER),
             is_probing: AtomicBool::new(false),
         }
     }
@@ -36,7 +41,7 @@ impl CircuitBreaker {
         read: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Result<T, Error> {
         if !self.is_probing.load(Ordering::Relaxed) {
-            let mut read = Box::pin(read);
+            let mut read = Box::pin(self.clone().timed(read));
             tokio::select! {
                 biased;
                 answer = &mut read => {
@@ -46,13 +51,26 @@ impl CircuitBreaker {
                 () = self.until_unresponsive() => self.probe_with(read),
             }
         }
-        Err(Error::Unavailable(format!("it has not answered for {UNRESPONSIVE_AFTER:?}")))
+        let patience = *self.patience.lock();
+        Err(Error::Unavailable(format!("it has not answered for {patience:.0?}")))
+    }
+
+    async fn timed<T>(
+        self: Arc<Self>,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        let answer = read.await;
+        let took = if answer.is_ok() { began.elapsed() } else { Duration::ZERO };
+        *self.patience.lock() = (2 * took).clamp(UNRESPONSIVE_AFTER, UNRESPONSIVE_AFTER_MAX);
+        answer
     }
 
     async fn until_unresponsive(&self) {
         let mut since = Instant::now();
         loop {
-            sleep_until(since + UNRESPONSIVE_AFTER).await;
+            let patience = *self.patience.lock();
+            sleep_until(since + patience).await;
             let last_answer = *self.last_answer.lock();
             if last_answer <= since {
                 return;
@@ -69,5 +87,31 @@ impl CircuitBreaker {
                 circuit_breaker.is_probing.store(false, Ordering::Relaxed);
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_store_is_used_and_a_silent_one_is_not_waited_for() {
+        let circuit_breaker = Arc::new(CircuitBreaker::new());
+        let read_taking = async |seconds| {
+            let read = async move {
+                sleep(Duration::from_secs(seconds)).await;
+                Ok(())
+            };
+            circuit_breaker.guard(read).await.is_ok()
+        };
+        assert!(!read_taking(4).await);
+        sleep(Duration::from_secs(2)).await;
+        assert!(read_taking(4).await, "the probe has shown that the store is only slow");
+        assert!(read_taking(0).await);
+        let began = Instant::now();
+        assert!(!read_taking(600).await);
+        assert_eq!(began.elapsed(), UNRESPONSIVE_AFTER);
     }
 }

@@ -12,4 +12,4 @@ pub(crate) mod wire;
 
 pub(crate) use client::{Lane, Peers};
 pub(crate) use recovery::{Floor, Report};
-pub(crate) use wire::{LeaderRequest, RaftRequest, Request, Response, unexpected};
+pub(crate) use wire::{Fitness, LeaderRequest, RaftRequest, Request, Response, unexpected};

@@ -94,6 +94,9 @@ pub(crate) enum Request {
     /// Which version the replica runs. It answers whatever state its disk is in.
     #[n(5)]
     Software,
+    /// How well the replica would lead.
+    #[n(6)]
+    Fitness,
 }
 
 #[derive(Encode, Decode)]
@@ -182,6 +185,19 @@ pub(crate) enum Response {
         #[n(1)]
         software: Software,
     },
+    #[n(13)]
+    Fitness(#[n(0)] Fitness),
+}
+
+/// What a leader wants to know before it hands over to a replica.
+#[derive(Encode, Decode)]
+pub(crate) struct Fitness {
+    #[n(0)]
+    pub is_starved: bool,
+    #[n(1)]
+    pub is_preferred: bool,
+    #[cbor(n(2), with = "mirror")]
+    pub applied: Option<LogId>,
 }
 
 impl Response {

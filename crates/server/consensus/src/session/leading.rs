@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::{LogIdOptionExt, ReadPolicy};
-use tokio::time::timeout;
 
 use super::Session;
 use crate::Error;
-use crate::node::{Node, Route};
+use crate::node::Node;
 use crate::peer::{LeaderRequest, Response};
 use crate::types::{LogId, Membership, ReplicaId, term_of};
 
@@ -87,17 +86,5 @@ impl Session {
 
     pub(super) fn is_alive(&self, id: ReplicaId) -> bool {
         self.pongs.lock().get(&id).is_some_and(|heard| heard.elapsed() < ALIVE_FOR)
-    }
-
-    pub async fn hand_over(&self, node: &Node) -> Result<(), Error> {
-        let membership = self.disk.membership();
-        let others = membership.voter_ids().filter(|id| *id != self.disk.id);
-        let heir = others.max_by_key(|id| (self.is_alive(*id), self.matched_count(*id)));
-        let Some(heir) = heir.filter(|_| self.raft.is_leader()) else { return Ok(()) };
-        let mut routes = node.route.subscribe();
-        self.raft.trigger().transfer_leader(heir).await.map_err(Error::unavailable)?;
-        let replaced = routes.wait_for(|route| matches!(route, Route::Via { .. }));
-        let replaced = timeout(node.config.request_timeout, replaced).await;
-        replaced.map(drop).map_err(|_| Error::unavailable("no other replica took over in time"))
     }
 }

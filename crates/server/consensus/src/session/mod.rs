@@ -4,6 +4,7 @@ mod audit;
 mod batching;
 mod compaction;
 mod elections;
+mod hand_over;
 mod leading;
 mod members;
 mod raft_network;
@@ -102,6 +103,7 @@ impl Session {
             never = recovery::refresh_floor(self, node) => match never {},
             never = self.proposals.keep_writing(&self.raft) => match never {},
             never = members::finish_changes(self, node) => match never {},
+            never = hand_over::make_way_for_better_leaders(self, node) => match never {},
             never = recording::keep_recording(self, node) => match never {},
             never = compaction::keep_log_short(self, node) => match never {},
         }

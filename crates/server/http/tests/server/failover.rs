@@ -147,6 +147,32 @@ async fn objects_come_once_each_from_their_owners_or_the_next_in_rank() {
 }
 
 #[tokio::test]
+async fn a_replica_with_a_stuck_disk_is_overtaken_and_then_avoided() {
+    let nodes = start::<2>().await;
+    let ids = share_objects(&nodes);
+    nodes[0].fail(Fault::Hang, 20);
+    // Without a connection yet, both nodes count as equally near.
+    let client = client(&nodes);
+    let got = client.local_objects(ids.clone()).try_concat().await.unwrap();
+    assert_eq!(sorted(got.iter().map(|object| object.id)), ids);
+    assert!(client.only(&nodes[0].url).unwrap().is_slow());
+    assert_eq!(client.land(empty_land()).await, Ok(HEAD));
+    assert!(nodes[0].script.lock().lands.is_empty());
+}
+
+#[tokio::test]
+async fn a_slow_request_at_a_prompt_node_is_not_hedged() {
+    let nodes = start::<2>().await;
+    nodes[0].fail(Fault::Hang, 0);
+    nodes[1].fail(Fault::Hang, 0);
+    let client = client(&nodes);
+    client.status().await.unwrap();
+    let land = tokio::time::timeout(Duration::from_millis(300), client.land(empty_land()));
+    assert!(land.await.is_err());
+    assert_eq!(nodes.each_ref().map(|node| node.script.lock().lands.len()), [1, 0]);
+}
+
+#[tokio::test]
 async fn an_error_in_mid_stream_reaches_the_reader() {
     let nodes = start::<1>().await;
     let ids = share_objects(&nodes);

@@ -5,7 +5,7 @@ use futures::TryStreamExt;
 use metrics::counter;
 use trunkline_client::Client;
 use trunkline_model::{Object, ObjectId, ObjectKind};
-use trunkline_protocol::{Error, ObjectRequester, Result};
+use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
 use trunkline_store::FetchClaim;
 
 use super::LocalObjects;
@@ -62,7 +62,15 @@ impl Download<'_> {
         requester: ObjectRequester,
         source: ObjectSource,
     ) -> Result<()> {
-        let mut batches = node.objects(self.missing(), requester);
+        self.receive(node.objects(self.missing(), requester), source).await
+    }
+
+    /// Verifies and accepts objects until their stream ends.
+    pub(super) async fn receive(
+        &mut self,
+        mut batches: Stream<Vec<PackedObject>>,
+        source: ObjectSource,
+    ) -> Result<()> {
         let mut outcome = Ok(());
         while let Some(batch) = batches.try_next().await? {
             let mut verified = Vec::with_capacity(batch.len());

@@ -5,7 +5,8 @@
 //!
 //! 1. In a far region, the caches beside the blob store. The origin then sends each object once,
 //!    however many regions there are. The other steps follow only if those caches are down.
-//! 2. One replica, for what it holds itself: tree nodes, and contents that are not stored yet.
+//! 2. One replica, for what it holds itself: tree nodes, and contents that are not stored yet. If
+//!    that replica is late, the next is asked too.
 //! 3. The blob store. A replica drops a content only after the store has it, so steps 2 and 3
 //!    together miss nothing.
 //! 4. The replicas' full search, which decides whether an object is missing. It also serves a cache
@@ -80,14 +81,9 @@ impl Origin {
             return;
         }
         let _permit = self.local_read_permits.acquire().await.expect("it is never closed");
-        for replica in self.replicas.reachable_followers_first() {
-            match download.request(replica, ObjectRequester::LocalOnly, ObjectSource::Replica).await
-            {
-                // A replica reports an object as not found only if the replica is up to date.
-                Err(error) if error.code != ErrorCode::NotFound => {}
-                _ => return,
-            }
-        }
+        let batches = self.replicas.followers_first().local_objects(download.missing());
+        // Whatever keeps an object from coming here, the later steps look for it.
+        let _ = download.receive(batches, ObjectSource::Replica).await;
     }
 
     /// An object that the store lacks stays in the download, and is not an error.

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
+use trunkline_admission::starvation;
 use trunkline_client::Client;
 use trunkline_model::ObjectId;
 use trunkline_protocol::{Region, Result};
@@ -109,8 +110,16 @@ impl Peers {
         Some(usable)
     }
 
+    /// A starved peer is left out like a dead one, unless another is out already. It prefetches
+    /// nothing and its clients avoid it, so its keys are still read from the origin about once.
     pub(super) fn alive(&self) -> UsablePeers {
-        UsablePeers::new(self.is_down.read().iter().map(|is_down| !is_down))
+        let usable = UsablePeers::new(self.is_down.read().iter().map(|is_down| !is_down));
+        let may_leave_one_out = usable.given_up().next().is_none() && !*starvation().borrow();
+        let mut peers = (0..self.clients.len()).filter(|at| may_leave_one_out && *at != self.me);
+        match peers.find(|at| self.clients[*at].is_slow()) {
+            Some(starved) => usable.without(starved),
+            None => usable,
+        }
     }
 
     pub(super) fn only_this_cache(&self) -> UsablePeers {
