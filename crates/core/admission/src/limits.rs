@@ -159,6 +159,7 @@ pub struct Limits {
     pub watch_requests: usize,
     pub watch_memory_bytes: usize,
 
+    pub opening_connections: usize,
     pub anonymous_connections: usize,
     pub anonymous_memory_bytes: usize,
 
@@ -212,6 +213,7 @@ impl Default for Limits {
             watch_memory_bytes: 256 << 20,
 
             // A connection can hold about 200 KiB before it shows a token.
+            opening_connections: 16_384,
             anonymous_connections: 2048,
             anonymous_memory_bytes: 8 << 20,
 

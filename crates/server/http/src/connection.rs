@@ -22,9 +22,9 @@ use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 use trunkline_protocol::{Error, grow_receive_buffer};
@@ -88,15 +88,39 @@ impl ConnectionHandler {
         SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         set_tcp_user_timeout(&socket, UNREAD_TIMEOUT_MS)?;
         let descriptor = socket.as_raw_fd();
-        let Some(tls) = &self.tls else { return self.serve_http(socket, descriptor, state).await };
+        let Some(tls) = &self.tls else {
+            let first_byte = async { socket.peek(&mut [0]).await.map(|_| socket) };
+            return self.serve_once_open(first_byte, descriptor, state).await;
+        };
         // The state of TLS is boxed, so that the task of a plain connection needs no space for it.
-        let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, async {
-            socket.readable().await?;
-            state.record_first_bytes();
-            tls.accept(ReadAheadSocket::new(socket)).await
-        }));
-        match state.closing.run_until_cancelled(handshake).await {
-            Some(socket) => self.serve_http(Box::new(socket??), descriptor, state).await,
+        let first_byte = Box::pin(async {
+            let handshake = async {
+                socket.readable().await?;
+                state.record_first_bytes();
+                tls.accept(ReadAheadSocket::new(socket)).await
+            };
+            let mut socket = Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??);
+            socket.fill_buf().await?;
+            socket.get_mut().0.end_opening();
+            Ok(socket)
+        });
+        self.serve_once_open(first_byte, descriptor, state).await
+    }
+
+    /// `first_byte` gives the socket once a request has begun to arrive on it.
+    async fn serve_once_open<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+        &self,
+        first_byte: impl Future<Output = io::Result<S>>,
+        descriptor: RawFd,
+        state: &Arc<ConnectionState>,
+    ) -> io::Result<()> {
+        let opening = async {
+            let socket = timeout_at(state.deadline(), first_byte).await??;
+            self.app.connections.admit_first_request(state).await;
+            io::Result::Ok(socket)
+        };
+        match state.closing.run_until_cancelled(opening).await {
+            Some(socket) => self.serve_http(socket?, descriptor, state).await,
             None => Ok(()),
         }
     }

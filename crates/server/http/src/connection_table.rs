@@ -11,8 +11,13 @@
 //! The connections themselves get what the caller's requests and buffers leave of its total memory.
 //! Idle connections beyond that are closed.
 //!
-//! Connections that have not shown a valid token share one small budget: a fixed number of
-//! connections, with a few requests on each. An old one is closed to make room for a new one.
+//! Before a connection has shown a valid token it passes two stages, each with a fixed number of
+//! places. In both, an old connection is closed to make room for a new one.
+//!
+//! 1. It is *opening* until the first byte of a request has arrived. That can take a busy client
+//!    seconds, and holds little memory, so there are places for a whole fleet that reconnects.
+//! 2. It is *anonymous* while its requests are read. That can hold much more memory, so there are few
+//!    places, with a few requests on each. A client with a token passes this stage at once.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::IpAddr;
@@ -21,7 +26,7 @@ use std::time::Duration;
 
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::{Acquire, Admission, CallerName, FairPool, Limits};
 use trunkline_auth::VerifiedToken;
@@ -34,8 +39,12 @@ use crate::signature_throttle::SignatureThrottles;
 
 /// Enough for a browser to load a page.
 const ANONYMOUS_REQUESTS_PER_CONNECTION: usize = 32;
-/// A new connection has this long to show a token before a newer one may displace it.
-const ANONYMOUS_CONNECTION_AGE_MIN: Duration = Duration::from_millis(500);
+/// A connection has this long to pass a stage before a newer one may displace it.
+const PROTECTED_FOR: Duration = Duration::from_millis(500);
+/// Young connections usually pass their stage long before they may be displaced.
+const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How many connections a new one looks at to find a silent one.
+const SILENT_SEARCH_STEPS: usize = 1024;
 /// How many refusals a caller may leave unread, beside all the requests that it may have admitted.
 const UNREAD_REFUSALS_MAX: usize = 16_384;
 /// Far more than the requests that a connection parses between two writes.
@@ -49,7 +58,11 @@ const UNSWEPT_BYTES_MAX: usize = 8 * CONNECTION_BYTES;
 pub(crate) struct ConnectionTable {
     admission: Arc<Admission>,
     total_memory_bytes: usize,
+    connections_max: usize,
+    opening_max: usize,
     anonymous_max: usize,
+    /// The lock's queue orders the connections that wait to become anonymous.
+    displacement_turn: tokio::sync::Mutex<()>,
     connections: Arc<FairPool>,
     caller_connections_max: usize,
     input_memory: Arc<FairPool>,
@@ -63,24 +76,35 @@ pub(crate) struct ConnectionTable {
 #[derive(Default)]
 struct Entries {
     next_id: u64,
-    anonymous: BTreeMap<u64, (Instant, Arc<ConnectionState>)>,
+    open_count: usize,
+    opening: Displaceable,
+    /// Opening connections whose first request has begun. They wait for the node, so they stay.
+    queued: HashSet<u64>,
+    anonymous: Displaceable,
     attributed: BTreeMap<u64, Arc<ConnectionState>>,
     /// The caller who pays for each connection. Administrators and regional caches do not pay.
     payers: HashMap<u64, CallerName>,
     by_payer: HashMap<CallerName, CallerConnections>,
 }
 
-impl Entries {
-    /// The id of the anonymous connection that makes room next, and the time from which it may.
-    ///
-    /// A connection that has sent nothing goes first, because a slow client may be in the middle of its
-    /// handshake. Only the older half is searched. Otherwise clients that have sent a byte could take
-    /// all places but one, and the node would accept only one connection in each protected period.
-    fn next_to_displace(&self) -> Option<(u64, Instant)> {
-        let mut older_half = self.anonymous.iter().take(self.anonymous.len() / 2);
-        let silent = older_half.find(|(_, (_, connection))| !connection.has_sent_bytes());
-        let (id, (protected_until, _)) = silent.or(self.anonymous.first_key_value())?;
-        Some((*id, *protected_until))
+/// Connections that may be closed to make room, each with the time from which it may.
+#[derive(Default)]
+struct Displaceable(BTreeMap<u64, (Instant, Arc<ConnectionState>)>);
+
+impl Displaceable {
+    fn insert(&mut self, connection: &Arc<ConnectionState>) {
+        self.0.insert(connection.id, (Instant::now() + PROTECTED_FOR, connection.clone()));
+    }
+
+    /// Closes an old connection, and returns whether there was one. A connection that has sent nothing
+    /// goes first, because a slow client may be in the middle of its handshake.
+    fn displace_one(&mut self) -> bool {
+        let now = Instant::now();
+        let mut old = self.0.values().filter(|(protected_until, _)| *protected_until <= now);
+        let silent = old.clone().take(SILENT_SEARCH_STEPS).find(|(_, old)| !old.has_sent_bytes());
+        let id = silent.or_else(|| old.next()).map(|(_, connection)| connection.id);
+        let displaced = id.and_then(|id| self.0.remove(&id));
+        displaced.map(|(_, connection)| close(&connection, Duration::ZERO, "displaced")).is_some()
     }
 }
 
@@ -91,7 +115,10 @@ impl ConnectionTable {
         ConnectionTable {
             admission,
             total_memory_bytes: limits.total_memory_bytes,
+            connections_max,
+            opening_max: limits.opening_connections.max(1),
             anonymous_max,
+            displacement_turn: <_>::default(),
             // The pool holds twice this share. The listener's other places stay free for newcomers.
             connections: FairPool::new(connections_max.saturating_sub(anonymous_max) / 2),
             input_memory: FairPool::new(limits.total_memory_bytes / 2),
@@ -103,46 +130,66 @@ impl ConnectionTable {
         }
     }
 
-    /// Registers a new connection. Waits if all anonymous connections are too young to be displaced.
+    /// Registers a new connection as opening. Waits if there is no room, and none can be made yet.
     pub(crate) async fn register(
         &self,
         peer: IpAddr,
         close_all: &CancellationToken,
     ) -> Arc<ConnectionState> {
         loop {
-            let retry_at = {
-                let mut entries = self.entries.lock();
-                let is_full = entries.anonymous.len() >= self.anonymous_max;
-                match is_full.then(|| entries.next_to_displace()).flatten() {
-                    Some((_, protected_until)) if protected_until > Instant::now() => {
-                        protected_until
-                    }
-                    displaced => {
-                        let displaced = displaced.and_then(|(id, _)| entries.anonymous.remove(&id));
-                        if let Some((_, displaced)) = displaced {
-                            close(&displaced, Duration::ZERO, "displaced");
-                        }
-                        entries.next_id += 1;
-                        let signatures = self.signature_throttles.for_connection(peer);
-                        let state = ConnectionState::new(
-                            entries.next_id,
-                            close_all.child_token(),
-                            signatures,
-                        );
-                        let protected_until = Instant::now() + ANONYMOUS_CONNECTION_AGE_MIN;
-                        entries.anonymous.insert(state.id, (protected_until, state.clone()));
-                        return state;
-                    }
+            {
+                let entries = &mut *self.entries.lock();
+                let opening_count = entries.opening.0.len() + entries.queued.len();
+                // Opening connections borrow the listener's free places, and never keep its last one.
+                let is_listener_full = entries.open_count + 1 >= self.connections_max;
+                let is_full =
+                    opening_count >= self.opening_max || (is_listener_full && opening_count > 0);
+                if !is_full || entries.opening.displace_one() {
+                    entries.next_id += 1;
+                    entries.open_count += 1;
+                    let signatures = self.signature_throttles.for_connection(peer);
+                    let state =
+                        ConnectionState::new(entries.next_id, close_all.child_token(), signatures);
+                    entries.opening.insert(&state);
+                    return state;
                 }
-            };
-            // The young connections usually show their tokens long before that time.
-            sleep_until(retry_at.min(Instant::now() + Duration::from_millis(5))).await;
+            }
+            sleep(ROOM_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Makes an opening connection anonymous, once there is room. It cannot be displaced while it waits.
+    pub(crate) async fn admit_first_request(&self, connection: &Arc<ConnectionState>) {
+        {
+            let entries = &mut *self.entries.lock();
+            entries.opening.0.remove(&connection.id);
+            entries.queued.insert(connection.id);
+        }
+        connection.record_first_bytes();
+        let try_admit = |may_displace: bool| {
+            let Entries { anonymous, queued, .. } = &mut *self.entries.lock();
+            let has_room = anonymous.0.len() < self.anonymous_max
+                || (may_displace && anonymous.displace_one());
+            if has_room {
+                queued.remove(&connection.id);
+                anonymous.insert(connection);
+            }
+            has_room
+        };
+        if !try_admit(false) {
+            let _turn = self.displacement_turn.lock().await;
+            while !try_admit(true) {
+                sleep(ROOM_POLL_INTERVAL).await;
+            }
         }
     }
 
     pub(crate) fn remove(&self, connection: &ConnectionState) {
         let mut entries = self.entries.lock();
-        entries.anonymous.remove(&connection.id);
+        entries.open_count -= 1;
+        entries.opening.0.remove(&connection.id);
+        entries.queued.remove(&connection.id);
+        entries.anonymous.0.remove(&connection.id);
         entries.attributed.remove(&connection.id);
         if let Some(payer) = entries.payers.remove(&connection.id)
             && let Some(connections) = entries.by_payer.get_mut(&payer)
@@ -188,7 +235,7 @@ impl ConnectionTable {
             .then(|| CallerName::from(token.caller.account()))
             .map(|payer| (self.free_bytes(&payer), payer));
         let mut entries = self.entries.lock();
-        if entries.anonymous.contains_key(&connection.id) {
+        if entries.anonymous.0.contains_key(&connection.id) {
             entries.attributed.insert(connection.id, connection.clone());
             if let Some((free_bytes, payer)) = payer {
                 entries.payers.insert(connection.id, payer.clone());
@@ -203,7 +250,7 @@ impl ConnectionTable {
             }
         }
         if is_paid {
-            entries.anonymous.remove(&connection.id);
+            entries.anonymous.0.remove(&connection.id);
         }
     }
 
@@ -238,7 +285,7 @@ impl ConnectionTable {
     /// Notes that a caller has paid for the buffers of its connection.
     pub(crate) fn release_anonymous_place(&self, connection: &ConnectionState) {
         if !connection.closing.is_cancelled() {
-            self.entries.lock().anonymous.remove(&connection.id);
+            self.entries.lock().anonymous.0.remove(&connection.id);
         }
     }
 
@@ -279,7 +326,7 @@ impl ConnectionTable {
     /// Closes the connections that have had a request, each once its responses have been sent.
     pub(crate) fn close_used(&self) {
         let anonymous =
-            Vec::from_iter(self.entries.lock().anonymous.values().map(|(_, it)| it.clone()));
+            Vec::from_iter(self.entries.lock().anonymous.0.values().map(|(_, it)| it.clone()));
         let all = anonymous.into_iter().chain(self.attributed());
         all.filter(|it| it.has_had_request()).for_each(|it| it.closing.cancel());
     }

@@ -17,6 +17,8 @@ use crate::connection_state::ConnectionState;
 use crate::read_pacer::wait_out_pause;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
+/// What an opening connection may send: a handshake, and one whole TLS record of 16 KiB.
+const OPENING_BYTES_MAX: usize = 24 << 10;
 
 /// Reports what it reads to the connection's state, and pauses reads or writes when that says so.
 pub(crate) struct MonitoredSocket<S> {
@@ -165,13 +167,20 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredSocket<S> {
 /// ahead once such a read comes back full. Unlike a `BufReader`, it holds no buffer while idle.
 pub(crate) struct ReadAheadSocket {
     socket: TcpStream,
+    /// How much more the connection may send before its first request begins. `None` after that.
+    opening_bytes_left: Option<usize>,
     has_more: bool,
     unread: BytesMut,
 }
 
 impl ReadAheadSocket {
     pub(crate) fn new(socket: TcpStream) -> Self {
-        ReadAheadSocket { socket, has_more: false, unread: BytesMut::new() }
+        let opening_bytes_left = Some(OPENING_BYTES_MAX);
+        ReadAheadSocket { socket, opening_bytes_left, has_more: false, unread: BytesMut::new() }
+    }
+
+    pub(crate) fn end_opening(&mut self) {
+        self.opening_bytes_left = None;
     }
 }
 
@@ -181,7 +190,16 @@ impl AsyncRead for ReadAheadSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let ReadAheadSocket { socket, has_more, unread } = &mut *self;
+        let ReadAheadSocket { socket, opening_bytes_left, has_more, unread } = &mut *self;
+        if let Some(bytes_left) = opening_bytes_left {
+            if *bytes_left == 0 {
+                return Poll::Ready(Err(io::Error::other("the TLS handshake is too long")));
+            }
+            let room = buffer.remaining();
+            ready!(Pin::new(socket).poll_read(context, buffer))?;
+            *bytes_left = bytes_left.saturating_sub(room - buffer.remaining());
+            return Poll::Ready(Ok(()));
+        }
         if unread.is_empty() {
             if !std::mem::take(has_more) {
                 ready!(Pin::new(socket).poll_read(context, buffer))?;

@@ -290,7 +290,7 @@ async fn the_oldest_connection_without_a_token_makes_room_and_those_with_one_sta
 async fn silent_connections_make_room_before_a_slow_client_that_has_begun() {
     use tokio::io::AsyncReadExt;
 
-    let node = start_with(Limits { anonymous_connections: 4, ..Limits::default() }).await;
+    let node = start_with(Limits { opening_connections: 4, ..Limits::default() }).await;
     let mut slow = stalled_connection(&node).await;
     assert!(slow.send_request(get(&node, "/healthz", None)).await.is_ok());
     let mut silent = Vec::new();
@@ -303,4 +303,25 @@ async fn silent_connections_make_room_before_a_slow_client_that_has_begun() {
         silent.iter_mut().map(|it| Box::pin(async { it.read_to_end(&mut vec![]).await }));
     drop(futures::future::select_all(closings).await);
     assert!(slow.send_request(get(&node, "/healthz", Some("ada"))).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_crowd_of_slow_clients_needs_no_anonymous_place_until_each_sends_its_request() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let node = start_with(Limits { anonymous_connections: 2, ..Limits::default() }).await;
+    let mut crowd = Vec::new();
+    for _ in 0..12 {
+        crowd.push(tokio::net::TcpStream::connect(&node.server_address).await.unwrap());
+    }
+    // The node takes connections in order, so this answer shows that it has taken all of them.
+    crate::rig::client(std::slice::from_ref(&node)).status().await.unwrap();
+    for (number, connection) in crowd.iter_mut().enumerate() {
+        let token = crate::rig::token(&format!("writer-{number}"));
+        let request = format!("GET /v1/head HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        connection.write_all(request.as_bytes()).await.unwrap();
+        let mut status_line = [0; 12];
+        connection.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 200");
+    }
 }
