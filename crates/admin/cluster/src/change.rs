@@ -127,7 +127,14 @@ impl ClusterChange {
                 let (host, port) = node.address(cluster)?;
                 let (name, data_dir) = (node.name.clone(), node.data_dir.clone());
                 let peer_port = peer_port.unwrap_or(port.saturating_add(1));
-                replicas.push(ReplicaDescription { name, host, port, peer_port, data_dir });
+                replicas.push(ReplicaDescription {
+                    name,
+                    host,
+                    port,
+                    peer_port,
+                    data_dir,
+                    preferred_leader: false,
+                });
             }
             ClusterChange::AddCache { node, region } => {
                 let (host, port) = node.address(cluster)?;

@@ -51,6 +51,9 @@ pub struct ReplicaDescription {
     pub peer_port: u16,
     /// The node's data folder. The default is `data` in the node's folder.
     pub data_dir: Option<PathBuf>,
+    /// Whether the lead returns to this replica, or to another with this setting, whenever one is well.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub preferred_leader: bool,
 }
 
 /// One regional cache of a [`ClusterDescription`].
@@ -293,6 +296,14 @@ impl ClusterDescription {
     pub(crate) fn upstream_urls(&self, region: Option<&str>) -> Vec<String> {
         let region = region.or(self.caches.first().map(|cache| &*cache.region));
         region.map_or_else(|| self.replica_urls(), |region| self.region_urls(region))
+    }
+
+    /// Like [`Self::upstream_urls`], followed by the other regions' caches as fallbacks.
+    pub(crate) fn upstream_urls_with_fallbacks(&self, region: Option<&str>) -> Vec<String> {
+        let own = self.upstream_urls(region);
+        let others = self.regions().into_iter().filter(|urls| *urls != own).flatten();
+        let fallbacks = others.map(|url| format!("{}{url}", trunkline_client::FALLBACK_PREFIX));
+        own.iter().cloned().chain(fallbacks).collect()
     }
 
     /// The URLs of the Git gateways, with those of `region` first.

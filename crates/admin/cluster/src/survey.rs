@@ -1,7 +1,7 @@
 //! Discovers a cluster's nodes, starting from the few that a client's settings name.
 
 use futures::future::join_all;
-use trunkline_client::Client;
+use trunkline_client::{Client, bare_url};
 use trunkline_protocol::{NodeRole, Result, Status};
 
 /// A node that was discovered, and its answer.
@@ -22,7 +22,7 @@ pub async fn survey(client: &Client, urls: &[String]) -> Vec<SurveyedNode> {
         let is_replica = status
             .as_ref()
             .is_ok_and(|status| !matches!(status.role, NodeRole::Cache | NodeRole::Git));
-        SurveyedNode { url: url.trim_end_matches('/').to_owned(), is_replica, status }
+        SurveyedNode { url: bare_url(url).to_owned(), is_replica, status }
     };
     let mut nodes = join_all(urls.iter().map(ask)).await;
     let answers = || nodes.iter().filter_map(|node| node.status.as_ref().ok());

@@ -16,7 +16,7 @@ use crate::connection::{CONNECTION_WINDOW_BYTES, Endpoint, TlsTrust};
 use crate::hedging::LocalReadHistory;
 use crate::node::Node;
 use crate::objects::KnownOwners;
-use crate::{HeadFloor, Proxy, Transport};
+use crate::{FALLBACK_PREFIX, HeadFloor, Proxy, Transport, bare_url};
 
 const DEADLINE: Duration = Duration::from_secs(8);
 /// Several elections long, yet short enough that a lost majority is reported within 5 s.
@@ -27,7 +27,8 @@ const REGION_DISTANCE: Duration = Duration::from_millis(10);
 /// Where the cluster is, and how to authenticate to it.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Config {
-    /// Interchangeable nodes: either a region's caches or the replicas.
+    /// Interchangeable nodes: either a region's caches or the replicas. Caches of other regions may
+    /// follow, each marked with [`FALLBACK_PREFIX`].
     pub urls: Vec<String>,
     /// Sent with every request.
     pub token: String,
@@ -97,13 +98,17 @@ impl ClientState {
         self.trust.proxy.is_some()
     }
 
-    pub(crate) fn node(&self, url: &str) -> Result<Arc<Node>> {
-        let url = url.trim_end_matches('/');
+    pub(crate) fn node(&self, entry: &str) -> Result<Arc<Node>> {
+        let (url, is_fallback) = (bare_url(entry), entry.starts_with(FALLBACK_PREFIX));
         let mut by_url = self.by_url.lock();
         if let Some(node) = by_url.get(url) {
             return Ok(node.clone());
         }
-        let node = Arc::new(Node::new(Endpoint::parse(url, &self.trust)?, self.bulk_window_bytes));
+        let node = Arc::new(Node::new(
+            Endpoint::parse(url, &self.trust)?,
+            self.bulk_window_bytes,
+            is_fallback,
+        ));
         by_url.insert(url.to_owned(), node.clone());
         Ok(node)
     }
@@ -136,7 +141,7 @@ impl Client {
     /// Checks URLs and reads the authority's certificate, as [`Self::new`] does, with no token.
     pub fn check_nodes(urls: &[String], ca_file: Option<PathBuf>) -> Result<()> {
         let trust = TlsTrust::new(ca_file, None);
-        urls.iter().try_for_each(|url| Endpoint::parse(url, &trust).map(drop))
+        urls.iter().try_for_each(|url| Endpoint::parse(bare_url(url), &trust).map(drop))
     }
 
     /// Opens a new stream to one of the configured nodes, as a [`Proxy`] does for its clients.
@@ -175,6 +180,7 @@ impl Client {
         let mut nodes = nodes.collect::<Result<Vec<_>>>()?;
         // Each client prefers a random node, which spreads a fleet of clients over the nodes.
         rand::seq::SliceRandom::shuffle(&mut nodes[..], &mut rand::rng());
+        nodes.sort_by_key(|node| node.is_fallback);
         Ok(Client {
             shared,
             nodes: nodes.into(),

@@ -10,6 +10,7 @@ use trunkline_protocol::wire::{FeedCall, Frame};
 use trunkline_protocol::{Error, ErrorCode, FeedEvent, RequestId, Result, Stream};
 
 use crate::Client;
+use crate::fallback::usual_count;
 use crate::node::{ConnectionKind, Health, Node};
 use crate::request::{EncodedCall, ResponseBody, bad_response};
 use crate::retry::{Backoff, NodeRotation};
@@ -78,7 +79,7 @@ struct Subscription {
 
 impl FeedFollower {
     async fn next_event(&mut self) -> Result<FeedEvent> {
-        let fresh = || Backoff::new(self.client.retry_policy(), self.client.nodes.len());
+        let fresh = || Backoff::new(self.client.retry_policy(), usual_count(&self.client.nodes));
         let mut backoff = self.backoff.take().unwrap_or_else(fresh);
         loop {
             match self.attempt().await {

@@ -33,7 +33,9 @@ const SAVED_HEDGES_MAX: f64 = 32.0;
 /// Returns once `node` is slow while one of `nodes` is well. A request that waits for `node` should
 /// then go elsewhere.
 pub(crate) async fn until_overtaken(node: &Arc<Node>, nodes: &[Arc<Node>]) {
-    let others = || nodes.iter().filter(|other| !Arc::ptr_eq(other, node));
+    let is_rival =
+        |other: &&Arc<Node>| !Arc::ptr_eq(other, node) && other.is_fallback == node.is_fallback;
+    let others = || nodes.iter().filter(is_rival);
     if others().next().is_none() {
         return pending().await;
     }

@@ -37,6 +37,7 @@ mod calls;
 mod client;
 mod connection;
 mod drafts;
+mod fallback;
 mod feed;
 mod files;
 mod floor;
@@ -51,6 +52,7 @@ mod upload_routes;
 
 pub use client::{Client, Config};
 pub use connection::{Proxy, Transport};
+pub use fallback::{FALLBACK_PREFIX, bare_url};
 pub use floor::HeadFloor;
 pub use request::metric_value;
 pub use staging::{FileSource, Staging};

@@ -21,6 +21,7 @@ use trunkline_protocol::wire::STARVED_HEADER;
 use trunkline_protocol::{Error, Result};
 
 use crate::connection::{CONNECTION_WINDOW_BYTES, Connection, Endpoint};
+use crate::fallback::LOST_AFTER;
 
 /// An answer is late once it has taken this much longer than it should.
 pub(crate) const LATE_AFTER: Duration = Duration::from_millis(25);
@@ -76,6 +77,8 @@ pub(crate) enum ConnectionKind {
 type Monitor = WeakShared<BoxFuture<'static, ()>>;
 
 pub(crate) struct Node {
+    /// See [`crate::fallback`].
+    pub(crate) is_fallback: bool,
     endpoint: Arc<Endpoint>,
     /// One for each kind, and then the further connections for uploads.
     connections: [Connection; ConnectionKind::Upload as usize + UPLOAD_CONNECTIONS],
@@ -101,6 +104,8 @@ impl Drop for OutstandingUpload<'_> {
 
 struct Liveness {
     health: Health,
+    /// While the node is unready or down: the time from which it counts as lost.
+    lost_from: Option<Instant>,
     slow_until: Instant,
     last_heard: Instant,
     round_trip: Duration,
@@ -109,13 +114,22 @@ struct Liveness {
     probe: Option<(Instant, Shared<BoxFuture<'static, Health>>)>,
 }
 
+impl Liveness {
+    fn set_health(&mut self, health: Health) {
+        let draw = || Instant::now() + rand::random_range(LOST_AFTER);
+        self.lost_from = (health >= Health::Unready).then(|| self.lost_from.unwrap_or_else(draw));
+        self.health = health;
+    }
+}
+
 impl Node {
-    pub(crate) fn new(endpoint: Endpoint, bulk_window_bytes: u32) -> Self {
+    pub(crate) fn new(endpoint: Endpoint, bulk_window_bytes: u32, is_fallback: bool) -> Self {
         let is_bulk = |at| at == ConnectionKind::Bulk as usize;
         let window_bytes =
             |at| if is_bulk(at) { bulk_window_bytes } else { CONNECTION_WINDOW_BYTES };
         let liveness = Liveness {
             health: Health::Good,
+            lost_from: None,
             slow_until: Instant::now(),
             last_heard: Instant::now(),
             round_trip: Duration::ZERO,
@@ -123,6 +137,7 @@ impl Node {
             probe: None,
         };
         Node {
+            is_fallback,
             endpoint: Arc::new(endpoint),
             connections: std::array::from_fn(|at| Connection::new(window_bytes(at))),
             outstanding_bytes: Mutex::default(),
@@ -181,7 +196,12 @@ impl Node {
     }
 
     pub(crate) fn mark(&self, health: Health) {
-        self.liveness.lock().health = health;
+        self.liveness.lock().set_health(health);
+    }
+
+    pub(crate) fn is_lost(self: &Arc<Self>) -> bool {
+        self.health() >= Health::Unready
+            && self.liveness.lock().lost_from.is_some_and(|from| from <= Instant::now())
     }
 
     pub(crate) fn mark_slow(&self) {
@@ -272,7 +292,7 @@ impl Node {
         let exchange = self.send(ConnectionKind::Interactive, request);
         let answer = self.within_round_trips(PROBE_TIMEOUT, exchange).await;
         let mut liveness = self.liveness.lock();
-        liveness.health = match answer {
+        let health = match answer {
             Some(Ok(response)) if response.status().is_success() => Health::Good,
             Some(Ok(_)) => Health::Unready,
             Some(Err(_)) => Health::Down,
@@ -285,7 +305,8 @@ impl Node {
                 Health::Down
             }
         };
-        liveness.health
+        liveness.set_health(health);
+        health
     }
 
     /// Waits for a probe for `patience`, besides the round trips that it needs.

@@ -14,6 +14,7 @@ use trunkline_protocol::{Error, ObjectRequester, PackedObject, Region, RequestId
 
 use crate::Client;
 use crate::client::RetryPolicy;
+use crate::fallback::{usable_among, usual_count};
 use crate::hedging::until_overtaken;
 use crate::node::{ConnectionKind, Health, Node};
 use crate::request::{EncodedCall, ResponseBody, bad_response};
@@ -57,7 +58,7 @@ impl Client {
         let (client, id) = (self.clone(), RequestId::current());
         let start = async move {
             let owners = client.owners(requester).await?;
-            let backoff = Backoff::new(client.retry_policy(), owners.nodes.len());
+            let backoff = Backoff::new(client.retry_policy(), usual_count(&owners.nodes));
             let failures = vec![0; owners.nodes.len()];
             let mut fetch = ObjectFetch {
                 client,
@@ -192,10 +193,14 @@ impl ObjectFetch {
         stall_timeouts: &'static [Duration],
     ) {
         let ObjectOwners { nodes, region } = &self.owners;
-        let record = |(node, failures): (&Arc<Node>, &u32)| match (node.health(), region) {
-            // An owner that has lost its upstream can still serve what it holds.
-            (Health::Unready, Some(_)) => (false, *failures, Health::Good),
-            (health, _) => (health == Health::Down, *failures, health),
+        let is_usable = usable_among(&self.client.nodes);
+        let record = |(node, failures): (&Arc<Node>, &u32)| {
+            let health = match (node.health(), region) {
+                // An owner that has lost its upstream can still serve what it holds.
+                (Health::Unready, Some(_)) => Health::Good,
+                (health, _) => health,
+            };
+            (!is_usable(node), health == Health::Down, *failures, health)
         };
         let records: Vec<_> = nodes.iter().zip(&self.failures).map(record).collect();
         let best = (0..nodes.len()).min_by_key(|at| records[*at]).expect("a client has a node");

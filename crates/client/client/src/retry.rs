@@ -11,6 +11,7 @@ use trunkline_protocol::{Error, ErrorCode, RequestId, Result};
 
 use crate::Client;
 use crate::client::RetryPolicy;
+use crate::fallback::{usable_among, usual_count};
 use crate::hedging::until_overtaken;
 use crate::node::{ConnectionKind, Health, Node};
 use crate::request::{EncodedCall, bad_response};
@@ -99,12 +100,18 @@ impl NodeRotation {
     /// last until a probe finds it healthy, because trying it may cost a timeout.
     pub(crate) fn next(&mut self, free: impl Fn(usize) -> bool) -> Option<usize> {
         let rank = |at: &usize| {
-            let health = self.nodes[*at].health();
-            (health == Health::Down, self.attempts[*at], health)
+            let node = &self.nodes[*at];
+            let health = node.health();
+            (health == Health::Down, self.attempts[*at], health, node.is_fallback)
         };
-        let chosen = (0..self.nodes.len()).filter(|at| free(*at)).min_by_key(rank)?;
+        let chosen = self.choices(free).min_by_key(rank)?;
         self.attempts[chosen] += 1;
         Some(chosen)
+    }
+
+    fn choices(&self, free: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+        let is_usable = usable_among(&self.nodes);
+        (0..self.nodes.len()).filter(move |at| free(*at) && is_usable(&self.nodes[*at]))
     }
 }
 
@@ -150,7 +157,7 @@ impl Client {
     where
         F: Future<Output = Result<T>>,
     {
-        let mut backoff = Backoff::new(self.retry_policy(), self.nodes.len());
+        let mut backoff = Backoff::new(self.retry_policy(), usual_count(&self.nodes));
         let mut rotation = NodeRotation::new(&self.nodes);
         let mut running = FuturesUnordered::new();
         let mut busy = vec![false; self.nodes.len()];
@@ -173,7 +180,7 @@ impl Client {
             let node = &self.nodes[newest];
             // If no other node is left, wait for a node that still answers probes to give its own
             // error.
-            let can_move = !backoff.is_over() && busy.contains(&false);
+            let can_move = !backoff.is_over() && rotation.choices(|at| !busy[at]).next().is_some();
             let unhealthy = if can_move { Health::Unready } else { Health::Down };
             let error = tokio::select! {
                 biased;

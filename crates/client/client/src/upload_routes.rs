@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::Client;
+use crate::fallback::usual_count;
 
 /// More caches would only open more connections to the one leader.
 const ROUTES_MAX: usize = 4;
@@ -46,10 +47,10 @@ impl UploadRoutes {
     /// A client of the replicas gets one route, because they all pass uploads to the leader.
     pub(crate) async fn find(client: &Client) -> Self {
         // A failure is left to the upload itself to report.
+        let node_count = usual_count(&client.nodes);
         let has_caches =
-            client.nodes.len() > 1 && client.region_urls().await.is_ok_and(|urls| !urls.is_empty());
-        let nodes =
-            &client.nodes[..if has_caches { client.nodes.len().min(ROUTES_MAX) } else { 1 }];
+            node_count > 1 && client.region_urls().await.is_ok_and(|urls| !urls.is_empty());
+        let nodes = &client.nodes[..if has_caches { node_count.min(ROUTES_MAX) } else { 1 }];
         let window = || Arc::new(Mutex::new(Window::new(WINDOWS_MAX / nodes.len() as f64)));
         UploadRoutes(nodes.iter().map(|node| (client.preferring(node.url()), window())).collect())
     }

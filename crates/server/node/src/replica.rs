@@ -59,6 +59,9 @@ pub struct ReplicaConfig {
     /// Each replica and the `host:port` of its peer port, this one included. They found a new
     /// cluster. Later the log says who the members are, and these only lead an empty disk to them.
     pub members: Vec<Member>,
+    /// Whether a leader without this setting hands over to this replica, once it is well.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub preferred_leader: bool,
     /// The trunks that `cluster accept-data-loss` has ended, oldest first. A disk of one counts as empty.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_trunks: Vec<TrunkId>,
@@ -371,6 +374,7 @@ impl LogRuntime {
             earlier_cluster_ids: config.earlier_trunks.iter().map(TrunkId::to_string).collect(),
             takeover: is_survivor.then(|| Arc::new(takeover) as _),
             software: trunkline_replica::software(),
+            is_preferred_leader: config.preferred_leader,
             is_starved: trunkline_admission::starvation().clone(),
             log_keep_count: config.limits.log_keep_count,
             ..consensus::Config::new(key.trunk().to_string(), me.clone(), seeds)

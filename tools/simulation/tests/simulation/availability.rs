@@ -85,6 +85,28 @@ fn the_lead_returns_to_a_preferred_replica_that_has_stayed_well() -> Outcome {
     world.finish()
 }
 
+/// Five replicas whose round trips take up to 80, 160 and 240 ms. Two are lost, with the leader.
+#[test]
+fn the_loss_of_the_leaders_region_pauses_lands_for_under_three_seconds() -> Outcome {
+    for (seed, round_trip_ms) in [80, 160, 240].into_iter().cycle().take(6).enumerate() {
+        let (mut world, hosts @ [leader, neighbour, ..]) =
+            busy_cluster::<5>(seed as u64, Options::new(5))?;
+        let term = world.status(leader).unwrap().term;
+        hosts.iter().for_each(|host| world.degrade_links(*host, round_trip_ms / 4, 0.0));
+        world.direct_clients_to(&hosts[2..]);
+        world.run_for_ms(5000);
+        assert_eq!(world.status(leader).unwrap().term, term, "{round_trip_ms} ms");
+        let gap = gap_around(&mut world, |world| {
+            [leader, neighbour].iter().for_each(|host| world.cut_power(*host));
+        });
+        println!("{round_trip_ms} ms: {gap:?}");
+        assert!(gap < Duration::from_secs(3), "{round_trip_ms} ms: {gap:?}");
+        [leader, neighbour].iter().for_each(|host| world.start(*host));
+        world.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn everything_is_back_within_a_second_of_a_restart() -> Outcome {
     for replicas in [1, 3, 5] {

@@ -102,6 +102,7 @@ fn write_replica(
         signing_key: keys.install_signing_key(&folder)?,
         peer_listen: host.listen_address(replica.peer_port),
         members: cluster.description.replicas.iter().map(member).collect(),
+        preferred_leader: replica.preferred_leader,
         earlier_trunks: keys.succession.earlier_trunks.clone(),
         survivor: keys.succession.survivor.clone(),
         server: trunkline_auth::ListenConfig {
@@ -166,7 +167,7 @@ fn write_git_gateway(
     let config = trunkline_git_gateway::Config {
         name: name.clone(),
         data_dir: data_dir(&gateway.data_dir),
-        upstream: cluster.description.upstream_urls(gateway.region.as_deref()),
+        upstream: cluster.description.upstream_urls_with_fallbacks(gateway.region.as_deref()),
         public_key_file: keys.install_public_key(&folder)?,
         token_file: keys.install_token(&folder, &gateway_token_name(name))?,
         memory_bytes: gateway.memory_bytes,

@@ -51,6 +51,7 @@ impl LocalLayout {
         };
         (0..port_count).try_for_each(|index| ports::ensure_free(first + index))?;
         let replica = |index| ReplicaDescription {
+            preferred_leader: false,
             name: format!("replica-{}", index + 1),
             host: Host::loopback(),
             port: first + index,

@@ -172,6 +172,62 @@ async fn a_slow_request_at_a_prompt_node_is_not_hedged() {
     assert_eq!(nodes.each_ref().map(|node| node.script.lock().lands.len()), [1, 0]);
 }
 
+/// The first two nodes are the client's region, and the third is its fallback.
+fn client_with_fallback(nodes: &[Arc<Node>; 3]) -> trunkline_client::Client {
+    let urls = format!("{},fallback={},{}", nodes[0].url, nodes[2].url, nodes[1].url);
+    let client = trunkline_client::Client::new(trunkline_client::Config::new(&urls, &token("ada")));
+    client.unwrap().with_deadline(Duration::from_secs(60))
+}
+
+#[tokio::test]
+async fn a_client_leaves_its_region_only_when_all_of_it_has_failed() {
+    for is_silent in [false, true] {
+        let nodes = start::<3>().await;
+        let ids = share_objects(&nodes[..2]);
+        share_objects(&nodes[2..]);
+        let client = client_with_fallback(&nodes);
+        let use_cluster = async || {
+            let got = client.objects(ids.clone(), ObjectRequester::Client).try_concat().await;
+            assert_eq!(sorted(got.unwrap().iter().map(|object| object.id)), ids);
+            assert_eq!(client.land(empty_land()).await, Ok(HEAD));
+            client.feed(Seq(1)).try_next().await.unwrap();
+        };
+        for node in &nodes[..2] {
+            use_cluster().await;
+            assert!(nodes[2].script.lock().lands.is_empty());
+            assert!(nodes[2].script.lock().asked_for.is_empty());
+            if is_silent { node.silence.cancel() } else { node.shutdown.cancel() }
+        }
+        use_cluster().await;
+        assert_eq!(nodes[2].script.lock().lands.len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn an_overloaded_region_keeps_its_clients() {
+    let nodes = start::<3>().await;
+    nodes[..2].iter().for_each(|node| node.fail(Fault::Refuse(ErrorCode::Overloaded), 0));
+    let client = client_with_fallback(&nodes).with_deadline(Duration::from_secs(2));
+    assert_eq!(client.land(empty_land()).await.unwrap_err().code, ErrorCode::Overloaded);
+    assert!(nodes[2].script.lock().lands.is_empty());
+}
+
+#[tokio::test]
+async fn a_client_returns_to_its_region() {
+    let nodes = start::<3>().await;
+    let set_ready = |is_ready: bool| {
+        nodes[..2].iter().for_each(|node| node.script.lock().is_unready = !is_ready)
+    };
+    let client = client_with_fallback(&nodes);
+    set_ready(false);
+    nodes[..2].iter().for_each(|node| node.fail(Fault::Refuse(ErrorCode::Unavailable), 0));
+    client.land(empty_land()).await.unwrap();
+    nodes[..2].iter().for_each(|node| node.fail(Fault::None, 0));
+    set_ready(true);
+    let is_home = async || client.status().await.unwrap().name != nodes[2].url;
+    crate::rig::eventually("the client is back", is_home).await;
+}
+
 #[tokio::test]
 async fn an_error_in_mid_stream_reaches_the_reader() {
     let nodes = start::<1>().await;

@@ -54,6 +54,7 @@ pub enum Fault {
 pub struct Script {
     pub fault: Fault,
     pub good_items: usize,
+    pub is_unready: bool,
     pub head: Seq,
     /// How far the head that it knows is behind the one that a quorum confirms.
     pub lag: u64,
@@ -230,7 +231,7 @@ fn unscripted<T>() -> Result<T> {
 #[async_trait]
 impl ReadService for Node {
     fn status(&self) -> Status {
-        let Script { head, region, .. } = &*self.script.lock();
+        let Script { head, region, is_unready, .. } = &*self.script.lock();
         let (name, role, trunk) = (self.url.clone(), NodeRole::Cache, KEY.trunk());
         let (region, replicas) = (region.clone(), Vec::new());
         Status {
@@ -238,7 +239,7 @@ impl ReadService for Node {
             role,
             trunk,
             head: *head,
-            ready: true,
+            ready: !is_unready,
             region,
             replicas,
             waiting_for: None,

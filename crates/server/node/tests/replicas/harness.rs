@@ -65,6 +65,7 @@ impl Cluster {
         for (at, Member { name, .. }) in members.iter().enumerate() {
             let tls = authority.issue(name, NodeKind::Replica, &[addresses[0].ip().to_string()]);
             let config = ReplicaConfig {
+                preferred_leader: false,
                 earlier_trunks: Vec::new(),
                 survivor: None,
                 git_gateways: Vec::new(),
