@@ -52,6 +52,17 @@ pub(crate) async fn until_overtaken(node: &Arc<Node>, nodes: &[Arc<Node>]) {
     }
 }
 
+/// Like [`until_overtaken`], but it starts no race. What a cache relays is for the leader, and a leader
+/// that is merely busy would only get the same request again through a follower.
+pub(crate) async fn until_known_slow(node: &Arc<Node>, nodes: &[Arc<Node>]) {
+    loop {
+        node.until_found_slow().await;
+        if nodes.iter().any(|other| other.health() == Health::Good) {
+            return;
+        }
+    }
+}
+
 async fn loses_race_of_probes(node: &Arc<Node>, rival: &Arc<Node>) -> bool {
     // A node that has just sent something is at work, and needs no probe.
     if node.silence() < LATE_AFTER || node.probe_promptly().await.is_some() {

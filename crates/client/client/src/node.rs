@@ -15,6 +15,7 @@ use http::{Request, Response};
 use http_body_util::Full;
 use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_protocol::wire::STARVED_HEADER;
@@ -85,6 +86,7 @@ pub(crate) struct Node {
     /// For each connection for uploads, the size of the requests that have not been answered.
     outstanding_bytes: Mutex<[usize; UPLOAD_CONNECTIONS]>,
     liveness: Mutex<Liveness>,
+    found_slow: Notify,
     /// For each level of health, the task that watches for that level.
     monitors: Mutex<[Option<Monitor>; Health::Down as usize + 1]>,
 }
@@ -142,6 +144,7 @@ impl Node {
             connections: std::array::from_fn(|at| Connection::new(window_bytes(at))),
             outstanding_bytes: Mutex::default(),
             liveness: Mutex::new(liveness),
+            found_slow: Notify::new(),
             monitors: Mutex::default(),
         }
     }
@@ -206,6 +209,12 @@ impl Node {
 
     pub(crate) fn mark_slow(&self) {
         self.liveness.lock().slow_until = Instant::now() + SLOW_FOR;
+        self.found_slow.notify_waiters();
+    }
+
+    /// Returns the next time that the node is found to be slow.
+    pub(crate) async fn until_found_slow(&self) {
+        self.found_slow.notified().await;
     }
 
     pub(crate) fn is_slow(&self) -> bool {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 use trunkline_protocol::wire::{Call, Wire};
 use trunkline_protocol::{Error, ErrorCode, RequestId, Result};
@@ -12,7 +12,7 @@ use trunkline_protocol::{Error, ErrorCode, RequestId, Result};
 use crate::Client;
 use crate::client::RetryPolicy;
 use crate::fallback::{usable_among, usual_count};
-use crate::hedging::until_overtaken;
+use crate::hedging::{until_known_slow, until_overtaken};
 use crate::node::{ConnectionKind, Health, Node};
 use crate::request::{EncodedCall, bad_response};
 
@@ -166,9 +166,11 @@ impl Client {
         let mut newest = 0;
         let mut start_at = None;
         let mut is_due = true;
-        // What a cache relays is for the leader, and a detour would only add to the leader's load.
-        let mut may_hedge =
-            encoded.may_be_hedged() && matches!(self.retry_policy(), RetryPolicy::For(_));
+        let mut may_hedge = encoded.may_be_hedged();
+        let until_slow = |node| match self.retry_policy() {
+            RetryPolicy::Relaying(_) => until_known_slow(node, &self.nodes).left_future(),
+            _ => until_overtaken(node, &self.nodes).right_future(),
+        };
         loop {
             if std::mem::take(&mut is_due)
                 && let Some(at) = rotation.next(|at| !busy[at])
@@ -205,7 +207,7 @@ impl Client {
                     (start_at, is_due) = (None, true);
                     continue;
                 }
-                () = until_overtaken(node, &self.nodes), if may_hedge && start_at.is_none() && can_move => {
+                () = until_slow(node), if may_hedge && start_at.is_none() && can_move => {
                     (may_hedge, is_due) = (false, true);
                     continue;
                 }
