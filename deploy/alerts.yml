@@ -64,6 +64,10 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is far behind the leader" }
+      - alert: TrunklineCertificateExpiring
+        expr: trunkline_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires within 60 days" }
       - alert: TrunklineStoreDamaged
         expr: sum(trunkline_store_damaged_total) > 0
         labels: { severity: page }

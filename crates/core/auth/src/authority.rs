@@ -1,5 +1,6 @@
 //! A cluster's own certificate authority.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rcgen::{
@@ -13,9 +14,13 @@ use crate::tls::{REPLICA_NAME, TlsFiles};
 
 const CA_CERTIFICATE: &str = "ca.pem";
 const CA_KEY: &str = "ca.key";
-const LIFETIME: Duration = Duration::days(3653);
-/// Certificates start this early, so that a machine whose clock is behind accepts them.
-const BACKDATING: Duration = Duration::days(366);
+/// When a certificate is valid, in days from its creation. It starts early, so that a machine whose
+/// clock is behind accepts it.
+const LONG_VALIDITY: Range<i64> = -366..3653;
+/// Apple's systems refuse a server's certificate that is valid for over 825 days. Browsers and Git reach
+/// regional caches and gateways. Replicas keep the long validity, so that a missed renewal cannot stop
+/// the log.
+const BROWSER_VALIDITY: Range<i64> = -94..730;
 
 /// What a certificate is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,7 +43,8 @@ impl CertificateAuthority {
     /// Makes a new authority as `ca.pem` and `ca.key` in `folder`.
     pub fn create(folder: &Path) -> Result<Self, KeyError> {
         let failed = |cause| KeyError::new(folder, cause);
-        let mut params = params("Trunkline cluster authority", Vec::new()).map_err(failed)?;
+        let mut params =
+            params("Trunkline cluster authority", Vec::new(), LONG_VALIDITY).map_err(failed)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = new_key().map_err(failed)?;
@@ -76,7 +82,8 @@ impl CertificateAuthority {
             usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         }
         let failed = |cause| KeyError::new(&files.certificate, cause);
-        let mut params = params(name, hosts).map_err(failed)?;
+        let validity = if kind == NodeKind::Replica { LONG_VALIDITY } else { BROWSER_VALIDITY };
+        let mut params = params(name, hosts, validity).map_err(failed)?;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = usages;
         params.use_authority_key_identifier_extension = true;
@@ -94,10 +101,15 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
-fn params(name: &str, hosts: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+fn params(
+    name: &str,
+    hosts: Vec<String>,
+    days: Range<i64>,
+) -> Result<CertificateParams, rcgen::Error> {
     let mut params = CertificateParams::new(hosts)?;
     params.distinguished_name.push(DnType::CommonName, name);
     let now = OffsetDateTime::now_utc();
-    (params.not_before, params.not_after) = (now - BACKDATING, now + LIFETIME);
+    (params.not_before, params.not_after) =
+        (now + Duration::days(days.start), now + Duration::days(days.end));
     Ok(params)
 }

@@ -15,6 +15,7 @@ mod cipher;
 mod file;
 mod folder;
 mod key;
+mod renewal;
 mod tls;
 mod token;
 

@@ -13,10 +13,12 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::file::{KeyError, read};
+use crate::renewal::RenewableCertificate;
 
 pub(crate) const REPLICA_NAME: &str = "replica.trunkline.invalid";
 const VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13];
@@ -58,17 +60,21 @@ impl TlsFiles {
 
     /// For dialling that port, with [`replica_server_name`].
     pub fn replica_dialer(&self) -> Result<Arc<ClientConfig>, KeyError> {
-        let config = trusting(roots(&self.ca)?)
-            .with_client_auth_cert(certificates(&self.certificate)?, self.private_key()?);
-        config.map(Arc::new).map_err(|cause| KeyError::new(&self.key, cause))
+        let certificate = RenewableCertificate::load(self)?;
+        Ok(Arc::new(trusting(roots(&self.ca)?).with_client_cert_resolver(certificate)))
     }
 
     fn server(&self, clients: Arc<dyn ClientCertVerifier>) -> Result<ServerConfig, KeyError> {
-        ServerConfig::builder_with_provider(ring())
+        Ok(ServerConfig::builder_with_provider(ring())
             .with_protocol_versions(VERSIONS)
             .expect("ring supports TLS 1.3")
             .with_client_cert_verifier(clients)
-            .with_single_cert(certificates(&self.certificate)?, self.private_key()?)
+            .with_cert_resolver(RenewableCertificate::load(self)?))
+    }
+
+    /// Fails unless the key is the certificate's.
+    pub(crate) fn certified_key(&self) -> Result<CertifiedKey, KeyError> {
+        CertifiedKey::from_der(certificates(&self.certificate)?, self.private_key()?, &ring())
             .map_err(|cause| KeyError::new(&self.key, cause))
     }
 

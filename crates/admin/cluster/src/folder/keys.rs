@@ -14,7 +14,7 @@ use crate::files::{ignore_not_found, replace_file};
 
 pub const SIGNING_KEY: &str = "signing.key";
 
-/// The first admin token and the caches' tokens last ten years, as the certificates do.
+/// The first admin token and the caches' tokens last ten years, as the certificate authority does.
 pub const FIRST_TOKENS_LIFETIME_S: u64 = 3653 * 24 * 3600;
 pub const WEB_TOKEN_LIFETIME_S: u64 = 30 * 24 * 3600;
 pub const WEB_TOKEN_NAME: &str = "web";

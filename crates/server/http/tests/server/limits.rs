@@ -105,6 +105,54 @@ async fn slow_clients_are_ended_but_idle_ones_kept() {
 }
 
 #[tokio::test]
+async fn a_running_node_takes_a_new_certificate_once_its_key_has_come_too() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [old, new] = folders.each_ref().map(|folder| {
+        let authority = CertificateAuthority::create(folder.path()).unwrap();
+        authority.issue("node", NodeKind::Cache, &["127.0.0.1".into()]).unwrap()
+    });
+    let config = ListenConfig { listen: "127.0.0.1:0".parse().unwrap(), tls: Some(old.clone()) };
+    let server = Server::bind(&config).unwrap();
+    let (url, [node]) = (format!("https://{}", server.address()), start().await);
+    tokio::spawn(server.serve(node.clone(), KEY.public(), node.shutdown.clone()));
+    let shows = async |files: &trunkline_auth::TlsFiles| {
+        let mut config = trunkline_client::Config::new(&url, &token("ada"));
+        config.ca_file = Some(files.ca.clone());
+        Client::new(config).unwrap().is_healthy(&url).await
+    };
+
+    std::fs::copy(&new.certificate, &old.certificate).unwrap();
+    // Long enough for the node to have read the pair that does not match.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(shows(&old).await);
+    std::fs::copy(&new.key, &old.key).unwrap();
+    crate::rig::eventually("the new certificate is shown", async || shows(&new).await).await;
+
+    let name = "trunkline_certificate_expiry_timestamp_seconds";
+    let expiry = trunkline_client::metric_value(&trunkline_http::metrics_text(), name).unwrap();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    assert_eq!(((expiry - now) / 86400.0).round(), 730.0);
+}
+
+#[tokio::test]
+async fn a_tls_handshake_that_is_too_long_is_ended() {
+    let folder = tempfile::tempdir().unwrap();
+    let authority = CertificateAuthority::create(folder.path()).unwrap();
+    let tls = authority.issue("node", NodeKind::Cache, &["127.0.0.1".into()]).ok();
+    let server =
+        Server::bind(&ListenConfig { listen: "127.0.0.1:0".parse().unwrap(), tls }).unwrap();
+    let (mut socket, [node]) = (TcpStream::connect(server.address()).await.unwrap(), start().await);
+    tokio::spawn(server.serve(node.clone(), KEY.public(), node.shutdown.clone()));
+    // Two records of 16 KiB, which begin a greeting of 60,000 bytes.
+    let mut records = [[22, 3, 1, 64, 0].as_slice(), &[0; 16 << 10]].concat().repeat(2);
+    records[5..9].copy_from_slice(&[1, 0, 0xea, 0x60]);
+    socket.write_all(&records).await.unwrap();
+    // The time limit for a handshake is longer than this.
+    let ended = tokio::time::timeout(Duration::from_secs(8), socket.read(&mut [0])).await;
+    assert!(matches!(ended, Ok(Ok(0) | Err(_))), "{ended:?}");
+}
+
+#[tokio::test]
 async fn a_tls_handshake_that_never_finishes_is_ended() {
     let folder = tempfile::tempdir().unwrap();
     let authority = CertificateAuthority::create(folder.path()).unwrap();
