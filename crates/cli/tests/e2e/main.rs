@@ -31,6 +31,7 @@ mod prewarm;
 mod proxies;
 mod regional_cache;
 mod review;
+mod slow_and_lost;
 mod upgrades;
 mod web;
 mod working_copy;
