@@ -99,7 +99,6 @@ fn the_loss_of_the_leaders_region_pauses_lands_for_under_three_seconds() -> Outc
         let gap = gap_around(&mut world, |world| {
             [leader, neighbour].iter().for_each(|host| world.cut_power(*host));
         });
-        println!("{round_trip_ms} ms: {gap:?}");
         assert!(gap < Duration::from_secs(3), "{round_trip_ms} ms: {gap:?}");
         [leader, neighbour].iter().for_each(|host| world.start(*host));
         world.finish()?;
