@@ -41,7 +41,9 @@ use crate::request_body::RequestBody;
 use crate::response_body::guard_body;
 use crate::socket::{MonitoredSocket, ReadAheadSocket};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A machine that reconnects thousands of writers at once can take this long. A stalled handshake costs
+/// little, and is displaced sooner if its place is needed.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The kernel drops a client that takes none of our bytes for this long.
 const UNREAD_TIMEOUT_MS: u32 = 60_000;
 /// Without this limit the kernel takes megabytes of each response at once. A cache could then not
