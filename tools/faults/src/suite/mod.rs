@@ -98,6 +98,8 @@ pub enum Fault {
     StarveLeader,
     /// A follower or a cache runs for only 10 ms in every 300 ms.
     StarveOne,
+    /// A cache crashes and restarts, and thousands of writers connect to it and land at once.
+    ReconnectStorm,
 }
 
 impl Fault {
@@ -114,6 +116,7 @@ impl Fault {
             | ResetFarRegion
             | StarveLeader
             | StarveOne
+            | ReconnectStorm
                 if rig.members(Role::FarCache).is_empty() =>
             {
                 Some("--far-region")
@@ -222,6 +225,7 @@ impl<'a> Attack<'a> {
             Fault::PauseLeader => self.pause_leader().await?,
             Fault::StarveLeader => self.starve_leader().await?,
             Fault::StarveOne => self.starve_one().await?,
+            Fault::ReconnectStorm => self.reconnect_storm().await?,
             Fault::PauseSome => self.pause_some(),
             Fault::WipeReplicas => self.wipe_replicas()?,
             Fault::RollBackReplicas => self.roll_back_replicas().await?,

@@ -1,13 +1,19 @@
 //! Calls that the suite makes when it knows what state the cluster is in.
 
-use anyhow::{Result, anyhow};
-use futures::future::join_all;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use futures::future::{join_all, try_join_all};
 
 use super::Attack;
 use crate::change::Land;
 use crate::load::Client;
 use crate::record::Phase;
 use crate::rig::Role;
+
+/// More than a node's places for connections that have shown no token.
+const STORM_WRITERS: usize = 2300;
+const STORM_ATTEMPTS: usize = 60;
 
 fn empty_land() -> Land {
     Land { id: format!("probe-{:x}", rand::random::<u64>()), base: 0, changes: Vec::new() }
@@ -18,6 +24,26 @@ impl Attack<'_> {
         let cache = self.shuffled(Role::Cache)[0];
         let (client, url) = (self.client.during(Phase::Healed), self.rig.nodes[cache].url());
         client.land(&url, &empty_land()).await.map(drop).map_err(|why| anyhow!("no land: {why:?}"))
+    }
+
+    /// Every writer must land, with the retries that the API asks of it.
+    pub(super) async fn reconnect_storm(&mut self) -> Result<()> {
+        let cache = self.shuffled(Role::Cache)[0];
+        self.kill(&[cache]);
+        self.rig.nodes[cache].start().await?;
+        self.rig.wait_for(cache).await?;
+        let url = &self.rig.nodes[cache].url();
+        let connect_and_land = async |_| {
+            let (writer, land) = (Client::new(&self.client.shared)?, empty_land());
+            for _ in 0..STORM_ATTEMPTS {
+                if writer.land(url, &land).await.is_ok() {
+                    return Ok(());
+                }
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            bail!("a writer did not land in {STORM_ATTEMPTS} attempts")
+        };
+        try_join_all((0..STORM_WRITERS).map(connect_and_land)).await.map(drop)
     }
 
     /// These nodes have no majority. They must refuse what needs one, and go on reading at `known`.
