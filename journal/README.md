@@ -15,6 +15,10 @@ section "What holds today", and leave the rest.
 | | Decision |
 |---|---|
 | 119 | [A loss of data founds a new trunk](119-a-loss-founds-a-new-trunk.md) |
+| 153 | [A slow machine is treated like a dead one](153-slow-machines.md) |
+| 154 | [A storm of connections](154-a-storm-of-connections.md) |
+| 155 | [Fallback regions, preferred leaders, and the plan for a second blob store](155-regions.md) |
+| 156 | [Certificates of two years, which nodes reread](156-certificates.md) |
 | 115 | [An approval binds exact contents](115-approvals-bind-exact-contents.md) |
 | 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
 | 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |

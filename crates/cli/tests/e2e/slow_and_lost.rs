@@ -46,7 +46,7 @@ fn the_lead_goes_to_the_preferred_replica() {
     let description = cluster.read("cluster/cluster.toml");
     let description = description.replace(&name, &format!("{name}preferred_leader = true\n"));
     cluster.write("cluster/cluster.toml", description);
-    cluster.run("init cluster/cluster.toml").ok();
+    cluster.run("init cluster/cluster.toml --dir cluster").ok();
     cluster.stop(preferred, Signal::TERM);
     cluster.restart();
     wait_until("the preferred replica leads", || cluster.leader() == preferred);
