@@ -54,12 +54,12 @@ pub use object::{
     PACKED_HEADER_BYTES, UnpackedObject,
 };
 pub use patch::{ChangedLines, FilePatch};
-pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath};
+pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath, shared_prefix_len};
 pub use revision::{InvalidRevision, Revision, RevisionName, VersionNumber};
 pub use selection::Selection;
 pub use similarity::{FileLines, pair_equal_files, pair_similar_files};
 pub use tree::{
-    DerivedTree, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeNode, TreeShard, TreeSource,
-    derive, resolve,
+    DerivedTree, FileVisitor, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeNode, TreeShard,
+    TreeSource, derive, resolve,
 };
 pub use view::{Checkpoint, FileChange, Listing, Page, PathEntry, View, net_changes};

@@ -185,13 +185,21 @@ pub(crate) fn covers(folder: &[u8], path: &[u8]) -> bool {
 /// Orders paths element by element, by ranking `/` below every other byte.
 pub(crate) fn compare(left: &[u8], right: &[u8]) -> Ordering {
     let rank = |byte: u8| if byte == b'/' { 0 } else { byte };
+    let shared = shared_prefix_len(left, right);
+    match (left.get(shared), right.get(shared)) {
+        (Some(left), Some(right)) => rank(*left).cmp(&rank(*right)),
+        _ => left.len().cmp(&right.len()),
+    }
+}
+
+/// How many bytes two paths have in common at their start.
+#[inline]
+pub fn shared_prefix_len(left: &[u8], right: &[u8]) -> usize {
     // Paths that are compared usually share a long prefix, so skip it eight bytes at a time.
     let words = left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0);
     let same = 8 * words.take_while(|(left, right)| left == right).count();
-    match left[same..].iter().zip(&right[same..]).find(|(left, right)| left != right) {
-        Some((left, right)) => rank(*left).cmp(&rank(*right)),
-        None => left.len().cmp(&right.len()),
-    }
+    let bytes = left[same..].iter().zip(&right[same..]);
+    same + bytes.take_while(|(left, right)| left == right).count()
 }
 
 impl Ord for RepoPath {

@@ -21,11 +21,6 @@ impl Selection {
         &self.0
     }
 
-    /// Splits the selection into up to `count` parts of similar size, in order.
-    pub fn split(&self, count: usize) -> impl Iterator<Item = Selection> {
-        self.0.chunks(self.0.len().div_ceil(count).max(1)).map(|paths| Selection(paths.to_vec()))
-    }
-
     /// Whether `path` is selected, itself or through a folder above it.
     pub fn covers(&self, path: &RepoPath) -> bool {
         let not_after = self.0.partition_point(|selected| selected <= path);

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 
-use crate::tree::{Difference, Walk, diff};
+use crate::tree::{Difference, Walk, diff, visit};
 use crate::{
-    Change, ChangesetId, FileEntry, MissingNodes, Name, RepoPath, Selection, Seq, TreeId, TreeItem,
-    TreeSource,
+    Change, ChangesetId, FileEntry, FileVisitor, MissingNodes, Name, RepoPath, Selection, Seq,
+    TreeId, TreeItem, TreeSource,
 };
 
 /// A number whose tree has been derived. The default is trunk 0.
@@ -75,21 +75,6 @@ pub struct Page<T, Cursor> {
     /// The cursor for the next page, or `None` on the last page.
     #[n(1)]
     pub next: Option<Cursor>,
-}
-
-impl<T, Cursor> Page<T, Cursor> {
-    /// Joins the pages of adjacent ranges. The result ends with the first page that is incomplete.
-    pub fn joined(pages: Vec<Self>) -> Self {
-        let count = pages.iter().map(|page| page.items.len()).sum();
-        let mut whole = Page { items: Vec::with_capacity(count), next: None };
-        for Page { items, next } in pages {
-            if whole.next.is_none() {
-                whole.items.extend(items);
-                whole.next = next;
-            }
-        }
-        whole
-    }
 }
 
 /// The tree at one number. The default is trunk 0.
@@ -282,6 +267,19 @@ impl View {
             next = items.last().map(|(name, _)| name.clone());
         }
         Page { items, next }
+    }
+
+    /// Gives the selected files whose paths sort after `after` to the visitor, until it is full. After
+    /// an error, the visitor has seen only some of them.
+    pub fn visit_files(
+        &self,
+        source: &dyn TreeSource,
+        selection: &Selection,
+        after: &RepoPath,
+        visitor: &mut impl FileVisitor,
+    ) -> Result<(), MissingNodes> {
+        let root = self.checkpoint.root;
+        Walk::run(source, |walk| visit(walk, root, &self.overlay, selection, after, visitor))
     }
 
     /// The selected files that differ from `old`, as they are here, in path order.

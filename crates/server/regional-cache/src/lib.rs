@@ -50,6 +50,7 @@ pub struct RegionalCache {
     trunk: Arc<trunk::TrunkState>,
     objects: Arc<objects::ObjectCache>,
     trees: Arc<trees::TreeCache>,
+    manifest_pieces: trunkline_repo::PieceCache,
     send_queues: Arc<send_queue::SendQueues>,
     prefetcher: prefetch::Prefetcher,
     prewarm_lane: prewarm_lane::PrewarmLane,

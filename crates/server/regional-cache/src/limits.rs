@@ -4,9 +4,9 @@ use std::time::Duration;
 
 // Memory.
 
-/// The configured memory is divided into 16 parts: for objects, for decoded tree nodes, and for
-/// recent lands and views.
-pub(crate) const MEMORY_SIXTEENTHS: [u64; 3] = [12, 3, 1];
+/// The configured memory is divided into 16 parts: for objects, for decoded tree nodes, for pieces of
+/// manifests, and for recent lands and views.
+pub(crate) const MEMORY_SIXTEENTHS: [u64; 4] = [11, 3, 1, 1];
 /// The part of each cache in memory that holds items which have not been read twice. A full cache
 /// must keep a prefetched land there until CI reads it, so this also bounds a burst of prefetching.
 pub(crate) const NEW_ITEMS_SHARE: f64 = 1.0 / 3.0;
@@ -105,6 +105,7 @@ pub(crate) const TREE_BATCH_NODES: usize = 4096;
 /// A decoded tree node takes about this many times its encoded size.
 pub(crate) const DECODED_NODE_FACTOR: usize = 3;
 pub(crate) const USUAL_NODE_BYTES: u64 = 2 << 10;
+pub(crate) const USUAL_PIECE_BYTES: u64 = 2 << 10;
 pub(crate) const VISITED_NODES_MAX: usize = 1 << 20;
 
 // The feed that a cache sends.

@@ -17,7 +17,7 @@ use trunkline_protocol::{
     Summary,
 };
 use trunkline_repo::{
-    AdminService, HeldView, Popularity, ReadService, RequestContext, WriteService,
+    AdminService, HeldView, PieceCache, Popularity, ReadService, RequestContext, WriteService,
 };
 
 use crate::RegionalCache;
@@ -59,6 +59,10 @@ impl ReadService for RegionalCache {
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
         self.trunk.revocations()
+    }
+
+    fn manifest_pieces(&self) -> Option<&PieceCache> {
+        Some(&self.manifest_pieces)
     }
 
     async fn head(&self, _: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq> {

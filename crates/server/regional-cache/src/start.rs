@@ -11,13 +11,13 @@ use tokio_util::sync::CancellationToken;
 use trunkline_admission::{BackgroundPriority, FairPool};
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
-use trunkline_repo::Popularity;
+use trunkline_repo::{PieceWeight, Popularity};
 use trunkline_store::{BlobStore, DiskCache, StoredRevocations};
 
 use crate::congestion::CongestionProbe;
 use crate::limits::{
     DOWNLOAD_WINDOW_BYTES, DRAFT_POLLS_MAX, FLUSH_WAIT, MEMORY_SIXTEENTHS, NEW_ITEMS_SHARE,
-    POPULARITY_MEMORY_DIVISOR, READY_WAIT, REGION_RETRY_FOR,
+    POPULARITY_MEMORY_DIVISOR, READY_WAIT, REGION_RETRY_FOR, USUAL_PIECE_BYTES,
 };
 use crate::objects::{LocalObjects, ObjectCache, Origin, Peers};
 use crate::prefetch::Prefetcher;
@@ -80,7 +80,7 @@ async fn assemble(
     let disk = open_disk(config, trunk_id).await.with_context(|| {
         format!("cannot keep objects in {}; check `data_dir`", config.data_dir.display())
     })?;
-    let [objects_bytes, trees_bytes, trunk_bytes] =
+    let [objects_bytes, trees_bytes, pieces_bytes, trunk_bytes] =
         MEMORY_SIXTEENTHS.map(|parts| config.memory_bytes / 16 * parts);
     let prefetch_burst_bytes = (objects_bytes as f64 * NEW_ITEMS_SHARE) as u64;
     let replicas = Replicas::start(&client, &config.replicas, tasks)?;
@@ -111,6 +111,7 @@ async fn assemble(
         trees: Arc::new(TreeCache::new(objects.clone(), trees_bytes)),
         prewarm_lane: PrewarmLane::new(send_queues.clone(), background.clone()),
         popularity: Popularity::new((config.memory_bytes / POPULARITY_MEMORY_DIVISOR) as usize),
+        manifest_pieces: crate::memory::bounded(pieces_bytes, USUAL_PIECE_BYTES, PieceWeight),
         send_queues,
         draft_polls: FairPool::new(DRAFT_POLLS_MAX),
         last_start_error: Default::default(),

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::{Budget, Permit};
 use trunkline_model::{
@@ -13,21 +12,13 @@ use trunkline_model::{
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Error, Manifest, ManifestRequest, ObjectRequester, Result, Stream};
 
+use crate::manifest_pieces::{MANIFEST_PAGE_BYTES, MANIFEST_STEP_BYTES, PageBuilder};
 use crate::request_trees::RequestTrees;
 use crate::{HeldView, Repo};
 
 const MANIFEST_PAGE_FILES: usize = 250_000;
-/// Only a page of unusually long paths reaches this size before it reaches [`MANIFEST_PAGE_FILES`].
-const MANIFEST_PAGE_BYTES: usize = 128 << 20;
 /// The memory for one file while a page is built, apart from its path. The file is in several lists.
 const MANIFEST_FILE_BYTES: usize = 320;
-/// A growing page is charged in steps of this size. The first step is free, so that every page makes
-/// progress. Each thread builds one page at a time, which bounds the memory of those free steps.
-const MANIFEST_STEP_BYTES: usize = 1 << 20;
-/// Looking up a path takes a few microseconds, mostly in CPU cache misses. So a long selection is
-/// split into parts of at least this many paths, which run on several cores.
-const PART_PATHS_MIN: usize = 500;
-const PARTS_MAX: usize = 4;
 /// How many chunks of a large file are fetched ahead of the client.
 const CHUNKS_AHEAD: usize = 4;
 
@@ -42,18 +33,10 @@ pub struct FileDifference {
     pub new: Option<FileEntry>,
 }
 
-/// What all parts of a manifest share.
-struct ManifestQuery {
-    new: HeldView,
-    old: HeldView,
-    after: RepoPath,
-}
-
 /// Charges a page of a manifest as it grows. If the caller's memory runs out, the page ends early.
 struct PageMemory<'a> {
     budget: &'a Budget,
     bytes: usize,
-    bytes_max: usize,
     steps: Vec<Permit>,
 }
 
@@ -65,7 +48,7 @@ impl PageMemory<'_> {
             let Ok(step) = self.budget.try_reserve(MANIFEST_STEP_BYTES) else { return false };
             self.steps.push(step);
         }
-        self.bytes < self.bytes_max
+        self.bytes < MANIFEST_PAGE_BYTES
     }
 }
 
@@ -109,7 +92,8 @@ impl Repo {
         let (old, new) = futures::try_join!(self.view_unless_empty(old), self.view(new))?;
         let selection = Selection::from(vec![path]);
         let compare = move |trees: &RequestTrees| {
-            let (limit, has_room) = (trees.page_limit(limit), &mut |_: &RepoPath| trees.add_path());
+            let (limit, has_room) =
+                (trees.page_limit(limit), &mut |_: &RepoPath| trees.add_paths(1));
             let mut page = new.changes_while(trees, &old, &selection, &after, limit, has_room)?;
             if page.items.len() > limit {
                 page.items.truncate(limit);
@@ -132,24 +116,32 @@ impl Repo {
     /// One page of a manifest, encoded.
     pub async fn manifest(&self, request: ManifestRequest) -> Result<Bytes> {
         let ManifestRequest { at, since, selection, after } = request;
-        let old = self.view_unless_empty(since);
-        let (new, old) = futures::try_join!(self.view(at), old)?;
+        if since == Revision::EMPTY {
+            return self.whole_manifest(self.view(at).await?, selection, after).await;
+        }
+        let (new, old) = futures::try_join!(self.view(at), self.view(since))?;
         let (at_id, since_id) = (new.id(), old.id());
         let encode = move |Page { items, next }| Manifest { at_id, since_id, items, next }.encode();
-        let query = Arc::new(ManifestQuery { new, old, after });
-        let part_count = (selection.paths().len() / PART_PATHS_MIN).min(PARTS_MAX);
-        if part_count <= 1 {
-            return self.walk(&query, selection, 1, move |page, _memory| Ok(encode(page))).await;
-        }
-        // A part waits for the other parts without a thread, so its first step must be charged too.
-        let hold = |page: Page<FileChange, RepoPath>, mut memory: PageMemory<'_>| {
-            memory.steps.push(memory.budget.try_reserve(memory.bytes.min(MANIFEST_STEP_BYTES))?);
-            Ok((memory.steps, page))
+        self.changes_page([old, new], selection, after, encode).await
+    }
+
+    /// One page of all the selected files, which is what a checkout asks for.
+    async fn whole_manifest(
+        &self,
+        view: HeldView,
+        selection: Selection,
+        after: RepoPath,
+    ) -> Result<Bytes> {
+        let repo = self.clone();
+        let encode = move |trees: &RequestTrees| {
+            let pieces = repo.service().manifest_pieces();
+            let (limit, add_paths) =
+                (trees.page_limit(MANIFEST_PAGE_FILES), |count| trees.add_paths(count));
+            let mut page = PageBuilder::new(limit, &add_paths, pieces, &repo.context().budget);
+            view.visit_files(trees, &selection, &after, &mut page)?;
+            Ok(page.finish(&view))
         };
-        let parts =
-            selection.split(part_count).map(|part| self.walk(&query, part, part_count, hold));
-        let (_memory, pages): (Vec<_>, Vec<_>) = try_join_all(parts).await?.into_iter().unzip();
-        self.context().compute(move || Ok(encode(Page::joined(pages)))).await
+        self.resolve_on_thread(encode).await
     }
 
     /// One page of a view's selected files.
@@ -159,31 +151,28 @@ impl Repo {
         selection: Selection,
         after: RepoPath,
     ) -> Result<Page<FileChange, RepoPath>> {
-        let new = HeldView { view, memory: None };
-        let query = Arc::new(ManifestQuery { new, old: HeldView::default(), after });
-        self.walk(&query, selection, 1, |page, _memory| Ok(page)).await
+        let views = [HeldView::default(), HeldView { view, memory: None }];
+        self.changes_page(views, selection, after, |page| page).await
     }
 
-    /// Builds one of the `part_count` parts of a page.
-    async fn walk<T: Send + 'static>(
+    /// Builds one page of differences, and passes it to `finish` while its memory is charged.
+    async fn changes_page<T: Send + 'static>(
         &self,
-        query: &Arc<ManifestQuery>,
+        [old, new]: [HeldView; 2],
         selection: Selection,
-        part_count: usize,
-        finish: impl Fn(Page<FileChange, RepoPath>, PageMemory<'_>) -> Result<T> + Copy + Send + 'static,
+        after: RepoPath,
+        finish: impl Fn(Page<FileChange, RepoPath>) -> T + Send + 'static,
     ) -> Result<T> {
-        let (query, limit, bytes_max) =
-            (query.clone(), MANIFEST_PAGE_FILES / part_count, MANIFEST_PAGE_BYTES / part_count);
         let budget = self.context().budget.clone();
         let walk = move |trees: &RequestTrees| {
-            let (ManifestQuery { new, old, after }, limit) = (&*query, trees.page_limit(limit));
-            let mut memory = PageMemory { budget: &budget, bytes: 0, bytes_max, steps: Vec::new() };
-            let page = new.changes_while(trees, old, &selection, after, limit, &mut |path| {
-                memory.add(path) & trees.add_path()
+            let limit = trees.page_limit(MANIFEST_PAGE_FILES);
+            let mut memory = PageMemory { budget: &budget, bytes: 0, steps: Vec::new() };
+            let page = new.changes_while(trees, &old, &selection, &after, limit, &mut |path| {
+                memory.add(path) & trees.add_paths(1)
             })?;
-            Ok(finish(page, memory))
+            Ok(finish(page))
         };
-        self.resolve_on_thread(walk).await?
+        self.resolve_on_thread(walk).await
     }
 
     /// A file's bytes, a chunk at a time. The first chunk is fetched before this returns, so most

@@ -64,10 +64,12 @@ impl RequestTrees {
         limit.min(self.page_paths_max)
     }
 
-    /// Counts a path that the walk has found, and tells whether the page may go on.
-    pub(crate) fn add_path(&self) -> bool {
+    /// Counts paths that the walk has found, and tells whether the page may go on.
+    pub(crate) fn add_paths(&self, count: usize) -> bool {
         let Attempt { nodes_read, has_missed_a_node, certain_paths } = &self.attempt;
-        certain_paths.fetch_add(usize::from(!has_missed_a_node.load(Relaxed)), Relaxed);
+        if !has_missed_a_node.load(Relaxed) {
+            certain_paths.fetch_add(count, Relaxed);
+        }
         nodes_read.load(Relaxed) < PAGE_NODES_MAX
     }
 

@@ -18,7 +18,7 @@ use trunkline_protocol::{
     Summary, VoidedEvents,
 };
 
-use crate::{Popularity, RequestContext};
+use crate::{PieceCache, Popularity, RequestContext};
 
 /// A view that a request is using.
 ///
@@ -76,6 +76,11 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
 
     /// A tree node from this node's own disk, if it keeps all trees there. This blocks.
     fn read_tree_node(&self, _: TreeId) -> Option<Arc<TreeNode>> {
+        None
+    }
+
+    /// Where this node keeps the encoded folders of manifests, if it serves checkouts.
+    fn manifest_pieces(&self) -> Option<&PieceCache> {
         None
     }
 

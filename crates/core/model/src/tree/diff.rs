@@ -102,8 +102,7 @@ impl Differ<'_, '_> {
         }
     }
 
-    /// Lists all of a new folder or of one of its shards. A checkout spends most of its walk here,
-    /// so this copies no entry.
+    /// Lists all of a new folder or of one of its shards, without copying an entry.
     fn added(&mut self, id: TreeId) {
         match self.walk.node(id).as_deref() {
             None => {}

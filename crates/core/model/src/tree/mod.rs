@@ -7,10 +7,13 @@ mod derive;
 mod diff;
 mod node;
 mod shard;
+mod visit;
 mod walk;
 
 pub use derive::{DerivedTree, derive};
 pub(crate) use diff::{Difference, diff};
 pub use node::{TreeEntry, TreeItem, TreeNode, TreeShard};
+pub use visit::FileVisitor;
+pub(crate) use visit::visit;
 pub(crate) use walk::Walk;
 pub use walk::{MissingNodes, TreeFetcher, TreeSource, resolve};

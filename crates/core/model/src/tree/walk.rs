@@ -107,21 +107,23 @@ impl<'a> Walk<'a> {
 
     /// What `name` stands for in a folder. Reads only the shards on the way to it.
     pub(crate) fn child(&mut self, folder: TreeId, name: &[u8]) -> Option<TreeItem> {
-        let mut id = folder;
-        loop {
-            match &*self.node(id)? {
-                TreeNode::Leaf(entries) => {
-                    // A leaf is short and rarely in the CPU cache. A linear scan lets the CPU
-                    // prefetch all of it, whereas a binary search waits for one cache line after
-                    // another.
-                    let found = entries.iter().find(|entry| entry.name.as_bytes() == name);
-                    return found.map(|entry| entry.item);
-                }
-                TreeNode::Index { shards, .. } => {
-                    id = shards
-                        .get(shards.partition_point(|shard| shard.last.as_bytes() < name))?
-                        .node;
-                }
+        let node = self.node(folder)?;
+        self.child_of_node(&node, name)
+    }
+
+    /// Like [`Self::child`], for a caller that holds the folder's first node.
+    pub(crate) fn child_of_node(&mut self, node: &TreeNode, name: &[u8]) -> Option<TreeItem> {
+        match node {
+            TreeNode::Leaf(entries) => {
+                // A leaf is short and rarely in the CPU cache. A linear scan lets the CPU prefetch
+                // all of it, whereas a binary search waits for one cache line after another.
+                let found = entries.iter().find(|entry| entry.name.as_bytes() == name);
+                found.map(|entry| entry.item)
+            }
+            TreeNode::Index { shards, .. } => {
+                let place = shards.partition_point(|shard| shard.last.as_bytes() < name);
+                let shard = shards.get(place)?.node;
+                with_stack_room(|| self.child(shard, name))
             }
         }
     }

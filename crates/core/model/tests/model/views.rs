@@ -51,16 +51,6 @@ pub fn all_changes(
         cursor = page.next;
     }
     assert_eq!(short, all);
-    // A server walks the parts of a long selection side by side.
-    let (mut joined, mut cursor) = (Vec::new(), Some(RepoPath::root()));
-    while let Some(after) = cursor {
-        let walk =
-            |part| trees.cold(|source| new.changes_since(source, old, &part, &after, limit)).0;
-        let page = trunkline_model::Page::joined(selection.split(3).map(walk).collect());
-        joined.extend(page.items);
-        cursor = page.next;
-    }
-    assert_eq!(joined, all);
     all
 }
 

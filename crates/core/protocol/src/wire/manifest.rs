@@ -4,14 +4,12 @@ use bytes::Bytes;
 use minicbor::Decode;
 use trunkline_model::{FileChange, RepoPath, codec};
 
-use super::Wire;
-use super::reader::{ListLength, Reader, check_count, malformed, put};
+use super::reader::{ListLength, Reader, check_count, malformed};
+use super::{ManifestWriter, Wire};
 use crate::land::list_bytes;
 use crate::{Manifest, ManifestRequest, Result};
 
 const PATHS_MAX: usize = 1 << 20;
-/// A content id, a size, a mode and the end of a path.
-const USUAL_ITEM_BYTES: usize = 64;
 
 /// Reads only the length of the selection in a [`ManifestRequest`].
 #[derive(Decode)]
@@ -40,21 +38,9 @@ impl Wire for ManifestRequest {
 
 impl Wire for Manifest {
     fn encode(&self) -> Bytes {
-        let mut out = Vec::with_capacity(self.items.len() * USUAL_ITEM_BYTES);
-        // The items are left out of the numbered fields, and packed by hand after them.
-        let fields = Manifest { items: Vec::new(), next: self.next.clone(), ..*self };
-        codec::encode_into(&fields, &mut out);
-        put(&mut out, &self.items.len());
-        let mut previous: &[u8] = &[];
-        for item in &self.items {
-            let path = item.path.as_bytes();
-            let shared = previous.iter().zip(path).take_while(|(a, b)| a == b).count();
-            put(&mut out, &(shared, path.len() - shared));
-            out.extend_from_slice(&path[shared..]);
-            put(&mut out, &item.file);
-            previous = path;
-        }
-        out.into()
+        let mut writer = ManifestWriter::default();
+        self.items.iter().for_each(|item| writer.push(item.path.as_bytes(), item.file));
+        writer.finish_with(&Manifest { items: Vec::new(), next: self.next.clone(), ..*self })
     }
 
     fn decode(bytes: Bytes) -> Result<Self> {

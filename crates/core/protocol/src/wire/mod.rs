@@ -11,6 +11,7 @@ mod calls;
 mod frame;
 mod land;
 mod manifest;
+mod manifest_writer;
 mod reader;
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ pub use calls::{
     ViewCall, VoidedEventsCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
+pub use manifest_writer::{ManifestPiece, ManifestPosition, ManifestWriter};
 
 use crate::{Result, VersionRange};
 

@@ -1,0 +1,120 @@
+//! What a regional cache spends on a manifest and on an object, at the real size.
+//!
+//! `trunkline-bench enter --prepared DIR -- cache_cost TRACE.jsonl KIND...`
+//!
+//! Each KIND is one pass over the trace's jobs, at the trunk numbers that they name. `folders` and
+//! `graphs` fetch the manifests of that kind of job. `contents` fetches every content of the first
+//! eight jobs, and verifies it.
+
+#![expect(clippy::print_stdout, reason = "the figures are its purpose")]
+
+use std::collections::HashSet;
+use std::error::Error;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Instant;
+
+use futures::TryStreamExt;
+use serde_json::Value;
+use trunkline_client::{Client, Config, metric_value};
+use trunkline_model::{ObjectId, RepoPath, Selection, Seq};
+use trunkline_protocol::{Freshness, ObjectRequester};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+const JOB_FILES: f64 = 60_000.0;
+
+struct Job {
+    at: Seq,
+    selection: Selection,
+    is_graph: bool,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let mut arguments = std::env::args().skip(1);
+    let trace = arguments.next().ok_or("see the top of cache_cost.rs for the arguments")?;
+    let url = std::env::var("TRUNKLINE_URL")?;
+    let client = Client::new(Config {
+        ca_file: std::env::var_os("TRUNKLINE_CA").map(Into::into),
+        ..Config::new(&url, &std::env::var("TRUNKLINE_TOKEN")?)
+    })?;
+    let jobs = read_jobs(&trace, client.head(Freshness::Confirmed).await?)?;
+    for kind in arguments {
+        match kind.as_str() {
+            "contents" => contents(&client, &url, &jobs[..8]).await?,
+            "folders" | "graphs" => manifests(&client, &url, &jobs, &kind).await?,
+            _ => return Err(format!("{kind} is no kind of pass").into()),
+        }
+    }
+    Ok(())
+}
+
+fn read_jobs(trace: &str, head: Seq) -> Result<Vec<Job>> {
+    let mut jobs = Vec::new();
+    for line in std::fs::read_to_string(trace)?.lines() {
+        let event: Value = serde_json::from_str(line)?;
+        let Some(paths) = event["paths"].as_array() else { continue };
+        let paths = paths.iter().filter_map(Value::as_str);
+        jobs.push(Job {
+            at: event["at"].as_u64().map_or(head, Seq),
+            is_graph: paths.clone().any(|path| !path.ends_with('/')),
+            selection: paths
+                .map(RepoPath::file_or_folder)
+                .collect::<std::result::Result<_, _>>()?,
+        });
+    }
+    Ok(jobs)
+}
+
+async fn manifests(client: &Client, url: &str, jobs: &[Job], kind: &str) -> Result<()> {
+    let (before_s, started) = (cpu_s(client, url).await?, Instant::now());
+    let (mut files, mut digest) = (0, DefaultHasher::new());
+    for job in jobs.iter().filter(|job| job.is_graph == (kind == "graphs")) {
+        for item in client.manifest(job.at, Seq::ZERO, &job.selection).await?.items {
+            (item.path, item.file.map(|file| file.content)).hash(&mut digest);
+            files += 1;
+        }
+    }
+    let per_job_ms = |seconds: f64| 1e3 * seconds * JOB_FILES / f64::from(files);
+    let wall_ms = per_job_ms(started.elapsed().as_secs_f64());
+    let cpu_ms = per_job_ms(cpu_s(client, url).await? - before_s);
+    let digest = digest.finish();
+    println!(
+        "{kind}: {cpu_ms:.1} ms of CPU and {wall_ms:.0} ms for 60,000 files; digest {digest:x}"
+    );
+    Ok(())
+}
+
+async fn contents(client: &Client, url: &str, jobs: &[Job]) -> Result<()> {
+    let mut requests = Vec::new();
+    for job in jobs {
+        let items = client.manifest(job.at, Seq::ZERO, &job.selection).await?.items;
+        let ids = items.iter().filter_map(|item| Some(ObjectId::from(item.file?.content)));
+        requests.push(Vec::from_iter(ids));
+    }
+    let (before_s, started, mut count) = (cpu_s(client, url).await?, Instant::now(), 0);
+    for ids in requests {
+        let mut lacking = HashSet::<_>::from_iter(ids.iter().copied());
+        let mut batches = client.objects(ids, ObjectRequester::Client);
+        while let Some(batch) = batches.try_next().await? {
+            for object in batch {
+                lacking.remove(&object.verify()?.id());
+                count += 1;
+            }
+        }
+        assert!(lacking.is_empty(), "{} objects did not come", lacking.len());
+    }
+    let rate = f64::from(count) / (cpu_s(client, url).await? - before_s);
+    let metrics = client.metrics(url).await?;
+    let from_disk = metric_value(&metrics, "trunkline_cache_disk_hits_total").unwrap_or_default();
+    println!(
+        "contents: {count} in {:.1?}, {rate:.0} for each CPU second; {from_disk} from disk so far",
+        started.elapsed()
+    );
+    Ok(())
+}
+
+async fn cpu_s(client: &Client, url: &str) -> Result<f64> {
+    let metrics = client.metrics(url).await?;
+    Ok(metric_value(&metrics, "process_cpu_seconds_total").ok_or("no CPU time")?)
+}
