@@ -29,7 +29,7 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     with_cache(SAMPLE.damaged(data).path(), async |cache| {
         for object in &*OBJECTS {
-            let found = cache.get(object.id()).await;
+            let found = cache.read(Vec::from_iter(cache.find(object.id()))).await.objects.pop();
             assert!(found.is_some() || !data.is_empty(), "the sample holds nothing");
             assert!(found.is_none_or(|found| found.unpack().plain == object.unpack().plain));
         }

@@ -82,19 +82,18 @@ fn the_standby_takes_over_from_a_killed_owner_without_asking_the_origin() {
 }
 
 #[test]
-fn after_a_restart_the_standby_loads_what_its_owner_reads_from_the_disk() {
+fn after_a_restart_a_standby_lends_from_its_disk_to_an_owner_that_is_empty() {
     let cluster = cold("--replicas 1 --caches 2");
     cluster.expect_checkout("before", 1, 0..FILES);
     let contents = r#"trunkline_cache_upstream_objects_total{kind="content"}"#;
     wait_until("every file is on both caches", || cluster.total("cache", contents) >= 2 * FILES);
     cluster.names("cache").iter().for_each(|cache| cluster.stop(cache, Signal::TERM));
+    fs::remove_dir_all(cluster.node("cache-1").data_dir).unwrap();
     cluster.restart();
 
     cluster.expect_checkout("after", 1, 0..FILES);
-    wait_until("every file is in the memory of both caches", || {
-        let from_disk = cluster.total("cache", "trunkline_cache_disk_hits_total");
-        from_disk + cluster.total("cache", contents) >= 2 * FILES
-    });
+    assert!(cluster.metric("cache-2", "trunkline_cache_disk_hits_total") >= FILES);
+    assert_eq!(cluster.total("cache", FROM_STORE), 0);
 }
 
 #[test]

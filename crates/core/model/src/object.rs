@@ -145,6 +145,13 @@ impl Object {
         Ok(Object { id, kind, packed })
     }
 
+    /// Takes back the packed bytes of an object that this node has verified before. The caller has
+    /// shown by a checksum, which also covers the id, that they are unchanged.
+    pub fn from_intact_copy(id: ObjectId, packed: Bytes) -> Option<Self> {
+        let (kind, ..) = parts(&packed).ok()?;
+        Some(Object { id, kind, packed })
+    }
+
     /// The hash of the plain bytes.
     pub fn id(&self) -> ObjectId {
         self.id

@@ -171,7 +171,7 @@ pub enum ObjectRequester {
     #[n(3)]
     OwnerOffering,
     /// The owner, which lacks the objects. The node sends only the objects that it holds itself,
-    /// and fetches nothing. A standby looks in its memory, and a replica on its disk.
+    /// and fetches nothing.
     #[n(4)]
     LocalOnly,
     /// A check of the landed contents. A replica leaves out the copies in staging and in held

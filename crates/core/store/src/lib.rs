@@ -16,5 +16,5 @@ mod disk;
 mod single_flight;
 
 pub use blob::{BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, StoredRevocations};
-pub use disk::DiskCache;
+pub use disk::{DiskBatch, DiskCache, StoredObject};
 pub use single_flight::{FetchClaim, FetchReceiver, SingleFlight};

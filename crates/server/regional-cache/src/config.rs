@@ -35,7 +35,7 @@ pub struct Config {
     /// Memory for objects, trees and recent lands together.
     #[serde(default = "Config::default_memory_bytes")]
     pub memory_bytes: u64,
-    /// Disk for objects. Changing it empties the cache.
+    /// Disk for objects.
     #[serde(default = "Config::default_disk_bytes")]
     pub disk_bytes: u64,
     /// Whether it fetches its share of the whole head when it starts.

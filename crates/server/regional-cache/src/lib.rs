@@ -13,7 +13,7 @@
 //! - `prewarm_lane` sends to machines that are prewarming, while no job needs the link.
 //! - Writes, and reads that need a quorum, are forwarded to the `replicas`.
 //!
-//! A cache keeps nothing that it cannot fetch again, and verifies whatever it reads from its disk.
+//! A cache keeps nothing that it cannot fetch again, and checks whatever it reads from its disk.
 //! It serves what it holds while the replicas are down, but it cannot start without one replica.
 
 mod config;

@@ -17,6 +17,8 @@ pub(crate) const NEW_ITEMS_SHARE: f64 = 1.0 / 3.0;
 pub(crate) const RESPONSE_BATCH_BYTES: usize = 256 << 10;
 /// One task fetches and verifies this many objects, so a large miss uses every core.
 pub(crate) const FETCH_BATCH_OBJECTS: usize = 1024;
+/// A standby whose disk takes longer for one batch lets the owner read the origin instead.
+pub(crate) const LENDING_READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// Concurrent requests for objects to the replicas, for each of the two kinds of request.
 pub(crate) const REPLICA_REQUESTS_MAX: usize = 16;
 /// Concurrent requests to the region beside the blob store. The limit is high, so that requests

@@ -79,8 +79,7 @@ impl Prefetcher {
             return count_dropped(objects_and_sizes.count());
         }
         let (mut owned, mut copies) = (Vec::new(), Vec::new());
-        for (id, size) in objects_and_sizes.filter(|(id, _)| !self.objects.local.is_in_memory(*id))
-        {
+        for (id, size) in objects_and_sizes.filter(|(id, _)| !self.objects.local.holds(*id)) {
             let entry = (id, size + PREFETCH_WORK_BYTES_PER_OBJECT);
             match self.objects.peers.role(id) {
                 Some(KeyRole::Owner) => owned.push(entry),

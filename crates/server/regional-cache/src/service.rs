@@ -107,7 +107,7 @@ impl ReadService for RegionalCache {
                 Purpose::Client
             }
             ObjectRequester::Peer => Purpose::Peer,
-            ObjectRequester::LocalOnly => Purpose::MemoryOnly,
+            ObjectRequester::LocalOnly => Purpose::LocalOnly,
             ObjectRequester::OwnerOffering => {
                 self.prefetcher.on_offered(ids);
                 return stream::empty().boxed();

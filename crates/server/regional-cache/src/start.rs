@@ -137,10 +137,11 @@ fn connect(config: &Config, urls: &[String], trunk_id: TrunkId) -> anyhow::Resul
     Ok(client)
 }
 
-/// Opens the folder for this trunk and size, and removes the folders of other trunks and sizes.
+/// Opens the folder for this trunk, and removes the folders of other trunks and layouts.
 async fn open_disk(config: &Config, trunk_id: TrunkId) -> std::io::Result<DiskCache> {
+    const LAYOUT: u32 = 2;
     let all = config.data_dir.join("objects");
-    let folder = all.join(format!("{trunk_id}-{}", config.disk_bytes));
+    let folder = all.join(format!("{trunk_id}-{LAYOUT}"));
     trunkline_auth::make_private_folder(&config.data_dir)?;
     let siblings = fs::read_dir(&all).into_iter().flatten().flatten();
     let caches = siblings.filter(|entry| TrunkId::names_folder(&entry.file_name()));

@@ -1,115 +1,180 @@
 //! A bounded cache of objects on a local disk. The oldest objects are evicted first.
+//!
+//! Objects are appended to `segment` files by one `writer` thread, and found through an `index` in
+//! memory. A reader gets a whole batch with one change of threads, and one read for each run of
+//! neighbours. See journal/150-a-regional-caches-disk.md.
 
-mod queue;
+mod index;
+mod segment;
 mod writeback;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 
-use bytes::Bytes;
-use foyer::{Code, HybridCache, Load};
+use index::{Index, Location};
 use metrics::counter;
-use queue::WriteQueue;
-use tokio::sync::RwLock;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use parking_lot::RwLock;
+use segment::Segment;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::spawn_blocking;
 use trunkline_model::{Object, ObjectId};
-use writer::{BLOCK_BYTES_MIN, Writer};
+use writer::{Task, Writer, queued_bytes};
+
+/// Objects are dropped while this many bytes wait for the disk.
+const QUEUE_BYTES_MAX: usize = 32 << 20;
+/// Each batch that is being read takes a thread, and twice its size in memory.
+const BATCHES_AT_ONCE: usize = 64;
+/// Skipping this many bytes between two objects costs less than another system call.
+const GAP_BYTES_MAX: u64 = 4 << 10;
 
 /// A cache of objects in one folder, which survives restarts. Clones share it.
 ///
-/// Nothing is synced, and every object that is read back is verified. A failing disk therefore
-/// causes only misses.
+/// Nothing is synced. Each object is stored with its id and a checksum, which every read compares. A
+/// failing disk therefore causes only misses.
 #[derive(Clone)]
 pub struct DiskCache {
     state: Arc<CacheState>,
-    _stop_on_drop: Arc<DropGuard>,
+    /// The writer ends when the last clone is dropped.
+    tasks: mpsc::Sender<Task>,
+    read_permits: Arc<Semaphore>,
 }
-
-type Files = HybridCache<Key, Bytes>;
 
 #[derive(Default)]
 struct CacheState {
-    /// `None` from a failed write until the files are reopened. Only the writer thread changes
-    /// them.
-    files: RwLock<Option<Files>>,
-    queue: WriteQueue,
+    index: Index,
+    /// By number, which is their order of age. Only the writer changes this.
+    segments: RwLock<BTreeMap<u32, Arc<Segment>>>,
+    queued_bytes: AtomicUsize,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash, Clone)]
-struct Key(ObjectId);
+/// Where the disk probably holds an object.
+#[derive(Debug, Clone, Copy)]
+pub struct StoredObject {
+    id: ObjectId,
+    location: Location,
+}
 
-impl Code for Key {
-    fn encode(&self, writer: &mut impl io::Write) -> foyer::Result<()> {
-        writer.write_all(&self.0.0).map_err(foyer::Error::io_error)
+impl StoredObject {
+    /// The space that it takes on the disk.
+    pub fn bytes(&self) -> usize {
+        self.location.len as usize
     }
+}
 
-    fn decode(reader: &mut impl io::Read) -> foyer::Result<Self> {
-        let mut id = [0; 32];
-        reader.read_exact(&mut id).map_err(foyer::Error::io_error)?;
-        Ok(Key(ObjectId(id)))
-    }
-
-    fn estimated_size(&self) -> usize {
-        size_of::<Self>()
-    }
+/// The outcome of [`DiskCache::read`].
+#[derive(Debug, Default)]
+pub struct DiskBatch {
+    /// The intact objects. Each has its own buffer.
+    pub objects: Vec<Object>,
+    /// The objects that were damaged or evicted. The cache no longer finds those copies.
+    pub lost: Vec<ObjectId>,
 }
 
 impl DiskCache {
     /// The smallest capacity that [`Self::open`] accepts.
-    pub const CAPACITY_BYTES_MIN: u64 = 8 * BLOCK_BYTES_MIN as u64;
+    pub const CAPACITY_BYTES_MIN: u64 = 8 * writer::SEGMENT_BYTES_MIN;
 
-    /// Opens or creates the cache. A folder must always be given the same capacity.
+    /// Opens or creates the cache. This reads 16 bytes for each stored object.
     pub async fn open(folder: &Path, capacity_bytes: u64) -> io::Result<Self> {
         if capacity_bytes < Self::CAPACITY_BYTES_MIN {
             let least = Self::CAPACITY_BYTES_MIN;
             return Err(io::Error::other(format!("a disk cache needs at least {least} bytes")));
         }
-        let (state, stop) = (Arc::<CacheState>::default(), CancellationToken::new());
-        let _stop_on_drop = Arc::new(stop.clone().drop_guard());
-        Writer::new(folder, capacity_bytes as usize, state.clone(), stop).start().await?;
-        Ok(DiskCache { state, _stop_on_drop })
+        let (state, (tasks, received)) = (Arc::<CacheState>::default(), mpsc::channel());
+        let (folder, shared) = (folder.to_owned(), state.clone());
+        let writer = spawn_blocking(move || Writer::open(folder, capacity_bytes, shared)).await??;
+        std::thread::Builder::new()
+            .name("disk-cache".into())
+            .spawn(move || writer.run(&received))?;
+        Ok(DiskCache { state, tasks, read_permits: Arc::new(Semaphore::new(BATCHES_AT_ONCE)) })
     }
 
-    /// False means that [`Self::get`] would find nothing. It does not touch the disk.
-    pub fn may_hold(&self, id: ObjectId) -> bool {
-        if let Some(queued) = self.state.queue.get(id) {
-            return queued.is_some();
-        }
-        let is_there = |files: &Files| files.storage().may_contains(&Key(id));
-        self.state.files.try_read().is_ok_and(|files| files.as_ref().is_some_and(is_there))
+    /// Looks an object up without touching the disk.
+    pub fn find(&self, id: ObjectId) -> Option<StoredObject> {
+        self.state.index.get(id).map(|location| StoredObject { id, location })
     }
 
-    /// The verified object. A copy that is damaged or unreadable is dropped.
-    pub async fn get(&self, id: ObjectId) -> Option<Object> {
-        if let Some(queued) = self.state.queue.get(id) {
-            return queued;
+    /// Reads a batch of objects, in any order.
+    pub async fn read(&self, wanted: Vec<StoredObject>) -> DiskBatch {
+        let permit = self.read_permits.clone().acquire_owned().await.expect("it is never closed");
+        let state = self.state.clone();
+        let read = spawn_blocking(move || (state.read(wanted), drop(permit)).0);
+        match read.await {
+            Ok(batch) => batch,
+            // Only the end of the runtime cancels the read, and that ends this task too.
+            Err(_) => std::future::pending().await,
         }
-        let files = self.state.files.try_read().ok()?;
-        let object = match files.as_ref()?.storage().load(&Key(id)).await {
-            Ok(Load::Miss | Load::Throttled) => return None,
-            Ok(Load::Entry { value, .. }) => Object::verify(id, value).ok(),
-            Ok(Load::Piece { piece, .. }) => Object::verify(id, piece.value().clone()).ok(),
-            Err(_) => None,
-        };
-        if object.is_none() {
-            count_errors(1);
-            self.state.queue.push(id, None);
-        }
-        object
     }
 
-    /// Queues the object to be written, without waiting. The object is dropped if the queue is
+    /// Queues a verified object to be written, without waiting. The object is dropped if the queue is
     /// full.
     pub fn insert(&self, object: &Object) {
-        self.state.queue.push(object.id(), Some(object.clone()));
+        if self.state.queued_bytes.load(Ordering::Relaxed) < QUEUE_BYTES_MAX {
+            self.state.queued_bytes.fetch_add(queued_bytes(object), Ordering::Relaxed);
+            self.tasks.send(Task::Write(object.clone())).ok();
+        }
     }
 
     /// Waits until every queued object has been written or dropped.
     pub async fn flush(&self) {
-        self.state.queue.drained().await;
+        let (done, wait) = oneshot::channel();
+        self.tasks.send(Task::Flush(done)).ok();
+        wait.await.ok();
     }
+}
+
+impl CacheState {
+    fn read(&self, mut wanted: Vec<StoredObject>) -> DiskBatch {
+        wanted.sort_unstable_by_key(|stored| stored.location);
+        let are_neighbours = |first: &StoredObject, second: &StoredObject| {
+            let (first, second) = (first.location, second.location);
+            first.segment == second.segment
+                && u64::from(second.offset) <= first.end() + GAP_BYTES_MAX
+        };
+        let (mut batch, mut buffer, mut uncached) = (DiskBatch::default(), Vec::new(), Vec::new());
+        // The first pass takes what the page cache has, and starts the other reads all at once.
+        for run in wanted.chunk_by(are_neighbours) {
+            let segment = self.segments.read().get(&run[0].location.segment).cloned();
+            match segment {
+                None => self.unpack(run, &[], &mut batch),
+                Some(segment) => match segment.read_cached(span(run), &mut buffer) {
+                    Some(bytes) => self.unpack(run, bytes, &mut batch),
+                    None => uncached.push((segment, run)),
+                },
+            }
+        }
+        for (segment, run) in uncached {
+            let bytes = segment.read(span(run), &mut buffer).unwrap_or_default();
+            self.unpack(run, bytes, &mut batch);
+        }
+        batch
+    }
+
+    /// Takes the objects of a run out of the bytes that were read for it, and forgets the others.
+    fn unpack(&self, run: &[StoredObject], bytes: &[u8], batch: &mut DiskBatch) {
+        for StoredObject { id, location } in run {
+            let start = (location.offset - run[0].location.offset) as usize;
+            let record = bytes.get(start..start + location.len as usize);
+            match record.and_then(|record| segment::decode_record(*id, record)) {
+                Some(object) => batch.objects.push(object),
+                None => {
+                    // An object that was evicted since its lookup is no longer in the index.
+                    count_errors(self.index.remove(*id, *location).into());
+                    batch.lost.push(*id);
+                }
+            }
+        }
+    }
+}
+
+/// The bytes of a segment that hold a run of objects.
+fn span(run: &[StoredObject]) -> std::ops::Range<u64> {
+    let end = run.iter().map(|stored| stored.location.end()).max();
+    run[0].location.offset.into()..end.expect("a run is never empty")
 }
 
 fn count_errors(objects: usize) {

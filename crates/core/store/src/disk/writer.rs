@@ -1,179 +1,167 @@
-//! The thread that opens a disk cache's files and writes to them.
-//!
-//! After a failed write, foyer may panic when it begins its next batch, and it never reuses the
-//! blocks that it was writing. So foyer is never given another batch after a failure. Its tasks run
-//! only on this thread, where everything that is inserted between two waits forms one batch. If a
-//! batch did not reach the disk, foyer is dropped together with its runtime, and then reopened.
+//! The thread that appends objects to a disk cache's newest segment, and evicts the oldest segment.
 
-use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::HashSet;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::{fs, io};
 
-use foyer::{
-    BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCacheBuilder, HybridCachePolicy,
-    RecoverMode,
-};
-use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 use trunkline_model::Object;
 
-use super::queue::{Edit, QUEUE_BYTES_MAX};
+use super::segment::{self, Segment, stored_bytes};
 use super::writeback::Writeback;
-use super::{CacheState, Files, Key, count_errors};
+use super::{CacheState, count_errors};
 
-/// Space is reclaimed one block at a time. Each block is an open file, and an object must fit in
-/// one block.
-const BLOCKS: usize = 128;
-pub(super) const BLOCK_BYTES_MIN: usize = 2 << 20;
-const PAGE_BYTES: usize = 4096;
-/// More than foyer's header and the key.
-const HEADER_BYTES: usize = 128;
-/// Writes stop below this much free space, so that a disk which fills slowly causes no failed
-/// write.
-const FREE_BYTES_MIN: u64 = 2 * QUEUE_BYTES_MAX as u64;
-/// After a failure, writes pause for a time that doubles until a write succeeds.
-const BACKOFF_MIN: Duration = Duration::from_millis(250);
-const BACKOFF_MAX: Duration = Duration::from_secs(60);
+/// Space is reclaimed one segment at a time, and each segment is an open file.
+const SEGMENTS: u64 = 128;
+pub(super) const SEGMENT_BYTES_MIN: u64 = 2 << 20;
+/// Offsets have 32 bits, and a segment's last batch may go beyond its size.
+const SEGMENT_BYTES_MAX: u64 = 2 << 30;
+/// One write takes the objects that are queued, up to about this size.
+const BATCH_BYTES: u64 = 1 << 20;
+/// The cache leaves a 32nd of its capacity free on its disk, and at least this much. A replica may be
+/// using the same disk.
+const FREE_BYTES_MIN: u64 = 64 << 20;
+
+pub(super) enum Task {
+    Write(Object),
+    /// Answered once the earlier tasks are done.
+    Flush(oneshot::Sender<()>),
+}
+
+/// The memory that an object holds while it waits for the writer.
+pub(super) fn queued_bytes(object: &Object) -> usize {
+    size_of::<Task>() + object.packed().len()
+}
 
 pub(super) struct Writer {
     folder: PathBuf,
-    capacity_bytes: usize,
-    block_bytes: usize,
-    batch_bytes: usize,
+    capacity_bytes: u64,
     state: Arc<CacheState>,
-    stop: CancellationToken,
+    writeback: Writeback,
+    next_number: u32,
+    /// Only the first of a series of failures is logged.
+    is_failing: bool,
 }
 
 impl Writer {
-    pub(super) fn new(
-        folder: &Path,
-        capacity_bytes: usize,
+    /// Loads the index of every segment in the folder.
+    pub(super) fn open(
+        folder: PathBuf,
+        capacity_bytes: u64,
         state: Arc<CacheState>,
-        stop: CancellationToken,
-    ) -> Self {
-        let block_bytes = (capacity_bytes / BLOCKS).max(BLOCK_BYTES_MIN);
-        let batch_bytes = QUEUE_BYTES_MAX.min(capacity_bytes / 4) / PAGE_BYTES * PAGE_BYTES;
-        Writer { folder: folder.into(), capacity_bytes, block_bytes, batch_bytes, state, stop }
-    }
-
-    /// Returns once the files are open.
-    pub(super) async fn start(self) -> io::Result<()> {
-        let (opened, outcome) = oneshot::channel();
-        let writeback = Writeback::start(self.folder.clone())?;
-        let run = move || match self.open() {
-            Err(error) => drop(opened.send(Err(error))),
-            Ok(runtime) => {
-                opened.send(Ok(())).ok();
-                self.run(runtime, writeback);
+    ) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        let numbers = segment::numbers_in(&folder)?;
+        let next_number = numbers.last().map_or(0, |last| last.wrapping_add(1));
+        for number in numbers {
+            match Segment::open(&folder, number, &state.index) {
+                Ok(segment) => drop(state.segments.write().insert(number, Arc::new(segment))),
+                Err(cause) => tracing::warn!(?folder, number, %cause, "cannot open a segment"),
             }
-        };
-        std::thread::Builder::new().name("disk-cache".into()).spawn(run)?;
-        outcome.await.map_err(io::Error::other)?
+        }
+        let writeback = Writeback::start(folder.clone())?;
+        let writer =
+            Writer { folder, capacity_bytes, state, writeback, next_number, is_failing: false };
+        // The capacity may be smaller than in the last run.
+        writer.evict_for(0);
+        Ok(writer)
     }
 
-    fn run(&self, runtime: Runtime, mut writeback: Writeback) {
-        let (mut opened, mut backoff) = (Ok(runtime), Duration::ZERO);
-        loop {
-            let cause = match opened {
-                Err(cause) => {
-                    for _ in 0..backoff.as_millis() / BACKOFF_MIN.as_millis() {
-                        self.state.queue.pop(usize::MAX);
-                        std::thread::sleep(BACKOFF_MIN);
+    pub(super) fn run(mut self, tasks: &mpsc::Receiver<Task>) {
+        while let Ok(first) = tasks.recv() {
+            let (mut objects, mut flushes, mut bytes) = (Vec::new(), Vec::new(), 0);
+            for task in std::iter::once(first).chain(tasks.try_iter()) {
+                match task {
+                    Task::Write(object) => {
+                        bytes += queued_bytes(&object);
+                        objects.push(object);
                     }
-                    cause
+                    Task::Flush(done) => flushes.push(done),
                 }
-                Ok(runtime) => {
-                    let writing = self.write(&mut backoff, &mut writeback);
-                    runtime.block_on(self.stop.run_until_cancelled(writing));
-                    *self.state.files.blocking_write() = None;
-                    io::Error::other("a write failed")
+                if bytes as u64 >= BATCH_BYTES {
+                    break;
                 }
-            };
-            if self.stop.is_cancelled() {
-                return;
             }
-            backoff = (2 * backoff).clamp(BACKOFF_MIN, BACKOFF_MAX);
-            tracing::warn!(folder = ?self.folder, %cause, ?backoff, "opening the disk cache anew");
-            opened = self.open();
+            self.write_new(objects);
+            self.state.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
+            flushes.into_iter().for_each(|done| done.send(()).unwrap_or_default());
         }
     }
 
-    fn open(&self) -> io::Result<Runtime> {
-        std::fs::create_dir_all(&self.folder)?;
-        let device = FsDeviceBuilder::new(&self.folder).with_capacity(self.capacity_bytes);
-        let engine = BlockEngineConfig::new(device.build().map_err(io::Error::other)?)
-            .with_block_size(self.block_bytes)
-            .with_buffer_pool_size(self.batch_bytes)
-            .with_submit_queue_size_threshold(QUEUE_BYTES_MAX);
-        let runtime = Builder::new_current_thread().enable_time().build()?;
-        let files = runtime.block_on(async {
-            // Callers have a memory tier of their own, so foyer's is given no room.
-            let builder = HybridCacheBuilder::new()
-                .with_policy(HybridCachePolicy::WriteOnInsertion)
-                .memory(1)
-                .with_shards(1)
-                .storage()
-                .with_engine_config(engine)
-                .with_recover_mode(RecoverMode::Quiet);
-            builder.build().await.map_err(io::Error::other)
-        })?;
-        *self.state.files.blocking_write() = Some(files);
-        Ok(runtime)
+    fn write_new(&mut self, mut objects: Vec<Object>) {
+        let mut seen = HashSet::new();
+        objects.retain(|object| {
+            stored_bytes(object) <= self.capacity_bytes / 4
+                && self.state.index.get(object.id()).is_none()
+                && seen.insert(object.id())
+        });
+        if objects.is_empty() {
+            return;
+        }
+        let outcome = self.write(&objects);
+        if let Err(cause) = &outcome {
+            count_errors(objects.len());
+            if !self.is_failing {
+                tracing::warn!(folder = ?self.folder, %cause, "cannot write to the disk cache");
+            }
+        }
+        self.is_failing = outcome.is_err();
     }
 
-    /// Returns when a write has failed.
-    async fn write(&self, backoff: &mut Duration, writeback: &mut Writeback) {
-        let files = self.state.files.read().await.clone().expect("they have just been opened");
-        let resume_at = Instant::now() + *backoff;
-        loop {
-            let mut bytes = 0;
-            let fits = |(_, object): &Edit| {
-                bytes += object.as_ref().map_or(0, bytes_on_disk);
-                bytes <= self.batch_bytes
-            };
-            let batch = self.state.queue.oldest(fits).await;
-            let mut objects: Vec<_> = batch.iter().flat_map(|(_, object)| object).collect();
-            // Foyer would drop a larger one, which looks like a failed write.
-            let bytes_max = self.batch_bytes.min(self.block_bytes - PAGE_BYTES);
-            objects.retain(|object| bytes_on_disk(object) <= bytes_max);
-            if Instant::now() < resume_at || !self.has_room() {
-                count_errors(std::mem::take(&mut objects).len());
+    fn write(&mut self, objects: &[Object]) -> io::Result<()> {
+        let bytes = objects.iter().map(stored_bytes).sum();
+        self.evict_for(bytes);
+        fs::create_dir_all(&self.folder)?;
+        // On a disk that is smaller than the capacity, new objects replace old ones all the same.
+        if !self.has_free_space()? {
+            self.evict_oldest();
+            if !self.has_free_space()? {
+                return Err(io::Error::other("its disk is nearly full"));
             }
-            let lost = write_batch(&files, &batch, &objects).await;
-            self.state.queue.pop(batch.len());
-            if lost > 0 {
-                return count_errors(lost);
-            }
-            if !objects.is_empty() {
-                writeback.note_written(objects.iter().copied().map(bytes_on_disk).sum());
-                *backoff = Duration::ZERO;
-            }
+        }
+        self.segment_with_room()?.append(objects, &self.state.index)?;
+        self.writeback.note_written(bytes as usize);
+        Ok(())
+    }
+
+    fn segment_with_room(&mut self) -> io::Result<Arc<Segment>> {
+        let bytes_max =
+            (self.capacity_bytes / SEGMENTS).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX);
+        let newest = self.state.segments.read().values().next_back().cloned();
+        if let Some(newest) = newest.filter(|newest| newest.bytes() < bytes_max) {
+            return Ok(newest);
+        }
+        // A number is never used twice in a run, so a reader cannot take a new segment for an evicted one.
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        let segment = Arc::new(Segment::open(&self.folder, number, &self.state.index)?);
+        self.state.segments.write().insert(number, segment.clone());
+        Ok(segment)
+    }
+
+    fn has_free_space(&self) -> io::Result<bool> {
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        Ok(free_bytes >= FREE_BYTES_MIN.max(self.capacity_bytes / 32))
+    }
+
+    /// Evicts until `bytes` more fit in the capacity.
+    fn evict_for(&self, bytes: u64) {
+        let used_bytes =
+            || self.state.segments.read().values().map(|segment| segment.bytes()).sum::<u64>();
+        while used_bytes() > self.capacity_bytes - bytes {
+            self.evict_oldest();
         }
     }
 
-    fn has_room(&self) -> bool {
-        let disk = rustix::fs::statvfs(&self.folder);
-        disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= FREE_BYTES_MIN)
+    fn evict_oldest(&self) {
+        let oldest = self.state.segments.read().values().next().cloned();
+        if let Some(oldest) = oldest {
+            self.state.index.remove_segment(oldest.number());
+            self.state.segments.write().remove(&oldest.number());
+            oldest.delete();
+        }
     }
-}
-
-fn bytes_on_disk(object: &Object) -> usize {
-    (HEADER_BYTES + object.packed().len()).next_multiple_of(PAGE_BYTES)
-}
-
-/// Returns how many of `objects` did not reach the disk. Foyer does not report failures, but it
-/// indexes only the objects that it has written.
-async fn write_batch(files: &Files, batch: &[Edit], objects: &[&Object]) -> usize {
-    let is_indexed = |id| files.storage().may_contains(&Key(id));
-    for (id, _) in batch.iter().filter(|(id, _)| is_indexed(*id)) {
-        files.remove(&Key(*id));
-    }
-    for object in objects {
-        files.insert(Key(object.id()), object.packed().clone());
-    }
-    files.storage().wait().await;
-    objects.iter().filter(|object| !is_indexed(object.id())).count()
 }

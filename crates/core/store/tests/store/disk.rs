@@ -1,9 +1,12 @@
+use std::collections::HashMap;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use trunkline_store::DiskCache;
 
 use crate::object;
@@ -23,14 +26,13 @@ async fn fill(folder: &Path, count: usize) -> DiskCache {
 
 /// How many of the objects come back. Those that do must be right.
 async fn count_held(cache: &DiskCache, numbers: std::ops::Range<usize>) -> usize {
-    let mut held = 0;
-    for expected in numbers.map(object) {
-        if let Some(found) = cache.get(expected.id()).await {
-            assert_eq!(found.unpack().plain, expected.unpack().plain);
-            held += 1;
-        }
+    let expected: HashMap<_, _> = numbers.map(object).map(|object| (object.id(), object)).collect();
+    let batch = cache.read(expected.keys().filter_map(|id| cache.find(*id)).collect()).await;
+    for found in &batch.objects {
+        assert_eq!(found.packed(), expected[&found.id()].packed());
     }
-    held
+    assert!(batch.lost.iter().all(|id| cache.find(*id).is_none()), "a lost copy is still listed");
+    batch.objects.len()
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {
@@ -48,11 +50,11 @@ async fn objects_survive_a_restart() {
 #[tokio::test]
 async fn the_oldest_make_room() {
     let folder = tempfile::tempdir().unwrap();
-    let cache = fill(folder.path(), 10_000).await;
+    let cache = fill(folder.path(), 40_000).await;
     let bytes: u64 = files(folder.path()).iter().map(|file| file.metadata().unwrap().len()).sum();
     assert!(bytes <= CAPACITY, "{bytes}");
     assert_eq!(count_held(&cache, 0..1000).await, 0);
-    assert_eq!(count_held(&cache, 9000..10_000).await, 1000);
+    assert_eq!(count_held(&cache, 39_000..40_000).await, 1000);
 }
 
 #[tokio::test]
@@ -78,6 +80,61 @@ async fn damaged_copies_are_dropped_and_can_be_replaced() {
     }
 }
 
+#[tokio::test]
+async fn any_damage_costs_only_misses_and_writing_again_repairs_it() {
+    for seed in 0..40 {
+        let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        drop(fill(folder.path(), 100).await);
+        for file in files(folder.path()) {
+            let mut bytes = fs::read(&file).unwrap();
+            let [from, to] = [(); 2].map(|()| random.random_range(0..bytes.len() - 64));
+            match random.random_range(0..6) {
+                0 => bytes.truncate(to),
+                1 => bytes[to] ^= 1 << random.random_range(0..8),
+                2 => bytes[to..].fill(0),
+                3 => random.fill(&mut bytes[..to]),
+                4 => bytes.copy_within(from..from + 64, to),
+                _ => bytes.rotate_left(to),
+            }
+            fs::write(file, bytes).unwrap();
+        }
+        let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
+        count_held(&cache, 0..100).await;
+        (0..100).for_each(|number| cache.insert(&object(number)));
+        cache.flush().await;
+        assert_eq!(count_held(&cache, 0..100).await, 100, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn an_entry_that_points_at_another_intact_object_is_a_miss() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(fill(folder.path(), 100).await);
+    let index = folder.path().join("0.index");
+    let mut entries = fs::read(&index).unwrap();
+    entries.copy_within(24..32, 8);
+    fs::write(index, entries).unwrap();
+    let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
+    assert_eq!(count_held(&cache, 0..100).await, 99);
+}
+
+#[tokio::test]
+async fn another_capacity_keeps_the_newest_objects_that_fit() {
+    let folder = tempfile::tempdir().unwrap();
+    let large = DiskCache::open(folder.path(), 4 * CAPACITY).await.unwrap();
+    let blob = |number: u64| {
+        let mut bytes = vec![0; 500_000];
+        StdRng::seed_from_u64(number).fill(&mut bytes[..]);
+        trunkline_model::pack_content(&bytes, trunkline_model::Mode::File).1.remove(0)
+    };
+    (0..50).for_each(|number| large.insert(&blob(number)));
+    large.flush().await;
+    assert!(large.find(blob(0).id()).is_some());
+    drop(large);
+    let small = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
+    assert!(small.find(blob(0).id()).is_none() && small.find(blob(49).id()).is_some());
+}
+
 fn mount_tmpfs(folder: &Path, options: &str) -> bool {
     let mut mount = Command::new("mount");
     mount.args(["-t", "tmpfs", "-o", options, "full"]).arg(folder);
@@ -99,13 +156,11 @@ fn mount_tmpfs(folder: &Path, options: &str) -> bool {
 #[tokio::test(flavor = "multi_thread")]
 async fn writes_that_fail_halfway_cost_only_misses() {
     let [folder, full] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    if !mount_tmpfs(full.path(), "size=1m") {
+    if !mount_tmpfs(full.path(), "size=512k") {
         return;
     }
-    drop(fill(folder.path(), 0).await);
-    for file in files(folder.path()) {
-        fs::remove_file(&file).unwrap();
-        std::os::unix::fs::symlink(full.path().join(file.file_name().unwrap()), file).unwrap();
+    for name in ["0.objects", "0.index"] {
+        std::os::unix::fs::symlink(full.path().join(name), folder.path().join(name)).unwrap();
     }
     let objects: Vec<_> = (0..2000).map(object).collect();
     let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
@@ -130,7 +185,6 @@ async fn writes_that_fail_halfway_cost_only_misses() {
     assert_eq!([held, kept], [100; 2], "once there is room, it writes again by itself");
 }
 
-/// A write that failed used to end foyer's flusher with a panic, and a release build with it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_disk_costs_only_misses() {
     let folder = tempfile::tempdir().unwrap();

@@ -1,14 +1,12 @@
-//! The path of a miss: the standby's memory, the disk, and then the key's owner or the origin.
+//! The path of a miss: the key's standby, and then its owner or the origin.
 //!
 //! Only a key's owner asks the standby and the origin. The standby holds what arrived while the
-//! owner was down, and after a restart its memory is also much faster than the owner's disk.
+//! owner was down or empty.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use futures::StreamExt;
 use metrics::{counter, gauge};
 use trunkline_admission::Permit;
 use trunkline_model::{Object, ObjectId};
@@ -62,9 +60,7 @@ impl ObjectCache {
         // A standby gets new contents from their owner, so it has none to lend.
         let mut borrowable = claim.keys();
         borrowable.retain(|id| {
-            context.purpose != Purpose::Prefetch
-                && self.peers.owner(*id, &usable).is_none()
-                && !self.local.was_evicted_to_disk(*id)
+            context.purpose != Purpose::Prefetch && self.peers.owner(*id, &usable).is_none()
         });
         for (standby, ids) in self.peers.group_by_standby(borrowable) {
             if self.peers.client(standby).is_cut_off() {
@@ -79,52 +75,12 @@ impl ObjectCache {
                     let _ = Download { claim: &mut part, local: &objects.local }
                         .request(standby, ObjectRequester::LocalOnly, ObjectSource::Peer)
                         .await;
-                    objects.fetch_from_disk_or_network(part, context, &usable);
+                    objects.fetch_from_network(part, context, &usable);
                 });
             }
         }
-        self.fetch_from_disk_or_network(claim, context, &usable);
+        self.fetch_from_network(claim, context, &usable);
         gauge!("trunkline_cache_memory_bytes").set(self.local.memory_bytes() as f64);
-    }
-
-    fn fetch_from_disk_or_network(
-        self: &Arc<Self>,
-        mut claim: Claim,
-        context: Arc<FetchContext>,
-        usable: &UsablePeers,
-    ) {
-        let mut on_disk = claim.keys();
-        on_disk.retain(|id| self.local.may_be_on_disk(*id));
-        for ids in on_disk.chunks(FETCH_BATCH_OBJECTS) {
-            let (objects, usable, context) = (self.clone(), usable.clone(), context.clone());
-            let mut part = claim.split_off(ids.iter().copied());
-            tokio::spawn(async move {
-                let mut loaded = objects.fetch_from_disk(&mut part).await;
-                // While memory has room, an object is on the disk because of a restart. Its standby
-                // may have restarted too, and would be slow to take over from its own disk.
-                loaded.retain(|id| {
-                    context.purpose.has_waiting_caller()
-                        && objects.peers.owner(*id, &usable).is_none()
-                        && !objects.local.was_evicted_to_disk(*id)
-                });
-                objects.fetch_from_network(part, context, &usable);
-                objects.offer_to_standbys(loaded).await;
-            });
-        }
-        self.fetch_from_network(claim, context, usable);
-    }
-
-    /// Returns the ids that were found.
-    async fn fetch_from_disk(&self, claim: &mut Claim) -> Vec<ObjectId> {
-        let mut found = Vec::new();
-        let objects = self.local.load_from_disk(claim.keys());
-        let mut batches = pin!(objects.ready_chunks(FETCH_BATCH_OBJECTS));
-        while let Some(objects) = batches.next().await {
-            counter!("trunkline_cache_disk_hits_total").increment(objects.len() as u64);
-            found.extend(objects.iter().map(Object::id));
-            claim.deliver(objects.into_iter().map(|object| (object.id(), object)));
-        }
-        found
     }
 
     /// Starts a task for each batch of keys that have the same owner.

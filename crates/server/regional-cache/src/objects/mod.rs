@@ -1,6 +1,7 @@
 //! The cache of objects: contents, chunk lists and tree nodes.
 //!
-//! A hit costs a lookup and a reference count. Concurrent misses for an object are merged, and
+//! A hit in memory costs a lookup and a reference count. Hits on the disk are read a batch at a time, as
+//! the caller takes them. Concurrent misses for an object are merged, and
 //! fetched in batches by tasks that no caller can cancel. A fetch is charged to the caller who asked
 //! first, on the cache that the caller asked. Between nodes a fetch travels under the cache's token,
 //! because it may serve many callers.
@@ -16,12 +17,13 @@ use std::vec;
 
 use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
+use tokio::time::timeout;
 use trunkline_admission::{Budget, Permit};
 use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, ErrorCode, Result, Stream};
-use trunkline_store::{FetchReceiver, SingleFlight};
+use trunkline_store::{FetchReceiver, SingleFlight, StoredObject};
 
-use crate::limits::RESPONSE_BATCH_BYTES;
+use crate::limits::{LENDING_READ_TIMEOUT, RESPONSE_BATCH_BYTES};
 use fetch::FetchContext;
 pub(crate) use local::LocalObjects;
 pub(crate) use origin::Origin;
@@ -35,8 +37,8 @@ pub(crate) enum Purpose {
     /// Another cache waits for them. It believes that this cache owns them, so no third cache is
     /// asked.
     Peer,
-    /// Their owner lacks them, and takes only the objects that are in memory here.
-    MemoryOnly,
+    /// Their owner lacks them, and takes only the objects that this cache holds.
+    LocalOnly,
     /// The feed or their owner has announced them.
     Prefetch,
     /// This cache is warming up, or loading a tree.
@@ -78,6 +80,7 @@ impl ObjectCache {
             unchecked: ids,
             unfetched: Vec::new(),
             hits: vec::IntoIter::default(),
+            on_disk: vec::IntoIter::default(),
             misses: None,
             failure: None,
         };
@@ -88,13 +91,13 @@ impl ObjectCache {
         .boxed()
     }
 
-    /// Makes sure that the cache holds these objects, and holds them in memory if there is space.
+    /// Makes sure that the cache holds these objects.
     pub(crate) async fn load(
         self: &Arc<Self>,
         mut ids: Vec<ObjectId>,
         purpose: Purpose,
     ) -> Result<()> {
-        ids.retain(|id| !self.local.is_in_memory(*id) && !self.local.was_evicted_to_disk(*id));
+        ids.retain(|id| !self.local.holds(*id));
         let permit = Budget::unlimited().fetches(ids.len()).await;
         let mut receiver = self.start_fetch(ids, purpose, permit);
         while receiver.next().await.transpose()?.is_some() {}
@@ -126,6 +129,7 @@ struct ObjectResponse {
     /// Ids that have not been looked up yet, or that were evicted before they were sent.
     unchecked: Vec<ObjectId>,
     hits: vec::IntoIter<ObjectId>,
+    on_disk: vec::IntoIter<StoredObject>,
     /// Misses that wait for the caller's share of fetches.
     unfetched: Vec<ObjectId>,
     misses: Option<FetchReceiver<ObjectId, Object>>,
@@ -139,7 +143,12 @@ impl ObjectResponse {
             if !hits.is_empty() {
                 return Some(Ok(hits));
             }
-            if let Some(misses) = &mut self.misses {
+            if self.on_disk.len() > 0 {
+                let objects = self.next_from_disk().await;
+                if !objects.is_empty() {
+                    return Some(Ok(objects));
+                }
+            } else if let Some(misses) = &mut self.misses {
                 match misses.next().await {
                     Some(Ok(objects)) => return Some(Ok(objects)),
                     Some(Err(error)) => drop(self.failure.get_or_insert(error)),
@@ -163,18 +172,24 @@ impl ObjectResponse {
     /// that they travel while the hits are sent.
     fn look_up(&mut self) {
         let mut hits = std::mem::take(&mut self.unchecked);
-        let misses: Vec<_> =
-            hits.extract_if(.., |id| !self.objects.local.is_in_memory(*id)).collect();
-        if self.purpose.has_waiting_caller() {
-            counter!("trunkline_cache_hits_total").increment(hits.len() as u64);
-            counter!("trunkline_cache_misses_total").increment(misses.len() as u64);
+        let (local, mut on_disk, mut misses) = (&self.objects.local, Vec::new(), Vec::new());
+        for id in hits.extract_if(.., |id| !local.is_in_memory(*id)) {
+            match local.find_on_disk(id) {
+                Some(stored) => on_disk.push(stored),
+                None => misses.push(id),
+            }
         }
-        self.hits = hits.into_iter();
+        if self.purpose.has_waiting_caller() {
+            let not_in_memory = on_disk.len() + misses.len();
+            counter!("trunkline_cache_hits_total").increment(hits.len() as u64);
+            counter!("trunkline_cache_misses_total").increment(not_in_memory as u64);
+        }
+        (self.hits, self.on_disk) = (hits.into_iter(), on_disk.into_iter());
         if misses.is_empty() {
             return;
         }
-        if self.purpose == Purpose::MemoryOnly {
-            self.failure = Some(Error::not_found("this cache does not have them all in memory"));
+        if self.purpose == Purpose::LocalOnly {
+            self.failure = Some(Error::not_found("this cache does not hold them all"));
             return;
         }
         self.unfetched = misses;
@@ -185,12 +200,37 @@ impl ObjectResponse {
 
     /// Fetches as many of the misses as the permit allows.
     fn start_fetch(&mut self, permit: Permit) {
-        let ids = self.unfetched.drain(..permit.amount()).collect();
+        let mut ids: Vec<_> = self.unfetched.drain(..permit.amount()).collect();
+        // Another caller may have fetched some of them while this one waited for its permit.
+        self.unchecked.extend(ids.extract_if(.., |id| self.objects.local.holds(*id)));
         self.misses = Some(self.objects.start_fetch(ids, self.purpose, permit));
     }
 
     fn is_missing_objects(&self) -> bool {
         self.failure.as_ref().is_some_and(|failure| failure.code == ErrorCode::NotFound)
+    }
+
+    /// Reads one batch. A copy that turns out to be damaged is looked up again, and is then a miss.
+    async fn next_from_disk(&mut self) -> Vec<Object> {
+        let (mut wanted, mut bytes) = (Vec::new(), 0);
+        while bytes < RESPONSE_BATCH_BYTES
+            && let Some(stored) = self.on_disk.next()
+        {
+            bytes += stored.bytes();
+            wanted.push(stored);
+        }
+        let read = self.objects.local.load_from_disk(wanted);
+        let batch = match self.purpose {
+            Purpose::LocalOnly => timeout(LENDING_READ_TIMEOUT, read).await,
+            _ => Ok(read.await),
+        };
+        let Ok(batch) = batch else {
+            self.on_disk = vec::IntoIter::default();
+            self.failure = Some(Error::not_found("this cache's disk is too slow"));
+            return Vec::new();
+        };
+        self.unchecked.extend(batch.lost);
+        batch.objects
     }
 
     fn next_hits(&mut self) -> Vec<Object> {
