@@ -3,7 +3,8 @@
 //! `trunkline-bench enter --prepared DIR -- cache_cost TRACE.jsonl KIND...`
 //!
 //! Each KIND is one pass over the trace's jobs, at the trunk numbers that they name. `folders` and
-//! `graphs` fetch the manifests of that kind of job. `contents` fetches every content of the first
+//! `graphs` fetch the manifests of that kind of job at the head, and `old` those of the other jobs.
+//! `contents` fetches every content of the first
 //! eight jobs, and verifies it.
 
 #![expect(clippy::print_stdout, reason = "the figures are its purpose")]
@@ -26,7 +27,7 @@ const JOB_FILES: f64 = 60_000.0;
 struct Job {
     at: Seq,
     selection: Selection,
-    is_graph: bool,
+    kind: &'static str,
 }
 
 #[tokio::main]
@@ -42,7 +43,7 @@ async fn main() -> Result<()> {
     for kind in arguments {
         match kind.as_str() {
             "contents" => contents(&client, &url, &jobs[..8]).await?,
-            "folders" | "graphs" => manifests(&client, &url, &jobs, &kind).await?,
+            "folders" | "graphs" | "old" => manifests(&client, &url, &jobs, &kind).await?,
             _ => return Err(format!("{kind} is no kind of pass").into()),
         }
     }
@@ -57,7 +58,11 @@ fn read_jobs(trace: &str, head: Seq) -> Result<Vec<Job>> {
         let paths = paths.iter().filter_map(Value::as_str);
         jobs.push(Job {
             at: event["at"].as_u64().map_or(head, Seq),
-            is_graph: paths.clone().any(|path| !path.ends_with('/')),
+            kind: match paths.clone().all(|path| path.ends_with('/')) {
+                _ if event["at"].is_u64() => "old",
+                true => "folders",
+                false => "graphs",
+            },
             selection: paths
                 .map(RepoPath::file_or_folder)
                 .collect::<std::result::Result<_, _>>()?,
@@ -69,7 +74,7 @@ fn read_jobs(trace: &str, head: Seq) -> Result<Vec<Job>> {
 async fn manifests(client: &Client, url: &str, jobs: &[Job], kind: &str) -> Result<()> {
     let (before_s, started) = (cpu_s(client, url).await?, Instant::now());
     let (mut files, mut digest) = (0, DefaultHasher::new());
-    for job in jobs.iter().filter(|job| job.is_graph == (kind == "graphs")) {
+    for job in jobs.iter().filter(|job| job.kind == kind) {
         for item in client.manifest(job.at, Seq::ZERO, &job.selection).await?.items {
             (item.path, item.file.map(|file| file.content)).hash(&mut digest);
             files += 1;

@@ -59,7 +59,7 @@ pub use revision::{InvalidRevision, Revision, RevisionName, VersionNumber};
 pub use selection::Selection;
 pub use similarity::{FileLines, pair_equal_files, pair_similar_files};
 pub use tree::{
-    DerivedTree, FileVisitor, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeNode, TreeShard,
-    TreeSource, derive, resolve,
+    DerivedTree, FileVisitor, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeLevel, TreeNode,
+    TreeShard, TreeSource, derive, resolve,
 };
 pub use view::{Checkpoint, FileChange, Listing, Page, PathEntry, View, net_changes};

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::{Budget, Permit};
 use trunkline_model::{
     Content, FileChange, FileEntry, Listing, Name, ObjectId, Page, PathEntry, RepoPath, Revision,
-    Selection, UnpackedObject, View,
+    Selection, TreeLevel, UnpackedObject, View,
 };
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Error, Manifest, ManifestRequest, ObjectRequester, Result, Stream};
@@ -132,7 +132,10 @@ impl Repo {
         selection: Selection,
         after: RepoPath,
     ) -> Result<Bytes> {
-        let repo = self.clone();
+        let (repo, selection) = (self.clone(), Arc::new(selection));
+        let wanted = selection.clone();
+        // The levels start at the selection's first path, so they are of no use to a later page.
+        let top = after.is_root().then(|| TreeLevel::top(view.checkpoint().root, &wanted));
         let encode = move |trees: &RequestTrees| {
             let pieces = repo.service().manifest_pieces();
             let (limit, add_paths) =
@@ -141,7 +144,7 @@ impl Repo {
             view.visit_files(trees, &selection, &after, &mut page)?;
             Ok(page.finish(&view))
         };
-        self.resolve_on_thread(encode).await
+        self.resolve_with_levels(top, encode).await
     }
 
     /// One page of a view's selected files.

@@ -131,12 +131,12 @@ impl FileVisitor for PageBuilder<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{BTreeMap, HashMap};
+    use std::collections::{BTreeMap, HashMap, HashSet};
 
     use proptest::prelude::*;
     use trunkline_model::{
-        Change, Checkpoint, FileChange, Mode, RepoPath, Selection, Seq, TreeNode, derive,
-        net_changes, pack_content,
+        Change, Checkpoint, FileChange, Mode, RepoPath, Selection, Seq, TreeLevel, TreeNode,
+        derive, net_changes, pack_content,
     };
     use trunkline_protocol::Manifest;
     use trunkline_protocol::wire::Wire;
@@ -183,6 +183,17 @@ mod tests {
         (files, held.len())
     }
 
+    /// How many distinct nodes the levels of a selection have.
+    fn count_level_nodes(nodes: &Nodes, view: &View, selection: &Selection) -> usize {
+        let (mut level, mut ids) =
+            (TreeLevel::top(view.checkpoint().root, selection), HashSet::new());
+        while level.ids().len() > 0 {
+            ids.extend(level.ids());
+            level = level.next(nodes, usize::MAX);
+        }
+        ids.len()
+    }
+
     /// Few names, so that equal folders appear at several paths, and files replace folders. `a-` sorts
     /// between `a` and `a/` as bytes, but not as elements.
     fn any_path() -> impl Strategy<Value = RepoPath> {
@@ -215,6 +226,7 @@ mod tests {
                     let expected = expected.map(|(path, file)| FileChange { path: path.clone(), file: Some(*file) });
                     let listed = list(&nodes, &pieces, &view, &selection, files_max).0;
                     prop_assert_eq!(listed, Vec::from_iter(expected));
+                    prop_assert_eq!(count_level_nodes(&nodes, &view, &selection), list(&nodes, &Cache::with_weighter(1, 0, PieceWeight), &view, &selection, usize::MAX).1);
                 }
             }
         }
@@ -231,6 +243,10 @@ mod tests {
         let base = checkpoint(&mut nodes, None, &changes);
         let first = View::new(Seq(1), Default::default(), base, []);
         assert_eq!(list(&nodes, &pieces, &first, &all, 5000).1, nodes.len());
+
+        let some = Selection::from_iter([7, 1999, 3333].map(|number| write(number, 0).path));
+        let walked = list(&nodes, &pieces, &first, &some, 5000).1;
+        assert_eq!(count_level_nodes(&nodes, &first, &some), walked);
 
         changes.push(write(1234, 1));
         let later = View::new(Seq(2), Default::default(), base, changes.last());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use trunkline_admission::Permit;
-use trunkline_model::{MissingNodes, TreeFetcher, TreeId, TreeNode, TreeSource};
+use trunkline_model::{MissingNodes, TreeFetcher, TreeId, TreeLevel, TreeNode, TreeSource};
 use trunkline_protocol::{Error, Result};
 
 use crate::Repo;
@@ -20,6 +20,8 @@ const PAGE_NODES_MAX: usize = 400_000;
 const WIDE_ATTEMPTS_MAX: usize = 48;
 /// After those attempts, a page follows only this many paths further down.
 const NARROW_PAGE_PATHS: usize = 8;
+/// At most this many nodes are fetched ahead of a walk. A full page of ordinary folders has half as many.
+const AHEAD_NODES_MAX: usize = 1 << 16;
 
 /// The tree nodes that one request can read. The request holds the nodes that it has fetched, so they
 /// stay available even if the service's cache evicts them.
@@ -90,6 +92,29 @@ impl RequestTrees {
         Ok(())
     }
 
+    /// Fetches the missing nodes of this level and of those beneath it.
+    async fn fetch_levels(&mut self, mut level: TreeLevel<'_>) -> Result<()> {
+        let mut nodes_left = AHEAD_NODES_MAX;
+        for _ in 0..WIDE_ATTEMPTS_MAX {
+            let mut missing: Vec<_> =
+                level.ids().filter(|id| self.in_memory(*id).is_none()).collect();
+            if !missing.is_empty() {
+                missing.sort_unstable();
+                missing.dedup();
+                let nodes = self.fetch(missing).await?;
+                self.fetched.extend(nodes);
+                self.charge()?;
+            }
+            nodes_left -= level.ids().len();
+            level = level.next(self, nodes_left);
+        }
+        Ok(())
+    }
+
+    fn in_memory(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.fetched.node(id).or_else(|| self.repo.service().node(id))
+    }
+
     /// The request pays only for the nodes that the service's cache has dropped, because the others
     /// exist once, however many requests hold them. It does not wait, because it holds them already.
     fn charge(&mut self) -> Result<()> {
@@ -105,9 +130,8 @@ impl RequestTrees {
 
 impl TreeSource for RequestTrees {
     fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
-        let service = self.repo.service();
-        let in_memory = self.fetched.node(id).or_else(|| service.node(id));
-        let node = in_memory.or_else(|| self.may_block.then(|| service.read_tree_node(id))?);
+        let from_disk = || self.may_block.then(|| self.repo.service().read_tree_node(id))?;
+        let node = self.in_memory(id).or_else(from_disk);
         self.attempt.nodes_read.fetch_add(1, Relaxed);
         if node.is_none() {
             self.attempt.has_missed_a_node.store(true, Relaxed);
@@ -145,6 +169,16 @@ impl Repo {
         &self,
         walk: impl Fn(&RequestTrees) -> Result<T, MissingNodes> + Send + 'static,
     ) -> Result<T> {
+        self.resolve_with_levels(None, walk).await
+    }
+
+    /// Like [`Self::resolve_on_thread`]. If the first attempt misses a node, the levels from `top` down
+    /// are fetched before the second.
+    pub(crate) async fn resolve_with_levels<T: Send + 'static>(
+        &self,
+        mut top: Option<TreeLevel<'_>>,
+        walk: impl Fn(&RequestTrees) -> Result<T, MissingNodes> + Send + 'static,
+    ) -> Result<T> {
         let mut state = (walk, RequestTrees { may_block: true, ..RequestTrees::new(self) });
         loop {
             let outcome;
@@ -152,6 +186,10 @@ impl Repo {
             match outcome {
                 Ok(found) => return Ok(found),
                 Err(MissingNodes(ids)) => state.1.retry_with(ids).await?,
+            }
+            if let Some(top) = top.take() {
+                state.1.fetch_levels(top).await?;
+                state.1.attempt = Attempt::default();
             }
         }
     }

@@ -5,6 +5,7 @@
 
 mod derive;
 mod diff;
+mod levels;
 mod node;
 mod shard;
 mod visit;
@@ -12,6 +13,7 @@ mod walk;
 
 pub use derive::{DerivedTree, derive};
 pub(crate) use diff::{Difference, diff};
+pub use levels::TreeLevel;
 pub use node::{TreeEntry, TreeItem, TreeNode, TreeShard};
 pub use visit::FileVisitor;
 pub(crate) use visit::visit;
