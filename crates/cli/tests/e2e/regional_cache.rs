@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use trunkline_client::{Client, Config};
 use trunkline_model::{Mode, pack_content};
 use trunkline_store::{BlobStore, DiskCache};
 
@@ -385,6 +386,76 @@ fn a_warm_region_holds_the_whole_head_twice() {
     fs::remove_dir_all(cluster.path("cluster/blobs")).unwrap();
     cluster.stop("cache-3", Signal::KILL);
     cluster.expect_checkout("machine", 1, 0..FILES);
+}
+
+/// Imports 48 files of 1 MB, which `command` prints, and restarts the only cache empty with 16 MiB of disk.
+fn warming_a_small_cache(command: &str) -> Cluster {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --warm");
+    let script = format!(
+        "git init -q source && for n in $(seq 48); do {command} | head -c 1000000 > source/$n; done
+        mkdir source/z && (cd source/z && seq 4200 | split -l 1 -a 3)
+        git -C source -c core.compression=0 add .
+        git -C source -c user.name=A -c user.email=a@example.com commit -qm Large
+        trunkline import git source"
+    );
+    cluster.shell(&script).ok();
+    cluster.wipe("cache-1");
+    cluster.configure("cache-1", "memory_bytes", 16 << 20);
+    cluster.configure("cache-1", "disk_bytes", 16 << 20);
+    cluster.restart();
+    wait_until("it stops warming up", || warming_caches(&cluster, "cache-1").is_empty());
+    cluster
+}
+
+fn warming_caches(cluster: &Cluster, name: &str) -> Vec<String> {
+    let config = Config::new(&cluster.node(name).url, &cluster.manifest().token);
+    let status = async { Client::new(config).unwrap().status().await };
+    tokio::runtime::Runtime::new().unwrap().block_on(status).unwrap().warming.unwrap()
+}
+
+#[test]
+fn warming_up_counts_compressed_sizes() {
+    let cluster = warming_a_small_cache("(yes $n || true)");
+    let contents = format!("{FROM_ANYWHERE}{{kind=\"content\"}}");
+    assert_eq!(cluster.metric("cache-1", &contents), 4248);
+    assert_eq!(cluster.metric("cache-1", "trunkline_cache_warm"), 1);
+}
+
+#[test]
+fn a_cache_that_is_too_small_for_its_share_does_not_report_that_it_is_warm() {
+    let cluster = warming_a_small_cache("head -c 1000000 /dev/urandom");
+    assert_eq!(cluster.metric("cache-1", "trunkline_cache_warm"), 0);
+}
+
+#[test]
+fn jobs_ask_the_standby_of_a_cache_that_is_warming_up() {
+    let cluster = cold("--replicas 1 --caches 2");
+    cluster.expect_checkout("before", 1, 0..FILES);
+    let contents = format!("{FROM_ANYWHERE}{{kind=\"content\"}}");
+    wait_until("every file is on both caches", || cluster.total("cache", &contents) >= 2 * FILES);
+    // No cache has this file, and no cache can get it, so warming up never ends.
+    cluster.names("cache").iter().for_each(|cache| cluster.stop(cache, Signal::TERM));
+    let (leader, token) = (cluster.node("replica-1").url, cluster.manifest().token);
+    let script = format!(
+        "export TRUNKLINE_URL={leader} TRUNKLINE_TOKEN={token}
+        trunkline checkout writer lost && cd writer && echo lost > lost && trunkline land -m Lost"
+    );
+    cluster.shell(&script).ok();
+    cluster.wait_until_only_stored(2);
+    cluster.shell("mv cluster/blobs cluster/away").ok();
+    cluster.wipe("cache-1");
+    cluster.configure("cache-1", "warm", true);
+    cluster.restart();
+    let cold_cache = [cluster.node("cache-1").url];
+    wait_until("the other cache knows", || warming_caches(&cluster, "cache-2") == cold_cache);
+
+    let asked = |cache| {
+        let count = |name| cluster.metric(cache, &format!("trunkline_cache_{name}_total"));
+        count("hits") + count("misses")
+    };
+    let before = asked("cache-1");
+    cluster.expect_checkout("after", 1, 0..FILES);
+    assert!(asked("cache-1") - before < FILES / 10);
 }
 
 #[test]

@@ -134,7 +134,7 @@ impl Client {
     }
 
     async fn ask_for_region(&self) -> Result<Arc<[String]>> {
-        let urls: Arc<[String]> = self.status().await?.region.into();
+        let urls: Arc<[String]> = self.status().await?.serving_caches().into();
         *self.shared.owners.0.lock() = Some((Instant::now(), urls.clone()));
         Ok(urls)
     }

@@ -90,6 +90,19 @@ pub struct Status {
     /// Of a cache: the URLs of the Git gateways, those of its own region first.
     #[n(10)]
     pub git_gateways: Option<Vec<String>>,
+    /// Of a cache: those URLs in `region` whose caches are still fetching their share of the head.
+    #[n(11)]
+    pub warming: Option<Vec<String>>,
+}
+
+impl Status {
+    /// The caches that a client should ask for objects. A cache that is warming up is left out, so that
+    /// its standbys answer for it. That would overload them if most of the region were warming up.
+    pub fn serving_caches(&self) -> Vec<String> {
+        let warming = self.warming.as_deref().unwrap_or_default();
+        let is_minority = 2 * warming.len() <= self.region.len();
+        self.region.iter().filter(|url| !(is_minority && warming.contains(url))).cloned().collect()
+    }
 }
 
 /// How far an upgrade has come. The cluster's level rises once every replica supports a higher one.

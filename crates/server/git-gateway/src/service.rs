@@ -69,6 +69,7 @@ impl ReadService for GitGateway {
             version: env!("CARGO_PKG_VERSION").into(),
             feature_levels: None,
             git_gateways: None,
+            warming: None,
         }
     }
 

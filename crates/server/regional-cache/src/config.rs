@@ -32,7 +32,7 @@ pub struct Config {
     pub public_key_file: PathBuf,
     /// A token with the role `read`, which it shows to replicas and other caches.
     pub token_file: PathBuf,
-    /// Memory for objects, trees and recent lands together.
+    /// Memory for objects, trees, manifests and recent lands together.
     #[serde(default = "Config::default_memory_bytes")]
     pub memory_bytes: u64,
     /// Disk for objects.
@@ -51,14 +51,16 @@ pub struct Config {
 }
 
 impl Config {
-    /// The default for [`Self::memory_bytes`].
+    /// The default for [`Self::memory_bytes`]. It holds the trees of 3 million files, and in a region of
+    /// ten caches also the contents that a cache owns or stands by for.
     pub fn default_memory_bytes() -> u64 {
-        2 << 30
+        4 << 30
     }
 
-    /// The default for [`Self::disk_bytes`].
+    /// The default for [`Self::disk_bytes`]. It holds all contents of 3 million files, and a month of
+    /// lands.
     pub fn default_disk_bytes() -> u64 {
-        4 << 30
+        32 << 30
     }
 
     /// Checks what can be checked without I/O, and returns this cache's index in `region`.

@@ -43,6 +43,9 @@ pub use config::Config;
 /// A running regional cache. It implements [`trunkline_repo::Service`].
 pub struct RegionalCache {
     name: String,
+    url: String,
+    /// Whether it is still fetching its share of the head.
+    is_warming: std::sync::atomic::AtomicBool,
     trunk_id: TrunkId,
     region: Vec<String>,
     git_gateways: Vec<String>,

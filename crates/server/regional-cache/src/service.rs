@@ -1,6 +1,7 @@
 //! The cache's implementation of the service. It answers reads, and forwards writes to the replicas.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -35,7 +36,10 @@ impl TreeSource for RegionalCache {
 impl ReadService for RegionalCache {
     fn status(&self) -> Status {
         let ready = self.trunk.is_ready();
+        let mut warming = self.objects.peers.warming();
+        warming.extend(self.is_warming.load(Ordering::Relaxed).then(|| self.url.clone()));
         Status {
+            warming: Some(warming),
             version: env!("CARGO_PKG_VERSION").into(),
             feature_levels: None,
             git_gateways: Some(self.git_gateways.clone()),

@@ -46,8 +46,9 @@ impl RegionalCache {
             Arc::new(assemble(config, own_index, trunk_id, background, restart, &mut tasks).await?);
         tasks.spawn(cache.clone().follow());
         if config.warm {
-            // Plain sizes are counted, and objects are packed, so this leaves space for later lands.
-            tasks.spawn(cache.clone().warm(config.disk_bytes.max(config.memory_bytes)));
+            let [objects_bytes, ..] = memory_parts(config);
+            // The disk also holds trees, and evicts an eighth of the smallest capacity at once.
+            tasks.spawn(cache.clone().warm(objects_bytes.max(config.disk_bytes / 8 * 7)));
         }
         let ready = async {
             while !cache.trunk.is_ready() {
@@ -80,8 +81,7 @@ async fn assemble(
     let disk = open_disk(config, trunk_id).await.with_context(|| {
         format!("cannot keep objects in {}; check `data_dir`", config.data_dir.display())
     })?;
-    let [objects_bytes, trees_bytes, pieces_bytes, trunk_bytes] =
-        MEMORY_SIXTEENTHS.map(|parts| config.memory_bytes / 16 * parts);
+    let [objects_bytes, trees_bytes, pieces_bytes, trunk_bytes] = memory_parts(config);
     let prefetch_burst_bytes = (objects_bytes as f64 * NEW_ITEMS_SHARE) as u64;
     let replicas = Replicas::start(&client, &config.replicas, tasks)?;
     let trunk = Arc::new(TrunkState::new(replicas.clone(), trunk_bytes, run.clone()));
@@ -96,6 +96,8 @@ async fn assemble(
     ));
     let watched = objects.clone();
     tasks.spawn(async move { watched.peers.watch().await });
+    let watched = objects.clone();
+    tasks.spawn(async move { watched.peers.watch_warming().await });
     let send_queues = Arc::<SendQueues>::default();
     let probe = CongestionProbe::new(
         replicas.leader_first().into_iter().cloned().collect(),
@@ -104,6 +106,8 @@ async fn assemble(
     tasks.spawn(send_queues.clone().keep_adjusting_limits(probe));
     Ok(RegionalCache {
         name: config.name.clone(),
+        url: config.url.clone(),
+        is_warming: config.warm.into(),
         trunk_id,
         region: config.region.clone(),
         git_gateways: config.git_gateways.clone(),
@@ -120,6 +124,10 @@ async fn assemble(
         replicas,
         objects,
     })
+}
+
+fn memory_parts(config: &Config) -> [u64; 4] {
+    MEMORY_SIXTEENTHS.map(|parts| config.memory_bytes / 16 * parts)
 }
 
 fn connect(config: &Config, urls: &[String], trunk_id: TrunkId) -> anyhow::Result<Client> {

@@ -1,6 +1,10 @@
 //! Fetches this cache's share of the whole head when the cache starts.
+//!
+//! Until that has ended, the cache's status says so, and clients ask its standbys instead.
 
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::gauge;
@@ -16,9 +20,17 @@ use crate::RegionalCache;
 use crate::limits::{WARM_BATCH_CHUNKS, WARM_BATCH_OBJECTS, WARM_BATCHES_AT_ONCE, WARM_PAGE_FILES};
 use crate::objects::Purpose;
 
+/// The space that the head's objects take in this cache, each counted once.
+#[derive(Default)]
+struct HeadSize {
+    /// The start of each id. A collision only leaves one object uncounted.
+    counted: HashSet<[u8; 8]>,
+    bytes: u64,
+}
+
 impl RegionalCache {
-    /// Stops early once the plain sizes of what it has fetched add up to `free_bytes`.
-    pub(crate) async fn warm(self: Arc<Self>, mut free_bytes: u64) {
+    /// Stops, and does not report the cache as warm, if its share takes more than `capacity_bytes`.
+    pub(crate) async fn warm(self: Arc<Self>, capacity_bytes: u64) {
         gauge!("trunkline_cache_warm").set(0);
         let head = || async {
             self.trunk
@@ -31,16 +43,36 @@ impl RegionalCache {
         };
         let view = retry_for_ever("find the head to warm up with", head).await;
         self.wait_for_peers().await;
-        let mut after = Some(RepoPath::root());
-        while let Some(cursor) = after.filter(|_| free_bytes > 0) {
-            let (bytes, next) = retry_for_ever("warm up", || self.warm_page(&view, &cursor)).await;
-            (free_bytes, after) = (free_bytes.saturating_sub(bytes), next);
+        let (mut after, mut size) = (Some(RepoPath::root()), HeadSize::default());
+        while size.bytes <= capacity_bytes
+            && let Some(cursor) = after
+        {
+            let loaded;
+            (loaded, after) = retry_for_ever("warm up", || self.warm_page(&view, &cursor)).await;
+            for id in loaded {
+                if size.counted.insert(*id.0.first_chunk().expect("an id has 32 bytes")) {
+                    size.bytes += self.objects.local.held_bytes(id);
+                }
+            }
         }
-        gauge!("trunkline_cache_warm").set(1);
-        tracing::info!(head = %view.seq(), "warmed up");
+        gauge!("trunkline_cache_warm").set(u8::from(size.bytes <= capacity_bytes));
+        self.is_warming.store(false, Ordering::Relaxed);
+        if size.bytes > capacity_bytes {
+            tracing::warn!(
+                capacity_bytes,
+                "this cache's share of the head does not fit; raise `disk_bytes`, or add a cache"
+            );
+            return;
+        }
+        tracing::info!(head = %view.seq(), bytes = size.bytes, "warmed up");
     }
 
-    async fn warm_page(&self, view: &View, after: &RepoPath) -> Result<(u64, Option<RepoPath>)> {
+    /// Returns the objects of this cache's share, and the cursor for the next page.
+    async fn warm_page(
+        &self,
+        view: &View,
+        after: &RepoPath,
+    ) -> Result<(Vec<ObjectId>, Option<RepoPath>)> {
         let (empty, everything) = (View::default(), Selection::everything());
         let list = |trees: &dyn TreeSource| {
             view.changes_since(trees, &empty, &everything, after, WARM_PAGE_FILES)
@@ -48,23 +80,22 @@ impl RegionalCache {
         let page = resolve(self, list).await?;
         let files = page.items.iter().filter_map(|change: &FileChange| change.file);
         let (large, small): (Vec<_>, Vec<_>) = files.partition(FileEntry::is_chunked);
-        let blobs = small.iter().map(|file| (file.content.into(), file.size)).collect();
-        let mut bytes = self.load_share(blobs, WARM_BATCH_OBJECTS, WARM_BATCHES_AT_ONCE).await?;
+        let blobs = small.iter().map(|file| file.content.into()).collect();
+        let mut loaded = self.load_share(blobs, WARM_BATCH_OBJECTS, WARM_BATCHES_AT_ONCE).await?;
         for file in large {
-            bytes += self.load_share(self.chunks(file).await?, WARM_BATCH_CHUNKS, 1).await?;
+            loaded.extend(self.load_share(self.chunks(file).await?, WARM_BATCH_CHUNKS, 1).await?);
         }
-        Ok((bytes, page.next))
+        Ok((loaded, page.next))
     }
 
-    /// Fetches those of the blobs that are this cache's share, and adds up their sizes.
+    /// Fetches those of the blobs that are this cache's share, and returns them.
     async fn load_share(
         &self,
-        mut blobs: Vec<(ObjectId, u64)>,
+        mut ids: Vec<ObjectId>,
         batch_ids: usize,
         at_once: usize,
-    ) -> Result<u64> {
-        blobs.retain(|(id, _)| self.objects.peers.role(*id).is_some());
-        let (ids, sizes): (Vec<_>, Vec<_>) = blobs.into_iter().unzip();
+    ) -> Result<Vec<ObjectId>> {
+        ids.retain(|id| self.objects.peers.role(*id).is_some());
         let batches: Vec<_> = ids.chunks(batch_ids).map(<[_]>::to_vec).collect();
         let load = |ids| async move {
             self.objects.load(ids, Purpose::Background).await?;
@@ -72,17 +103,15 @@ impl RegionalCache {
             Ok::<_, Error>(())
         };
         stream::iter(batches).map(Ok).try_for_each_concurrent(at_once, load).await?;
-        Ok(sizes.into_iter().sum())
+        Ok(ids)
     }
 
-    async fn chunks(&self, file: FileEntry) -> Result<Vec<(ObjectId, u64)>> {
+    async fn chunks(&self, file: FileEntry) -> Result<Vec<ObjectId>> {
         let lists =
             self.objects.get(vec![file.content.into()], Purpose::Background, Budget::unlimited());
         let lists: Vec<_> = lists.try_concat().await?;
         Ok(match lists.first().map(|list| file.open(list.unpack())).transpose()? {
-            Some(Content::Chunked(list)) => {
-                list.0.iter().map(|it| (it.blob, it.size.into())).collect()
-            }
+            Some(Content::Chunked(list)) => list.0.iter().map(|chunk| chunk.blob).collect(),
             _ => Vec::new(),
         })
     }

@@ -53,6 +53,7 @@ pub fn samples() -> Vec<Sample> {
         waiting_for: Some("peers".into()),
         version: "1.0".into(),
         git_gateways: None,
+        warming: None,
         feature_levels: Some(FeatureLevels { cluster: 1, supported: 2 }),
     };
     let grant = Grant { name: "ada".into(), role: Role::Land, paths: vec![path()], acts_for: None };

@@ -246,6 +246,7 @@ impl ReadService for Node {
             version: String::new(),
             feature_levels: None,
             git_gateways: None,
+            warming: None,
         }
     }
 

@@ -7,6 +7,8 @@ use trunkline_model::{Object, ObjectId};
 use trunkline_store::{DiskBatch, DiskCache, StoredObject};
 
 const USUAL_OBJECT_BYTES: u64 = 3 << 10;
+/// An object's entry in memory, its place in the table, and its buffer's reference count.
+const OVERHEAD_BYTES: usize = 192;
 
 pub(crate) struct LocalObjects {
     memory: Cache<ObjectId, Object, ObjectWeight>,
@@ -18,8 +20,6 @@ struct ObjectWeight;
 
 impl Weighter<ObjectId, Object> for ObjectWeight {
     fn weight(&self, _: &ObjectId, object: &Object) -> u64 {
-        // The entry, its place in the table, and the buffer's reference count.
-        const OVERHEAD_BYTES: usize = 192;
         (OVERHEAD_BYTES + object.packed().len()) as u64
     }
 }
@@ -46,6 +46,13 @@ impl LocalObjects {
 
     pub(crate) fn holds(&self, id: ObjectId) -> bool {
         self.is_in_memory(id) || self.disk.find(id).is_some()
+    }
+
+    /// The space that the object takes in memory or on the disk, whichever is more.
+    pub(crate) fn held_bytes(&self, id: ObjectId) -> u64 {
+        let in_memory = self.memory.peek(&id).map(|object| object.packed().len());
+        let bytes = in_memory.or_else(|| Some(self.disk.find(id)?.bytes()));
+        (OVERHEAD_BYTES + bytes.unwrap_or(0)) as u64
     }
 
     /// Reads objects from the disk, and keeps the intact ones in memory.

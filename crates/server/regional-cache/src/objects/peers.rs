@@ -16,6 +16,8 @@ use trunkline_protocol::{Region, Result};
 use crate::limits::{PEER_RETURN_WAIT, PEER_RETURNS_MAX};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Clients ask for the result only every 10 s.
+const WARMING_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Peers {
     region: Region,
@@ -24,6 +26,8 @@ pub(crate) struct Peers {
     clients: Vec<Client>,
     /// The peers that have failed a fetch twice, and have not answered since.
     is_down: RwLock<Vec<bool>>,
+    /// The URLs of the peers that are still fetching their share of the head.
+    warming: RwLock<Vec<String>>,
     me: usize,
 }
 
@@ -62,7 +66,14 @@ impl Peers {
     pub(crate) fn new(client: &Client, urls: &[String], me: usize) -> Result<Self> {
         let clients = urls.iter().map(|url| client.only(url)).collect::<Result<_>>()?;
         let is_down = RwLock::new(vec![false; urls.len()]);
-        Ok(Peers { region: Region::new(urls), urls: urls.to_vec(), clients, is_down, me })
+        Ok(Peers {
+            region: Region::new(urls),
+            urls: urls.to_vec(),
+            clients,
+            is_down,
+            warming: RwLock::default(),
+            me,
+        })
     }
 
     pub(super) fn client(&self, peer: usize) -> &Client {
@@ -154,6 +165,24 @@ impl Peers {
     pub(crate) async fn are_ready(&self) -> bool {
         let statuses = join_all(self.others().map(Client::status)).await;
         statuses.into_iter().all(|status| status.is_ok_and(|status| status.ready))
+    }
+
+    pub(crate) fn warming(&self) -> Vec<String> {
+        self.warming.read().clone()
+    }
+
+    /// Keeps asking the peers whether they are warming up.
+    pub(crate) async fn watch_warming(&self) {
+        let ask = async |peer: usize| {
+            let status = timeout(WARMING_POLL_INTERVAL, self.clients[peer].status()).await.ok()?;
+            status.ok()?.warming?.into_iter().find(|url| *url == self.urls[peer])
+        };
+        loop {
+            let answers =
+                join_all((0..self.urls.len()).filter(|peer| *peer != self.me).map(ask)).await;
+            *self.warming.write() = answers.into_iter().flatten().collect();
+            sleep(WARMING_POLL_INTERVAL).await;
+        }
     }
 
     /// Resumes routing to peers once they answer.

@@ -358,6 +358,7 @@ impl ReadService for Replica {
             waiting_for,
             version: self.log.software().version.clone(),
             git_gateways: Some(self.git_gateways.clone()),
+            warming: None,
             feature_levels: Some(FeatureLevels {
                 cluster: self.state.info().feature_level,
                 supported: self.log.software().feature_level,
