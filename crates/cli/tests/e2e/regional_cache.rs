@@ -193,7 +193,7 @@ fn the_disk_outlasts_a_restart_and_its_damage_is_never_served() {
     cluster.restart();
     for file in cluster.shell("find cluster/cache-1/data -type f").ok().lines() {
         let mut bytes = fs::read(cluster.path(file)).unwrap();
-        bytes.iter_mut().skip(300).step_by(4096).for_each(|byte| *byte ^= 1);
+        bytes.iter_mut().step_by(41).for_each(|byte| *byte ^= 1);
         fs::write(cluster.path(file), bytes).unwrap();
     }
     cluster.expect_files("cache-1", 1, 0..20);
