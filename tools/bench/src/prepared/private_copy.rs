@@ -17,8 +17,8 @@ use crate::replay::{JOB_CORES_VARIABLE, Limits};
 
 /// Names the scratch folder, and tells the program that it is inside the namespaces.
 const SCRATCH_VARIABLE: &str = "TRUNKLINE_BENCH_SCRATCH";
-/// A regional cache stops warming once the files' uncompressed sizes reach its limit. So the limit must
-/// exceed those sizes, although the compressed head takes only a third of that memory.
+/// A regional cache of 0.1.0 stops warming once the files' uncompressed sizes reach its limit. So the limit
+/// must exceed those sizes, although the compressed head takes only a third of that memory.
 const CACHE_BYTES_FOR_EACH_FILE: u64 = 12_000;
 
 /// The resources of a private copy.

@@ -7,8 +7,8 @@ use trunkline_model::ObjectId;
 /// Growing a shard or evicting from it holds up its readers, so a shard must be small.
 const SHARDS: usize = 256;
 
-/// The start of an object's id. Of two objects with one key, the disk holds only the first. A read of
-/// the second is a miss, because a record holds the whole id.
+/// The start of an object's id. Of two objects with one key, the disk holds only the later. A read of
+/// the earlier is a miss, because a record holds the whole id.
 pub(super) type Key = [u8; 8];
 
 pub(super) fn key_of(id: ObjectId) -> Key {

@@ -1,8 +1,8 @@
 //! A bounded cache of objects on a local disk. The oldest objects are evicted first.
 //!
 //! Objects are appended to `segment` files by one `writer` thread, and found through an `index` in
-//! memory. A reader gets a whole batch with one change of threads, and one read for each run of
-//! neighbours. See journal/150-a-regional-caches-disk.md.
+//! memory. A reader makes one system call for each run of neighbours, and changes threads only for
+//! what the page cache lacks. See journal/150-a-regional-caches-disk.md.
 
 mod index;
 mod segment;
@@ -99,10 +99,20 @@ impl DiskCache {
     }
 
     /// Reads a batch of objects, in any order.
-    pub async fn read(&self, wanted: Vec<StoredObject>) -> DiskBatch {
+    pub async fn read(&self, mut wanted: Vec<StoredObject>) -> DiskBatch {
+        wanted.sort_unstable_by_key(|stored| stored.location);
+        let mut batch = DiskBatch::default();
+        let uncached = self.state.read_from_page_cache(&wanted, &mut batch);
+        if uncached.is_empty() {
+            return batch;
+        }
         let permit = self.read_permits.clone().acquire_owned().await.expect("it is never closed");
         let state = self.state.clone();
-        let read = spawn_blocking(move || (state.read(wanted), drop(permit)).0);
+        let read = spawn_blocking(move || {
+            let _permit = permit;
+            state.read_from_device(&uncached, &mut batch);
+            batch
+        });
         match read.await {
             Ok(batch) => batch,
             // Only the end of the runtime cancels the read, and that ends this task too.
@@ -128,30 +138,45 @@ impl DiskCache {
 }
 
 impl CacheState {
-    fn read(&self, mut wanted: Vec<StoredObject>) -> DiskBatch {
-        wanted.sort_unstable_by_key(|stored| stored.location);
-        let are_neighbours = |first: &StoredObject, second: &StoredObject| {
+    /// Never waits for the device. Returns the objects that it could not read.
+    fn read_from_page_cache(
+        &self,
+        wanted: &[StoredObject],
+        batch: &mut DiskBatch,
+    ) -> Vec<StoredObject> {
+        let (mut buffer, mut uncached) = (Vec::new(), Vec::new());
+        for (segment, run) in self.runs(wanted) {
+            match segment.and_then(|segment| segment.read_cached(span(run), &mut buffer)) {
+                Some(bytes) => self.unpack(run, bytes, batch),
+                None => uncached.extend_from_slice(run),
+            }
+        }
+        uncached
+    }
+
+    fn read_from_device(&self, wanted: &[StoredObject], batch: &mut DiskBatch) {
+        // Starting all reads first lets the device work on them together.
+        for (segment, run) in self.runs(wanted) {
+            segment.inspect(|segment| segment.start_read(span(run)));
+        }
+        let mut buffer = Vec::new();
+        for (segment, run) in self.runs(wanted) {
+            let bytes = segment.and_then(|segment| segment.read(span(run), &mut buffer).ok());
+            self.unpack(run, bytes.unwrap_or_default(), batch);
+        }
+    }
+
+    /// Groups sorted objects into runs of neighbours, each with its segment unless that was evicted.
+    fn runs<'w>(
+        &self,
+        wanted: &'w [StoredObject],
+    ) -> impl Iterator<Item = (Option<Arc<Segment>>, &'w [StoredObject])> {
+        let runs = wanted.chunk_by(|first, second| {
             let (first, second) = (first.location, second.location);
             first.segment == second.segment
                 && u64::from(second.offset) <= first.end() + GAP_BYTES_MAX
-        };
-        let (mut batch, mut buffer, mut uncached) = (DiskBatch::default(), Vec::new(), Vec::new());
-        // The first pass takes what the page cache has, and starts the other reads all at once.
-        for run in wanted.chunk_by(are_neighbours) {
-            let segment = self.segments.read().get(&run[0].location.segment).cloned();
-            match segment {
-                None => self.unpack(run, &[], &mut batch),
-                Some(segment) => match segment.read_cached(span(run), &mut buffer) {
-                    Some(bytes) => self.unpack(run, bytes, &mut batch),
-                    None => uncached.push((segment, run)),
-                },
-            }
-        }
-        for (segment, run) in uncached {
-            let bytes = segment.read(span(run), &mut buffer).unwrap_or_default();
-            self.unpack(run, bytes, &mut batch);
-        }
-        batch
+        });
+        runs.map(|run| (self.segments.read().get(&run[0].location.segment).cloned(), run))
     }
 
     /// Takes the objects of a run out of the bytes that were read for it, and forgets the others.

@@ -121,7 +121,7 @@ impl Segment {
         Ok(())
     }
 
-    /// Reads bytes that are in the page cache. Otherwise it asks the kernel to bring them there.
+    /// Reads bytes only if all of them are in the page cache.
     pub(super) fn read_cached<'b>(
         &self,
         span: Range<u64>,
@@ -129,12 +129,14 @@ impl Segment {
     ) -> Option<&'b [u8]> {
         let bytes = space_for(&span, buffer);
         let slices = &mut [IoSliceMut::new(bytes)];
-        if preadv2(&self.objects, slices, span.start, ReadWriteFlags::NOWAIT) == Ok(bytes.len()) {
-            return Some(bytes);
-        }
+        let read = preadv2(&self.objects, slices, span.start, ReadWriteFlags::NOWAIT);
+        (read == Ok(bytes.len())).then_some(bytes)
+    }
+
+    /// Asks the kernel to bring bytes into the page cache.
+    pub(super) fn start_read(&self, span: Range<u64>) {
         let len = std::num::NonZero::new(span.end - span.start);
         fadvise(&self.objects, span.start, len, Advice::WillNeed).ok();
-        None
     }
 
     pub(super) fn read<'b>(

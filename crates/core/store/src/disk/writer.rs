@@ -1,6 +1,5 @@
 //! The thread that appends objects to a disk cache's newest segment, and evicts the oldest segment.
 
-use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
@@ -84,19 +83,14 @@ impl Writer {
                     break;
                 }
             }
-            self.write_new(objects);
+            self.write_or_drop(objects);
             self.state.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
             flushes.into_iter().for_each(|done| done.send(()).unwrap_or_default());
         }
     }
 
-    fn write_new(&mut self, mut objects: Vec<Object>) {
-        let mut seen = HashSet::new();
-        objects.retain(|object| {
-            stored_bytes(object) <= self.capacity_bytes / 4
-                && self.state.index.get(object.id()).is_none()
-                && seen.insert(object.id())
-        });
+    fn write_or_drop(&mut self, mut objects: Vec<Object>) {
+        objects.retain(|object| stored_bytes(object) <= self.capacity_bytes / 4);
         if objects.is_empty() {
             return;
         }
