@@ -4,7 +4,7 @@
 
 The blob store is a folder or an S3 bucket, and is used with many requests at once. A request that is
 unusually slow is also sent to a second endpoint. After 3 s without any answer, reads fail at once until a
-probe succeeds. A regional cache keeps objects on its disk with `foyer`.
+probe succeeds. A regional cache's disk no longer uses `foyer`; see [entry 150](150-a-regional-caches-disk.md).
 
 ## Background
 

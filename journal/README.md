@@ -22,6 +22,9 @@ section "What holds today", and leave the rest.
 | 115 | [An approval binds exact contents](115-approvals-bind-exact-contents.md) |
 | 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
 | 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |
+| 149 | [Manifests are encoded from the trees, and share their pieces](149-manifests-from-cached-pieces.md) |
+| 150 | [A regional cache's disk is a series of append-only segments](150-a-regional-caches-disk.md) |
+| 151 | [A regional cache's default sizes, and sparing a cold cache](151-sizes-and-cold-caches.md) |
 | 125 | [One follower of the feed](125-one-follower-of-the-feed.md) |
 | [127](127-retain-and-read-back.md) | Retain stored contents, and seal the store's folder |
 | 116 | [What an omitted field of a JSON request means](116-omitted-fields.md) |

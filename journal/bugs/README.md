@@ -8,6 +8,7 @@ story is in that decision.
 
 Bugs with one cause share a file.
 
+- [A cache stopped warming up early, and reported that it was warm](read-warming-stopped-early.md)
 - [A random test took nested conflict markers for a lost file](test-took-nested-markers-for-a-loss.md)
 - [An accepted loss of data reused numbers under one trunk id](a-loss-reused-numbers-under-one-trunk-id.md)
 - [A cluster of one replica restarted on an older disk, and forgot the lands from an outage of the blob store](log-single-replica-on-an-older-disk-forgets-lands.md)
