@@ -47,7 +47,9 @@ pub(super) fn decode_record(id: ObjectId, record: &[u8]) -> Option<Object> {
 pub(super) fn numbers_in(folder: &Path) -> io::Result<Vec<u32>> {
     let names = fs::read_dir(folder)?.flatten().map(|entry| entry.file_name());
     let number = |name: std::ffi::OsString| name.to_str()?.strip_suffix(".objects")?.parse().ok();
-    let mut numbers: Vec<_> = names.filter_map(number).collect();
+    let mut numbers: Vec<u32> = names.filter_map(number).collect();
+    // No cache gets this far, and new segments need higher numbers.
+    numbers.retain(|number| *number < u32::MAX / 2);
     numbers.sort_unstable();
     numbers.dedup();
     Ok(numbers)

@@ -53,7 +53,7 @@ impl Writer {
     ) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         let numbers = segment::numbers_in(&folder)?;
-        let next_number = numbers.last().map_or(0, |last| last.wrapping_add(1));
+        let next_number = numbers.last().map_or(0, |last| last + 1);
         for number in numbers {
             match Segment::open(&folder, number, &state.index) {
                 Ok(segment) => drop(state.segments.write().insert(number, Arc::new(segment))),
@@ -129,7 +129,7 @@ impl Writer {
         }
         // A number is never used twice in a run, so a reader cannot take a new segment for an evicted one.
         let number = self.next_number;
-        self.next_number = number.wrapping_add(1);
+        self.next_number = number + 1;
         let segment = Arc::new(Segment::open(&self.folder, number, &self.state.index)?);
         self.state.segments.write().insert(number, segment.clone());
         Ok(segment)
