@@ -5,6 +5,7 @@
 //! - a land changes no working file that it lands, so what was undone since a commit stays undone;
 //! - a pull keeps the commits in order, and each new word in the commit that first added it;
 //! - an aborted pull leaves the base, the commits and the files as they were before it;
+//! - a commit is refused for a move only if the files show one into or out of an ignored name;
 //! - no commit holds markers, no land is empty, and what lands is what `show` and `diff` showed.
 //!
 //! `TRUNKLINE_STEPS` makes the day longer.
@@ -144,6 +145,12 @@ impl Day {
             log(format!("    they {}", self.hands.change(&self.cluster.path("theirs"))));
         }
         let land = self.cluster.run_in("theirs", "land -m Theirs");
+        if land.to_string().contains(DOUBTFUL_MOVES) {
+            log(format!("    they are refused: {land}"));
+            self.check_doubtful_moves("theirs", &land);
+            // The colleague gives up, so nothing has landed.
+            return drop(self.cluster.run("release --force theirs").ok());
+        }
         assert!(land.code() == 0 || land.to_string().contains(REFUSALS[0]), "{land}");
         let after = snapshot(&self.cluster.path("theirs"));
         self.landed.extend(words_of(&after));
@@ -276,6 +283,32 @@ impl Day {
         self.late_word.clear();
     }
 
+    /// Each move that a refusal names must fit the files and the changes in `folder`.
+    fn check_doubtful_moves(&self, folder: &str, run: &Run) {
+        let (said, files) = (run.to_string(), snapshot(&self.cluster.path(folder)));
+        let changes = patches(&self.cluster.run_in(folder, "diff --json").json()["changes"]);
+        let is_file = |path| files.get(Path::new(path)).is_some_and(|held| held.0 != "folder");
+        let fits_rule = |path: &str| path.split(['/', '~']).any(|name| name == NAMES[3]);
+        let moves = said.lines().filter_map(|line| line.strip_prefix("- "));
+        let moves = Vec::from_iter(moves.filter(|line| !line.starts_with("and ")));
+        assert!(!moves.is_empty(), "{run}");
+        for line in moves {
+            let (changed, ignored, has_left_rule) = match Vec::from_iter(line.split(' '))[..] {
+                [from, "is", "gone,", "and", to, "is", "ignored"] => (from, to, false),
+                [to, "counts", "as", "new,", "but", "was", "ignored", "as", from] => {
+                    (to, from, true)
+                }
+                _ => panic!("{run}"),
+            };
+            assert!(changes.contains_key(changed) && !changes.contains_key(ignored), "{run}");
+            assert!(
+                is_file(changed) == has_left_rule && is_file(ignored) != has_left_rule,
+                "{run}"
+            );
+            assert!(fits_rule(ignored), "{run}");
+        }
+    }
+
     fn check(&mut self, command: &str, run: &Run, before: &Seen) {
         log(format!("$ {command}\n{}", run.to_string().split("Hint").next().unwrap().trim_end()));
         let is_refusal = REFUSALS.iter().any(|refusal| run.to_string().contains(refusal));
@@ -284,6 +317,9 @@ impl Day {
             let path = command.rsplit(' ').next().unwrap();
             let is_deleted = before.uncommitted.keys().any(|it| Path::new(it).starts_with(path));
             assert!(!before.files.contains_key(Path::new(path)) && !is_deleted, "{run}");
+        }
+        if run.to_string().contains(DOUBTFUL_MOVES) {
+            self.check_doubtful_moves("work", run);
         }
         let after = self.replay_all_commits();
         self.committed_binary_files.extend(after.committed_binary_files());
