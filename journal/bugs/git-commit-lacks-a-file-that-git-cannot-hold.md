@@ -20,3 +20,4 @@ and deleting the file from the trunk ends the outage. The older commits keep the
 **What stays.** A file whose name Git refuses is still left out, with a warning. No supported version lands one, and failing would end the clones of such a history.
 
 **Test.** `a_file_that_was_crafted_for_a_collision_stops_fetches_only_until_it_is_replaced` in `crates/server/git-gateway/src/fetch/objects.rs`. It records the hasher's verdict itself, so no real collision has been tried.
+A build that was patched to report one content as crafted was also run with Git. A clone and a pull failed while the file was at the head. After its deletion both worked, and `git fsck --strict` passed.

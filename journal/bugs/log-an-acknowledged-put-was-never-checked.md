@@ -24,6 +24,7 @@ It cannot know the seal, so it still takes an older copy for the store. `verify`
 One commit of 3 GiB was imported into a folder store. Right after the acknowledgement the replica was killed, and the store's newest 1,900 MiB were deleted. Before the fix, `verify` found landed files missing.
 After it, the replica put 2,025 objects again, and nothing was missing. The import took 48 and 78 s before, and 59 and 71 s after, in a debug build on an overloaded machine, so the cost is not known.
 
+The floor first shared the backlog's bound. The simulation, whose backlog can be 4,000 bytes, then stalled on 6 of 40 seeds, because the bound had become a rate. The floor now has 4 GiB in any case.
 An ordinary upload and a separate mark lost on paper: the upload crowds the room, and can be moved to staging again before the mark arrives.
 
 Two gaps stay, and neither loses a land. A repair into an older copy of the store leaves the backup intact, and the replicas refuse that copy.

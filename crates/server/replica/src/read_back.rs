@@ -34,6 +34,16 @@ const WAITING_ROUNDS_MAX: usize = 1024;
 /// Contents in a bucket are kept for this long even if lands must wait for the room. Linux writes a
 /// file back within 35 s by default. A folder needs no such time, because each put syncs it.
 const BUCKET_KEEP_MIN: Duration = Duration::from_secs(45);
+/// The room for those contents. It bounds the rate of puts, so a small backlog must not shrink it.
+const BUCKET_RETAINED_BYTES_MIN: u64 = 4 << 30;
+
+/// Puts wait while the replicas retain more than this.
+pub(crate) fn retained_bytes_max(replica: &Replica) -> u64 {
+    match replica.store.is_folder() {
+        true => replica.limits.backlog_bytes_max,
+        false => replica.limits.backlog_bytes_max.max(BUCKET_RETAINED_BYTES_MIN),
+    }
+}
 
 /// The batches that had been stored by a certain time.
 struct Round {

@@ -312,7 +312,7 @@ pub(crate) async fn propose(replica: &Replica, mark: Command) {
 /// Returns once the store holds all of the group, however long that takes.
 async fn put(replica: Replica, group: Group) -> Vec<u64> {
     // If reading back falls behind, the backlog grows instead, and that has a bound.
-    let bytes_max = replica.limits.backlog_bytes_max;
+    let bytes_max = read_back::retained_bytes_max(&replica);
     replica.state.reach(move |info| info.retained().bytes <= bytes_max).await;
     until_done("put contents", || replica.store.put_all(group.objects.clone())).await;
     group.completes
