@@ -20,6 +20,7 @@ mod bundles;
 mod cache;
 mod contents;
 mod fetch;
+mod file_stamp;
 mod in_flight;
 mod janitor;
 mod large;

@@ -4,9 +4,9 @@
 //! their own. No path leads to any of these files. Only open descriptors reach them: this process's,
 //! and the kernel's own in a mounted checkout.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use tokio::sync::SetOnce;
@@ -14,6 +14,7 @@ use trunkline_model::{ObjectId, ObjectKind};
 
 use crate::MemoryFile;
 use crate::bundles::Bundle;
+use crate::file_stamp::FileStamp;
 use crate::in_flight::Caller;
 use crate::limits::{BLOCK_BYTES, PAGE_BYTES, SMALL_OBJECT_BYTES_MAX};
 
@@ -103,24 +104,6 @@ pub(crate) fn stored_bytes(size: u64) -> u64 {
     let unit = if size > SMALL_OBJECT_BYTES_MAX { PAGE_BYTES } else { BLOCK_BYTES };
     // The size may be a job's claim. No file is this large, and sums of such sizes cannot overflow.
     size.min(1 << 38).next_multiple_of(unit)
-}
-
-/// Changes whenever anyone writes to a file or replaces it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct FileStamp {
-    inode: u64,
-    pub size: u64,
-    changed: (i64, i64),
-}
-
-impl From<Metadata> for FileStamp {
-    fn from(file: Metadata) -> Self {
-        FileStamp {
-            inode: file.ino(),
-            size: file.size(),
-            changed: (file.ctime(), file.ctime_nsec()),
-        }
-    }
 }
 
 pub(crate) fn damaged() -> io::Error {

@@ -57,7 +57,7 @@ impl Request<'_> {
         let (manifest, items) = self.list(&remote, everything).await?;
         let present = |change: FileChange| Some((change.path, change.file?));
         let files: Listing = items.into_iter().filter_map(present).collect();
-        super::prewarm::report_reads(&remote, &files);
+        super::read_report::report_reads(&remote, &files);
 
         let quotas = &self.daemon.quotas;
         let take_permits = async || {

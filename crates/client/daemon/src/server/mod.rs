@@ -8,6 +8,7 @@ mod orphans;
 mod peer;
 mod prewarm;
 mod quota;
+mod read_report;
 mod reads;
 mod session;
 mod subordinate;

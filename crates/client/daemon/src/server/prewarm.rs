@@ -1,38 +1,17 @@
-//! Tells the region what this machine's checkouts read, and prewarms the cache with what all read.
+//! Prewarms the cache with the files that the region reads most.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
-use trunkline_checkout::Listing;
 use trunkline_client::Client;
-use trunkline_model::{ObjectId, codec};
+use trunkline_model::ObjectId;
 use trunkline_node_cache::{PrewarmEnd, PrewarmLimits, Prewarmed, Upstream};
-use trunkline_protocol::{Error, ErrorCode, ObjectRequester, PackedObject, ReadReport, Stream};
+use trunkline_protocol::{Error, ErrorCode, ObjectRequester, PackedObject, Stream};
 
 use super::cluster::Remote;
 use super::session::Request;
 use crate::Result;
 use crate::calls::{Prewarm, PrewarmOutcome};
-use crate::limits::{REPORT_TIMEOUT, REPORTS_AT_ONCE};
-
-/// Reports a checkout's folders in the background. A report is only a hint, so it may be lost.
-pub(super) fn report_reads(remote: &Remote, files: &Listing) {
-    static UNDER_WAY: Semaphore = Semaphore::const_new(REPORTS_AT_ONCE);
-    let Ok(permit) = UNDER_WAY.try_acquire() else { return };
-    // The report's few bytes are not the checkout's.
-    let (client, files) = (remote.client.metered(Arc::default()), files.clone());
-    tokio::spawn(async move {
-        let report = ReadReport::of(files.iter().map(|(path, _)| path));
-        drop(files);
-        if !report.folders.is_empty() && codec::encoded_len(&report) <= ReadReport::BYTES_MAX {
-            let _ = timeout(REPORT_TIMEOUT, client.report_reads(report)).await;
-        }
-        drop(permit);
-    });
-}
 
 impl Request<'_> {
     pub async fn prewarm(

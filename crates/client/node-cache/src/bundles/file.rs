@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use trunkline_model::{OBJECT_BYTES_MAX, ObjectId, TrunkId};
 use trunkline_protocol::PackedObject;
 
+use crate::file_stamp::FileStamp;
 use crate::limits::{BUNDLE_OBJECTS_MAX, PAGE_BYTES};
-use crate::segment::{FileStamp, damaged};
 
 /// A table starts with this and the trunk id. A bundle of another version is dropped.
 const MAGIC: &[u8; 16] = b"trunkline v4 tab";
@@ -63,7 +63,9 @@ impl Bundle {
             let (file, mut table) = (File::open(table_path(&path))?, Vec::new());
             table.reserve(file.metadata()?.len().min(table_bytes_max as u64) as usize + 1);
             file.take(table_bytes_max as u64).read_to_end(&mut table)?;
-            decode_table(&table, stamp.size).map(|table| (table, stamp)).ok_or_else(damaged)
+            decode_table(&table, stamp.size)
+                .map(|table| (table, stamp))
+                .ok_or(io::Error::from(io::ErrorKind::InvalidData))
         };
         let ((trunk, rows), stamp) = read().inspect_err(|_| remove_files(&path)).ok()?;
         Some((Bundle { number, trunk, path, stamp: Mutex::new(Some(stamp)) }, rows))
@@ -75,7 +77,7 @@ impl Bundle {
         let open = |path: &Path| File::options().append(true).open(path);
         let mut file = open(&self.path)?;
         if *stamp != Some(file.metadata()?.into()) {
-            return Err(damaged());
+            return Err(io::Error::other("another program has changed the file"));
         }
         buffer.clear();
         objects.iter().for_each(|object| buffer.extend_from_slice(&object.packed));
