@@ -45,7 +45,10 @@ impl Client {
     /// A cache that has just restarted has counted few jobs. Those that have counted at least half as
     /// many as any other share the load.
     async fn asking_informed_caches_first(&self) -> Result<Self> {
-        let mut urls = [&self.region_urls().await?[..], &self.urls()].concat();
+        let mut urls = self.region_urls().await?.to_vec();
+        // A fallback's counts are those of another region.
+        let configured = self.nodes.iter().filter(|node| !node.is_fallback);
+        urls.extend(configured.map(|node| node.url().to_owned()));
         urls.sort_unstable();
         urls.dedup();
         urls.shuffle(&mut rand::rng());
@@ -57,8 +60,9 @@ impl Client {
         let mut ranked = Vec::from_iter(counts.into_iter().zip(urls));
         ranked.sort_by_key(|(count, _)| std::cmp::Reverse((*count).min(enough)));
         let nodes = ranked.iter().map(|(_, url)| self.shared.node(url));
+        let fallbacks = self.nodes.iter().filter(|node| node.is_fallback).cloned().map(Ok);
         let mut client = self.clone();
-        client.nodes = nodes.collect::<Result<_>>()?;
+        client.nodes = nodes.chain(fallbacks).collect::<Result<_>>()?;
         Ok(client)
     }
 }
