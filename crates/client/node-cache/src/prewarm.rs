@@ -81,6 +81,9 @@ struct Prewarm<'a> {
     upstream: &'a dyn Upstream,
     bytes_max: u64,
     progress: Prewarmed,
+    /// The first bytes of each id that has been counted. A file is listed again if it has a twin, or if
+    /// its folder has fallen in the ranking between two pages.
+    seen: HashSet<[u8; 8]>,
 }
 
 impl CachedContents {
@@ -93,8 +96,8 @@ impl CachedContents {
     ) -> Result<Prewarmed> {
         let room_bytes = self.cache.bundle_capacity_bytes() / 100 * PREWARM_CAPACITY_PERCENT;
         let bytes_max = limits.bytes.min(room_bytes);
-        let mut prewarm =
-            Prewarm { contents: self, upstream, bytes_max, progress: Prewarmed::default() };
+        let (progress, seen) = Default::default();
+        let mut prewarm = Prewarm { contents: self, upstream, bytes_max, progress, seen };
         let end = timeout(limits.time, prewarm.run(pages)).await.unwrap_or(Ok(PrewarmEnd::Time));
         // The new bundles may have taken room from idle segments.
         self.cache.evict();
@@ -118,8 +121,7 @@ impl Prewarm<'_> {
 
     /// Gives `false` if the limit on bytes has left something out.
     async fn hold_files(&mut self, mut files: Vec<FileEntry>) -> Result<bool> {
-        let mut seen = HashSet::default();
-        files.retain(|file| seen.insert(file.content));
+        files.retain(|file| self.is_new(file.content.into()));
         let (large, small): (Vec<_>, Vec<_>) = files.into_iter().partition(FileEntry::is_chunked);
         let mut blobs = Vec::from_iter(small.iter().map(|file| (file.content.into(), file.size)));
         for file in large {
@@ -127,12 +129,15 @@ impl Prewarm<'_> {
             self.hold_objects(&[(file.content.into(), file.size >> 13)]).await?;
             let list = self.contents.cached(file.content.into()).map(|list| file.open(list));
             if let Some(Ok(Content::Chunked(list))) = list {
-                let mut seen = HashSet::default();
-                let chunks = list.0.iter().filter(|chunk| seen.insert(chunk.blob));
+                let chunks = list.0.iter().filter(|chunk| self.is_new(chunk.blob));
                 blobs.extend(chunks.map(|chunk| (chunk.blob, chunk.size.into())));
             }
         }
         self.hold_objects(&blobs).await
+    }
+
+    fn is_new(&mut self, id: ObjectId) -> bool {
+        self.seen.insert(*id.0.first_chunk().expect("an id has 32 bytes"))
     }
 
     /// Takes ids with uncompressed sizes. Gives `false` if the limit on bytes has left one out.

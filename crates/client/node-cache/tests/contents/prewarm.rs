@@ -25,6 +25,13 @@ async fn a_small_cache_keeps_the_most_popular_files() {
 }
 
 #[tokio::test]
+async fn a_file_that_is_listed_again_is_counted_once() {
+    let (_folder, region, contents) = fixture(1 << 30);
+    let files = region.add_many(0..10, 995).repeat(3);
+    assert_eq!(prewarm(&contents, &region, &files, Duration::MAX).await.held_bytes, 10_000);
+}
+
+#[tokio::test]
 async fn wrong_bytes_that_were_prewarmed_are_fetched_again() {
     let ((_folder, region, contents), liar) = (fixture(1 << 30), Region::default());
     let files = region.add_many(0..2, 100);
