@@ -9,10 +9,11 @@
 //! 4. [`report`] turns the same records into latencies, rates and costs.
 //!
 //! The model shares no code with the product, so that one mistake cannot hide in both. The only
-//! product code in this crate sends the lands that are too large for the JSON API.
+//! product code in this crate sends the lands that the JSON API cannot carry.
 //!
 //! `docs/design/benchmarks.md` says how to use it and what each figure means.
 
+pub mod age;
 pub mod check;
 pub mod cluster;
 pub mod content;

@@ -9,8 +9,8 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::{
-    damage, drafts, enter, generate, job_cost, merge, monitor, prepare, read, replay, run, slice,
-    warm,
+    age, damage, drafts, enter, generate, job_cost, merge, monitor, prepare, read, replay, run,
+    slice, warm,
 };
 
 #[global_allocator]
@@ -28,6 +28,7 @@ enum Command {
     Replay(replay::Args),
     Warm(warm::Args),
     Drafts(drafts::Args),
+    Age(age::Args),
     Slice(slice::Args),
     Monitor(monitor::Args),
     Merge(merge::Args),
@@ -46,6 +47,7 @@ fn main() -> ExitCode {
         Command::Replay(args) => block_on(args.run()),
         Command::Warm(args) => block_on(args.run()),
         Command::Drafts(args) => block_on(args.run()),
+        Command::Age(args) => block_on(args.run()),
         Command::Slice(args) => block_on(args.run()),
         Command::Monitor(args) => block_on(args.run()),
         Command::Merge(args) => args.run(),

@@ -1,5 +1,6 @@
 //! One file for each command, and the flags that several share.
 
+pub mod age;
 pub mod damage;
 pub mod drafts;
 pub mod enter;
