@@ -139,6 +139,11 @@ impl Object {
         Object { id: kind.id_of(plain), kind, packed: packed.into() }
     }
 
+    /// The tree node that has these plain bytes, which must be within the size limit of an object.
+    pub fn tree_node(plain: &[u8]) -> Self {
+        Self::pack(ObjectKind::Tree, plain, Compression::Fast)
+    }
+
     /// Checks packed bytes from a network or a disk.
     pub fn verify(id: ObjectId, packed: Bytes) -> Result<Self, DamagedObject> {
         let (kind, _) = open_verified(id, &packed)?;

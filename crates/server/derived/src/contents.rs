@@ -10,7 +10,7 @@ use trunkline_state::LandRecord;
 use crate::deriver::{Derivation, Deriver, Kind};
 use crate::store::{Batch, KeySpace};
 
-pub(crate) const KIND: Kind = Kind { name: "contents", version: 1, key_space: b'c' };
+pub(crate) const KIND: Kind = Kind::new("contents", 1, b'c');
 
 /// Stored under the content's id.
 #[derive(Encode, Decode)]

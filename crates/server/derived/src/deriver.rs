@@ -14,16 +14,25 @@ use crate::store::{Batch, KeySpace};
 pub(crate) struct Kind {
     /// Appears in logs and metrics.
     pub(crate) name: &'static str,
-    /// Raise this when the rows change in form or meaning. The old rows are then deleted, and this
-    /// kind alone is derived again.
+    /// Raise this when the rows change in form or meaning. A program that finds the rows of a version
+    /// that it cannot read deletes them, and derives this kind alone again.
     pub(crate) version: u8,
+    /// The oldest version whose rows this one keeps and reads.
+    pub(crate) oldest_version: u8,
     /// The first byte of every key of this kind. It is never 0, and never used for another kind.
     pub(crate) key_space: u8,
 }
 
+impl Kind {
+    /// A kind that reads the rows of no other version.
+    pub(crate) const fn new(name: &'static str, version: u8, key_space: u8) -> Self {
+        Kind { name, version, oldest_version: version, key_space }
+    }
+}
+
 /// Computes one kind of derived data from landed changesets.
 ///
-/// The rows must be a function of history alone. After a crash the same lands are derived again, and
+/// What the rows say must depend on history alone. After a crash the same lands are derived again, and
 /// the new rows overwrite the old.
 pub(crate) trait Deriver: Send + Sync {
     /// The name, version and key space.
@@ -102,15 +111,16 @@ pub struct Progress {
     /// The end of the last interval that was examined. It is past the newest checkpoint when the
     /// intervals in between were skipped.
     pub(crate) examined: Position,
-    /// The store has no cursor of this version, so the key space may hold rows of another version.
+    /// The store has no cursor of a readable version, so the key space may hold rows of another version.
     pub(crate) needs_reset: bool,
 }
 
 impl Progress {
     /// The progress that a stored cursor stands for.
     pub(crate) fn new(kind: Kind, stored: Option<Cursor>) -> Self {
-        let stored = stored.filter(|cursor| cursor.version == kind.version);
-        let cursor = stored.unwrap_or(Cursor { version: kind.version, ..Cursor::default() });
+        let readable = kind.oldest_version..=kind.version;
+        let stored = stored.filter(|cursor| readable.contains(&cursor.version));
+        let cursor = Cursor { version: kind.version, ..stored.unwrap_or_default() };
         Progress { kind, cursor, examined: cursor.newest, needs_reset: stored.is_none() }
     }
 

@@ -18,6 +18,7 @@ mod checkpoints;
 mod contents;
 mod deriver;
 mod limits;
+mod node_rows;
 mod path_history;
 mod store;
 #[cfg(test)]
@@ -288,7 +289,7 @@ impl DerivedData {
 
     /// A tree node in its packed form, verified against its id.
     pub fn packed_node(&self, id: ObjectId) -> io::Result<Option<Object>> {
-        trees::packed_node(&self.store.key_space(trees::KIND), id)
+        node_rows::read(&self.store.key_space(trees::KIND), id)
     }
 
     /// The newest `limit` lands at or before `from` that touched `path` or anything beneath it,

@@ -44,6 +44,13 @@ pub(crate) const PENDING_TOUCHES_MAX: usize = 1 << 17;
 /// Rows go to the storage engine in batches of this much memory.
 pub(crate) const BATCH_BYTES_MAX: usize = 4 << 20;
 
+/// A tree node is stored as at most this many differences in a row. Each costs a read one more
+/// lookup, and each node that ends a chain is stored whole. Stored rows do not depend on this limit.
+pub(crate) const NODE_DELTAS_MAX: u8 = 15;
+/// No tree node has more plain bytes. A node ends once its entries weigh 6 KiB, and an entry's
+/// encoding is at most a sixth larger than its weight.
+pub(crate) const NODE_BYTES_MAX: usize = 8 << 10;
+
 /// How soon a corrupt or deleted store is noticed while no checkpoint is due.
 pub(crate) const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause after a step has failed.

@@ -12,7 +12,7 @@ use crate::deriver::{Derivation, Deriver, Kind};
 use crate::limits::PENDING_TOUCHES_MAX;
 use crate::store::{Batch, KeySpace};
 
-pub(crate) const KIND: Kind = Kind { name: "path_history", version: 1, key_space: b'h' };
+pub(crate) const KIND: Kind = Kind::new("path_history", 1, b'h');
 
 /// Consecutive lands in the history of one path. A path usually has one row for each checkpoint.
 #[derive(Encode, Decode)]

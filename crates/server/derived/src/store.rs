@@ -125,7 +125,7 @@ impl KeySpace {
 
     /// The version is in the key, so that no reader sees an older version's rows before their deletion.
     fn full_key(&self, key: &[u8]) -> Vec<u8> {
-        [&[self.kind.key_space, self.kind.version], key].concat()
+        [&[self.kind.key_space, self.kind.oldest_version], key].concat()
     }
 
     fn cursor_key(&self) -> Vec<u8> {

@@ -1,17 +1,20 @@
 //! Runs derivation one step at a time, so that a test can stop it after any step.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::AtomicUsize;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use trunkline_model::{
-    Change, ChangeId, Changes, FileChange, Header, Mode, Timestamp, derive, net_changes,
-    pack_content,
+    Change, ChangeId, Changes, Checkpoint, FileChange, Header, Mode, Timestamp, derive,
+    net_changes, pack_content,
 };
 use trunkline_state::{LandRecord, MemoryTables, Proposal};
 
 use super::*;
-use crate::deriver::Derivation;
+use crate::checkpoints::Position;
+use crate::deriver::{Cursor, Derivation};
 use crate::store::Batch;
 use crate::worker::Step;
 
@@ -162,7 +165,7 @@ struct Probe {
 
 impl Probe {
     fn new(key_space: u8, version: u8) -> Self {
-        Probe { kind: Kind { name: "probe", version, key_space }, lands_seen: Arc::default() }
+        Probe { kind: Kind::new("probe", version, key_space), lands_seen: Arc::default() }
     }
 
     fn take_count(&self) -> usize {
@@ -251,7 +254,7 @@ struct Interrupted;
 
 impl Deriver for Interrupted {
     fn kind(&self) -> Kind {
-        Kind { name: "interrupted", version: 1, key_space: 1 }
+        Kind::new("interrupted", 1, 1)
     }
 
     fn begin(&self, _: &KeySpace, _: Seq) -> io::Result<Box<dyn Derivation>> {
@@ -282,4 +285,99 @@ fn rows_of_an_unfinished_checkpoint_do_not_outlive_the_loss_of_their_lands() {
         derived.verify(&Trunk::with_lands(surviving_lands)).unwrap();
         assert_eq!(derived.current().is_corrupt(), is_corrupt);
     }
+}
+
+/// The files after each land, and the lands themselves. Edits hit a few folders again and again, grow
+/// and shrink a folder of many shards, and return to earlier contents. Every land is a checkpoint.
+fn random_history(seed: u64, lands: usize) -> (Trunk, Vec<Vec<FileChange>>) {
+    let (mut random, mut trunk) = (StdRng::seed_from_u64(seed), Trunk::default());
+    let (mut files, mut history) = (BTreeMap::new(), Vec::new());
+    for land in 0..lands as u64 {
+        let padding = (0..1024).map(|n| write(&format!("padding/f{n}"), land % 2));
+        let mut changes = BTreeMap::from_iter(padding.map(|change| (change.path.clone(), change)));
+        for _ in 0..random.random_range(1..60) {
+            let path = match random.random_bool(0.5) {
+                true => format!("wide/{}/f", random.random_range(0..400)),
+                false => format!(
+                    "a{}/b{}/f{}",
+                    random.random_range(0..3),
+                    random.random_range(0..3),
+                    random.random_range(0..3)
+                ),
+            };
+            let mut change = write(&path, random.random_range(0..3));
+            if files.contains_key(&change.path) && random.random_range(0..3) == 0 {
+                change = Change::delete(change.path);
+            }
+            changes.insert(change.path.clone(), change);
+        }
+        for Change { path, file, .. } in changes.values() {
+            match file {
+                Some(file) => files.insert(path.clone(), *file),
+                None => files.remove(path),
+            };
+        }
+        let listed = files.iter().map(|(path, file)| (path.clone(), Some(*file)));
+        history.push(listed.map(|(path, file)| FileChange { path, file }).collect());
+        trunk.land(changes.into_values().collect());
+    }
+    (trunk, history)
+}
+
+/// Checks every node of every checkpoint against a tree that is built from nothing.
+fn assert_every_tree_is_whole(derived: &Derived, history: &[Vec<FileChange>], seed: u64) {
+    let data = derived.current();
+    for (files, seq) in history.iter().zip(1..) {
+        let expected = derive(&HashMap::new(), None, files).unwrap();
+        let Checkpoint { seq: found, root } = data.tree_at_or_before(Seq(seq)).unwrap().checkpoint;
+        assert_eq!((found.0, root), (seq, expected.root), "seed {seed}");
+        for (node, _) in expected.nodes {
+            let stored = data.packed_node(node.id()).unwrap().map(|node| node.packed().clone());
+            assert_eq!(stored.as_ref(), Some(node.packed()), "seed {seed}, land {seq}");
+        }
+    }
+}
+
+/// More than 64 lands start with a fast-forward, so later nodes are stored before earlier ones.
+#[test]
+fn every_old_tree_reads_as_if_built_from_nothing_whatever_the_restarts() {
+    for (seed, lands) in [(1, 40), (2, 50), (3, 80)] {
+        let (folder, (trunk, history)) = (TempDir::new().unwrap(), random_history(seed, lands));
+        let mut random = StdRng::seed_from_u64(seed);
+        let is_done = |derived: &Derived, steps| {
+            let mut worker = derived.workers().remove(0);
+            (0..steps).any(|_| worker.step(&trunk).unwrap() == Step::Idle)
+        };
+        let mut derived = open(&folder);
+        let mut steps_max = 20;
+        while !is_done(&derived, random.random_range(1..steps_max)) {
+            drop(derived);
+            // A restart loses an unfinished fast-forward, so some run must last long enough.
+            (derived, steps_max) = (open(&folder), steps_max + 20);
+        }
+        assert_every_tree_is_whole(&derived, &history, seed);
+    }
+}
+
+#[test]
+fn the_trees_of_version_1_are_served_at_once_and_built_upon() {
+    let (folder, (trunk, history)) = (TempDir::new().unwrap(), random_history(5, 40));
+    let rows = open(&folder).current().store.key_space(Kind::new("trees", 1, b't'));
+    let mut batch = rows.batch();
+    let tree = derive(&HashMap::new(), None, &history[0]).unwrap();
+    for (node, _) in &tree.nodes {
+        batch.put_bytes(&node_rows::whole_key(node.id()), node.packed().clone()).unwrap();
+    }
+    let newest = Position::from(&LandRecord::read_existing(&*trunk.0, Seq(1)).unwrap());
+    trees::put_checkpoint(&mut batch, newest, tree.root).unwrap();
+    batch.commit_with(&Cursor { version: 1, newest, gap: None, furthest: newest }).unwrap();
+    drop((batch, rows));
+
+    let derived = open(&folder);
+    assert_every_tree_is_whole(&derived, &history[..1], 5);
+    run_until_idle(&derived, &trunk);
+    assert_every_tree_is_whole(&derived, &history, 5);
+    // Release 0.1.0 cannot read the new rows, and sees from this that it must derive its own.
+    let cursor = derived.current().store.key_space(trees::KIND).cursor().unwrap();
+    assert_eq!(cursor.unwrap().version, 2);
 }

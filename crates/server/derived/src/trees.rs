@@ -11,17 +11,19 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use trunkline_database::damaged;
 use trunkline_model::{
-    Change, Checkpoint, FileChange, FileEntry, LandCost, Object, ObjectId, RepoPath, Seq, TreeId,
-    TreeNode, TreeSource, derive,
+    Change, Checkpoint, FileChange, FileEntry, LandCost, RepoPath, Seq, TreeId, TreeItem, TreeNode,
+    TreeSource, derive,
 };
 use trunkline_state::LandRecord;
 
 use crate::checkpoints::Position;
 use crate::deriver::{Derivation, Deriver, Kind};
 use crate::limits::{PENDING_CHANGES_BYTES_MAX, TREE_UPDATE_ROWS_MAX};
+use crate::node_rows::{self, NodeWriter};
 use crate::store::{Batch, KeySpace};
 
-pub(crate) const KIND: Kind = Kind { name: "trees", version: 1, key_space: b't' };
+/// Version 2 stores nodes as differences, and reads the whole nodes of version 1.
+pub(crate) const KIND: Kind = Kind { version: 2, ..Kind::new("trees", 1, b't') };
 
 /// The memory of a pending change beside its path: its slot in the map and its place in the list.
 const PENDING_CHANGE_OVERHEAD_BYTES: usize = 224;
@@ -51,24 +53,23 @@ impl DerivedTree {
     }
 }
 
-fn node_key(id: ObjectId) -> Vec<u8> {
-    [&b"n"[..], &id.0].concat()
-}
-
 fn checkpoint_key(seq: Seq) -> Vec<u8> {
     [&b"c"[..], &seq.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn put_checkpoint(
+    batch: &mut Batch,
+    at: Position,
+    root: Option<TreeId>,
+) -> io::Result<()> {
+    let checkpoint = Checkpoint { seq: at.seq, root };
+    batch.put(&checkpoint_key(at.seq), &DerivedTree { checkpoint, total_weight: at.total_weight })
 }
 
 /// The newest derived tree at or before `seq`.
 pub(crate) fn at_or_before(rows: &KeySpace, seq: Seq) -> io::Result<DerivedTree> {
     let (first, last) = (checkpoint_key(Seq::ZERO), checkpoint_key(seq));
     Ok(rows.scan_backward(&first, &last)?.next().transpose()?.unwrap_or_default())
-}
-
-/// A tree node in its packed form, verified against its id.
-pub(crate) fn packed_node(rows: &KeySpace, id: ObjectId) -> io::Result<Option<Object>> {
-    let verified = rows.get_bytes(&node_key(id))?.map(|packed| Object::verify(id, packed));
-    verified.transpose().map_err(|cause| rows.store.mark_corrupt(damaged(cause)))
 }
 
 /// The deriver of trees, and the cache of decoded nodes that it shares with readers.
@@ -105,7 +106,7 @@ impl Trees {
         if let Some(node) = self.cached_node(id) {
             return Ok(Some(node));
         }
-        let Some(object) = packed_node(rows, id.into())? else { return Ok(None) };
+        let Some(object) = node_rows::read(rows, id.into())? else { return Ok(None) };
         let node = Arc::new(TreeNode::decode(&object.unpack()).map_err(damaged)?);
         self.0.insert(id, node.clone());
         Ok(Some(node))
@@ -157,11 +158,7 @@ impl Derivation for TreeBuilder {
     fn finish(&mut self, batch: &mut Batch, at: Position) -> io::Result<()> {
         self.apply_pending(batch)?;
         counter!("trunkline_checkpoints_total").increment(1);
-        let checkpoint = Checkpoint { seq: at.seq, root: self.root };
-        batch.put(
-            &checkpoint_key(at.seq),
-            &DerivedTree { checkpoint, total_weight: at.total_weight },
-        )
+        put_checkpoint(batch, at, self.root)
     }
 }
 
@@ -193,20 +190,57 @@ impl TreeBuilder {
     fn apply(&mut self, batch: &mut Batch, changes: &[FileChange]) -> io::Result<()> {
         // The walk reads the nodes of the previous part, and the cache may have evicted them.
         batch.commit()?;
-        let rows = &batch.space;
+        let rows = &batch.space.clone();
         let source = DiskSource { trees: &self.trees, rows, failure: RefCell::default() };
         let tree = derive(&source, self.root, changes).map_err(|missing| {
             source.failure.take().unwrap_or_else(|| rows.store.mark_corrupt(damaged(missing)))
         })?;
         let tree_bytes = tree.nodes.iter().map(|(object, _)| object.packed().len() as u64).sum();
         counter!("trunkline_tree_bytes_total").increment(tree_bytes);
+        let mut writer = NodeWriter::new(batch);
+        let mut predecessors = HashMap::from_iter(tree.root.zip(self.root));
+        // Parents come first in this order, and a parent tells which nodes its children replace.
+        for (object, node) in tree.nodes.iter().rev() {
+            let predecessor = match predecessors.remove(&TreeId(object.id().0)) {
+                Some(id) => self.trees.node(rows, id)?,
+                None => None,
+            };
+            predecessors.extend(predecessor.iter().flat_map(|old| replaced_children(node, old)));
+            writer.write(object, predecessor.map(|old| old.pack()))?;
+        }
         for (object, node) in tree.nodes {
-            batch.put_bytes(&node_key(object.id()), object.packed().clone())?;
             self.trees.0.insert(TreeId(object.id().0), node);
         }
         self.root = tree.root;
         Ok(())
     }
+}
+
+/// Pairs each new child of `node` with the child that `old` had in its place.
+fn replaced_children(node: &TreeNode, old: &TreeNode) -> Vec<(TreeId, TreeId)> {
+    let mut pairs = Vec::new();
+    match (node, old) {
+        (TreeNode::Leaf(entries), TreeNode::Leaf(old_entries)) => {
+            for entry in entries {
+                if let TreeItem::Folder(child) = entry.item
+                    && let Ok(at) = old_entries.binary_search_by(|old| old.name.cmp(&entry.name))
+                    && let TreeItem::Folder(old_child) = old_entries[at].item
+                {
+                    pairs.push((child, old_child));
+                }
+            }
+        }
+        (TreeNode::Index { shards, .. }, TreeNode::Index { shards: old_shards, .. }) => {
+            for shard in shards {
+                let at = old_shards.partition_point(|old| old.last < shard.last);
+                let old_shard = old_shards.get(at).or(old_shards.last());
+                pairs.extend(old_shard.map(|old| (shard.node, old.node)));
+            }
+        }
+        _ => {}
+    }
+    pairs.retain(|(child, old_child)| child != old_child);
+    pairs
 }
 
 /// Reads nodes from the disk during the walk. That may block, because a deriver has its own thread.

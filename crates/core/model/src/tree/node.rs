@@ -65,7 +65,7 @@ pub enum TreeNode {
 impl TreeNode {
     /// The node as an object to store or send.
     pub fn pack(&self) -> Object {
-        Object::pack(ObjectKind::Tree, &encode(self), crate::Compression::Fast)
+        Object::tree_node(&encode(self))
     }
 
     /// Reads a verified object.
