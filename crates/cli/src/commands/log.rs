@@ -6,7 +6,7 @@ use regex::{RegexSet, RegexSetBuilder};
 use serde_json::{Value, json};
 use trunkline_client::Client;
 use trunkline_model::{Change, RepoPath, Selection, Seq};
-use trunkline_protocol::{Freshness, LogRequest, NewChangeset, Summary};
+use trunkline_protocol::{Freshness, LandsByRequest, LogRequest, NewChangeset, Summary};
 use trunkline_working_copy::{
     ContentStore, FileEdit, LocalRevision, WorkingCopy, edits_between, recorded_renames, short_id,
 };
@@ -108,6 +108,13 @@ pub fn run(context: &Context, args: Args) -> Result {
         }
     }
     let mut histories = Vec::from_iter(paths.into_iter().map(|it| PathHistory::new(it, newest)));
+    // The history of a path must be read whole, since any author may have renamed the path.
+    if let [history] = &mut histories[..]
+        && history.path.is_root()
+        && !printer.authors.is_empty()
+    {
+        history.authors = context.block_on(matching_authors(client, &printer.authors, newest));
+    }
     while printer.left > 0 {
         for history in histories.iter_mut().filter(|it| it.page.is_empty() && it.from > after) {
             context.ui.flush()?;
@@ -130,6 +137,14 @@ pub fn run(context: &Context, args: Args) -> Result {
         context.ui.json(&body)?;
     }
     Ok(())
+}
+
+/// The authors that match, if the cluster can list them and they are few. Their lands can then be
+/// fetched without the others. A cluster that is being upgraded may fail here and still serve its log.
+async fn matching_authors(client: &Client, patterns: &RegexSet, at: Seq) -> Option<Vec<String>> {
+    let mut authors = client.authors(at).await.ok()??;
+    authors.retain(|author| patterns.is_match(author));
+    (authors.len() <= LandsByRequest::AUTHORS_MAX).then_some(authors)
 }
 
 /// The lands after one number, up to and including another.
@@ -192,13 +207,15 @@ struct PathHistory {
     from: Seq,
     /// Each land, with the names that the path has before and after it.
     page: VecDeque<(Summary, Vec<RepoPath>)>,
+    /// Lands by other authors need not be fetched.
+    authors: Option<Vec<String>>,
     is_first_page: bool,
 }
 
 impl PathHistory {
     fn new(path: RepoPath, from: Seq) -> Self {
         let is_first_page = !path.is_root();
-        PathHistory { path, from, page: VecDeque::new(), is_first_page }
+        PathHistory { path, from, page: VecDeque::new(), authors: None, is_first_page }
     }
 
     /// A page ends at a rename, and the path then takes its old name.
@@ -206,8 +223,11 @@ impl PathHistory {
         let limit = (limit as u64).min(self.from.0 - after.0) as u32;
         let request = LogRequest { from: self.from, path: self.path.clone(), limit };
         if self.path.is_root() {
-            let lands = client.log(request).await?.into_iter();
-            self.page = lands.map(|land| (land, vec![RepoPath::root()])).collect();
+            let lands = match self.fetch_by_authors(client, limit).await {
+                Some(lands) => lands,
+                None => client.log(request).await?,
+            };
+            self.page = lands.into_iter().map(|land| (land, vec![RepoPath::root()])).collect();
         } else {
             for revision in client.revisions(request).await? {
                 let mut names = vec![self.path.clone()];
@@ -221,6 +241,15 @@ impl PathHistory {
         self.from = self.page.back().map_or(Seq::ZERO, |(oldest, _)| Seq(oldest.seq.0 - 1));
         self.page.retain(|(land, _)| land.seq > after);
         Ok(())
+    }
+
+    /// After one failure, this and all later pages come from the whole log.
+    async fn fetch_by_authors(&mut self, client: &Client, limit: u32) -> Option<Vec<Summary>> {
+        let authors = self.authors.take()?;
+        let request = LandsByRequest { from: self.from, authors: authors.clone(), limit };
+        let lands = client.lands_by(request).await.ok()??;
+        self.authors = Some(authors);
+        Some(lands)
     }
 }
 
@@ -265,7 +294,7 @@ impl<'a> Printer<'a> {
         })
     }
 
-    /// The server does not filter, so a filter may have to look at many lands for each that it lists.
+    /// A filter may have to look at many lands for each that it lists.
     fn page_lands(&self) -> usize {
         let lists_all = self.authors.is_empty() && self.messages.is_empty();
         if lists_all { self.left.min(PAGE_LANDS) } else { PAGE_LANDS }

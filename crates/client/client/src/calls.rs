@@ -6,14 +6,14 @@ use trunkline_model::{
     Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Selection, Seq, View,
 };
 use trunkline_protocol::wire::{
-    ChangesCall, ConfirmRevocationsCall, DraftUploadCall, FindChangeCall, FindGitCommitCall,
-    HeadCall, MissingBlobsCall, MissingDraftBlobsCall, RevisionsCall, RevocationNews,
-    RevocationNewsCall, StatusCall, UploadCall, ViewCall,
+    AuthorsCall, ChangesCall, ConfirmRevocationsCall, DraftUploadCall, FindChangeCall,
+    FindGitCommitCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall, RevisionsCall,
+    RevocationNews, RevocationNewsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
-    LandRequest, LogRequest, Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision,
-    Result, Revocations, Status, Summary,
+    LandRequest, LandsByRequest, LogRequest, Manifest, ManifestRequest, NewChangeset, PackedObject,
+    PathRevision, Result, Revocations, Status, Summary,
 };
 
 use crate::Client;
@@ -117,6 +117,16 @@ impl Client {
     pub async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
         let summaries = self.call(request).await?;
         self.note_seen(summaries.first().map_or(Seq::ZERO, |newest| newest.seq), Ok(summaries))
+    }
+
+    /// A list that has the author of every land up to `at`, or `None` if the replica has no such list.
+    pub async fn authors(&self, at: Seq) -> Result<Option<Vec<String>>> {
+        self.call(AuthorsCall(at)).await
+    }
+
+    /// Like [`Self::log`] for a few authors. Gives `None` if the replica has not indexed them yet.
+    pub async fn lands_by(&self, request: LandsByRequest) -> Result<Option<Vec<Summary>>> {
+        self.note_seen(request.from, self.call(request).await)
     }
 
     /// The lands that touched a path, each with what it made of the path. The page ends at a rename,

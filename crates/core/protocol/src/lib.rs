@@ -42,8 +42,8 @@ pub use popularity::{
     CountedJobsCall, PopularFiles, PopularFilesRequest, PopularityRank, ReadReport,
 };
 pub use read::{
-    FeatureLevels, Freshness, LogRequest, Manifest, ManifestRequest, NodeRole, ObjectRequester,
-    PackedObject, Status,
+    FeatureLevels, Freshness, LandsByRequest, LogRequest, Manifest, ManifestRequest, NodeRole,
+    ObjectRequester, PackedObject, Status,
 };
 pub use receive_buffer::grow_receive_buffer;
 pub use region::Region;

@@ -169,6 +169,25 @@ impl LogRequest {
     pub const PAGE_BYTES: usize = 4 << 20;
 }
 
+/// Asks for the lands of a few authors, newest first.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct LandsByRequest {
+    /// The newest number to consider.
+    #[n(0)]
+    pub from: Seq,
+    /// Each is compared with the whole author of a land.
+    #[n(1)]
+    pub authors: Vec<String>,
+    /// At most this many. A node may give fewer; only an empty answer means that there are no more.
+    #[n(2)]
+    pub limit: u32,
+}
+
+impl LandsByRequest {
+    /// A replica reads a list for each author. For more authors, filter the whole log.
+    pub const AUTHORS_MAX: usize = 256;
+}
+
 /// Who requests objects. This decides where a cache fetches the objects that it lacks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub enum ObjectRequester {

@@ -1,4 +1,4 @@
-//! Data that follows from history: trees, path history and the set of landed contents.
+//! Data that follows from history: trees, path history, authors and the set of landed contents.
 //!
 //! Derived data has a database of its own. The log never reads it, and no land waits for it. On any
 //! sign of loss or damage the database is dropped, and derivation starts again.
@@ -14,6 +14,7 @@
 //! To add a kind, copy `contents.rs`, which is the smallest. List the new deriver in
 //! [`Derived::open`], and give [`DerivedData`] a method that reads its rows.
 
+mod authors;
 mod checkpoints;
 mod contents;
 mod deriver;
@@ -98,8 +99,11 @@ pub struct DerivedData {
 impl Derived {
     /// Continues from what the folder holds, or starts again if that cannot be read.
     pub fn open(folder: Arc<dyn Folder>, tree_cache_bytes: u64) -> io::Result<Self> {
-        let others: [Arc<dyn Deriver>; _] =
-            [Arc::new(path_history::PathHistory), Arc::new(contents::LandedContents)];
+        let others: [Arc<dyn Deriver>; _] = [
+            Arc::new(path_history::PathHistory),
+            Arc::new(contents::LandedContents),
+            Arc::new(authors::Authors),
+        ];
         Self::open_with(folder, Trees::new(tree_cache_bytes), others.into())
     }
 
@@ -273,6 +277,11 @@ impl DerivedData {
         self.progress(path_history::KIND)
     }
 
+    /// The progress of authors.
+    pub fn authors(&self) -> &Progress {
+        self.progress(authors::KIND)
+    }
+
     fn progress(&self, kind: Kind) -> &Progress {
         self.progress.iter().find(|it| it.kind == kind).expect("every deriver has its progress")
     }
@@ -296,6 +305,17 @@ impl DerivedData {
     /// newest first. Lands that [`Self::path_history`] does not cover may be missing.
     pub fn lands_touching(&self, path: &RepoPath, from: Seq, limit: usize) -> io::Result<Vec<Seq>> {
         path_history::lands_touching(&self.store.key_space(path_history::KIND), path, from, limit)
+    }
+
+    /// The author of every land that [`Self::authors`] covers, each once.
+    pub fn all_authors(&self) -> io::Result<impl Iterator<Item = io::Result<String>>> {
+        authors::all(&self.store.key_space(authors::KIND))
+    }
+
+    /// The newest `limit` lands at or before `from` by any of these authors, newest first. Lands that
+    /// [`Self::authors`] does not cover may be missing.
+    pub fn lands_by(&self, names: &[String], from: Seq, limit: usize) -> io::Result<Vec<Seq>> {
+        authors::lands_by(&self.store.key_space(authors::KIND), names, from, limit)
     }
 
     /// Whether an earlier land proves that the file's content exists and suits its size and mode.

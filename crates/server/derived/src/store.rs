@@ -95,10 +95,11 @@ impl KeySpace {
         &self,
         first: &[u8],
         last: &[u8],
-    ) -> io::Result<impl Iterator<Item = io::Result<T>>> {
+    ) -> io::Result<impl Iterator<Item = io::Result<T>> + use<T>> {
         let (first, last) = (self.full_key(first), self.full_key(last));
         let rows = self.store.scan((Included(&first), Included(&last)))?.rev();
-        Ok(rows.map(|row| self.store.decode(&row.map_err(|e| self.store.mark_corrupt(e))?.1)))
+        let store = self.store.clone();
+        Ok(rows.map(move |row| store.decode(&row.map_err(|cause| store.mark_corrupt(cause))?.1)))
     }
 
     pub(crate) fn batch(&self) -> Batch {

@@ -12,16 +12,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
 use trunkline_model::Seq;
 use trunkline_protocol::wire::{
-    Call, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall, DraftChangesCall,
-    DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall,
-    Frame, HeadCall, MissingBlobsCall, MissingDraftBlobsCall, ObjectsCall, RevisionsCall,
-    RevocationNews, RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall, Wire,
-    encode_objects,
+    AuthorsCall, Call, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall,
+    DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall,
+    FeedCall, FindChangeCall, Frame, HeadCall, MissingBlobsCall, MissingDraftBlobsCall,
+    ObjectsCall, RevisionsCall, RevocationNews, RevocationNewsCall, StatusCall, UploadCall,
+    ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, GitHeadOffer,
-    LandRequest, LogRequest, ManifestRequest, PackedObject, PopularFilesRequest, ReadReport,
-    Result, SaveRequest, Stream, SubmitRequest,
+    LandRequest, LandsByRequest, LogRequest, ManifestRequest, PackedObject, PopularFilesRequest,
+    ReadReport, Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -70,6 +70,10 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             RoutePolicy::HISTORY,
             |repo, request: LogRequest| async move { repo.log(request).await },
         )
+        .call(RoutePolicy::HISTORY, |repo, AuthorsCall(at)| async move { repo.authors(at).await })
+        .call(RoutePolicy::HISTORY, |repo, request: LandsByRequest| async move {
+            repo.lands_by(request).await
+        })
         .call(RoutePolicy::HISTORY, |repo, RevisionsCall(request)| async move {
             repo.path_history(request).await
         })

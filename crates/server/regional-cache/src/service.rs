@@ -13,9 +13,9 @@ use trunkline_model::{
     TreeSource, VersionNumber,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, FeedEvent, Freshness, GitHeadOffer, LandRequest, LogRequest,
-    NodeRole, ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status, Stream,
-    Summary,
+    AdminReply, AdminRequest, FeedEvent, Freshness, GitHeadOffer, LandRequest, LandsByRequest,
+    LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status,
+    Stream, Summary,
 };
 use trunkline_repo::{
     AdminService, HeldView, PieceCache, Popularity, ReadService, RequestContext, WriteService,
@@ -135,6 +135,18 @@ impl ReadService for RegionalCache {
 
     async fn log(&self, context: &RequestContext, request: LogRequest) -> Result<Vec<Summary>> {
         self.trunk.log(context.caller(), request).await
+    }
+
+    async fn authors(&self, context: &RequestContext, at: Seq) -> Result<Option<Vec<String>>> {
+        self.replicas.client_for(context.caller())?.authors(at).await
+    }
+
+    async fn lands_by(
+        &self,
+        context: &RequestContext,
+        request: LandsByRequest,
+    ) -> Result<Option<Vec<Summary>>> {
+        self.replicas.client_for(context.caller())?.lands_by(request).await
     }
 
     async fn path_revisions(

@@ -11,8 +11,8 @@ use trunkline_model::{
     Change, ChangeId, DraftChange, ObjectId, Page, RepoPath, Revision, Seq, VersionNumber,
 };
 use trunkline_protocol::{
-    Error, FeedEvent, Freshness, LogRequest, ObjectRequester, PackedObject, RequestId, Result,
-    Status, Stream, Summary,
+    Error, FeedEvent, Freshness, LandsByRequest, LogRequest, ObjectRequester, PackedObject,
+    RequestId, Result, Status, Stream, Summary,
 };
 
 use crate::blame::BlameCache;
@@ -118,6 +118,22 @@ impl Repo {
     pub async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
         let _page = self.reserve_log_page(&request).await?;
         self.service().log(&self.context, request).await
+    }
+
+    /// See [`ReadService::authors`].
+    pub async fn authors(&self, at: Seq) -> Result<Option<Vec<String>>> {
+        let _page = self.context.budget.reserve(LOG_PAGE_BYTES_MAX).await?;
+        self.service().authors(&self.context, at).await
+    }
+
+    /// See [`ReadService::lands_by`].
+    pub async fn lands_by(&self, request: LandsByRequest) -> Result<Option<Vec<Summary>>> {
+        if request.authors.len() > LandsByRequest::AUTHORS_MAX {
+            let most = LandsByRequest::AUTHORS_MAX;
+            return Err(Error::invalid(format!("ask for at most {most} authors at once")));
+        }
+        let _page = self.context.budget.reserve(LOG_PAGE_BYTES_MAX).await?;
+        self.service().lands_by(&self.context, request).await
     }
 
     /// Charges for a page of a log while it is read, before its size is known.

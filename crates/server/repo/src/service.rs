@@ -13,9 +13,9 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
-    FeedEvent, Freshness, GitHeadOffer, LandRequest, LogRequest, ObjectRequester, PackedObject,
-    PathRevision, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted,
-    Summary, VoidedEvents,
+    FeedEvent, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ObjectRequester,
+    PackedObject, PathRevision, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest,
+    Submitted, Summary, VoidedEvents,
 };
 
 use crate::{PieceCache, Popularity, RequestContext};
@@ -119,6 +119,21 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
 
     /// Landed changesets without their files, newest first.
     async fn log(&self, context: &RequestContext, request: LogRequest) -> Result<Vec<Summary>>;
+
+    /// A list that has the author of every land up to a number, and may have later authors. The answer
+    /// is `None` if no index is ready or the list is too long. The caller then filters the log.
+    async fn authors(&self, _: &RequestContext, _at: Seq) -> Result<Option<Vec<String>>> {
+        Ok(None)
+    }
+
+    /// Like [`Self::log`] for a few authors. The answer is `None` if no index is ready.
+    async fn lands_by(
+        &self,
+        _: &RequestContext,
+        _: LandsByRequest,
+    ) -> Result<Option<Vec<Summary>>> {
+        Ok(None)
+    }
 
     /// The lands that [`Self::log`] gives, each with what it made of the path.
     async fn path_revisions(

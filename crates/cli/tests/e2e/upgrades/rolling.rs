@@ -72,11 +72,12 @@ fn client_works_with(client: &Version, server: &Version) {
         mv a renamed; trunkline land -m Rename >&2; trunkline pull >&2
         cat b; tail -1 large; trunkline cat renamed --at 3
         trunkline blame b --json >&2; trunkline log renamed >&2; trunkline show 2 >&2
+        trunkline log --oneline --author . | wc -l; trunkline log --oneline --author ^nobody
         cd ../other; echo mine >> a; trunkline land -m Conflicting >&2 || echo exit $?; cd ..
         TRUNKLINE_TOKEN=$(trunkline token create --name ci --role read) trunkline head
         trunkline token revoke ci >&2; trunkline cluster status >&2
         trunkline backup safe >&2; trunkline verify >&2";
-    assert_eq!(client.shell(&cluster, script), "two\ntheirs\n400000\none\nexit 3\n3\n");
+    assert_eq!(client.shell(&cluster, script), "two\ntheirs\n400000\none\n3\nexit 3\n3\n");
     server.shell(&cluster, "trunkline restore safe --dir restored");
 }
 

@@ -12,8 +12,8 @@ use super::{Call, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, CountedJobsCall, Draft, DraftEvents, DraftPage,
-    DraftQuery, DraftUpdate, Freshness, GitHeadOffer, LandRequest, LogRequest, Manifest,
-    ManifestRequest, ObjectRequester, PackedObject, PathRevision, PopularFiles,
+    DraftQuery, DraftUpdate, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest,
+    Manifest, ManifestRequest, ObjectRequester, PackedObject, PathRevision, PopularFiles,
     PopularFilesRequest, ReadReport, Result, SaveRequest, Status, SubmitRequest, Submitted,
     Summary, VoidedEvents,
 };
@@ -40,6 +40,10 @@ pub struct ObjectsCall(#[n(0)] pub Vec<ObjectId>, #[n(1)] pub ObjectRequester);
 /// Asks for the lands that touched a path, up to and including its newest rename.
 #[derive(Debug, Encode, Decode)]
 pub struct RevisionsCall(#[n(0)] pub LogRequest);
+
+/// Asks for a list that has the author of every land up to this number.
+#[derive(Debug, Encode, Decode)]
+pub struct AuthorsCall(#[n(0)] pub Seq);
 
 /// Asks for the changes of one land whose paths sort after this path.
 #[derive(Debug, Encode, Decode)]
@@ -202,6 +206,7 @@ macro_rules! calls {
 
 calls! {
     "admin": AdminRequest => AdminReply;
+    "authors": AuthorsCall => Option<Vec<String>>;
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
     "confirm-revocations": ConfirmRevocationsCall => bool, up to 4 << 20;
@@ -221,6 +226,7 @@ calls! {
     "find-git-commit": FindGitCommitCall => Option<Seq>;
     "head": HeadCall => Seq;
     "land": LandRequest => Seq, up to 1 << 30;
+    "lands-by": LandsByRequest => Option<Vec<Summary>>, up to 256 << 10;
     "log": LogRequest => Vec<Summary>;
     "manifest": ManifestRequest => Manifest, up to 64 << 20;
     "missing-blobs": MissingBlobsCall => Vec<ObjectId>, up to 4 << 20;
@@ -262,6 +268,7 @@ as_message! {
     StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     CountedJobsCall, PopularFilesRequest, PopularFiles,
+    AuthorsCall, LandsByRequest,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }
 
@@ -284,6 +291,7 @@ macro_rules! as_single_field {
     )*};
 }
 
+as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, }
 as_single_field! { bool, u64, Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
 
 impl Wire for () {

@@ -16,7 +16,7 @@ mod reader;
 
 use bytes::Bytes;
 pub use calls::{
-    ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall, DraftChangesCall,
+    AuthorsCall, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall, DraftChangesCall,
     DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall,
     FindGitCommitCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall, OBJECT_IDS_MAX,
     ObjectsCall, RevisionsCall, RevocationNews, RevocationNewsCall, StatusCall, UploadCall,

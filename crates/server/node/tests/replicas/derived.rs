@@ -1,12 +1,14 @@
 //! Trees and path history: right at every number, and back after they were lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt};
 use trunkline_model::{Change, Checkpoint, RepoPath, Seq, Timestamp};
-use trunkline_protocol::{Authorship, Error, FeedEvent, LogRequest, NewChangeset, ObjectRequester};
+use trunkline_protocol::{
+    Authorship, Error, FeedEvent, LandsByRequest, LogRequest, NewChangeset, ObjectRequester,
+};
 
 use crate::harness::{
     Cluster, assert_tree, draft, garble, many_files, path, request, settled, until,
@@ -254,5 +256,45 @@ async fn after_a_loss_the_head_is_derived_first_and_the_rest_comes_back_the_same
             assert_eq!(node.view(Seq(*at)).await.unwrap().checkpoint(), checkpoints[&Seq(*at)]);
             assert_tree(&node, *at, tree).await;
         }
+    }
+}
+
+#[tokio::test]
+async fn the_lands_of_some_authors_are_found_before_and_after_the_newest_checkpoint() {
+    const LANDS: u64 = 3_100;
+    let author = |seq: u64| match seq {
+        LANDS => "only in the last land".to_owned(),
+        _ => format!("dev{}", seq * seq % 23),
+    };
+    let mut cluster = Cluster::start(1).await;
+    for base in (0..LANDS).step_by(310) {
+        let mut stack = request("none", base, &[("none", "")]);
+        let empty_land = |seq| NewChangeset {
+            authorship: Some(Authorship { author: author(seq), time: Timestamp(seq as i64) }),
+            ..draft(&format!("{seq}"), Vec::new())
+        };
+        (stack.stack, stack.objects) = ((base + 1..=base + 310).map(empty_land).collect(), vec![]);
+        cluster.client.land(stack).await.unwrap();
+    }
+
+    // The second round asks while the index is being derived again.
+    for _ in 0..2 {
+        let node = cluster.only(0);
+        let listed = settled(async || node.authors(Seq(LANDS)).await).await.unwrap().unwrap();
+        assert_eq!(BTreeSet::from_iter(listed), (1..=LANDS).map(author).collect());
+        let authors = ["dev1", "dev4", "dev1", "dev", &author(LANDS)].map(str::to_owned).to_vec();
+        for (from, limit) in [(LANDS, 999), (LANDS, 3), (3_072, 50), (700, 999), (0, 9)] {
+            let request = LandsByRequest { from: Seq(from), authors: authors.clone(), limit };
+            let found = node.lands_by(request).await.unwrap().unwrap();
+            let expected = (1..=from).rev().filter(|seq| authors.contains(&author(*seq)));
+            let found = Vec::from_iter(found.iter().map(|land| land.seq.0));
+            assert_eq!(found, Vec::from_iter(expected.take(limit as usize)));
+        }
+        let too_many = LandsByRequest { from: Seq(1), authors: vec![author(1); 257], limit: 1 };
+        assert!(node.lands_by(too_many).await.unwrap_err().message.contains("256 authors"));
+
+        cluster.stop(0).await;
+        fs::remove_dir_all(cluster.data(0, "derived")).unwrap();
+        cluster.start_all().await;
     }
 }

@@ -1,12 +1,13 @@
-//! Answers history queries: the log of the trunk or of a path, and the files that one land changed.
+//! Answers history queries: the log of the trunk, of a path or of some authors, and the files that
+//! one land changed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 use trunkline_admission::Budget;
 use trunkline_derived::{DerivedData, Gap};
 use trunkline_model::{Change, Page, RepoPath, Seq};
-use trunkline_protocol::{LogRequest, PathRevision, Result, Summary};
+use trunkline_protocol::{LandsByRequest, LogRequest, PathRevision, Result, Summary};
 
 use super::views::still_deriving;
 use super::{READ_WAIT_MAX, Replica, disk_error};
@@ -40,6 +41,60 @@ pub(super) async fn log(
         summaries(live, numbers.ok_or_else(|| still_deriving(replica))?).map_err(disk_error)
     };
     replica.compute(budget, read).await
+}
+
+pub(super) async fn authors(
+    replica: &Replica,
+    budget: &Budget,
+    at: Seq,
+) -> Result<Option<Vec<String>>> {
+    replica.reach(at).await?;
+    let derived = replica.derived.current();
+    let Some(indexed) = authors_indexed_through(&derived, at) else { return Ok(None) };
+    let read = move |live: &LiveState| -> io::Result<_> {
+        let unindexed = (indexed.0 + 1..=at.0).map(|seq| Ok(live.record(Seq(seq))?.header.author));
+        let (mut authors, mut bytes) = (HashSet::new(), 0);
+        for author in derived.all_authors()?.chain(unindexed) {
+            let author = author?;
+            bytes += size_of::<String>() + author.len();
+            if bytes > LogRequest::PAGE_BYTES {
+                return Ok(None);
+            }
+            authors.insert(author);
+        }
+        Ok(Some(Vec::from_iter(authors)))
+    };
+    replica.compute(budget, move |_, live| read(live).map_err(disk_error)).await
+}
+
+pub(super) async fn lands_by(
+    replica: &Replica,
+    budget: &Budget,
+    request: LandsByRequest,
+) -> Result<Option<Vec<Summary>>> {
+    let LandsByRequest { from, authors, limit } = request;
+    let limit = LOG_ENTRIES_MAX.min(limit as usize);
+    replica.reach(from).await?;
+    let derived = replica.derived.current();
+    let Some(indexed) = authors_indexed_through(&derived, from) else { return Ok(None) };
+    let read = move |live: &LiveState| {
+        let mut found = Vec::new();
+        for seq in (indexed.0 + 1..=from.0).rev().map(Seq) {
+            if found.len() < limit && authors.contains(&live.record(seq)?.header.author) {
+                found.push(seq);
+            }
+        }
+        found.extend(derived.lands_by(&authors, indexed, limit - found.len())?);
+        summaries(live, found).map(Some)
+    };
+    replica.compute(budget, move |_, live| read(live).map_err(disk_error)).await
+}
+
+/// The number up to which the index of authors is whole, if that is at or shortly before `at`.
+fn authors_indexed_through(derived: &DerivedData, at: Seq) -> Option<Seq> {
+    let progress = derived.authors();
+    let indexed = progress.gap().map_or(progress.newest(), |gap| gap.filled_through()).min(at);
+    (!derived.is_corrupt() && at.0 - indexed.0 <= UNINDEXED_LANDS_MAX).then_some(indexed)
 }
 
 /// Lists the revisions of a path. Only the revision that created a file keeps its copy source. A

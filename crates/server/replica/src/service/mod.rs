@@ -47,8 +47,8 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, GitHeadOffer,
-    LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, Result,
-    Revocations, Status, Stream, Summary,
+    LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision,
+    Result, Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 use trunkline_state::{
@@ -422,6 +422,18 @@ impl ReadService for Replica {
 
     async fn log(&self, context: &RequestContext, request: LogRequest) -> Result<Vec<Summary>> {
         self.on_one_state(history::log(self, &context.budget, request)).await
+    }
+
+    async fn authors(&self, context: &RequestContext, at: Seq) -> Result<Option<Vec<String>>> {
+        self.on_one_state(history::authors(self, &context.budget, at)).await
+    }
+
+    async fn lands_by(
+        &self,
+        context: &RequestContext,
+        request: LandsByRequest,
+    ) -> Result<Option<Vec<Summary>>> {
+        self.on_one_state(history::lands_by(self, &context.budget, request)).await
     }
 
     async fn path_revisions(
