@@ -17,7 +17,7 @@ use crate::contents::{ObjectSource, StoreArea, copy, files_of};
 use crate::draft_copier::DraftCopier;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::HistoryWriter;
-use crate::index::{FORMAT, Index, Segment};
+use crate::index::{FORMAT, Index, Segment, is_save_due};
 use crate::{BackupError, OnProgress, ProgressCounter, format_1, voided};
 
 /// Everything that landed up to one number, and the drafts as they were then.
@@ -26,6 +26,8 @@ pub struct Backup {
     pub(crate) index: Index,
     /// What is wrong with one of the index's two copies, if the other had to serve.
     pub(crate) index_damage: Option<String>,
+    /// How many segments the stored index names.
+    saved_segments: usize,
 }
 
 impl Backup {
@@ -38,7 +40,7 @@ impl Backup {
     pub async fn open(store: BlobStore) -> Result<Self, BackupError> {
         let (mut index, index_damage) = Index::load(&store).await?;
         index.drafts.forget_found(&store).await?;
-        Ok(Backup { store, index, index_damage })
+        Ok(Backup { saved_segments: index.segment_count(), store, index, index_damage })
     }
 
     /// Like [`Self::open`], but starts an empty backup if there is none.
@@ -47,7 +49,7 @@ impl Backup {
             Err(BackupError::NoBackup) => {
                 let index = Index::default();
                 index.save(&store).await?;
-                Ok(Backup { store, index, index_damage: None })
+                Ok(Backup { store, index, index_damage: None, saved_segments: 0 })
             }
             opened => opened,
         }
@@ -98,7 +100,8 @@ impl Backup {
         let source = ObjectSource::Cluster(client, ObjectRequester::Client);
         let (mut tip, progress) = (start, ProgressCounter::new(head.0 - start.seq.0, on_progress));
         let on_object = || progress.add_object();
-        let drafts = DraftCopier { client, store: &self.store, on_object: &on_object };
+        let store = self.store.clone();
+        let drafts = DraftCopier { client, store: &store, on_object: &on_object };
         drafts.retry_lost(&mut self.index.drafts).await?;
         while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {
             self.save_progress(may_have_voided).await?;
@@ -118,7 +121,7 @@ impl Backup {
             progress.add_lands(run.len());
         }
         // The index must say that a week has expired before that week's contents are deleted.
-        self.index.save(&self.store).await?;
+        self.save_index().await?;
         if self.draft_event_count() > 0 {
             self.store.delete_staged_before(oldest_live_week(week_before_head)).await?;
         }
@@ -127,11 +130,18 @@ impl Backup {
 
     /// The list of voided votes is complete only at the end of the drafts' events. An index that
     /// stopped earlier could hold a voided approval without the later event that replaces it.
-    async fn save_progress(&self, may_have_voided: bool) -> Result<(), BackupError> {
-        if may_have_voided && self.draft_event_count() > 0 {
+    async fn save_progress(&mut self, may_have_voided: bool) -> Result<(), BackupError> {
+        let is_unsafe = may_have_voided && self.draft_event_count() > 0;
+        if is_unsafe || !is_save_due(self.saved_segments, self.index.segment_count()) {
             return Ok(());
         }
-        self.index.save(&self.store).await
+        self.save_index().await
+    }
+
+    async fn save_index(&mut self) -> Result<(), BackupError> {
+        self.index.save(&self.store).await?;
+        self.saved_segments = self.index.segment_count();
+        Ok(())
     }
 
     async fn check_same_drafts(&self, client: &Client, end: DraftsEnd) -> Result<(), BackupError> {

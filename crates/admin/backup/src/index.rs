@@ -30,6 +30,17 @@ const CHECKSUM_OPENING: &str = r#"{"checksum":""#;
 /// Each attempt but the last finds that a running backup has just deleted the listed index.
 const LOAD_ATTEMPTS_MAX: usize = 8;
 
+/// A running backup saves its index whenever that has grown by one part in this many.
+const GROWTH_PARTS: usize = 32;
+
+/// Whether a running backup should save an index of `segments`, if the stored one has `saved`.
+///
+/// Each save writes the whole index. Saving in ever longer steps keeps the sum of those writes in
+/// proportion to the history, and an interrupted run still repeats only a small part of its work.
+pub(crate) fn is_save_due(saved: usize, segments: usize) -> bool {
+    segments >= saved + saved.div_ceil(GROWTH_PARTS)
+}
+
 /// An index is saved only after everything that it names is durable, so an interrupted run leaves
 /// a complete backup of an earlier number.
 #[derive(Default)]
@@ -149,6 +160,11 @@ impl Index {
         self.segments.last().map_or(ChainEnd::ROOT, |segment| segment.through)
     }
 
+    /// The segments of lands and of drafts together.
+    pub(crate) fn segment_count(&self) -> usize {
+        self.segments.len() + self.drafts.segments.len()
+    }
+
     fn position(&self) -> Position {
         // An index without drafts is stored without its week.
         let week = if self.drafts.segments.is_empty() { 0 } else { self.drafts.week };
@@ -218,4 +234,21 @@ async fn read_furthest(
     }
     let reason = "it lists an index of the backup that it then does not have";
     Err(trunkline_store::Error::Unavailable(reason.into()).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_saves_of_a_long_run_grow_with_the_history_and_leave_little_to_repeat() {
+        let (mut saved, mut written) = (0, 0);
+        for segments in 1..=75_000 {
+            if is_save_due(saved, segments) {
+                (saved, written) = (segments, written + segments);
+            }
+            assert!(written <= 33 * segments, "{written} entries were written for {segments}");
+            assert!(segments - saved <= segments / 32, "only {saved} of {segments} are saved");
+        }
+    }
 }
