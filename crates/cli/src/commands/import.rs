@@ -48,7 +48,8 @@ enum System {
         /// This brings several repositories into one trunk. The commits get new Git ids.
         #[arg(long, value_name = "DIR", value_parser = repo_path())]
         prefix: Option<RepoPath>,
-        /// Which files may be the source of a copy [default: `all` up to 25,000 files, else `changed`]
+        /// Which files may be the source of a copy [default: `all` if the files are at most 25,000,
+        /// and the files times the commits at most 50 million, else `changed`]
         #[arg(long, value_name = "FILES")]
         find_copies: Option<FindCopies>,
         /// Leave out and list files that Trunkline refuses, instead of stopping at the first

@@ -146,7 +146,10 @@ pub async fn import(
     let tip = history.last().expect("a commit is part of its own history");
     let copy_search = match options.copy_search {
         Some(chosen) => chosen,
-        None => CopySearch::for_tree_of(block_in_place(|| repository.count_files(tip))?),
+        None => {
+            let files = block_in_place(|| repository.count_files(tip))?;
+            CopySearch::for_history(files, history.len() as u64)
+        }
     };
     let left_out = block_in_place(|| repository.left_out(&history))?;
 

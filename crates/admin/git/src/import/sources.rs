@@ -12,6 +12,9 @@ use super::repository::{DiffRecord, Repository, TreeDiffer, process_count};
 /// Searching all files takes Git about 10 µs per file in the tree, for every commit that adds a
 /// file. Beyond this many files the search would take longer than the rest of an import by far.
 const FULL_SEARCH_FILES_MAX: u64 = 25_000;
+/// The same for the files times the commits. If one commit in five adds a file, the search takes
+/// about a minute at this limit.
+const FULL_SEARCH_FILE_VISITS_MAX: u64 = 50_000_000;
 /// Git compares at most the square of this number of pairs of files in one commit. If there are
 /// more pairs, it first drops the unchanged files, and then finds only files with equal contents.
 const RENAME_LIMIT: &str = "-l5000";
@@ -33,9 +36,12 @@ pub enum CopySearch {
 }
 
 impl CopySearch {
-    /// The default for a repository whose newest commit has this many files.
-    pub(super) fn for_tree_of(files: u64) -> Self {
-        if files <= FULL_SEARCH_FILES_MAX { Self::AllFiles } else { Self::ChangedFiles }
+    /// The default for a history whose newest commit has this many files. `commits` includes those
+    /// that have landed already, so that an interrupted import goes on as it began.
+    pub(super) fn for_history(files: u64, commits: u64) -> Self {
+        let is_cheap =
+            files <= FULL_SEARCH_FILES_MAX && files * commits <= FULL_SEARCH_FILE_VISITS_MAX;
+        if is_cheap { Self::AllFiles } else { Self::ChangedFiles }
     }
 }
 

@@ -158,3 +158,11 @@ fn a_commit_that_may_land_in_parts_keeps_the_sources_that_git_gives_it_as_a_whol
     let moved = describe(&repository, CopySearch::AllFiles, false).unwrap().0.remove(1);
     assert!(moved.ends_with("+x<a +y<b"));
 }
+
+#[test]
+fn all_files_are_searched_for_copies_only_where_that_is_cheap() {
+    let searches_all =
+        |files, commits| CopySearch::for_history(files, commits) == CopySearch::AllFiles;
+    assert!(searches_all(25_000, 2_000) && searches_all(500, 100_000));
+    assert!(!searches_all(25_001, 2) && !searches_all(20_000, 10_000));
+}
