@@ -93,6 +93,9 @@ pub struct Status {
     /// Of a cache: those URLs in `region` whose caches are still fetching their share of the head.
     #[n(11)]
     pub warming: Option<Vec<String>>,
+    /// Of a replica that cannot serve the head's files yet: the land that its trees have reached.
+    #[n(12)]
+    pub derived_through: Option<Seq>,
 }
 
 impl Status {

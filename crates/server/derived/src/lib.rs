@@ -291,6 +291,14 @@ impl DerivedData {
         self.newest_tree
     }
 
+    /// The land that the trees are being derived through, while the newest tree is too far from the
+    /// head for a view. This does not block.
+    pub fn progress_towards(&self, state: &StateInfo) -> Option<Seq> {
+        let is_far =
+            self.newest_tree.distance_to(state.head, state.total_weight) > TREE_DISTANCE_MAX;
+        is_far.then_some(self.trees().cursor.furthest.seq)
+    }
+
     /// The newest derived tree at or before `seq`.
     pub fn tree_at_or_before(&self, seq: Seq) -> io::Result<DerivedTree> {
         trees::at_or_before(&self.store.key_space(trees::KIND), seq)

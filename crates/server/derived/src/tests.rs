@@ -135,9 +135,14 @@ fn a_fast_forward_leaves_a_tree_near_every_recent_number() {
     }
     let derived = open(&folder);
     let mut worker = derived.workers().remove(0);
+    let (state, mut reported) = (StateInfo::read(&*trunk.0).unwrap(), Vec::new());
     while derived.current().trees().gap().is_none() {
+        reported.push(derived.current().progress_towards(&state).unwrap().0);
         worker.step(&trunk).unwrap();
     }
+    reported.dedup();
+    assert_eq!(reported, Vec::from_iter(0..=LANDS), "`up` waits while this number rises");
+    assert_eq!(derived.current().progress_towards(&state), None);
     let tree_for = |seq| derived.current().tree_at_or_before(seq).unwrap();
     let recent = LANDS - TREE_DISTANCE_MAX / FILES..=LANDS;
     let mut trees = Vec::from_iter(recent.clone().map(Seq).map(tree_for));

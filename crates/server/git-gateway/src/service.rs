@@ -70,6 +70,7 @@ impl ReadService for GitGateway {
             feature_levels: None,
             git_gateways: None,
             warming: None,
+            derived_through: None,
         }
     }
 

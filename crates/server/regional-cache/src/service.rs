@@ -43,6 +43,7 @@ impl ReadService for RegionalCache {
             version: env!("CARGO_PKG_VERSION").into(),
             feature_levels: None,
             git_gateways: Some(self.git_gateways.clone()),
+            derived_through: None,
             name: self.name.clone(),
             role: NodeRole::Cache,
             trunk: self.trunk_id,

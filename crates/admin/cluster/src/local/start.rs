@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
-use trunkline_protocol::Freshness;
+use trunkline_protocol::{Freshness, Status};
 
 use super::{ports, process};
 use crate::bootstrap::{bootstrap, needs_bootstrap, remove_bootstrap_files};
@@ -16,6 +16,7 @@ use crate::folder::{ClusterFolder, NodeFolder};
 
 /// After this time a quorum is enough, so a paused or recovering node does not block the start.
 const EVERY_NODE_WAIT: Duration = Duration::from_secs(10);
+/// The wait starts again whenever a replica gets further with its trees.
 const QUORUM_WAIT: Duration = Duration::from_secs(60);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
@@ -43,6 +44,7 @@ pub async fn start(cluster: &ClusterFolder, on_progress: &dyn Fn(String)) -> Res
     // A new cluster gets `cluster.json` only once it is ready. An existing file lists old pids, so
     // it is rewritten as soon as all nodes run.
     let (began, mut is_stale) = (Instant::now(), super::is_local(cluster));
+    let mut patience = Patience::new(began);
     loop {
         // This runs in every round, because a node that was just killed can seem alive at first.
         nodes.iter().zip(&mut children).try_for_each(|(node, child)| keep_started(node, child))?;
@@ -67,21 +69,56 @@ pub async fn start(cluster: &ClusterFolder, on_progress: &dyn Fn(String)) -> Res
                 not_ready,
             });
         }
-        if began.elapsed() > QUORUM_WAIT {
+        // After a restore, the regional caches wait for a replica to derive the head's tree.
+        let statuses = join_all(nodes.iter().map(|node| status_of(&client, node))).await;
+        let deriving = statuses
+            .iter()
+            .flatten()
+            .filter_map(|status| Some((status.derived_through?.0, status.head.0)));
+        let furthest = deriving.max();
+        if patience.is_over(Instant::now(), furthest.map(|(land, _)| land)) {
             let unready = nodes.iter().zip(&ready).filter(|(_, is_ready)| !**is_ready);
             let reasons = join_all(unready.map(|(node, _)| why_unready(&client, node))).await;
             let reason = format!("the cluster runs, but is not ready: {}", reasons.join("; "));
             return Err(ClusterError::NotReady { reason, dir: cluster.dir.clone() });
         }
-        on_progress(format!("waiting for {}", not_ready.join(", ")));
+        on_progress(match furthest {
+            Some((land, head)) => format!("deriving trees, at land {land} of {head}"),
+            None => format!("waiting for {}", not_ready.join(", ")),
+        });
         sleep(POLL).await;
     }
 }
 
+/// Ends a wait once nothing has moved for [`QUORUM_WAIT`].
+struct Patience {
+    moved_at: Instant,
+    /// The highest land that a replica has reported. Starting over is no progress.
+    furthest: Option<u64>,
+}
+
+impl Patience {
+    fn new(now: Instant) -> Self {
+        Patience { moved_at: now, furthest: None }
+    }
+
+    fn is_over(&mut self, now: Instant, derived_through: Option<u64>) -> bool {
+        if derived_through > self.furthest {
+            (self.moved_at, self.furthest) = (now, derived_through);
+        }
+        now - self.moved_at > QUORUM_WAIT
+    }
+}
+
+async fn status_of(client: &Client, node: &NodeFolder) -> Option<Status> {
+    timeout(PROBE_TIMEOUT, async { client.only(&node.url)?.status().await }).await.ok()?.ok()
+}
+
 /// Asks the node what it is waiting for.
 async fn why_unready(client: &Client, node: &NodeFolder) -> String {
-    let status = timeout(PROBE_TIMEOUT, async { client.only(&node.url)?.status().await }).await;
-    let Ok(Ok(status)) = status else { return format!("{} does not answer", node.name) };
+    let Some(status) = status_of(client, node).await else {
+        return format!("{} does not answer", node.name);
+    };
     format!("{} is waiting for {}", node.name, status.waiting_for.as_deref().unwrap_or("a quorum"))
 }
 
@@ -155,4 +192,22 @@ pub async fn is_ready(client: &Client, node: &NodeFolder) -> bool {
             && alone.head(Freshness::Confirmed).await.err().is_none_or(is_answer)
     };
     timeout(PROBE_TIMEOUT, probe).await.unwrap_or(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_wait_lasts_for_as_long_as_derivation_gets_further() {
+        let began = Instant::now();
+        let after = |seconds| began + Duration::from_secs(seconds);
+        assert!(Patience::new(began).is_over(after(61), None));
+
+        let mut patience = Patience::new(began);
+        assert!((1..=20).all(|step| !patience.is_over(after(50 * step), Some(step))));
+        assert!(!patience.is_over(after(1_030), Some(3)));
+        assert!(!patience.is_over(after(1_060), None));
+        assert!(patience.is_over(after(1_061), Some(20)));
+    }
 }

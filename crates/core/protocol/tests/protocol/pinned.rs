@@ -54,6 +54,7 @@ pub fn samples() -> Vec<Sample> {
         version: "1.0".into(),
         git_gateways: None,
         warming: None,
+        derived_through: None,
         feature_levels: Some(FeatureLevels { cluster: 1, supported: 2 }),
     };
     let grant = Grant { name: "ada".into(), role: Role::Land, paths: vec![path()], acts_for: None };

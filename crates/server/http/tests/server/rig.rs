@@ -247,6 +247,7 @@ impl ReadService for Node {
             feature_levels: None,
             git_gateways: None,
             warming: None,
+            derived_through: None,
         }
     }
 
