@@ -37,3 +37,22 @@ tests:
       - { series: trunkline_derivation_lag_lands, values: 255+0x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
+
+  - name: a disk can run out of bytes or of inodes, and some have no limit on inodes
+    interval: 10s
+    input_series:
+      - { series: trunkline_is_leader, values: 1+0x60 }
+      - { series: 'trunkline_disk_size_bytes{disk="data"}', values: 100+0x60 }
+      - { series: 'trunkline_disk_free_bytes{disk="data"}', values: 14+0x60 }
+      - { series: 'trunkline_disk_inodes{disk="data"}', values: 0+0x60 }
+      - { series: 'trunkline_disk_free_inodes{disk="data"}', values: 0+0x60 }
+      - { series: 'trunkline_disk_size_bytes{disk="store"}', values: 100+0x60 }
+      - { series: 'trunkline_disk_free_bytes{disk="store"}', values: 70+0x60 }
+      - { series: 'trunkline_disk_inodes{disk="store"}', values: 100+0x60 }
+      - { series: 'trunkline_disk_free_inodes{disk="store"}', values: 14+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, disk) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="TrunklineDiskFilling", disk="data"}', value: 1 }
+          - { labels: '{alertname="TrunklineInodesRunningOut", disk="store"}', value: 1 }

@@ -72,3 +72,16 @@ groups:
         expr: sum(trunkline_store_damaged_total) > 0
         labels: { severity: page }
         annotations: { summary: "The blob store gave a damaged object; run trunkline verify" }
+
+  - name: disks filling
+    rules:
+      - alert: TrunklineDiskFilling
+        expr: trunkline_disk_free_bytes / trunkline_disk_size_bytes < 0.15
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Under 15% of the {{ $labels.disk }} disk is free on {{ $labels.instance }}" }
+      - alert: TrunklineInodesRunningOut
+        expr: trunkline_disk_free_inodes / trunkline_disk_inodes < 0.15
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Under 15% of the {{ $labels.disk }} disk's inodes are free on {{ $labels.instance }}" }

@@ -129,6 +129,12 @@ fn promtool_accepts_the_metrics_and_the_alerts_fire() {
         cluster.write("metrics", cluster.get(node, "/metrics").body);
         cluster.shell("grep -q ^trunkline_ metrics; promtool check metrics <metrics").ok();
     }
+    for (node, disk) in [("replica-1", "data"), ("replica-1", "store"), ("cache-1", "data")] {
+        let bytes =
+            |kind| cluster.metric(node, &format!("trunkline_disk_{kind}_bytes{{disk=\"{disk}\"}}"));
+        crate::harness::wait_until("the disk is measured", || bytes("free") > 0);
+        assert!(bytes("free") <= bytes("size"));
+    }
     let checks = "promtool check config prometheus.yml; promtool test rules alerts.test.yml";
     cluster.shell(&format!("cd '{}/deploy'; {checks}", repository().display())).ok();
 

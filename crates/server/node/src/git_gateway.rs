@@ -9,6 +9,8 @@ use trunkline_auth::PublicKey;
 use trunkline_git_gateway::{Config, GitGateway};
 use trunkline_http::Server;
 
+use crate::disk_gauges::DiskGauges;
+
 /// The pause before a gateway that has run tries again to start.
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
@@ -34,6 +36,7 @@ pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> any
             started => started?,
         };
         has_run = true;
+        let _gauges = DiskGauges::start(&config.data_dir, None);
         let served = gateway.clone();
         port = Some(server.keep_port_open()?);
         let server = server.merge(move |auth| served.routes(auth));

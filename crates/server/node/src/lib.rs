@@ -8,6 +8,7 @@
 //! [`ReplicaConfig`] names. [`run_regional_cache`] and [`run_git_gateway`] need no preparation.
 
 mod bootstrap_record;
+mod disk_gauges;
 mod git_gateway;
 mod peer_loopback;
 mod peer_tls;

@@ -5,6 +5,8 @@ use trunkline_auth::PublicKey;
 use trunkline_http::Server;
 use trunkline_regional_cache::{Config, RegionalCache};
 
+use crate::disk_gauges::DiskGauges;
+
 /// Runs a regional cache until `shutdown`.
 pub async fn run_regional_cache(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     // A cache that holds lands which the replicas have lost asks to be started afresh.
@@ -17,6 +19,7 @@ pub async fn run_regional_cache(config: Config, shutdown: CancellationToken) -> 
         let background = server.background_priority();
         let (cache, _tasks) =
             RegionalCache::start(&config, key.trunk(), background, &stop_or_restart).await?;
+        let _gauges = DiskGauges::start(&config.data_dir, None);
         server.serve(cache.clone(), key, stop_or_restart).await;
         cache.flush().await;
     }

@@ -30,6 +30,7 @@ use trunkline_state::{ENTRY_BYTES, FEATURE_LEVEL};
 use trunkline_store::BlobStore;
 
 use crate::bootstrap_record::{BootstrapRecord, recognise_store};
+use crate::disk_gauges::DiskGauges;
 use crate::peer_loopback::LoopbackTransport;
 use crate::peer_tls::TlsTransport;
 
@@ -184,6 +185,7 @@ pub async fn run_replica(
     let store = BlobStore::open_for_node(&config.store)?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let anchor = Anchor::new(format_mark(&config.data_dir, *FORMATS.start())).map_err(in_folder)?;
+    let _gauges = DiskGauges::start(&config.data_dir, Some(&config.store));
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
     let derived = derived_folder(config.data_dir.join("derived"));
     let derived = Derived::open(derived, config.limits.tree_cache_bytes).map_err(in_folder)?;
