@@ -42,6 +42,8 @@ section "What holds today", and leave the rest.
 | 109 | [The search for the conflicts after a killed pull in a mount](109-conflicts-after-a-killed-pull.md) |
 | 118 | [Drafts have a crate of their own](118-drafts-in-a-crate.md) |
 | 135 | [The independent check in CI](135-the-independent-check-in-ci.md) |
+| 158 | [Long histories: every tree stays readable, and recovery starts from a checkpoint](158-long-histories.md) |
+| 159 | [Three costs that grew with history](159-small-costs-of-a-long-history.md) |
 | 136 | [Checking the fixes of release 0.2.0](136-checking-the-fixes.md) |
 
 ## Landing

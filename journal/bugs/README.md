@@ -20,6 +20,7 @@ Bugs with one cause share a file.
 - [Whole folders were deleted with other people's files in them](git-first-start-deletes-a-folder-named-restored.md)
 - [A bucket's settings and answers were misread](log-a-buckets-answers-were-misread.md)
 - [Nodes did not suit the defaults of nginx and systemd](use-proxies-and-systemd-have-defaults-too.md)
+- [`up` gave up while a restored cluster derived its trees](up-gave-up-while-trees-were-derived.md)
 - [Omitted fields of JSON requests had unsafe defaults](draft-omitted-fields-had-unsafe-defaults.md)
 - [Names in tokens and policies were never checked against each other](draft-names-were-never-checked.md)
 - [A refusal by a policy did not last](draft-refusal-by-a-policy-did-not-last.md)
