@@ -12,7 +12,6 @@ SIGNS = {
     "log-rename-waits-for-the-blob-store": ("P40", "submits of a rename succeeded without the blob store"),
     "read-cache-cannot-start-without-a-replica": ("P33", "a cache that restarted without the replicas"),
     "runs-overload-keeps-under-80-percent": ("P39", "80%"),
-    "wc-reattach-of-a-mount-replays-no-commits": ("P157", "of a mount after `pull --reattach`"),
     "draft-refused-submit-leaves-bytes-for-good": ("P78", "refused large submits"),
 }
 

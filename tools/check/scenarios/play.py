@@ -13,6 +13,7 @@ from record import now
 from rig import Rig
 from scenarios import (
     access,
+    cache_files,
     copies,
     defaults,
     gateways,
@@ -26,6 +27,7 @@ from scenarios import (
     restarts,
     reviews,
     servers,
+    slow_nodes,
     stores,
     upgrades,
     views,
@@ -43,6 +45,8 @@ MODULES = (
     ordinary_use,
     mounts,
     node_cache,
+    cache_files,
+    slow_nodes,
     reviews,
     defaults,
     access,
