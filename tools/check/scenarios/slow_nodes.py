@@ -12,7 +12,8 @@ from scenarios.cache_files import check_out, land_fresh_files
 
 def leader_is_starved(actor: Actor) -> None:
     """The leader runs for 10 ms in every 250 ms, so it is never silent for long enough to lose an election."""
-    rig, acknowledged, ended = actor.rig, {}, threading.Event()
+    rig, ended = actor.rig, threading.Event()
+    acknowledged: dict[int, str] = {}
     leader, *followers = rig.ranked()
     process = rig.processes[leader["name"]]
 
