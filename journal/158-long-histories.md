@@ -51,6 +51,7 @@ A new node differs from its predecessor in one or two hashes. [`node_rows.rs`](.
 | A node whose short key another node has, and every node that 0.1.0 wrote | `n` and the id | The packed node |
 
 Rows are never changed, and each read hashes the result. An upgrade derives nothing again, and frees nothing until `derived` is deleted. The cursor has version 2, so 0.1.0 derives its own trees after a rollback.
+At 670,000 lands, the new code served the old rows 4 s after its start. The old code served the head within about 90 s of starting on the new rows.
 
 These figures are from `trunkline-bench age --files 3000000`, on one replica with its data in memory. The machine was busy, so times are rough. Nothing was measured beyond 690,000 lands.
 
@@ -69,7 +70,8 @@ These figures are from `trunkline-bench age --files 3000000`, on one replica wit
 
 The size swings by some 200 MiB with compaction, which explains the first row. The state adds 0.4 KB a land here, and added 0.7 KB in the study. Real lands bring more new contents, which I estimate at 0.25 KB.
 
-**The costs.** A node that is not in memory takes up to 16 lookups to read, at the head as in old trees. A new regional cache reads every node of the head that way, which I did not time.
+**The costs.** A node that is not in memory takes up to 16 lookups to read, at the head as in old trees. A new regional cache reads every node of the head that way.
+It had the head's tree after 24.8 s and 10.6 s, against 11.2 s and 10.6 s with whole nodes, from a replica that was also backfilling. Data on a cold disk was not measured.
 Writing a node takes three lookups, which dominate the profile; LZ4 is under 2% of it. That is 5% of a core at 80 lands a second, but it also slows a backfill. The peak rate of lands needs a measurement on a quiet machine.
 If either matters, keep each node's depth beside it in the cache of decoded nodes, which saves two lookups, or lower `NODE_DELTAS_MAX`. I tried no other depth than 15.
 
