@@ -3,7 +3,7 @@
 ## What holds today
 
 The node cache stores uncompressed contents in segments of about 1 MiB that no path reaches, and keeps compressed bundles across restarts. Merging misses and evicting by segment work as described here.
-Since [a later decision](067-one-copy-of-each-file.md), segments are in memory by default, each object of over 8 KiB has a file of its own, and bundles get any capacity that does not fit into memory.
+Since [a later decision](067-one-copy-of-each-file.md), segments are in memory by default, each object of over 8 KiB has a file of its own. [Bundles now get seven eighths of the capacity](144-a-node-cache-that-holds-the-head.md), and have another format.
 
 ## The problem
 

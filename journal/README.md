@@ -45,6 +45,9 @@ section "What holds today", and leave the rest.
 | 158 | [Long histories: every tree stays readable, and recovery starts from a checkpoint](158-long-histories.md) |
 | 159 | [Three costs that grew with history](159-small-costs-of-a-long-history.md) |
 | 136 | [Checking the fixes of release 0.2.0](136-checking-the-fixes.md) |
+| 144 | [A node cache that holds most of the head](144-a-node-cache-that-holds-the-head.md) |
+| 145 | [Prewarming new machines](145-prewarming.md) |
+| 146 | [Compressing neighbours together, measured and not built](146-compressing-neighbours-together.md) |
 
 ## Landing
 
