@@ -21,7 +21,11 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use trunkline_protocol::{Error, Result, grow_receive_buffer};
 
-const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const TCP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Once the node's kernel has answered, the connection has a place in the node's queue. Dialling again
+/// would give up that place, and add a handshake for a node that is behind with them. No call waits
+/// this long, because probes find the node down meanwhile.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lets one stream move 200 MB/s over a round trip of 40 ms.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Large enough that a stream with a busy reader never blocks the other streams.
@@ -131,7 +135,9 @@ impl Endpoint {
         if let Some(proxy) = &self.proxy {
             return Ok((proxy.connect(&self.url).await?, started.elapsed()));
         }
-        let socket = TcpStream::connect((self.host.as_str(), self.port)).await;
+        let socket =
+            timeout(TCP_TIMEOUT, TcpStream::connect((self.host.as_str(), self.port))).await;
+        let socket = socket.map_err(|cause| self.unreachable(&cause))?;
         let socket = socket.map_err(|cause| self.unreachable(&cause))?;
         let round_trip = started.elapsed();
         *self.newest_handshake.lock() = Some((round_trip, Instant::now()));
@@ -226,7 +232,8 @@ impl Connection {
     }
 
     /// Makes the next caller open a new connection. Requests in flight continue on the old one.
+    /// A dial that is under way is kept, and ends by its own time limits.
     pub(crate) fn forget(&self) {
-        self.dial.lock().take();
+        self.dial.lock().take_if(|dial| dial.peek().is_some());
     }
 }
