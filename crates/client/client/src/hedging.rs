@@ -121,7 +121,7 @@ impl Client {
         let client = self.nearest_first();
         let read = LocalRead {
             rotation: NodeRotation::new(&client.nodes),
-            is_untried: client.nodes.iter().map(|node| node.health() != Health::Down).collect(),
+            is_spare: client.nodes.iter().map(|node| node.health() != Health::Down).collect(),
             client,
             missing: ids.iter().copied().collect(),
             ids,
@@ -138,11 +138,12 @@ impl Client {
 struct LocalRead {
     client: Client,
     rotation: NodeRotation,
-    is_untried: Vec<bool>,
+    /// The nodes that have no open answer, and have not failed.
+    is_spare: Vec<bool>,
     ids: Vec<ObjectId>,
     missing: HashSet<ObjectId>,
     /// The open answers, in the order in which their nodes were asked.
-    answers: Vec<(Arc<Node>, Stream<Vec<PackedObject>>)>,
+    answers: Vec<(usize, Stream<Vec<PackedObject>>)>,
 }
 
 impl LocalRead {
@@ -160,7 +161,7 @@ impl LocalRead {
             let delay = shared.local_reads.lock().hedge_delay();
             let batches = select_all(self.answers.iter_mut().map(|(_, answer)| answer.next()));
             let Ok((answer, position, _)) = timeout(delay, batches).await else {
-                if self.is_untried.contains(&true) && shared.local_reads.lock().try_spend_hedge() {
+                if self.is_spare.contains(&true) && shared.local_reads.lock().try_spend_hedge() {
                     self.ask_next_node();
                 }
                 continue;
@@ -185,19 +186,25 @@ impl LocalRead {
 
     /// Returns whether a node was left to ask.
     fn ask_next_node(&mut self) -> bool {
-        let Some(at) = self.rotation.next(|at| self.is_untried[at]) else { return false };
+        let Some(at) = self.rotation.next(|at| self.is_spare[at]) else { return false };
         self.ids.retain(|id| self.missing.contains(id));
-        let node = self.client.nodes[at].clone();
-        let client = self.client.only_node(node.clone());
-        self.answers.push((node, client.objects(self.ids.clone(), ObjectRequester::LocalOnly)));
-        self.is_untried[at] = false;
+        let client = self.client.only_node(self.client.nodes[at].clone());
+        self.answers.push((at, client.objects(self.ids.clone(), ObjectRequester::LocalOnly)));
+        self.is_spare[at] = false;
         true
     }
 
     /// Drops the other nodes' answers, so that no more objects travel twice.
     fn keep_only(&mut self, winner: usize) {
-        self.answers.truncate(winner + 1);
-        self.answers.drain(..winner).for_each(|(overtaken, _)| overtaken.mark_slow());
+        let winning_answer = self.answers.remove(winner);
+        for (position, (at, _)) in self.answers.drain(..).enumerate() {
+            // The winner may yet stall, and these nodes have not failed.
+            self.is_spare[at] = true;
+            if position < winner {
+                self.client.nodes[at].mark_slow();
+            }
+        }
+        self.answers.push(winning_answer);
     }
 }
 
