@@ -42,15 +42,31 @@ None of these was built.
 
 The p99 in ms, with three replicas and two caches on six shared cores, under 80 lands and 12 checkouts a second. Each fault lasted 12 s, and its onset counts.
 
+The machine's load average was 70 to 180, so the runs differ much. There was time for one run before the change, and three after it. In the first of those three, relayed lands did not yet move past a starved leader.
+
 | Fault | `land` before | After | Checkout before | After |
 |---|---|---|---|---|
-| A follower's syncs take 2 s | 7,396 | 126 | 7,157 | 99 |
-| A follower is starved | 307 | 118 | 208 | 69 |
-| A follower is dead | 34 | 83 | 34 | 59 |
+| None | 60 | 122, 85, 64 | 70 | 126, 106, 138 |
+| A follower's syncs take 2 s | 7,396 | 126, 84, 75 | 7,157 | 99, 61, 43 |
+| A follower is starved | 307 | 118, 43, 56 | 208 | 69, 28, 34 |
+| A follower is killed | 34 | 83, 54, 59 | 34 | 59, 46, 49 |
+| The leader is starved | 902 | 1,238, 377, 342 | 303 | 157, 53, 33 |
+| The leader is killed | 525 | 424, 181, 96 | 37 | 74, 85, 29 |
+| A cache is starved | 1,214 | 1,516, 917, 442 | 661 | 1,248, 978, 490 |
+| A cache is stopped for good | Not run | 684 | Not run | 438 |
+| A cache is killed | 30 | 90, 89, 31 | 36 | 59, 56, 31 |
+
+The aim was twice the p99 with the node dead, plus 100 ms. The follower meets it. The leader meets it for lands over HTTP in the last two runs, with 258 and 254 ms against 338 and 342 ms, and misses it in one of them for the command `land`, of which there were only 96.
+The cache misses it against a killed cache, and meets it against a silent one. Its median checkout fell from 196 ms to between 19 and 38 ms.
+
+The region read 2.98 contents from the origin for each land with all nodes well, and 2.91 with a cache starved. Before the change it read 3.01 and 2.82. While all was well on that busy machine, the caches answered 358 probes
+in 18 s instead of 46, which is about one more for each command.
+
+My first hedged read dropped the losing replica for good. If the winner then stalled, nobody was left to ask. A test found that only on a busy machine.
 
 ## What is left
 
-- The first 0.6 s of starvation are slow for everybody, since that is how long two stalls take. In phases of 12 s that is the p99. A fetch that already waits for a starved owner is not moved.
+- The first 0.6 s of starvation are slow for everybody, since that is how long two stalls take. In a phase of 12 s that is the p99. A fetch that already waits for a starved owner is not moved.
 - A program that uses the HTTP API and picks a cache at random stays slow on half of its requests, unless it heeds the header.
 - The fault suite starves nodes, but has no slow disk. A stuck replica is tested in `failover.rs` of the crate `http`.
 - A blob store whose reads alone are slow delays new contents that the replicas still retain. A cache could ask for retained copies while its store is slow.

@@ -24,4 +24,22 @@ it waits no longer than it did in the kernel's backlog. Only a connection that h
 
 ## Measurements
 
-With the new places alone, no connection was displaced, but 17,784 writers still failed. I had missed the handshake's own limit of 10 s, which the four busy processes also exceeded.
+**The aim of 23,000 lands within 30 s is not shown.** The machine's load average was 85 to 165, the writers shared four processes, and a process could open only 20,000 files. Each row is one run.
+
+| Writers | Change | Did not land | Connections that the caches closed |
+|---|---|---|---|
+| Python, HTTP/1.1, six cores | None | 22,533 | 83,908 |
+| The same | Places for opening connections | 17,784 | 0 |
+| The same | 30 s for a handshake, instead of 10 s | 12,589 | 613 |
+| Trunkline's client, which stays connected, on 20 busy cores | The same | 11,092 | 33,854 |
+| The same | The client keeps a dial for 30 s, instead of 2 to 5 s | 10,776 | 32,506 |
+| Trunkline's client, which exits after its land | The same | 78. Half landed within 43 s, and the rest within 70 s | 40,921 |
+
+I had first missed the handshake's own limit of 10 s. In the third row the Python writers ran into their own limit of 30 s for an attempt. A cache's memory peaked at 540 MB, against 130 MB when it closed the connections.
+
+Trunkline's client dials a second cache when the first is late. In a storm each cache thus gets all 23,000 writers, and here a cache had room for about 14,000. I take that for the cause of the last three rows, but did not prove it.
+The writers also used 174 s of CPU in the last run. Keeping the dial gained nothing that these runs could show.
+
+## What is left
+
+Run the storm with the writers on machines of their own, and with the limit on open files that the systemd unit gives. If it still misses, make a client close a connection that it opened only for a probe.
