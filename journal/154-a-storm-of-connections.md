@@ -24,7 +24,7 @@ it waits no longer than it did in the kernel's backlog. Only a connection that h
 
 ## Measurements
 
-**The aim of 23,000 lands within 30 s is not shown.** The machine's load average was 85 to 165, the writers shared four processes, and a process could open only 20,000 files. Each row is one run.
+**The aim of 23,000 lands within 30 s is not shown.** The machine's load average was 85 to 180, the writers shared four processes, and a process could open only 20,000 files. Each row is one run.
 
 | Writers | Change | Did not land | Connections that the caches closed |
 |---|---|---|---|
@@ -34,11 +34,12 @@ it waits no longer than it did in the kernel's backlog. Only a connection that h
 | Trunkline's client, which stays connected, on 20 busy cores | The same | 11,092 | 33,854 |
 | The same | The client keeps a dial for 30 s, instead of 2 to 5 s | 10,776 | 32,506 |
 | Trunkline's client, which exits after its land | The same | 78. Half landed within 43 s, and the rest within 70 s | 40,921 |
+| The same, on six cores | The same | 0. Half landed within 39 s, and all within 53 s | 25,758 |
 
 I had first missed the handshake's own limit of 10 s. In the third row the Python writers ran into their own limit of 30 s for an attempt. A cache's memory peaked at 540 MB, against 130 MB when it closed the connections.
 
-Trunkline's client dials a second cache when the first is late. In a storm each cache thus gets all 23,000 writers, and here a cache had room for about 14,000. I take that for the cause of the last three rows, but did not prove it.
-The writers also used 174 s of CPU in the last run. Keeping the dial gained nothing that these runs could show.
+Trunkline's client dials a second cache when the first is late. In a storm each cache thus gets all 23,000 writers, and here a cache had room for about 14,000. I take that for the cause of the last four rows, but did not prove it.
+The writers also used 174 and 151 s of CPU in the last two runs. In the last one, other clients' checkouts took up to 11 s, and 3 of their 63 `land` commands had to be repeated. Keeping the dial gained nothing that these runs could show.
 
 ## What is left
 
