@@ -20,8 +20,8 @@ The machine was overloaded, with a load average of 110 to 190 on 32 cores. Every
 
 | | Folders | Build graphs | Old trunk numbers |
 |---|---|---|---|
-| Before | 42 ms | 64 and 78 ms | 370 and 400 ms |
-| Direct encoding, pieces and levels, for jobs that the cache has not seen | 11 and 13 ms | 42 and 48 ms | 87 and 92 ms |
+| Before (four passes) | 42 to 48 ms | 64 to 78 ms | 370 to 400 ms |
+| Direct encoding, pieces and levels, for jobs that the cache has not seen (six passes) | 10 to 13 ms | 40 to 48 ms | 76 to 92 ms |
 
 - **Direct encoding.** The old walk allocated a path for each file, and moved it through three lists. Splitting a long selection over four cores went away with it.
 - **Pieces.** A piece is stored for the largest whole folder of at most 64 KiB, and not for its subfolders, so each file is copied into the cache once. A folder that the view's overlay touches is walked, and its untouched subfolders are pieces.
@@ -31,9 +31,12 @@ The machine was overloaded, with a load average of 110 to 190 on 32 cores. Every
 
 A build graph's profile is now flat. A quarter of it is finding names in nodes, a fifth is lookups in the two caches, and a tenth is decoding the request's 30,000 paths. Most of that is waiting for memory.
 
+**A whole job.** One run of `halyard` with two warm machines, two bursts and no new machine took 7.95 MB from the cache for each job, and 0.14 s of its CPU beyond what the lands cost. The target is 0.09 s.
+That run shared its cores with compilers, and its jobs took 23 s at the median. The parts above add up to about 0.05 s for its jobs, and we have not explained the rest. Repeat it on a quiet machine, with new machines.
+
 ## The other design: the machine keeps tree nodes and walks them
 
-The example `walk_on_the_machine` built it as an experiment. One machine ran 70 jobs, half of them build graphs, 276 lands apart. That is its share of `halyard`'s traffic. It started empty and never evicted a node. This is one run.
+The example `walk_on_the_machine` (commit 41281758) built it as an experiment. One machine ran 70 jobs, half of them build graphs, 276 lands apart. That is its share of `halyard`'s traffic. It started empty and never evicted a node. This is one run.
 
 | For 60,000 files | Bytes | The cache's CPU | Round trips | Time on loopback | Memory on the machine |
 |---|---|---|---|---|---|

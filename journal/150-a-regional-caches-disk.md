@@ -14,13 +14,15 @@ A cache served 14,000 to 18,000 objects for each second of CPU from its disk, an
 
 ## Measured
 
-`cache_cost contents` fetched and verified the 388,302 contents of eight jobs over TLS. The cache had 100 MB of memory, so 88% of the objects came from its disk. The machine was overloaded, and served only 162,000 objects a second from memory.
+`cache_cost contents` fetched and verified the 388,302 contents of eight jobs over TLS. The cache had 100 MB of memory, so 88% of the objects came from its disk. The machine was overloaded.
 
 | Objects for each second of the cache's CPU | In the page cache | Page cache dropped first | From memory | Disk used |
 |---|---|---|---|---|
-| `foyer` | 17,600 | 14,100 | 162,000 | 1,476 MB |
+| `foyer` | 17,600 and 15,200 | 14,100 and 12,700 | 162,000 and 199,000 | 1,476 MB |
 | Segments, each batch on another thread (on overlayfs) | 74,000 and 85,000 | 77,000 | | 677 MB |
-| **Segments, read in place if the page cache has them** | 113,000 | 63,000 | 169,000 | 677 MB |
+| **Segments, read in place if the page cache has them** | 113,000 and 132,000 | 63,000 and 80,000 | 169,000 and 117,000 | 677 MB |
+
+The passes from memory ran seconds after a restart, and disagreed. Three further passes each, on a cache that had settled, gave 151,000 to 165,000 with `foyer` and 174,000 to 192,000 with segments.
 
 With a thread for each batch, 13% of the CPU still went to switching threads. `preadv2` with `RWF_NOWAIT` now reads on the response's own thread. Only what that call refuses goes to another thread, which starts all those reads together.
 A file system without that flag, such as overlayfs, always takes the second way. The second row was measured on overlayfs, so the last step's gain includes that difference.
@@ -39,5 +41,6 @@ A damaged copy is dropped from the index, and the same response fetches the obje
 ## Left to do
 
 - Eviction is by age alone. With the default size, the head's oldest contents begin to leave after about five weeks of lands, and are fetched again when a job needs them.
+- The time to open a full disk was not measured. It reads 48 MB of index for 3 million objects.
 - To purge one content, overwrite its record. The index needs no change.
 - Filling a cold cache still costs about 60 µs for each object, as before.
