@@ -5,7 +5,7 @@
 //!
 //! - *Plain* writes every file. Creating and removing the inodes costs several times as much as
 //!   reading them, but it needs no privileges and leaves an ordinary folder.
-//! - *Overlay* creates none. It mounts an image whose inodes point into the node cache,
+//! - *Overlay* creates none. It mounts files that the node cache holds,
 //!   with overlayfs on top to take the writes. The daemon must be root, but the job need not be.
 //!
 //! Either way the folder is writable, what is written there reaches neither the cache nor another
@@ -33,11 +33,7 @@ mod target;
 mod unfinished;
 mod unlinked;
 
-use std::sync::Arc;
-
-use trunkline_model::{FileEntry, RepoPath};
-
-pub use attach::{DetachedOverlay, Durability, Ids, MountPoint, Overlays, Owner};
+pub use attach::{DetachedOverlay, Durability, Ids, LookupBudget, MountPoint, Overlays, Owner};
 pub use child::EndingChild;
 pub use error::{Error, Result};
 pub use layers::{DormantCheckout, UpperFolder};
@@ -48,6 +44,4 @@ pub use plain::{PINNED_BYTES_MAX, send_contents};
 pub use release::{release, remove_state_only};
 pub use supplier::Supplier;
 pub use target::{Target, check_no_mounts_within, is_vacant};
-
-/// The files of a checkout, in path order.
-pub type Listing = Arc<[(RepoPath, FileEntry)]>;
+pub use trunkline_node_cache::Listing;

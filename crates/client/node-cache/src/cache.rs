@@ -14,6 +14,7 @@ use trunkline_model::TrunkId;
 use trunkline_protocol::{Error, PackedObject};
 
 use crate::bundles::{Bundle, Bundles, Verified};
+use crate::deliver::Claims;
 use crate::in_flight::{Caller, InFlightBytes};
 use crate::limits::{
     DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, IDLE_MEMORY_DIVISOR, SEGMENT_CAPACITY_DIVISOR,
@@ -23,6 +24,7 @@ use crate::memory::MemoryStore;
 use crate::prewarm::PrewarmGate;
 use crate::segment::{Segment, SegmentBody};
 use crate::segment_index::SegmentIndex;
+use crate::tree::{IdleTrees, Turns};
 use crate::{CachedContents, MemoryFile, Upstream, janitor};
 
 /// One machine's cache. Cloning is cheap.
@@ -39,6 +41,9 @@ pub(crate) struct CacheState {
     /// How many segments one caller may pin.
     pub pinned_segments_max: u64,
     pub segments: Mutex<SegmentIndex>,
+    pub idle_trees: Mutex<IdleTrees>,
+    pub turns: Turns,
+    pub claims: Mutex<Claims>,
     pub bundles: Bundles,
     pub in_flight_bytes: InFlightBytes,
     pub prewarm_gate: PrewarmGate,
@@ -67,6 +72,9 @@ impl NodeCache {
             capacity_bytes_max: if disk_bytes == 0 { u64::MAX } else { disk_bytes / DISK_DIVISOR },
             pinned_segments_max,
             segments: Mutex::new(segments),
+            idle_trees: Mutex::default(),
+            turns: Turns::default(),
+            claims: Mutex::default(),
             bundles: Bundles::load(folder)?,
             in_flight_bytes: InFlightBytes::new(),
             prewarm_gate: PrewarmGate::default(),
@@ -99,8 +107,13 @@ impl NodeCache {
         }
     }
 
-    /// The memory that segments take, including those that only running jobs still use.
+    /// The memory that trees and segments take, including those that only running jobs still use.
     pub fn memory_bytes(&self) -> u64 {
+        self.running_memory_bytes() + self.0.idle_trees.lock().bytes()
+    }
+
+    /// The same, without the idle trees.
+    pub fn running_memory_bytes(&self) -> u64 {
         self.0.memory.as_ref().map_or(0, |memory| memory.used_bytes())
     }
 
@@ -125,12 +138,25 @@ impl NodeCache {
         self.0.bundles.evict();
         let bundle_bytes = self.0.bundles.disk_bytes();
         let room_bytes = self.capacity_bytes().saturating_sub(bundle_bytes);
+        let tree_bytes = self.0.idle_trees.lock().bytes();
+        let idle_bytes = self.segment_capacity_bytes().saturating_sub(tree_bytes);
         let mut segments = self.0.segments.lock();
-        let evicted_segments = segments.evict(room_bytes.min(self.segment_capacity_bytes()));
+        let evicted_segments = segments.evict(room_bytes.min(idle_bytes));
         let cached_bytes = segments.charged_bytes() + bundle_bytes;
         drop(segments);
         metrics::gauge!("trunkline_cache_disk_bytes").set(cached_bytes as f64);
         drop(evicted_segments);
+    }
+
+    /// Evicts the idle trees that fit neither beside the running jobs, nor into the memory for idle files.
+    pub(crate) fn evict_idle_trees(&self) {
+        let Some(memory) = &self.0.memory else { return };
+        let idle_bytes = self.segment_capacity_bytes();
+        let mut trees = self.0.idle_trees.lock();
+        let evicted = trees.evict(idle_bytes.min(memory.limit_bytes - memory.used_bytes()));
+        memory.idle_tree_bytes.store(trees.bytes(), Ordering::Relaxed);
+        drop(trees);
+        drop(evicted);
     }
 
     /// Evicts every segment that no caller has pinned.
@@ -149,13 +175,13 @@ impl NodeCache {
         }
         let evicted = self.0.segments.lock().evict_if(|segment| {
             let files = || segment.body().into_iter().flat_map(SegmentBody::memory_files);
-            let Some(owner) = files().next().and_then(|file| file.payer.as_ref()) else {
+            let Some(owner) = files().next().and_then(|file| file.charge.payer.as_ref()) else {
                 return false;
             };
             let is_own = owner.container == payer.container;
             let helps = owner.user == payer.user && (of_user > 0 || is_own && of_container > 0);
             if helps {
-                let freed_bytes = files().map(|file| file.charged_bytes).sum();
+                let freed_bytes = files().map(|file| file.charge.bytes).sum();
                 of_user = of_user.saturating_sub(freed_bytes);
                 of_container = of_container.saturating_sub(if is_own { freed_bytes } else { 0 });
             }

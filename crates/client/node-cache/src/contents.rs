@@ -278,7 +278,7 @@ impl CachedContents {
         is_unchanged
     }
 
-    fn keeps_failing(&self) -> Error {
+    pub(crate) fn keeps_failing(&self) -> Error {
         let folder = self.cache.0.folder.display();
         Error::unavailable(format!(
             "contents keep getting lost on their way into {folder}; try again, and check that disk"

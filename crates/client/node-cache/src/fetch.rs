@@ -138,6 +138,11 @@ pub(crate) fn start(
 
 async fn fetch(contents: &CachedContents, request: Request, sources: Sources) -> Result<u64> {
     let (mut left, mut received_bytes) = (request.segments, 0);
+    // This comes before any room is reserved, since a delivery may be waiting for that room.
+    if sources == Sources::BundlesAndUpstream {
+        let ids = left.iter().flat_map(|segment| &segment.objects).map(|object| object.id);
+        contents.wait_for_deliveries(ids.collect(), request.bytes).await;
+    }
     while !left.is_empty() {
         let room = reserve(contents, left.iter().map(|segment| segment.bytes).collect()).await;
         let segments = left.drain(..room.count).collect();
@@ -268,7 +273,11 @@ fn store_last_object(contents: &CachedContents, plain: &mut Vec<u8>, start: usiz
 }
 
 /// A job's quota is charged by the sizes that the job states, so a larger object is not unpacked.
-fn check_size(id: ObjectId, size: Option<usize>, expected_size: Option<u64>) -> Result<()> {
+pub(crate) fn check_size(
+    id: ObjectId,
+    size: Option<usize>,
+    expected_size: Option<u64>,
+) -> Result<()> {
     match (size, expected_size) {
         (Some(size), Some(expected)) if size as u64 > expected => Err(wrong_size(id, expected)),
         _ => Ok(()),

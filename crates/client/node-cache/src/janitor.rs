@@ -1,7 +1,7 @@
 //! Frees the cache's memory once its process has ended, in whatever way.
 //!
 //! Any overlay keeps the whole tmpfs alive, and no later process can reach it. So a child process
-//! waits for this one's end, and then removes the files that no overlay needs. It learns which
+//! waits for this one's end, and then removes the files and trees that no overlay needs. It learns which
 //! those are from the *keep lists* in the tmpfs, each of which holds the names that one overlay uses.
 
 use std::ffi::CStr;
@@ -10,11 +10,12 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
 use rustix::fs::{self, AtFlags, Mode, OFlags, RawDir};
-use rustix::io::{Result, read, retry_on_intr};
+use rustix::io::{Errno, Result, read, retry_on_intr};
+use rustix::path::Arg;
 
 use crate::MemoryFileName;
 
-/// The mode of a keep list. Other files have only the right to read.
+/// The mode of a keep list. Other files have only the right to read, and folders have all rights.
 pub(crate) const KEEP_LIST_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 /// The janitor marks the files that stay with this mode, which no overlay shows.
 const KEPT_MODE: Mode = Mode::RUSR.union(Mode::XUSR);
@@ -24,7 +25,7 @@ const KEPT_MODE: Mode = Mode::RUSR.union(Mode::XUSR);
 pub(crate) fn start(root: BorrowedFd) -> io::Result<()> {
     let (end_of_parent, alive) = io::pipe()?;
     let (end_of_closing, closing) = io::pipe()?;
-    let root = fs::openat(root, c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let root = open_folder(root, c".")?;
     // SAFETY: the child makes only system calls, takes no lock, allocates nothing and never returns.
     // It uses no descriptor after closing it.
     unsafe {
@@ -64,8 +65,51 @@ fn sweep(root: &OwnedFd) -> Result<()> {
     })?;
     for_each_file(root, |name, mode| match mode == KEPT_MODE {
         true => Ok(()),
-        false => fs::unlinkat(root, name, AtFlags::empty()),
+        false => remove(root, name),
     })
+}
+
+/// Removes a file, or a folder with all in it. Nothing else may change that folder meanwhile. However
+/// deep it is, this allocates nothing and keeps two folders open at most.
+pub(crate) fn remove(parent: &OwnedFd, name: impl Arg + Copy) -> Result<()> {
+    match fs::unlinkat(parent, name, AtFlags::empty()) {
+        Err(Errno::ISDIR) => {}
+        other => return other,
+    }
+    let (mut folder, mut depth) = (open_folder(parent, name)?, 0);
+    loop {
+        (folder, depth) = match remove_entries(&folder)? {
+            Some(subfolder) => (subfolder, depth + 1),
+            None if depth == 0 => return fs::unlinkat(parent, name, AtFlags::REMOVEDIR),
+            None => (open_folder(&folder, c"..")?, depth - 1),
+        };
+    }
+}
+
+/// Stops at the first subfolder that is not empty, and returns it.
+fn remove_entries(folder: &OwnedFd) -> Result<Option<OwnedFd>> {
+    let mut buffer = [MaybeUninit::uninit(); 1024];
+    let mut entries = RawDir::new(folder.as_fd(), &mut buffer);
+    while let Some(entry) = entries.next().transpose()? {
+        let name = entry.file_name();
+        if entry.file_type() != fs::FileType::Directory {
+            fs::unlinkat(folder, name, AtFlags::empty())?;
+        } else if !is_dot(name) {
+            match fs::unlinkat(folder, name, AtFlags::REMOVEDIR) {
+                Err(Errno::NOTEMPTY) => return open_folder(folder, name).map(Some),
+                other => other?,
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn open_folder(parent: impl AsFd, name: impl Arg) -> Result<OwnedFd> {
+    fs::openat(parent, name, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+}
+
+fn is_dot(name: &CStr) -> bool {
+    name == c"." || name == c".."
 }
 
 fn mark_listed_files(root: &OwnedFd, list: &CStr) -> Result<()> {
@@ -75,7 +119,7 @@ fn mark_listed_files(root: &OwnedFd, list: &CStr) -> Result<()> {
     while retry_on_intr(|| read(&list, &mut name))? == name.len() {
         match fs::chmodat(root, &name[..], KEPT_MODE, AtFlags::empty()) {
             // The parent was freeing this overlay's files when it ended.
-            Err(rustix::io::Errno::NOENT) => {}
+            Err(Errno::NOENT) => {}
             other => other?,
         }
     }
@@ -87,7 +131,7 @@ fn for_each_file(root: &OwnedFd, mut visit: impl FnMut(&CStr, Mode) -> Result<()
     let mut buffer = [MaybeUninit::uninit(); 4096];
     let mut entries = RawDir::new(root.as_fd(), &mut buffer);
     while let Some(entry) = entries.next().transpose()? {
-        if entry.file_type() == fs::FileType::RegularFile {
+        if !is_dot(entry.file_name()) {
             let mode = fs::statat(root, entry.file_name(), AtFlags::empty())?.st_mode;
             visit(entry.file_name(), Mode::from_raw_mode(mode))?;
         }

@@ -10,6 +10,9 @@
 //!   folder, and outlast the process. Every object from a bundle is verified, so the folder may be
 //!   damaged, emptied or copied to another machine at any time.
 //!
+//! An overlay usually needs no segments. It gets a [`FileTree`] in memory, which is unpacked straight
+//! from bundles and from the network, and whose files later trees inherit.
+//!
 //! Callers that want the same object at the same time share one fetch. Both forms together fit the
 //! capacity, not counting [`PinnedFiles`]. Every key includes the trunk id: [`CachedContents`] is
 //! the cache as seen from one trunk.
@@ -19,6 +22,7 @@
 mod bundles;
 mod cache;
 mod contents;
+mod deliver;
 mod fetch;
 mod file_stamp;
 mod in_flight;
@@ -30,6 +34,7 @@ mod pinned;
 mod prewarm;
 mod segment;
 mod segment_index;
+mod tree;
 
 pub use cache::NodeCache;
 pub use contents::{CachedContents, PinQuota, Upstream};
@@ -37,3 +42,4 @@ pub use limits::{BLOCK_BYTES, SMALL_OBJECT_BYTES_MAX};
 pub use memory::{MemoryFile, MemoryFileName, default_memory_bytes};
 pub use pinned::{FileCopier, FileLocation, PinnedFiles};
 pub use prewarm::{PrewarmEnd, PrewarmLimits, Prewarmed};
+pub use tree::{FileTree, Listing};

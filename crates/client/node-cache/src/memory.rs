@@ -1,7 +1,7 @@
 //! Files in a private tmpfs, which is mounted nowhere.
 //!
-//! An overlay checkout has this file system as a data-only layer, and reads large files straight from
-//! it. The machine thus holds one copy of their pages, however many jobs read them. Nothing here is
+//! It holds a folder for each [tree](crate::tree), and the files of segments. An overlay that has no tree
+//! has this file system as a data-only layer, and reads large files straight from it. Nothing here is
 //! written to a disk, although unmounting an overlay syncs the whole file system beneath it.
 
 use std::collections::HashMap;
@@ -12,14 +12,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use rustix::fs::{self, AtFlags, Mode, OFlags};
+use rustix::fs::{self, Mode, OFlags};
 use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use trunkline_admission::CallerName;
 
 use crate::in_flight::Caller;
-use crate::janitor::KEEP_LIST_MODE;
+use crate::janitor::{self, KEEP_LIST_MODE};
 use crate::limits::{CONTAINER_MEMORY_PERCENT, MEMORY_DIVISOR, PAGE_BYTES, USER_MEMORY_PERCENT};
 
 /// The tmpfs. The kernel frees it once this process and all overlays that use it have ended.
@@ -28,6 +28,8 @@ pub(crate) struct MemoryStore {
     pub root: Arc<OwnedFd>,
     pub limit_bytes: u64,
     used_bytes: AtomicU64,
+    /// What idle trees take beside that. They make way for a new tree, but not for a segment.
+    pub idle_tree_bytes: AtomicU64,
     /// What the files take that were written for each user, and for each of a user's containers.
     charged_bytes: Mutex<HashMap<Account, u64>>,
     next_number: AtomicU64,
@@ -51,11 +53,42 @@ impl MemoryStore {
         }
         // Large pages are quicker to write and to free. Not every kernel has them.
         let _ = mount::fsconfig_set_string(&context, "huge", "within_size");
+        // A busy machine makes 2^32 files within days.
+        let _ = mount::fsconfig_set_flag(&context, "inode64");
         mount::fsconfig_create(&context)?;
         let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME;
         let root = Arc::new(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?);
-        let (used_bytes, charged_bytes, next_number) = Default::default();
-        Ok(Arc::new(MemoryStore { root, limit_bytes, used_bytes, charged_bytes, next_number }))
+        let (used_bytes, idle_tree_bytes, charged_bytes, next_number) = Default::default();
+        Ok(Arc::new(MemoryStore {
+            root,
+            limit_bytes,
+            used_bytes,
+            idle_tree_bytes,
+            charged_bytes,
+            next_number,
+        }))
+    }
+
+    /// Takes `bytes` of the limit, unless fewer than `spared_bytes` would be left, or the payer's
+    /// share is full.
+    pub fn charge(
+        self: &Arc<Self>,
+        bytes: u64,
+        payer: Option<&Caller>,
+        spared_bytes: u64,
+    ) -> Option<MemoryCharge> {
+        let bytes = bytes.checked_next_multiple_of(PAGE_BYTES)?;
+        let room_bytes = self.limit_bytes.saturating_sub(spared_bytes);
+        let add = |used: u64| used.checked_add(bytes).filter(|total| *total <= room_bytes);
+        let mut charged = self.charged_bytes.lock();
+        if payer.is_some_and(|payer| self.excess_bytes(&charged, payer, bytes) != [0, 0]) {
+            return None;
+        }
+        self.used_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, add).ok()?;
+        for account in payer.filter(|_| bytes > 0).into_iter().flat_map(accounts) {
+            *charged.entry(account).or_default() += bytes;
+        }
+        Some(MemoryCharge { store: self.clone(), bytes, payer: payer.cloned() })
     }
 
     /// An empty file with room for `bytes`, unless the store or the payer's share of it is full.
@@ -64,24 +97,25 @@ impl MemoryStore {
         bytes: u64,
         payer: Option<&Caller>,
     ) -> Option<(File, Arc<MemoryFile>)> {
-        let charged_bytes = bytes.checked_next_multiple_of(PAGE_BYTES)?;
-        let charge =
-            |used: u64| used.checked_add(charged_bytes).filter(|it| *it <= self.limit_bytes);
-        let mut charged = self.charged_bytes.lock();
-        if payer.is_some_and(|it| self.excess_bytes(&charged, it, charged_bytes) != [0, 0]) {
-            return None;
-        }
-        self.used_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, charge).ok()?;
-        for account in payer.filter(|_| charged_bytes > 0).into_iter().flat_map(accounts) {
-            *charged.entry(account).or_default() += charged_bytes;
-        }
-        drop(charged);
+        let charge = self.charge(bytes, payer, self.idle_tree_bytes.load(Ordering::Relaxed))?;
+        let handle = Arc::new(self.new_entry(charge));
+        Some((handle.create().ok()?, handle))
+    }
+
+    /// An empty folder. The caller charges for what it puts there.
+    pub fn create_folder(self: &Arc<Self>) -> io::Result<(OwnedFd, MemoryFile)> {
+        let entry = self.uncharged_entry();
+        fs::mkdirat(&self.root, entry.name.as_bytes(), Mode::RWXU)?;
+        Ok((entry.open()?.into(), entry))
+    }
+
+    fn uncharged_entry(self: &Arc<Self>) -> MemoryFile {
+        self.new_entry(MemoryCharge { store: self.clone(), bytes: 0, payer: None })
+    }
+
+    fn new_entry(&self, charge: MemoryCharge) -> MemoryFile {
         let name = MemoryFileName::new(self.next_number.fetch_add(1, Ordering::Relaxed));
-        let payer = payer.cloned();
-        let handle = Arc::new(MemoryFile { store: self.clone(), name, charged_bytes, payer });
-        let flags = OFlags::CREATE | OFlags::EXCL | OFlags::RDWR | OFlags::CLOEXEC;
-        let file = fs::openat(&self.root, name.as_bytes(), flags, Mode::RUSR).ok()?;
-        Some((file.into(), handle))
+        MemoryFile { name, charge }
     }
 
     /// A file with these bytes, unless the store or the payer's share of it is full.
@@ -97,9 +131,15 @@ impl MemoryStore {
     /// A file that keeps these files from the [janitor](crate::janitor). It must exist even if the
     /// store is full, and is small beside the files that it names, so it is not counted.
     pub fn keep_list(self: &Arc<Self>, names: &[MemoryFileName]) -> io::Result<Arc<MemoryFile>> {
-        let (mut file, handle) = self.create(0, None).ok_or(io::ErrorKind::OutOfMemory)?;
+        let handle = Arc::new(self.uncharged_entry());
+        let mut file = handle.create()?;
         fs::fchmod(&file, KEEP_LIST_MODE)?;
         file.write_all(&Vec::from_iter(names.iter().flat_map(|name| name.0))).map(|()| handle)
+    }
+
+    /// The most that the payer can have.
+    pub fn share_bytes(&self, payer: Option<&Caller>) -> u64 {
+        payer.map_or(self.limit_bytes, |_| self.limit_bytes / 100 * CONTAINER_MEMORY_PERCENT)
     }
 
     /// By how much `bytes` more would exceed the share of the payer's user, and of its container.
@@ -122,7 +162,7 @@ impl MemoryStore {
         )
     }
 
-    /// What all files take, including those that only running jobs still use.
+    /// What segments and the trees of running jobs take.
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes.load(Ordering::Relaxed)
     }
@@ -149,34 +189,53 @@ impl MemoryFileName {
     }
 }
 
-/// Keeps one file in memory. Dropping this removes the file.
+/// Keeps one file or folder in memory. Dropping this removes it.
 ///
 /// Overlayfs looks a file up only when a job opens it, so this must outlive every overlay that names it.
 #[derive(Debug)]
 pub struct MemoryFile {
-    store: Arc<MemoryStore>,
     pub(crate) name: MemoryFileName,
-    pub(crate) charged_bytes: u64,
-    /// Whose share of the memory the file takes.
-    pub(crate) payer: Option<Caller>,
+    pub(crate) charge: MemoryCharge,
 }
 
 impl MemoryFile {
+    fn create(&self) -> io::Result<File> {
+        self.open_with(OFlags::CREATE | OFlags::EXCL | OFlags::RDWR)
+    }
+
     pub(crate) fn open(&self) -> io::Result<File> {
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
-        Ok(fs::openat(&self.store.root, self.name.as_bytes(), flags, Mode::empty())?.into())
+        self.open_with(OFlags::RDONLY)
+    }
+
+    fn open_with(&self, flags: OFlags) -> io::Result<File> {
+        let (root, name) = (&self.charge.store.root, self.name.as_bytes());
+        Ok(fs::openat(root, name, flags | OFlags::CLOEXEC, Mode::RUSR)?.into())
     }
 }
 
 impl Drop for MemoryFile {
     fn drop(&mut self) {
-        // This fails only if the file could not be created.
-        let _ = fs::unlinkat(&self.store.root, self.name.as_bytes(), AtFlags::empty());
-        self.store.used_bytes.fetch_sub(self.charged_bytes, Ordering::Relaxed);
+        // This fails if the file could not be created. The janitor removes whatever else is left.
+        let _ = janitor::remove(&self.charge.store.root, self.name.as_bytes());
+    }
+}
+
+/// A part of the memory limit, which is given back when this is dropped.
+#[derive(Debug)]
+pub(crate) struct MemoryCharge {
+    store: Arc<MemoryStore>,
+    pub bytes: u64,
+    /// Whose share of the memory it takes.
+    pub payer: Option<Caller>,
+}
+
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        self.store.used_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
         let mut charged = self.store.charged_bytes.lock();
-        for account in self.payer.iter().filter(|_| self.charged_bytes > 0).flat_map(accounts) {
-            let left = charged.get_mut(&account).expect("a file's accounts hold its size");
-            *left -= self.charged_bytes;
+        for account in self.payer.iter().filter(|_| self.bytes > 0).flat_map(accounts) {
+            let left = charged.get_mut(&account).expect("a charge's accounts hold its size");
+            *left -= self.bytes;
             if *left == 0 {
                 charged.remove(&account);
             }

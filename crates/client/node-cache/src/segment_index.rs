@@ -215,6 +215,12 @@ impl SegmentIndex {
         address
     }
 
+    /// The segment that holds `key`, or is planned to. This does not count as a use.
+    pub fn find(&self, trunk: TrunkId, key: Key) -> Option<Arc<Segment>> {
+        let address = self.addresses.get(&(trunk, key))?;
+        Some(self.segments[&address.segment].segment.clone())
+    }
+
     /// The written segment that holds `key`, if there is one. This counts as a use, but pins nothing.
     pub fn peek(&mut self, trunk: TrunkId, key: Key) -> Option<SlotAddress<Arc<Segment>>> {
         let address = *self.addresses.get(&(trunk, key))?;

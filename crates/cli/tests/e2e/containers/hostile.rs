@@ -574,7 +574,8 @@ fn a_process_that_has_ended_does_not_count_as_a_container_of_its_own() {
 fn files_that_lie_in_too_many_segments_for_a_jobs_share_are_written_plain() {
     let Some(mut machine) = Machine::start() else { return };
     machine.kill_daemon();
-    // A container may pin 128 segments, and the cache keeps 256.
+    // A container may pin 128 segments, and the cache keeps 256. An overlay of a tree needs none.
+    machine.cluster.set_variable("TRUNKLINE_CACHE_MEMORY_BYTES", 0);
     machine.start_daemon_with("--nofile=1024");
     let mut connection = connect(&machine, User::BOB, &machine.token);
     let everything = GetManifest::of_trunk(Seq(1), Seq::ZERO, Selection::everything());

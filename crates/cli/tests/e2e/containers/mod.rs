@@ -3,6 +3,7 @@
 mod hostile;
 mod machine;
 
+use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 
 use insta::assert_snapshot;
@@ -198,6 +199,7 @@ fn small_files_that_other_jobs_have_cached_in_large_segments_are_written_plain()
     machine.cluster.shell(script).ok();
     machine.kill_daemon();
     machine.cluster.shell("mkfs.ext4 -q -O ^has_journal image 8m; mount image cache").ok();
+    machine.cluster.set_variable("TRUNKLINE_CACHE_MEMORY_BYTES", 0);
     machine.start_daemon();
     // The first overlays keep their segments in the cache. Each container of a user has its own share.
     let jobs = ["a", "b"].map(|part| {
@@ -232,14 +234,20 @@ fn the_memory_of_a_killed_daemon_is_freed_but_for_the_files_of_overlays() {
     let _daemon = Running::start(command.args(["daemon", "run", "--shared", "run/socket"]));
     wait_until("the daemon listens", || UnixStream::connect(machine.socket()).is_ok());
     let memory = open_memory(&machine);
-    let script = "trunkline checkout src used --method overlay > /dev/null
+    let script = "trunkline checkout gone idle --method overlay > /dev/null
+        trunkline checkout src used --method overlay > /dev/null
+        trunkline release --force gone > /dev/null
         trunkline checkout other idle --method plain > /dev/null
         touch ready; until [ -e freed ]; do sleep 0.01; done; cat src/used/* | wc -c";
     let mut job = machine.start_job(User::ALICE, script);
     job.wait_for_file("ready");
+    wait_until("one tree is idle", || machine.metric("trunkline_cache_overlays") == 1.0);
     machine.signal_daemon("KILL");
-    let file_count = || rustix::fs::Dir::read_from(&memory).unwrap().count() - 2;
-    wait_until("the idle files are freed", || file_count() == 20);
+    let list =
+        format!("cd /proc/{}/fd/{}; echo */*; ls | wc -l", std::process::id(), memory.as_raw_fd());
+    wait_until("only one tree is left", || {
+        machine.cluster.shell(&list).ok().ends_with("/used\n1\n")
+    });
     job.create_file("freed");
     assert_eq!(job.finish(), "400000\n");
 }

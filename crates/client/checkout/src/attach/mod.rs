@@ -15,6 +15,7 @@
 //! The overlay keeps its marks in `trusted.*` attributes, which a job can neither read nor forge.
 //! The image is idmapped too, so that its files belong to the job.
 
+mod budget;
 mod flags;
 mod fuse;
 mod hidden;
@@ -26,19 +27,17 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use trunkline_node_cache::PinnedFiles;
 
+pub use self::budget::LookupBudget;
 use self::idmap::IdMaps;
 pub(crate) use self::mount::{has_readable_marks, is_overlay};
 use crate::overlay::{Lease, path_of};
 use crate::{Error, LowerLayers, Result, background};
-
-/// How long freeing a released overlay waits for an idle core. Its memory is in use meanwhile.
-const UNMOUNT_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// Whether an overlay passes `fsync` on. If it does, unmounting it syncs the whole file system of
 /// its upper folder; the kernel offers no way to have one without the other.
@@ -91,6 +90,7 @@ pub struct MountPoint {
 #[derive(Default)]
 pub struct Overlays {
     id_maps: IdMaps,
+    budget: LookupBudget,
     /// Reports when the kernel frees an overlay, in whichever mount namespace its last copy was.
     /// Unlike a descriptor, a watch does not keep the overlay or a dead container's namespace alive.
     unmounts: OnceLock<OwnedFd>,
@@ -105,6 +105,12 @@ struct Attached {
 }
 
 impl Overlays {
+    /// Preloads the overlays that exceed this budget.
+    pub fn with_budget(budget: LookupBudget) -> Self {
+        let (id_maps, unmounts, attached) = Default::default();
+        Overlays { id_maps, budget, unmounts, attached }
+    }
+
     /// Mounts an overlay of `layers` in the owner's mount namespace. `charge` is dropped once the
     /// kernel has freed the overlay, which includes the death of its container.
     ///
@@ -121,6 +127,11 @@ impl Overlays {
             mount::refuse_to_uncover(place.root.as_fd(), owner)?;
             let maps = self.id_maps.of(owner, place.inner_ids)?;
             let overlay = mount::create(&layers, &place, owner, maps.as_ref())?;
+            if let Some(tree) = &layers.lease.tree
+                && !self.budget.try_take(tree.file_count(), Instant::now())
+            {
+                tree.preload(overlay.mount.as_fd())?;
+            }
             // An overlay's root cannot be deleted, so the only events are those of the unmount.
             let watch = inotify::add_watch(
                 self.unmounts()?,
@@ -132,7 +143,7 @@ impl Overlays {
         };
         let (overlay, watch) = attach().map_err(Error::CannotMount)?;
         // The overlay is still open here, so its unmount cannot be reported before it is entered.
-        let lease = layers.into_lease();
+        let lease = layers.lease;
         let attached = Attached { mount_id: overlay.id, lease, _charge: charge };
         self.attached.lock().insert(watch, attached);
         Ok(overlay.scaffolding)
@@ -195,7 +206,7 @@ impl Drop for Overlays {
     fn drop(&mut self) {
         // The overlays outlive this process, so their files must not be removed.
         for (_, attached) in self.attached.get_mut().drain() {
-            std::mem::forget(attached.lease.memory_files);
+            std::mem::forget((attached.lease.memory_files, attached.lease.tree));
         }
     }
 }
@@ -206,21 +217,17 @@ impl Drop for Overlays {
 /// disk. So keep this until the job has closed its own.
 pub struct DetachedOverlay {
     overlays: Arc<Overlays>,
-    pins: Option<Arc<PinnedFiles>>,
+    pins: Option<PinnedFiles>,
     root: Option<OwnedFd>,
 }
 
 impl Drop for DetachedOverlay {
     fn drop(&mut self) {
         let (overlays, pins, root) = (self.overlays.clone(), self.pins.take(), self.root.take());
-        let (caller, deadline) = (std::thread::current().id(), Instant::now() + UNMOUNT_DELAY_MAX);
         background::spawn(move || {
             drop(pins);
-            if std::thread::current().id() != caller {
-                background::wait_for_idle_core(deadline);
-            }
             drop(root);
-            // Unless a process is still inside the overlay, its memory can be freed at once.
+            // Unless a process is still inside the overlay, the next job can have its files at once.
             drop(overlays.take_freed());
         });
     }

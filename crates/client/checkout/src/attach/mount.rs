@@ -58,7 +58,7 @@ pub(super) fn create(
 ) -> io::Result<NewOverlay> {
     let (mut mount, upper, scaffolding) = in_namespace_of(owner, || {
         require_usable_root(place.root.as_fd(), owner)?;
-        let (mut image, mut root) = (layers.image.clone(), Arc::new(place.root.try_clone()?));
+        let (mut image, mut root) = (layers.root.clone(), Arc::new(place.root.try_clone()?));
         if let Some(maps) = maps {
             root = Arc::new(confined_copy(root.as_fd(), owner, maps)?);
             // The data-only layer needs no mapping, since a file's owner comes from the image.

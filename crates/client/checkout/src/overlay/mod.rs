@@ -1,6 +1,8 @@
 //! The lower layers of an overlay checkout.
 //!
-//! There are two. An EROFS `image` holds the job's folders and inodes, and no contents. A small
+//! Usually there is one, a [`FileTree`] in the node cache's memory.
+//!
+//! If the memory has no room for that, there are two. An EROFS `image` holds the job's folders and inodes, and no contents. A small
 //! file's inode points into a segment of the node cache. A large file's inode redirects to the second
 //! layer, which is the node cache's folder of files in memory. Overlayfs shows nothing of that
 //! *data-only* layer except through such redirects.
@@ -10,7 +12,6 @@
 
 mod image;
 mod kernel;
-mod preload;
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -18,12 +19,12 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use rustix::process::{getegid, geteuid};
-use trunkline_node_cache::{CachedContents, FileLocation, MemoryFile, PinnedFiles};
+use trunkline_node_cache::{CachedContents, FileLocation, FileTree, MemoryFile, PinnedFiles};
 use trunkline_protocol::ErrorCode;
 
 use self::image::{Attributes, ImageFile};
 pub(crate) use self::kernel::path_of;
-use crate::{Error, Listing, Method, Result, background};
+use crate::{Error, Listing, Method, Result};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
 const OVERLAY_FILES_MIN: usize = 256;
@@ -33,21 +34,22 @@ const ATTEMPTS_MAX: usize = 4;
 /// Read-only mounts that together show exactly one job's files. They are attached nowhere, and their
 /// files belong to this process's user.
 pub struct LowerLayers {
-    pub(crate) image: Arc<OwnedFd>,
-    /// The data-only layer, if the node cache keeps files in memory.
+    /// The root of the tree or of the image.
+    pub(crate) root: Arc<OwnedFd>,
+    /// The data-only layer, if an image has files in memory.
     pub(crate) data: Option<Arc<OwnedFd>>,
-    files: Listing,
-    pinned: PinnedFiles,
-    memory_files: Vec<Arc<MemoryFile>>,
+    pub(crate) lease: Lease,
     held_bytes: u64,
 }
 
 /// What an attached overlay keeps in the node cache.
 pub(crate) struct Lease {
     /// Ends when the job releases its checkout. Until then its files are outside the capacity.
-    pub pins: Option<Arc<PinnedFiles>>,
+    pub pins: Option<PinnedFiles>,
     /// Must live until the kernel has freed the overlay, which may be long after the release.
     pub memory_files: Vec<Arc<MemoryFile>>,
+    /// Must live as long, or a process that the job left behind could read the next job's files.
+    pub tree: Option<FileTree>,
 }
 
 impl LowerLayers {
@@ -62,9 +64,19 @@ impl LowerLayers {
         }
     }
 
-    /// Fetches the files that the cache lacks, and mounts an image of all files. The bits of `umask`
-    /// take rights from the group and from others.
+    /// Fetches the files that the cache lacks, and makes the layers. The bits of `umask` take
+    /// rights from the group and from others.
     pub async fn fetch(files: Listing, umask: u32, contents: &CachedContents) -> Result<Self> {
+        let umask = umask & 0o077;
+        let Some(tree) = contents.tree(&files, umask).await? else {
+            return LowerLayers::fetch_image(files, umask, contents).await;
+        };
+        let root = Arc::new(tree.root().try_clone_to_owned().map_err(Error::CannotMount)?);
+        let lease = Lease { pins: None, memory_files: Vec::new(), tree: Some(tree) };
+        Ok(LowerLayers { root, data: None, lease, held_bytes: 0 })
+    }
+
+    async fn fetch_image(files: Listing, umask: u32, contents: &CachedContents) -> Result<Self> {
         let entries: Vec<_> = files.iter().map(|(_, file)| *file).collect();
         let too_many_files = || {
             Error::CannotMount(io::Error::other("the node cache may not open enough files for it"))
@@ -122,7 +134,7 @@ impl LowerLayers {
             gid: getegid().as_raw(),
             modified: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             uuid: rand::random(),
-            umask: (umask & 0o077) as u16,
+            umask: umask as u16,
         };
         let image = image::build(&items, devices.len(), attributes).map_err(io::Error::other)?;
         let mut held_bytes = image.len() as u64;
@@ -133,7 +145,7 @@ impl LowerLayers {
             items.iter().filter(|item| matches!(item.location, FileLocation::Memory(_)));
         held_bytes += in_memory.map(|item| item.size).sum::<u64>();
         let mount = || kernel::mount_image(&image, pinned.nameless_file()?, &devices);
-        let image = Arc::new(match mount() {
+        let root = Arc::new(match mount() {
             Err(cause) if pinned.make_room_after(&cause) => mount()?,
             other => other?,
         });
@@ -141,24 +153,13 @@ impl LowerLayers {
         // The kernel has opened the segments. A job may take long to attach the overlay, and must
         // not tie up descriptors meanwhile.
         drop(pinned.split_off_sparsely_used());
-        Ok(LowerLayers { image, data, files, pinned, memory_files, held_bytes })
+        let lease = Lease { pins: Some(pinned), memory_files, tree: None };
+        Ok(LowerLayers { root, data, lease, held_bytes })
     }
 
     /// The space that eviction cannot free while an overlay of these layers exists. It includes the
     /// image, and the whole file of each segment from which the image takes any bytes.
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes
-    }
-
-    /// Called once an overlay of these layers has been attached.
-    pub(crate) fn into_lease(self) -> Lease {
-        let LowerLayers { image, files, pinned, memory_files, .. } = self;
-        let pins = Arc::new(pinned);
-        let weak_pins = Arc::downgrade(&pins);
-        // Preloading only saves time, so a daemon with too many tasks leaves it out.
-        let _ = background::try_spawn(move || {
-            preload::preload(&image, &files, || weak_pins.strong_count() == 0);
-        });
-        Lease { pins: Some(pins), memory_files }
     }
 }

@@ -7,14 +7,15 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use trunkline_checkout::{
-    DormantCheckout, Durability, Error, Ids, Listing, LowerLayers, Method, MountPoint, Overlays,
-    Owner, Result, Supplier, Target, send_contents,
+    DormantCheckout, Durability, Error, Ids, Listing, LookupBudget, LowerLayers, Method,
+    MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents,
 };
 use trunkline_model::{Mode, ObjectId, RepoPath, Selection, Seq, TrunkId, pack_content};
 use trunkline_node_cache::{CachedContents, NodeCache, Upstream};
@@ -59,8 +60,15 @@ impl Machine {
         Machine::open(&std::env::temp_dir(), capacity_bytes, memory_bytes)
     }
 
+    /// It has no memory, so its overlays have images.
     pub fn within(parent: &Path, capacity_bytes: u64) -> Self {
-        Machine::open(parent, capacity_bytes, MEMORY_BYTES)
+        Machine::open(parent, capacity_bytes, 0)
+    }
+
+    /// Preloads every overlay, as a machine does on which many jobs start.
+    pub fn busy(mut self) -> Self {
+        self.overlays = Arc::new(Overlays::with_budget(LookupBudget::none()));
+        self
     }
 
     fn open(parent: &Path, capacity_bytes: u64, memory_bytes: u64) -> Self {
@@ -171,6 +179,21 @@ impl Machine {
     /// Notices the overlays that the kernel has freed, as the daemon does every second.
     pub fn tidy(&self) {
         self.overlays.tidy();
+    }
+
+    /// Waits until the kernel has freed all but `count` overlays.
+    pub fn wait_for_overlays(&self, count: usize) {
+        self.wait_until(|| self.overlays.count() == count);
+    }
+
+    #[track_caller]
+    pub fn wait_until(&self, holds: impl Fn() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !holds() {
+            assert!(Instant::now() < deadline, "{} bytes are in use", self.cache.memory_bytes());
+            self.tidy();
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     pub fn wipe_cache(&self) {

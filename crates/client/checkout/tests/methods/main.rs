@@ -5,6 +5,7 @@ mod damage;
 mod fixture;
 mod memory;
 mod similar;
+mod trees;
 
 use std::fs;
 use std::io::Write;
@@ -51,10 +52,11 @@ fn awkward_tree() -> Tree {
 
 #[tokio::test]
 async fn every_method_gives_exactly_the_tree_and_releases_it() {
-    // Contents are all on the disk, partly in memory, and all in memory.
+    // An overlay has an image on the disk, an image with some contents in memory, and a tree.
     for memory_bytes in [0, 1_100_000, 1 << 30] {
         give_exactly_the_tree(Machine::with_memory(0, memory_bytes), awkward_tree()).await;
     }
+    give_exactly_the_tree(Machine::new(0).busy(), awkward_tree()).await;
 }
 
 async fn give_exactly_the_tree(machine: Machine, tree: Tree) {
@@ -163,12 +165,16 @@ async fn an_overlay_outlives_its_cache_and_comes_back_with_its_work() {
     if unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.is_ok() {
         mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE).unwrap();
     }
-    let (machine, tree) = (Machine::new(1 << 30), awkward_tree());
-    if !machine.methods().await.contains(&Method::Overlay) {
+    if !Machine::new(0).methods().await.contains(&Method::Overlay) {
         return;
     }
-    for method in [Method::Overlay, Method::Volatile] {
-        outlive_the_cache(&machine, &tree, method).await;
+    let capacity_bytes = 1 << 30;
+    for (machine, method) in [
+        (Machine::new(capacity_bytes), Method::Overlay),
+        (Machine::new(capacity_bytes).busy(), Method::Volatile),
+        (Machine::with_memory(capacity_bytes, 0), Method::Overlay),
+    ] {
+        outlive_the_cache(&machine, &awkward_tree(), method).await;
     }
 }
 

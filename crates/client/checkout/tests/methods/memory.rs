@@ -1,8 +1,7 @@
-//! Contents in memory are shared, bounded, kept while an overlay may read them, and then freed.
+//! Contents in memory are bounded, kept while an overlay may read them, and then freed.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
-use std::time::{Duration, Instant};
 
 use trunkline_checkout::{LowerLayers, Method};
 use trunkline_model::Mode;
@@ -19,36 +18,33 @@ fn tree(folder: &str) -> Tree {
     (0..24).map(file).collect()
 }
 
-async fn machine_with_overlays(capacity_bytes: u64, memory_bytes: u64) -> Option<Machine> {
+pub async fn machine_with_overlays(capacity_bytes: u64, memory_bytes: u64) -> Option<Machine> {
     let machine = Machine::with_memory(capacity_bytes, memory_bytes);
     machine.methods().await.contains(&Method::Overlay).then_some(machine)
 }
 
-#[track_caller]
-fn wait_for_memory(machine: &Machine, bytes: u64) {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while machine.cache.memory_bytes() != bytes {
-        assert!(Instant::now() < deadline, "{} bytes are in use", machine.cache.memory_bytes());
-        machine.tidy();
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
-
 #[tokio::test]
-async fn jobs_share_one_copy_of_each_content_and_what_does_not_fit_goes_to_the_disk() {
-    for (memory_bytes, used_bytes) in [(64 * MIB, 12 * MIB), (4 * MIB, 4 * MIB), (0, 0)] {
+async fn jobs_too_large_for_a_tree_share_one_copy_of_each_content_and_the_rest_goes_to_the_disk() {
+    for memory_bytes in [12 * MIB, 4 * MIB, 0] {
         let Some(machine) = machine_with_overlays(1 << 30, memory_bytes).await else { return };
         for job in ["one", "two"] {
             machine.checkout(&machine.path(job), &tree(job), Method::Overlay).await.unwrap();
             assert!(read_tree(&machine.path(job)) == tree(job));
         }
-        assert_eq!(machine.cache.memory_bytes(), used_bytes);
+        assert_eq!(machine.cache.memory_bytes(), memory_bytes);
     }
 }
 
 #[tokio::test]
 async fn evicted_files_last_until_the_last_user_of_a_released_overlay_has_gone() {
-    let Some(machine) = machine_with_overlays(0, 64 * MIB).await else { return };
+    // A tree's inodes count too, so the second limit is just too small for a tree.
+    for memory_bytes in [64 * MIB, 12 * MIB] {
+        let Some(machine) = machine_with_overlays(0, memory_bytes).await else { return };
+        outlast_a_release(machine).await;
+    }
+}
+
+async fn outlast_a_release(machine: Machine) {
     let (root, mut other) = (machine.path("job"), tree("other"));
     machine.checkout(&root, &tree("job"), Method::Overlay).await.unwrap();
     // A process whose current folder is in the overlay keeps it alive in the same way.
@@ -59,19 +55,20 @@ async fn evicted_files_last_until_the_last_user_of_a_released_overlay_has_gone()
     other.values_mut().for_each(|(_, bytes)| bytes[0] = b'!');
     machine.checkout(&machine.path("other"), &other, Method::Overlay).await.unwrap();
     machine.release(machine.path("other"), true).unwrap();
-    wait_for_memory(&machine, 12 * MIB);
+    machine.wait_for_overlays(1);
+    machine.wait_until(|| machine.cache.memory_bytes() / MIB == 12);
 
     for number in 0..24 {
         let bytes = fs::read(format!("/proc/self/fd/{}/{number}", folder.as_raw_fd())).unwrap();
         assert!(bytes == vec![number; MIB as usize / 2]);
     }
     drop(folder);
-    wait_for_memory(&machine, 0);
+    machine.wait_until(|| machine.cache.memory_bytes() == 0);
 }
 
 #[tokio::test]
 async fn an_overlay_of_one_small_file_holds_its_image_and_the_whole_segment() {
-    let Some(machine) = machine_with_overlays(1 << 30, 64 * MIB).await else { return };
+    let Some(machine) = machine_with_overlays(1 << 30, 0).await else { return };
     let file = |number: u8| (format!("{number}").into(), (Mode::File, vec![number; 4096]));
     machine
         .checkout(&machine.path("all"), &(0..128).map(file).collect(), Method::Plain)
