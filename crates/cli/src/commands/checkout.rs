@@ -5,7 +5,7 @@ use std::{fs, io};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use trunkline_checkout::Method;
-use trunkline_daemon::CheckedOut;
+use trunkline_daemon::{CheckedOut, EarlierCheckout};
 use trunkline_model::{RepoPath, Selection};
 
 use crate::context::Context;
@@ -49,13 +49,22 @@ pub struct Args {
     /// the disk.
     #[arg(long, env = "TRUNKLINE_CHECKOUT_METHOD", default_value = "auto", value_parser = method())]
     method: Method,
+    /// If DIR is a working copy, replace it, and discard all its changes and other files
+    ///
+    /// This is for a CI runner that keeps its folder between jobs. A plain checkout then writes only
+    /// the files that differ from the last `--reuse`. End the last job's processes first.
+    // A plain job then neither fetches nor writes the files that it shares with the last one. It is
+    // off because it deletes work, and because a process that the last job left behind can reach the
+    // next job's files. Turn it on where jobs trust each other. See journal entry 140.
+    #[arg(long)]
+    reuse: bool,
     /// Mount the overlay checkout in DIR again after a reboot, with all its local work
-    #[arg(long, conflicts_with_all = ["paths", "at", "paths_from"])]
+    #[arg(long, conflicts_with_all = ["paths", "at", "paths_from", "reuse"])]
     resume: bool,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
-    let Args { dir, mut paths, at, paths_from, mut method, resume } = args;
+    let Args { dir, mut paths, at, paths_from, mut method, reuse, resume } = args;
     if resume {
         return run_resume(context, &dir);
     }
@@ -74,8 +83,9 @@ pub fn run(context: &Context, args: Args) -> Result {
     let (folder, mut daemon) = (std::path::absolute(&dir)?, daemon::client(context.settings()?)?);
     let spinner = trunkline_daemon::without_signals(|| context.ui.progress("Checking out", None));
     let selection = Selection::from(paths);
+    let earlier = if reuse { EarlierCheckout::Reuse } else { EarlierCheckout::Refuse };
     let CheckedOut { revision, files, fetched_bytes, method, absent } =
-        daemon.check_out(&folder, at.at.unwrap_or_default(), &selection, method)?;
+        daemon.check_out(&folder, at.at.unwrap_or_default(), &selection, method, earlier)?;
     drop(spinner);
     crate::working_copy::warn_of_unobeyed_attributes(context, &folder, &selection);
 

@@ -430,6 +430,29 @@ fn an_object_that_the_blob_store_has_lost_is_a_retryable_error() {
     assert_eq!(cluster.read("old/lost"), "contents");
 }
 
+#[test]
+fn a_folder_is_reused_whatever_kind_of_working_copy_it_was() {
+    let cluster = cluster_with_files();
+    let mut earlier = vec![
+        "checkout job src/1 src/2 --method plain --reuse",
+        "checkout job src/2 --method plain",
+    ];
+    earlier.extend(needs::root().then_some("checkout job src/2 --method overlay"));
+    earlier.extend(needs::fuse().then_some("mount job"));
+    cluster.run("checkout expected src/1 src/3 --method plain").ok();
+    for command in earlier {
+        let script = format!(
+            "trunkline {command}; cd job; echo edited > src/2/2; trunkline commit -m Edit; touch built; cd ..
+            trunkline checkout job src/1 src/3 --reuse; diff -r -x .trunkline job expected
+            trunkline release job"
+        );
+        cluster.shell(&script).ok();
+    }
+    cluster.shell("mkdir home; touch home/mine").ok();
+    assert_eq!(cluster.run("checkout home src/1 --reuse").code(), 1);
+    assert!(cluster.path("home/mine").exists());
+}
+
 /// A daemon that is killed while it waits for one of its own mounts never ends.
 #[test]
 fn the_daemon_does_no_work_inside_its_own_mounts() {
@@ -613,5 +636,13 @@ fn a_less_restricted_command_accepts_the_next_daemon_whoever_starts_it() {
     let access = trunkline_daemon::calls::Access { token, urls, ca_file, cache_bytes };
     let mut client = trunkline_daemon::DaemonClient::new(address, Some(access), Box::new(launcher));
     let (at, everything) = (Default::default(), trunkline_model::Selection::everything());
-    client.check_out(&cluster.path("job"), at, &everything, Default::default()).unwrap();
+    client
+        .check_out(
+            &cluster.path("job"),
+            at,
+            &everything,
+            Default::default(),
+            trunkline_daemon::EarlierCheckout::Refuse,
+        )
+        .unwrap();
 }

@@ -1,10 +1,9 @@
 //! Making a claimed folder a working copy.
 
-use std::io::Read;
-
 use trunkline_working_copy::{Origin, Unsynced};
 
 use crate::error::At;
+use crate::reuse::Stamps;
 use crate::{
     Durability, Error, Listing, Method, Result, Supplier, Target, layers, plain, unfinished,
 };
@@ -13,13 +12,17 @@ impl Target {
     /// Makes the folder a working copy that holds `files`, and says by which method. `has_layers`
     /// says whether the supplier is making the lower layers of an overlay.
     pub fn fill(
-        self,
+        mut self,
         origin: &Origin,
         files: &Listing,
         method: Method,
         has_layers: bool,
         supplier: &mut impl Supplier,
     ) -> Result<Method> {
+        // An overlay would hide any file that was kept.
+        let wanted = if has_layers { &[] } else { &files[..] };
+        let clear = self.reuse_umask.map(|umask| Stamps::clear_all_but(&mut self, wanted, umask));
+        let stamps = clear.transpose()?.filter(|_| !has_layers);
         let (root, is_volatile) = (self.root(), method == Method::Volatile);
         let mut filled = None;
         if has_layers {
@@ -38,7 +41,7 @@ impl Target {
         let (used, unsynced) = match filled {
             Some(filled) => filled,
             None => {
-                let unsynced = self.write_files(origin, files, supplier.contents()?)?;
+                let unsynced = self.write_files(origin, files, stamps, supplier)?;
                 supplier.finish_contents()?;
                 // Writing goes on long after the last contents have arrived.
                 supplier.check_not_interrupted()?;
@@ -61,11 +64,18 @@ impl Target {
         &self,
         origin: &Origin,
         files: &Listing,
-        contents: &mut dyn Read,
+        stamps: Option<Stamps>,
+        supplier: &mut impl Supplier,
     ) -> Result<Unsynced> {
         let root = self.root();
-        unfinished::record(root, files).at(root)?;
-        plain::write(self, files, contents)?;
+        let kept = stamps.as_ref().map(Stamps::kept).unwrap_or_default();
+        let contents = supplier.contents(&kept)?;
+        // A folder with files that were kept has this record already.
+        if !kept.contains(&true) {
+            unfinished::record(root, files).at(root)?;
+        }
+        plain::write(self, &plain::without_kept(files, &kept), contents)?;
+        stamps.map_or(Ok(()), |stamps| stamps.record(self, files))?;
         trunkline_working_copy::mark_unsynced(root).at(root)?;
         let files = files.iter().map(|(path, file)| (path, file));
         trunkline_working_copy::create(root, origin.clone(), files).at(root)

@@ -19,6 +19,7 @@ use crate::unlinked::UnlinkedFiles;
 /// How the name of a file begins that a checkout is still writing.
 pub(crate) const PARTIAL_PREFIX: &str = ".trunkline-partial-";
 const OWNER_RIGHTS: u32 = 0o700;
+const SET_GROUP_ID: u32 = 0o2000;
 /// These bits mark a folder that a removal has entered, and whose times therefore mean nothing to
 /// the next removal. Users set the sticky bit too, but set-user-id has no use on a folder. Unlike a
 /// marker file, the bits need no space on the disk.
@@ -33,6 +34,21 @@ pub(crate) enum Removable<'a> {
     UnchangedSince(FileTime),
     /// These files, in path order, as a checkout wrote them or began to write them.
     Written(&'a [(RepoPath, FileEntry)]),
+    /// All that the next checkout in this folder does not need as it is.
+    AllBut(&'a Needed<'a>),
+}
+
+/// The files of the next checkout in a folder. The functions take an index into `files`.
+pub(crate) struct Needed<'a> {
+    /// In path order.
+    pub files: &'a [(RepoPath, FileEntry)],
+    /// Whether what lies at the file's path is that file, as far as its status shows.
+    pub is_unchanged: &'a dyn Fn(usize, &Stat) -> bool,
+    /// Whether a file's bytes can change while its status does not.
+    pub must_read: bool,
+    pub note_kept: &'a dyn Fn(usize, &Stat),
+    /// What a new folder would get.
+    pub folder_permissions: u32,
 }
 
 /// A folder on the way from the top to the one that is open.
@@ -118,9 +134,26 @@ impl Sweep<'_> {
         let stat = fs::statat(&self.folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
         let is_dealt_with = match kind_of(&stat) {
             FileType::Directory => self.enter_if_removable(&listed, &stat)?,
+            _ if let Removable::AllBut(needed) = self.removable => {
+                self.remove_unless_needed(name, &stat, needed).map(|()| true)?
+            }
             _ => self.may_remove(&listed, &stat) && self.remove_unless_changed(name, &stat)?,
         };
         self.kept.extend((!is_dealt_with).then(|| self.path.join(name)));
+        Ok(())
+    }
+
+    fn remove_unless_needed(&self, name: &OsStr, stat: &Stat, needed: &Needed) -> io::Result<()> {
+        let path = RepoPath::new(self.path.join(name).as_os_str().as_bytes()).ok();
+        let find = |path| needed.files.binary_search_by(|(listed, _)| listed.cmp(&path)).ok();
+        let is_needed = |index: &usize| {
+            let holds = || self.holds(name, stat, &needed.files[*index].1).unwrap_or(false);
+            (needed.is_unchanged)(*index, stat) && (!needed.must_read || holds())
+        };
+        match path.and_then(find).filter(is_needed) {
+            Some(index) => (needed.note_kept)(index, stat),
+            None => fs::unlinkat(&self.folder, name, AtFlags::empty())?,
+        }
         Ok(())
     }
 
@@ -133,7 +166,7 @@ impl Sweep<'_> {
 
     fn may_enter(&self, listed: &Listed, stat: &Stat) -> bool {
         match self.removable {
-            Removable::Everything => true,
+            Removable::Everything | Removable::AllBut(_) => true,
             // A folder that was moved here holds files with old times, which no check has seen. The
             // move has changed the folder's own ctime.
             Removable::UnchangedSince(time) => {
@@ -151,7 +184,7 @@ impl Sweep<'_> {
         let name = listed.name.as_os_str();
         let holds_data = matches!(kind_of(stat), FileType::RegularFile | FileType::Symlink);
         match self.removable {
-            Removable::Everything => true,
+            Removable::Everything | Removable::AllBut(_) => true,
             // A removal was killed between its last two steps.
             _ if name == name_aside(stat) => true,
             Removable::UnchangedSince(time) => {
@@ -240,7 +273,14 @@ impl Sweep<'_> {
         if level.stat.st_ino != stat.st_ino && !matches!(self.removable, Removable::Everything) {
             return Ok(false);
         }
-        if !matches!(self.removable, Removable::Written(_)) {
+        if let Removable::AllBut(needed) = self.removable {
+            // A folder that stays must not keep the rights that the last job gave it.
+            let inherited = self.levels[0].stat.st_mode & SET_GROUP_ID;
+            let permissions = needed.folder_permissions | OWNER_RIGHTS | inherited;
+            if level.stat.st_mode & 0o7777 != permissions {
+                fs::fchmod(&folder, permissions.into())?;
+            }
+        } else if !matches!(self.removable, Removable::Written(_)) {
             // Some build tools leave folders that nobody may write to. Another user's folder cannot
             // be changed, but may be writable as it is.
             let _ = fs::fchmod(&folder, (level.stat.st_mode | OWNER_RIGHTS | ENTERED).into());
@@ -264,6 +304,7 @@ impl Sweep<'_> {
         let moved = || io::Error::other("a folder was moved while it was being removed");
         self.folder = above.ok().filter(is_parent).ok_or_else(moved)?;
         let removed = match fs::unlinkat(&self.folder, name, AtFlags::REMOVEDIR) {
+            Err(Errno::NOTEMPTY) if matches!(self.removable, Removable::AllBut(_)) => Ok(()),
             Err(Errno::NOTEMPTY) if !matches!(self.removable, Removable::Everything) => {
                 self.kept.extend((self.kept.len() == left.kept_before).then(|| self.path.clone()));
                 Ok(())

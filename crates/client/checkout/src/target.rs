@@ -7,7 +7,9 @@ use std::{fs, io};
 
 use rustix::fs::AtFlags;
 use trunkline_model::RepoPath;
-use trunkline_working_copy::{Mounted, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within};
+use trunkline_working_copy::{
+    MOUNT_UPPER, Mounted, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
+};
 
 use crate::error::At;
 use crate::layout::{MARKER_FILES, UNFINISHED, is_dormant, upper};
@@ -16,7 +18,7 @@ use crate::{Error, Result, layers, remove};
 /// A claim is tried again only if the folder was removed or cleared during the attempt.
 const CLAIM_ATTEMPTS_MAX: usize = 8;
 
-/// An empty folder that one checkout has claimed. Dropping this value undoes the checkout, unless
+/// A folder that one checkout has claimed. Dropping this value undoes the checkout, unless
 /// `keep` was called.
 #[derive(Debug)]
 pub struct Target {
@@ -25,7 +27,10 @@ pub struct Target {
     made: Vec<PathBuf>,
     /// The state folder. It is kept open because mounting an overlay hides its path.
     state: Option<fs::File>,
+    /// Until this is set, a claimed folder holds an earlier checkout that is to be reused.
     is_unfinished: bool,
+    /// The umask of a checkout that keeps what it can of an earlier one, and lets the next do so.
+    pub(crate) reuse_umask: Option<u32>,
     /// Held until the checkout is finished or undone.
     lock: Option<WorkingCopyLock>,
 }
@@ -36,6 +41,13 @@ pub fn is_vacant(path: &Path) -> bool {
         Ok(mut entries) => entries.next().is_none(),
         Err(error) => error.kind() == io::ErrorKind::NotFound && !path.is_symlink(),
     }
+}
+
+/// Whether `path` is a working copy whose files come from an overlay or a FUSE mount, now or once it
+/// is mounted again. It must be released before the folder can be reused.
+pub fn is_covered(path: &Path) -> bool {
+    let is_mounted = || layers::open_if_mounted(path).is_some() && working_copy_at(path).is_ok();
+    is_dormant(path) || path.join(MOUNT_UPPER).is_dir() || is_mounted()
 }
 
 /// The real path of a working copy's root, finished or not.
@@ -91,12 +103,45 @@ impl Target {
         Target::try_claim(path)?.ok_or_else(|| Error::Occupied(path.to_owned()))
     }
 
+    /// Like [`Self::claim`], but the folder may also be a plain working copy. [`Self::fill`] then
+    /// discards all in it that the new checkout does not have. `umask` is this process's.
+    pub fn claim_to_reuse(path: &Path, umask: u32) -> Result<Self> {
+        let lock = WorkingCopyLock::acquire(path)?.filter(|_| !is_covered(path));
+        let mut target = match lock.zip(working_copy_at(path).ok()) {
+            Some((lock, root)) => {
+                check_no_mounts_within(&root)?;
+                let mut target = Target::unclaimed(root, Vec::new());
+                target.lock = Some(lock);
+                target
+            }
+            None => Target::claim(path)?,
+        };
+        target.reuse_umask = Some(umask);
+        Ok(target)
+    }
+
+    fn unclaimed(root: PathBuf, made: Vec<PathBuf>) -> Self {
+        Target { root, made, state: None, is_unfinished: false, reuse_umask: None, lock: None }
+    }
+
+    pub(crate) fn holds_earlier_checkout(&self) -> bool {
+        !self.is_unfinished
+    }
+
+    /// From now on, dropping this value undoes the checkout.
+    pub(crate) fn mark_unfinished(&mut self) -> Result<()> {
+        let state = self.root.join(STATE_FOLDER);
+        self.is_unfinished = true;
+        fs::File::options().append(true).create(true).open(state.join(UNFINISHED)).at(&self.root)?;
+        self.state = Some(fs::File::open(&state).at(&self.root)?);
+        Ok(())
+    }
+
     /// Gives `None` if the folder has just been cleared, and must be claimed anew.
     fn try_claim(path: &Path) -> Result<Option<Self>> {
         let is_missing = |folder: &&Path| folder.symlink_metadata().is_err();
         let made: Vec<_> = path.ancestors().take_while(is_missing).map(Path::to_owned).collect();
-        let mut target =
-            Target { root: path.to_owned(), made, state: None, is_unfinished: false, lock: None };
+        let mut target = Target::unclaimed(path.to_owned(), made);
         if !target.made.is_empty() {
             fs::create_dir_all(path).at(path)?;
         }
@@ -124,9 +169,8 @@ impl Target {
         if !remove::holds_no_files(path) {
             return Err(occupied());
         }
-        (target.is_unfinished, target.lock) = (true, Some(lock));
-        fs::File::create(state.join(UNFINISHED)).at(path)?;
-        target.state = Some(fs::File::open(&state).at(path)?);
+        target.lock = Some(lock);
+        target.mark_unfinished()?;
         Ok(Some(target))
     }
 

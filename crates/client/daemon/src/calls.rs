@@ -24,8 +24,8 @@ pub trait Call: Encode<()> + for<'b> Decode<'b, ()> {
     /// What the daemon answers.
     type Reply: Encode<()> + for<'b> Decode<'b, ()>;
 
-    /// A call that names a draft has a second number. An older daemon would skip the draft's field
-    /// and serve the trunk, but it refuses an unknown number.
+    /// A call has a second number for when it uses a field that an older daemon must not skip. That
+    /// daemon would serve the trunk in place of a draft, but it refuses an unknown number.
     fn number(&self) -> u32 {
         Self::NUMBER
     }
@@ -75,7 +75,7 @@ calls! {
     10: BeginCheckout => CheckoutListing, or 110 with draft;
     11: FetchLayers => FetchedBytes;
     12: AttachOverlay => Done;
-    13: SendContents => ContentsPiece;
+    13: SendContents => ContentsPiece, or 113 with kept;
     // The number 14 was used once, and must not be used again.
     15: DetachOverlay => Done;
     16: ProbeOverlay => OverlayUse;
@@ -188,7 +188,10 @@ messages! {
         #[n(2)] inner_gid: u32,
     }
     /// Asks for the bytes of all files, back to back. It has replies until one is the last.
-    SendContents {}
+    SendContents {
+        /// For each file, whether the caller has it already, so that it is to be left out.
+        #[n(0)] kept: Option<Vec<bool>>,
+    }
     /// The next bytes of a plain checkout.
     ContentsPiece {
         /// They need not end where a file ends.

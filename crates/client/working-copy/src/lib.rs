@@ -57,6 +57,7 @@ pub use files::{FileEdit, Rename};
 pub use host::{ChangedPaths, WorkingCopyHost, edits_between};
 pub use limits::TEXT_BYTES_MAX;
 pub use lock::{FileTime, RELEASED_MARKER, WorkingCopyLock, checked_at, is_released};
+pub use mapped_writes::show_after_a_sync as mapped_writes_show;
 pub use mount_table::{Mounted, mounts_within, parse_mount_table};
 pub use patch::{patch, rename_patch};
 pub use rebase::short_id;
@@ -69,6 +70,6 @@ pub use trunkline_git_format::attributes::NeededConversion;
 pub use working_copy::{
     ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
     PowerCutRecovery, PullOutcome, RevertOutcome, SaveOptions, SaveOutcome, WorkingCopy,
-    WorkingCopyStatus, find_root, has_unlanded_work, mark_as_overlay, mark_conflicts_reported,
-    mark_unsynced, mark_untrusted, reattach, unobeyed_attributes,
+    WorkingCopyStatus, boot_id, find_root, has_unlanded_work, mark_as_overlay,
+    mark_conflicts_reported, mark_unsynced, mark_untrusted, reattach, unobeyed_attributes,
 };

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 /// Whether a sync of a file in `folder` makes the next write through a map change the file's times.
-pub(crate) fn show_after_a_sync(folder: &Path) -> io::Result<bool> {
+pub fn show_after_a_sync(folder: &Path) -> io::Result<bool> {
     let path = folder.join(format!("probe.{}", std::process::id()));
     let mut file =
         File::options().read(true).write(true).create(true).truncate(true).open(&path)?;

@@ -161,7 +161,10 @@ fn cached_contents_need_a_token_that_the_cluster_accepts_now() {
         assert!(is_refused || !is_late, "a revoked token read after 5 s");
         is_refused
     });
-    assert_eq!(code(plain.call(&SendContents {}, &[])), Some(ErrorCode::Unauthenticated));
+    assert_eq!(
+        code(plain.call(&SendContents { kept: None }, &[])),
+        Some(ErrorCode::Unauthenticated)
+    );
     let root = machine.folder_of(User::BOB);
     make_layers(User::BOB, &root);
     let call = AttachOverlay { is_volatile: true, inner_uid: 0, inner_gid: 0 };

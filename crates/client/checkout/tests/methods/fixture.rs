@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use trunkline_checkout::{
     DormantCheckout, Durability, Error, Ids, Listing, LookupBudget, LowerLayers, Method,
-    MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents,
+    MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents, without_kept,
 };
 use trunkline_model::{Mode, ObjectId, RepoPath, Selection, Seq, TrunkId, pack_content};
 use trunkline_node_cache::{CachedContents, NodeCache, Upstream};
@@ -131,8 +131,16 @@ impl Machine {
     }
 
     pub async fn checkout(&self, root: &Path, tree: &Tree, method: Method) -> Result<Method> {
+        self.fill(Target::claim(root)?, tree, method).await
+    }
+
+    pub async fn reuse(&self, root: &Path, tree: &Tree, method: Method) -> Result<Method> {
+        self.fill(Target::claim_to_reuse(root, 0o022)?, tree, method).await
+    }
+
+    async fn fill(&self, target: Target, tree: &Tree, method: Method) -> Result<Method> {
         let files = self.list(tree);
-        self.roots.lock().push(root.to_owned());
+        self.roots.lock().push(target.root().to_owned());
         let origin = Origin {
             draft: None,
             trunk: TRUNK,
@@ -141,7 +149,7 @@ impl Machine {
             layout: Layout::Checkout,
             base_id: Default::default(),
         };
-        let (target, has_layers) = (Target::claim(root)?, LowerLayers::are_wanted(&files, method));
+        let has_layers = LowerLayers::are_wanted(&files, method);
         let mut supplier = self.supplier(files.clone());
         let fill = move || target.fill(&origin, &files, method, has_layers, &mut supplier);
         tokio::task::spawn_blocking(fill).await.unwrap()
@@ -234,8 +242,9 @@ impl Supplier for InProcess {
         self.overlays.attach(self.layers.take().unwrap(), place, &owner(), Box::new(())).map(drop)
     }
 
-    fn contents(&mut self) -> Result<&mut dyn Read> {
-        let send = send_contents(&self.files, &self.contents, self.bytes.get_mut());
+    fn contents(&mut self, kept: &[bool]) -> Result<&mut dyn Read> {
+        let files = without_kept(&self.files, kept);
+        let send = send_contents(&files, &self.contents, self.bytes.get_mut());
         Handle::current().block_on(send)?.unwrap();
         Ok(&mut self.bytes)
     }

@@ -4,6 +4,7 @@
 mod damage;
 mod fixture;
 mod memory;
+mod reuse;
 mod similar;
 mod trees;
 

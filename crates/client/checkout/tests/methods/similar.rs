@@ -19,7 +19,7 @@ fn large_tree() -> Tree {
 }
 
 /// Writes or deletes at a path of few and confusable names, so that files and folders swap often.
-fn mutate(tree: &mut Tree, random: &mut StdRng) {
+pub fn mutate(tree: &mut Tree, random: &mut StdRng) {
     let depth = random.random_range(1..=3);
     let names = (0..depth).map(|_| ["a", "a.b", "ab", "z"][random.random_range(0..4)]);
     let path = Vec::from_iter(names).join("/").into_bytes();

@@ -39,8 +39,17 @@ pub struct CheckedOut {
     pub absent: Vec<RepoPath>,
 }
 
+/// What a checkout does if its folder is a working copy already.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EarlierCheckout {
+    /// It fails.
+    Refuse,
+    /// It keeps the files that it would write as they are, and discards all else.
+    Reuse,
+}
+
 impl DaemonClient {
-    /// Makes a working copy in `folder`, which must be missing or empty. If that fails or a signal
+    /// Makes a working copy in `folder`, which must hold no other files. If that fails or a signal
     /// ends the process, nothing is left behind. Start other threads [`without_signals`]. After a
     /// success, this thread holds those signals back for good, so the process should soon exit.
     pub fn check_out(
@@ -49,7 +58,15 @@ impl DaemonClient {
         at: RevisionName,
         selection: &Selection,
         mut method: Method,
+        earlier: EarlierCheckout,
     ) -> Result<CheckedOut> {
+        // An overlay's files are handed on by the node cache, so its folder has nothing worth keeping.
+        let is_mount = || trunkline_mount::is_mounted(&real_path(folder)).unwrap_or(false);
+        if earlier == EarlierCheckout::Reuse
+            && (trunkline_checkout::is_covered(folder) || is_mount())
+        {
+            self.release(folder, true)?;
+        }
         // A daemon that is killed while it waits for one of its own FUSE mounts never ends, so it
         // must not be given a folder or a file in one.
         let is_on_fuse = trunkline_mount::is_on_fuse(folder);
@@ -70,7 +87,10 @@ impl DaemonClient {
             Target::wait_for_others(folder)?;
             // Declared before the target, so that a signal takes effect once the target is undone.
             let signals = DeferredSignals::new()?;
-            let target = Target::claim(folder)?;
+            let target = match earlier {
+                EarlierCheckout::Refuse => Target::claim(folder)?,
+                EarlierCheckout::Reuse => Target::claim_to_reuse(folder, umask)?,
+            };
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
             let (origin, files, is_overlay) = session.listing(call)?;
             let (revision, absent) = (origin.revision(), absent(selection, &files));
@@ -304,8 +324,9 @@ impl Supplier for Session<'_> {
         Ok(())
     }
 
-    fn contents(&mut self) -> Result<&mut dyn Read, Error> {
-        self.connection.send(&SendContents {}, &[])?;
+    fn contents(&mut self, kept: &[bool]) -> Result<&mut dyn Read, Error> {
+        let kept = kept.contains(&true).then(|| kept.to_vec());
+        self.connection.send(&SendContents { kept }, &[])?;
         Ok(self)
     }
 

@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-pub use self::checkout::{CheckedOut, own_umask, without_signals};
+pub use self::checkout::{CheckedOut, EarlierCheckout, own_umask, without_signals};
 pub use self::connection::{Connection, stop};
 pub use self::proxy::proxied_client;
 use crate::calls::{Access, Call};

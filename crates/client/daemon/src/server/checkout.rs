@@ -8,7 +8,7 @@ use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_checkout::{
     Durability, Ids, Listing, LowerLayers, Method, MountPoint, Overlays, PINNED_BYTES_MAX,
-    send_contents,
+    send_contents, without_kept,
 };
 use trunkline_model::{FileChange, Seq};
 use trunkline_protocol::{Error, Freshness};
@@ -34,7 +34,7 @@ pub(super) struct PendingCheckout {
 
 enum Layers {
     Fetching(AbortOnDropHandle<trunkline_checkout::Result<LowerLayers>>),
-    Ready(LowerLayers),
+    Ready(Box<LowerLayers>),
 }
 
 impl Request<'_> {
@@ -105,7 +105,7 @@ impl Request<'_> {
             }
             other => other?,
         }
-        checkout.overlay = Some((Layers::Ready(layers), [overlay, held]));
+        checkout.overlay = Some((Layers::Ready(layers.into()), [overlay, held]));
         Ok(FetchedBytes { fetched_bytes: checkout.remote.fetched_bytes() })
     }
 
@@ -119,7 +119,7 @@ impl Request<'_> {
         let durability = if call.is_volatile { Durability::Volatile } else { Durability::Synced };
         let inner_ids = Ids { uid: call.inner_uid, gid: call.inner_gid };
         let (place, owner) = (MountPoint { root, durability, inner_ids }, &self.peer.owner);
-        let attached = self.daemon.overlays.attach(layers, place, owner, Box::new(permits));
+        let attached = self.daemon.overlays.attach(*layers, place, owner, Box::new(permits));
         let scaffolding = attached.map_err(Failure::from).inspect_err(log_no_overlay)?;
         *self.checkout = None;
         self.after_reply(move || drop(scaffolding));
@@ -131,10 +131,11 @@ impl Request<'_> {
         Ok(OverlayUse { is_in_use: Overlays::is_in_use(&self.descriptor()?, &self.peer.owner)? })
     }
 
-    pub async fn send_contents(&mut self, _: SendContents) -> Result<ContentsPiece> {
+    pub async fn send_contents(&mut self, call: SendContents) -> Result<ContentsPiece> {
         let PendingCheckout { remote, files, overlay, _memory } =
             self.checkout.take().ok_or_else(out_of_order)?;
         drop(overlay);
+        let files = without_kept(&files, &call.kept.unwrap_or_default());
         let largest_bytes = files.iter().map(|(_, file)| file.size).max().unwrap_or(0);
         let held_bytes = total_bytes(&files).min(PINNED_BYTES_MAX).max(largest_bytes);
         let _held = self.daemon.quotas.held_bytes.take(self.peer, held_bytes).await?;

@@ -47,7 +47,7 @@ pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision};
 pub use self::land::LandOutcome;
 pub use self::overlay_copy::mark_as_overlay;
-pub use self::power_cut::{PowerCutRecovery, mark_unsynced, mark_untrusted};
+pub use self::power_cut::{PowerCutRecovery, boot_id, mark_unsynced, mark_untrusted};
 pub use self::pull::PullOutcome;
 
 /// An open working copy. Other commands wait until this value is dropped.

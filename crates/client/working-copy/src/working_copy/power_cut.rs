@@ -66,7 +66,8 @@ pub(super) fn is_marked_unsynced(disk: &Disk) -> bool {
     fs::read_link(disk.state_folder().join(MARK)).is_ok_and(|it| it != Path::new(UNTRUSTED))
 }
 
-fn boot_id() -> io::Result<PathBuf> {
+/// Differs after every start of the machine.
+pub fn boot_id() -> io::Result<PathBuf> {
     Ok(fs::read_to_string(BOOT_ID)?.trim().into())
 }
 
