@@ -44,6 +44,9 @@ section "What holds today", and leave the rest.
 | 135 | [The independent check in CI](135-the-independent-check-in-ci.md) |
 | 158 | [Long histories: every tree stays readable, and recovery starts from a checkpoint](158-long-histories.md) |
 | 159 | [Three costs that grew with history](159-small-costs-of-a-long-history.md) |
+| 138 | [Trees in memory that later jobs inherit](138-trees-that-jobs-inherit.md) |
+| 139 | [Keeping a busy host off the kernel's table of inodes](139-the-kernels-table-of-inodes.md) |
+| 140 | [Reusing a runner's folder](140-reusing-a-folder.md) |
 | 136 | [Checking the fixes of release 0.2.0](136-checking-the-fixes.md) |
 | 144 | [A node cache that holds most of the head](144-a-node-cache-that-holds-the-head.md) |
 | 145 | [Prewarming new machines](145-prewarming.md) |
