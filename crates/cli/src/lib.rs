@@ -35,6 +35,8 @@ use crate::error::CommandError;
 use crate::settings::SettingsFlags;
 use crate::ui::{Ui, UiFlags};
 
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("TRUNKLINE_COMMIT"), ")");
+
 /// Version control for one enormous shared repository.
 ///
 /// All work goes to one line of history, the trunk. To land a change is to add it to the trunk,
@@ -44,7 +46,7 @@ use crate::ui::{Ui, UiFlags};
 ///
 /// Exit codes: 0 done, 1 failed, 2 bad usage, 3 conflict, 75 temporary failure (try again).
 #[derive(Parser)]
-#[command(name = "trunkline", version, max_term_width = 100)]
+#[command(name = "trunkline", version = VERSION, max_term_width = 100)]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,

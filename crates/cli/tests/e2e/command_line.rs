@@ -4,7 +4,7 @@ use insta::assert_snapshot;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Cluster, Running, Sandbox};
+use crate::harness::{Cluster, Running, Sandbox, repository};
 
 fn with_history() -> Cluster {
     let cluster = Cluster::small();
@@ -19,6 +19,15 @@ fn with_history() -> Cluster {
     ]);
     cluster.land_changes("Clear the screen \u{1b}[2J", changes);
     cluster
+}
+
+#[test]
+fn the_version_names_the_release_and_the_commit() {
+    let printed = Sandbox::new().run("--version").ok();
+    let prefix = concat!("trunkline ", env!("CARGO_PKG_VERSION"), " (");
+    let commit = printed.strip_prefix(prefix).and_then(|rest| rest.strip_suffix(")\n")).unwrap();
+    let is_hash = commit.len() >= 8 && commit.chars().all(|digit| digit.is_ascii_hexdigit());
+    assert_eq!(is_hash, repository().join(".git").exists(), "{printed}");
 }
 
 #[test]
