@@ -14,43 +14,43 @@ section "What holds today", and leave the rest.
 
 | | Decision |
 |---|---|
+| 107 | [A move across an ignore rule is refused, not guessed](107-moves-across-ignore-rules.md) |
+| 108 | [Working copies convert nothing, and refuse what Git would convert](108-attributes.md) |
+| 109 | [The search for the conflicts after a killed pull in a mount](109-conflicts-after-a-killed-pull.md) |
+| 111 | [A mount keeps local work in a private folder](111-private-folder-of-a-mount.md) |
+| 112 | [Times and inode numbers in a mount](112-times-and-numbers-in-a-mount.md) |
+| 113 | [Finding the writes to memory maps in a mount](113-mapped-writes-in-a-mount.md) |
+| 114 | [A large commit in a mount syncs once](114-large-commits-in-a-mount.md) |
+| 115 | [An approval binds exact contents](115-approvals-bind-exact-contents.md) |
+| 116 | [What an omitted field of a JSON request means](116-omitted-fields.md) |
+| 117 | [The log remembers a refusal by a policy](117-lasting-refusals-by-a-policy.md) |
+| 118 | [Drafts have a crate of their own](118-drafts-in-a-crate.md) |
 | 119 | [A loss of data founds a new trunk](119-a-loss-founds-a-new-trunk.md) |
+| 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
+| 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |
+| 125 | [One follower of the feed](125-one-follower-of-the-feed.md) |
+| 127 | [Retain stored contents, and seal the store's folder](127-retain-and-read-back.md) |
+| 128 | [`token revoke` waits until every node has confirmed](128-confirmed-revocations.md) |
+| 132 | [Generated files that resemble their neighbours](132-generated-source-code.md) |
+| 133 | [Jobs of the real size, and machines that are warm in a minute](133-warm-machines-and-real-jobs.md) |
+| 134 | [One import of 3 million files for many runs](134-one-import-for-many-runs.md) |
+| 135 | [The independent check in CI](135-the-independent-check-in-ci.md) |
+| 136 | [Checking the fixes of release 0.2.0](136-checking-the-fixes.md) |
+| 138 | [Trees in memory that later jobs inherit](138-trees-that-jobs-inherit.md) |
+| 139 | [Keeping a busy host off the kernel's table of inodes](139-the-kernels-table-of-inodes.md) |
+| 140 | [Reusing a runner's folder](140-reusing-a-folder.md) |
+| 144 | [A node cache that holds most of the head](144-a-node-cache-that-holds-the-head.md) |
+| 145 | [Prewarming new machines](145-prewarming.md) |
+| 146 | [Compressing neighbours together](146-compressing-neighbours-together.md) |
+| 149 | [Manifests are encoded from the trees, and share their pieces](149-manifests-from-cached-pieces.md) |
+| 150 | [A regional cache's disk is a series of append-only segments](150-a-regional-caches-disk.md) |
+| 151 | [A regional cache's default sizes, and sparing a cold cache](151-sizes-and-cold-caches.md) |
 | 153 | [A slow machine is treated like a dead one](153-slow-machines.md) |
 | 154 | [A storm of connections](154-a-storm-of-connections.md) |
 | 155 | [Fallback regions, preferred leaders, and the plan for a second blob store](155-regions.md) |
 | 156 | [Certificates of two years, which nodes reread](156-certificates.md) |
-| 115 | [An approval binds exact contents](115-approvals-bind-exact-contents.md) |
-| 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
-| 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |
-| 149 | [Manifests are encoded from the trees, and share their pieces](149-manifests-from-cached-pieces.md) |
-| 150 | [A regional cache's disk is a series of append-only segments](150-a-regional-caches-disk.md) |
-| 151 | [A regional cache's default sizes, and sparing a cold cache](151-sizes-and-cold-caches.md) |
-| 125 | [One follower of the feed](125-one-follower-of-the-feed.md) |
-| [127](127-retain-and-read-back.md) | Retain stored contents, and seal the store's folder |
-| 116 | [What an omitted field of a JSON request means](116-omitted-fields.md) |
-| 117 | [The log remembers a refusal by a policy](117-lasting-refusals-by-a-policy.md) |
-| [111](111-private-folder-of-a-mount.md) | A mount keeps local work in a private folder, under a lock, and the kernel caches everything again |
-| [112](112-times-and-numbers-in-a-mount.md) | A mount keeps the times of changed files in a journal, and derives inode numbers from names |
-| [113](113-mapped-writes-in-a-mount.md) | `syncfs` tells a mount which files have been written through memory maps |
-| [114](114-large-commits-in-a-mount.md) | A large commit in a mount syncs once, through an extended attribute |
-| [128](128-confirmed-revocations.md) | `token revoke` waits until every node has confirmed |
-| 132 | [Generated files that resemble their neighbours](132-generated-source-code.md) |
-| 133 | [Jobs of the real size, and machines that are warm in a minute](133-warm-machines-and-real-jobs.md) |
-| 134 | [One import of 3 million files for many runs](134-one-import-for-many-runs.md) |
-| 107 | [A move across an ignore rule is refused, not guessed](107-moves-across-ignore-rules.md) |
-| 108 | [Working copies convert nothing, and refuse what Git would convert](108-attributes.md) |
-| 109 | [The search for the conflicts after a killed pull in a mount](109-conflicts-after-a-killed-pull.md) |
-| 118 | [Drafts have a crate of their own](118-drafts-in-a-crate.md) |
-| 135 | [The independent check in CI](135-the-independent-check-in-ci.md) |
 | 158 | [Long histories: every tree stays readable, and recovery starts from a checkpoint](158-long-histories.md) |
 | 159 | [Three costs that grew with history](159-small-costs-of-a-long-history.md) |
-| 138 | [Trees in memory that later jobs inherit](138-trees-that-jobs-inherit.md) |
-| 139 | [Keeping a busy host off the kernel's table of inodes](139-the-kernels-table-of-inodes.md) |
-| 140 | [Reusing a runner's folder](140-reusing-a-folder.md) |
-| 136 | [Checking the fixes of release 0.2.0](136-checking-the-fixes.md) |
-| 144 | [A node cache that holds most of the head](144-a-node-cache-that-holds-the-head.md) |
-| 145 | [Prewarming new machines](145-prewarming.md) |
-| 146 | [Compressing neighbours together, measured and not built](146-compressing-neighbours-together.md) |
 
 ## Landing
 
