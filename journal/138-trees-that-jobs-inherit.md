@@ -38,7 +38,7 @@ Only the last was built in the product. Earlier prototypes and the kernel's sour
 | Graphs, none | 5.81, 4.32, 5.01 | 4.13, 4.63, 4.21 | 84% |
 
 The busy host stops 0.1.0's preloader, which lowers its figures. `job-cost` favours trees in another way: the held files come from one earlier job and are still idle in memory, and nothing is evicted. Removing a tree costs about 0.7 s.
-On a quiet machine 0.1.0 took 2.2 to 2.5 s, 2.7 to 3.1 s and 3.7 to 4.1 s. The new code's three runs there gave no result within the 60 s that our script allowed, probably because that limit was too tight.
+On a quiet machine 0.1.0 took 2.2 to 2.5 s, 2.7 to 3.1 s and 3.7 to 4.1 s. The new code's three runs there gave no result within the 60 s that our script allowed, probably because that limit was too tight. A later run on a busy machine took 92 s, with no wrong answer.
 
 ## The roofline
 

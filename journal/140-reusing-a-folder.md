@@ -1,6 +1,6 @@
 # 140. Reusing a runner's folder
 
-Most fleets run kernels that cannot mount our overlay, so each job writes and removes all of its files. `checkout --reuse` keeps the files that the last job left untouched. **Its speed has not been measured.**
+Most fleets run kernels that cannot mount our overlay, so each job writes and removes all of its files. `checkout --reuse` keeps the files that the last job left untouched. **It is slow so far:** one run on ext4, with 95% of the bytes held, cost 3.6 s of CPU time, 2.7 s of it in the command. That has not been profiled.
 A prototype needed 1.4 to 1.6 s of CPU time on a tmpfs for a job that shared half of its 60,000 files, and 2.8 to 3.2 s on ext4.
 
 | How to know that a file is untouched | Verdict |
@@ -14,4 +14,5 @@ A write through a memory map changes no time on a tmpfs, so kept files are hashe
 
 The flag is off by default, because it deletes work, and because a process that the last job left behind can reach the next job's files. It is not a new method: an overlay is simply released and made again, and [inherits its files](138-trees-that-jobs-inherit.md) that way.
 
-Next, measure `job-cost --checkout-flag=--reuse --checkout-flag=--method=plain --keep-folders`, and kill the command at each step. The order of the steps is meant to allow that, but no test does it.
+Next, measure `job-cost --checkout-flag=--reuse --checkout-flag=--method=plain --keep-folders`, and add a test that kills the command at each step.
+In a trial by hand with 2,400 files, 44 plain and 24 overlay checkouts were killed at random moments. The next `--reuse` gave exactly the right files each time.

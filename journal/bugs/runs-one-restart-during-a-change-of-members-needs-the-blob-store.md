@@ -15,9 +15,14 @@ We traced each seed with the replicas' ids, floors and last entries. In each, a 
 
 **Fix.** None. This is [the restart of a majority](log-restart-without-the-blob-store-stops-lands.md), spread over time. In the first seed, one running voter of three would have to vouch for a restarted one. The argument there shows that it cannot, because it may be a machine that the cluster has dropped. A learner cannot help: it has a new id precisely because it does not know what its member promised. In the third seed, the replica with the better log cannot know whether it had acknowledged the three entries before it restarted, so it must not vote for a log without them. Only the second seed has a possible fix, in which half of an even number of voters vouch for the rest. That changes the protocol, and does nothing for three or five replicas.
 
-**Test.** Later changes made the three seeds play other histories, in which they pass. So the case now takes the steps of the first seed with real processes. It shows the wait, and holds if the blob store works. In an experiment that brought the blob store back, all three seeds recovered and passed every check, so nothing is lost. The simulation excuses such a wait only if the voters that have passed the guard are no majority. It counts a learner for the voter of the same name, and does not look at floors, so it reports such seeds. We left that rule as it is. Of the 1,000 seeds from 6000000 at 0a7d53d2, only 6000651 failed. Its trace shows the same cause. Of six voters, the leader lost its disk, a second came back on a disk from before it had its present id, and a third restarted as the blob store went down. The other three were only half.
+**Test.** Later changes made the three seeds play other histories, in which they pass. So the case now takes the steps of the first seed with real processes. It shows the wait, and holds if the blob store works. In an experiment that brought the blob store back, all three seeds recovered and passed every check, so nothing is lost. The simulation excuses such a wait only if the voters that have passed the guard are no majority. At that time it counted a learner for the voter of the same name, and did not look at floors, so it reported such seeds. Of the 1,000 seeds from 6000000 at 0a7d53d2, only 6000651 failed. Its trace shows the same cause. Of six voters, the leader lost its disk, a second came back on a disk from before it had its present id, and a third restarted as the blob store went down. The other three were only half.
 
 Seed 371 gets stuck in the same way at 90c934e0, and its log shows why. Two of six members had damaged logs and were being rebuilt when the leader restarted. The other three were no majority, so the election needed the former leader, which waited for the blob store.
+
+**The simulation's rule now compares disks.** At c4d664a8, seed 188 of CI's 300 got stuck in the same way. All three voters had restarted, and one waited for the blob store. Another had come back on a copy
+from before its log was damaged, so it ran under the id 3, which the cluster had replaced. One voter of three had passed the guard, and no safe election was possible. The rule counted two, because it compared names.
+It now counts a host for a voter only if the host runs on that voter's disk. The seed, the faults and the limits are unchanged. In such a run the members must still become ready once the blob store is back, and every other check still applies.
+The rule still ignores floors. The wait itself remains an open bug.
 
 **Attempt to break it.** A review ran the rewritten case. It shows the wait, and holds when the blob store works. Unlike the three seeds, it does not depend on the simulation's histories. The review also traced seed 6000651.
 

@@ -185,7 +185,11 @@ fn wait_for_members(world: &mut World, spare: usize) -> Result<(), Violation> {
 /// a list.
 fn guard_holds_back_a_majority(world: &World) -> bool {
     let has_passed = |voter: &MemberStatus| {
-        world.hosts.iter().any(|host| host.config.me == voter.member && host.has_passed_guard())
+        // Another disk under the voter's name does not know its promises, and has no vote.
+        let is_voter = |host: &Host| {
+            host.config.me == voter.member && host.replica_id() == Some(voter.replica_id)
+        };
+        world.hosts.iter().any(|host| is_voter(host) && host.has_passed_guard())
     };
     let lists: Vec<_> = (0..world.hosts.len())
         .map(|host| {

@@ -174,6 +174,11 @@ impl Host {
         self.process.as_ref().is_some_and(|p| p.consensus.status().borrow().role.is_ready())
     }
 
+    /// The id of the disk that the replica runs on.
+    pub fn replica_id(&self) -> Option<u64> {
+        self.process.as_ref()?.consensus.replica_id()
+    }
+
     /// A replica reports a term only once it takes part in Raft. Before the first election there is
     /// no term, but it then waits for nothing but a leader.
     pub fn has_passed_guard(&self) -> bool {

@@ -135,6 +135,12 @@ impl Consensus {
         members
     }
 
+    /// The id of the disk that this replica runs on, if that disk is open. A member counts only with the
+    /// disk that [`MemberStatus::replica_id`] names.
+    pub fn replica_id(&self) -> Option<u64> {
+        self.node.disk().map(|disk| disk.id)
+    }
+
     /// The version that this replica runs.
     pub fn software(&self) -> &Software {
         &self.node.config.software
