@@ -1,6 +1,7 @@
 # 164. A working copy of snapshots and operations
 
 **What holds today.** This design is being built on the branch `snapshots`, and is not in the product yet. [The last section](#the-state-of-the-branch) says how far it is.
+The branch's commits are in the main branch's history, through a merge that took none of their changes. To go on, run `git switch -c snapshots main` and `git cherry-pick 9fb46325 a749b843 c2e426eb`.
 
 ## The problem
 
