@@ -15,6 +15,7 @@ section "What holds today", and leave the rest.
 | | Decision |
 |---|---|
 | 119 | [A loss of data founds a new trunk](119-a-loss-founds-a-new-trunk.md) |
+| 164 | [A working copy of snapshots and operations](164-a-working-copy-of-snapshots.md), which is being built on a branch |
 | 153 | [A slow machine is treated like a dead one](153-slow-machines.md) |
 | 154 | [A storm of connections](154-a-storm-of-connections.md) |
 | 155 | [Fallback regions, preferred leaders, and the plan for a second blob store](155-regions.md) |
