@@ -30,6 +30,7 @@ mod restored;
 mod tutorial;
 mod typed_files;
 mod uncommitted;
+mod undoing;
 mod watching;
 mod workflow;
 
