@@ -133,4 +133,67 @@ The state of 0.1.0 is converted in memory, and stored by the first command that 
 
 ## The state of the branch
 
-The work has begun.
+All commands run on the new design, in checkouts, overlays and mounts, and the old code is deleted. **The branch is not ready to merge:** 42 end-to-end tests fail, and the crate is too large.
+
+Start reading at `work/mod.rs` and `work/replay.rs`, which are pure. Then read `state/operation_log.rs`, `working_copy/transaction.rs`, `disk_move.rs` and `working_copy/late_edits.rs`. The conversion is `state/version_7.rs`.
+
+### What has been run
+
+| Check | Result |
+|---|---|
+| The crate's tests | All 79 in `tests/working_copy`, and the unit tests, pass. `reports/replaced-cases.md` lists those that were changed. Nobody else has checked them |
+| `undoing::whatever_a_command_found_...`, with `TRUNKLINE_STEPS=1000` | Passes: 25,000 random commands with kills and late edits. It uses a plain checkout without ignore rules or symlinks, and kills only where a command reports progress. The code's author wrote it |
+| The two random tests of `rebasing.rs`, with 1,000 seeds | Pass |
+| The 48 outside cases whose names have `wc-` | All hold, three small changes to the replay before the branch's head |
+| End-to-end tests under `working_copy::` | 280 of 322 passed when they last ran, including the three model tests and the races. They ran on several builds, so run them all again first |
+| A pull that 0.1.0 has stopped, in a checkout and in a mount | Is undone and finished, in `upgrades::stored_data` |
+| Not run | The other end-to-end tests, the fault suite, the independent check, the fuzzers, the four `wc-` cases in `tools/cases`, `draft-conflict-with-its-parent-cannot-be-merged`, a move that 0.1.0 was killed in, and any measurement of speed |
+
+### The 42 tests that fail
+
+The causes come from one reading of each failure. Names are shortened.
+
+**These show a gap, or may.** Fix the code.
+
+| Test | Cause |
+|---|---|
+| `plans::the_local_work_can_be_read_without_the_cluster...` | While a mount's move is unfinished, nothing works offline. See step 2 below |
+| `plans::an_edit_after_a_killed_pull_does_not_bring...` | `pull --abort` leaves an edit that was made after the kill in the log, and not in the file |
+| `ignoring::an_ignored_file_that_a_pull_moves_aside...`, `rebasing::an_abort_undoes_the_merges...` | A folder with both tracked and ignored files is split between `NAME~local` and `NAME~local2` |
+| `random::any_work_can_be_pulled_over_and_landed` | With the seed 15880629533316076896, a renamed file that was moved aside was not found with its text. A likely fix is in, but has not been run |
+| `rebasing::a_rename_conflicts_with_a_deletion...`, `restacking::a_restack_follows_the_renames...` | A deletion against a rename showed no markers. That is fixed for a pull, but not in `Work::rename`. The label names no land |
+| `renames::the_trunks_edits_follow_our_renames` | The label of a file that we have renamed names no land. The other differences are by design |
+| `restored::local_commits_land_on_the_restored_trunk` | A moved file whose source the new trunk lacks is a needless conflict |
+| `landed::a_backed_out_land_that_cannot_be_taken_out...` | A saved change that the land left out of a file goes to `displaced/`, where a conflict was expected |
+| `merging::local_work_in_the_way_is_moved_aside` | Moving a `~local` file is refused as an unclear rename |
+| `releasing::release_keeps_the_work_that_an_abort_or_a_drop...` | `release` removes the log without asking, although only the log has a dropped or aborted version. Decide whether it may |
+| `plans::an_edit_just_after_a_mount_has_moved...`, `undoing_a_change_just_after...`, `an_edit_after_a_killed_revert...` | A conflict appears at one more point of the kill |
+| `nothing_lost::a_new_file_that_a_restored_rule_hides...`, `our_version_of_a_file_that_was_deleted_and_ignored...`, `an_emptied_commit_takes_an_amend...`, `merging::deletions_and_binary_files...` | Not examined |
+
+**These expect the old design.** Replace each with one that is as strict, and have that checked.
+
+| What they expect | Tests |
+|---|---|
+| Whole commits wait for a conflict | `rebasing::` `each_conflict_stops...`, `every_commit_keeps...`, `an_abort_brings_back...`; `renames::our_edits_follow...`; `ignoring::a_stopped_pull_neither_reveals...` |
+| Copies in `displaced/` or `reverted/` | `nothing_lost::` `a_committed_version...`, `reverting_a_conflict...`, `the_version_of_an_earlier...`; `pulling::the_id_of_a_draft...`; `drafts::an_aborted_pull...`; the tutorial, which is fixed but has not been run |
+| A guess about a landed commit, where there is now a conflict, or one in more files | The six other failing tests of `landed::`; `lost_lands::a_lost_version_of_a_draft...` |
+| The old hints and labels | The two `nothing_lost::the_advice_for...`; `restacking::the_hints_for_a_conflict...` |
+| `commit` settles a land; the second `rename` call moves a mount | `interrupted::an_unanswered_land...`; `plans::a_second_kill...` |
+
+### Next steps
+
+1. Rebase, run all end-to-end tests, and work through the two tables.
+2. **Work offline whatever was interrupted.** If a mount has not moved yet, drop the operation's move and go back to its first view. Keep the files that a pull swaps out with its operation, so that `undo` does not depend on the node cache.
+3. **Size.** The crate has about 11,590 lines, where the main line has about 11,380 and the aim is under 10,291. Converting old states costs 490 lines. Make the base's list a plain cache that the host can refill, which removes most of `state/base.rs` and lets `checkout` write none. Then merge `tracking.rs` with `lost_rules.rs`, and make the scan and the commands read layers, so that `State::stack` can go.
+4. **Speed.** `pull` and the move past a land now scan all files, `commit` copies the base's list, and each command syncs twice more. A pull needs to snapshot only the paths that it touches, because the move protects all others. Measure at 60,000 files and in a large mount.
+5. `release` should know of the log, `revert` should name `undo`, and `revert` should be one operation even if it restores a `.gitignore`. The help of `pull` and the text of `status` still say that a pull has stopped.
+6. A shelved commit whose draft has landed and been backed out comes back with `unshelve`. Subtract lands there too.
+7. Have somebody else write the model test of 100,000 commands, and search twice for lost work. The newest code is `merge_leftovers`, `abort_pull` and `follow_moved_conflicts`.
+
+### Wrong guesses
+
+- The crate was expected to shrink by 2,000 lines. About 1,700 lines in four files went, but the log, the conversion and the new commands took as many.
+- A move was to need no trunk once its slots were filled. The random test showed that the move *after* a late edit did, so unused slots are now stored.
+- The view before a late edit was first restored by a replay, which hid that edit behind a conflict. It now holds the files exactly as they were found.
+- `resolve` of a whole folder first confirmed the deletion of a conflicted file that had only been renamed. That now needs the file's own name.
+- A mount knows its base only near the work, so it once chose a `~local` name that the base had. The replay now asks for each such name, and runs again.
