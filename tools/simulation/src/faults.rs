@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use trunkline_consensus::MemberStatus;
 
 use crate::host::Host;
 use crate::{Image, StoreHealth, Violation, World};
@@ -184,25 +183,37 @@ fn wait_for_members(world: &mut World, spare: usize) -> Result<(), Violation> {
 /// campaign, so the other hosts' lists of voters, which may be old, count only if no such host has
 /// a list.
 fn guard_holds_back_a_majority(world: &World) -> bool {
-    let has_passed = |voter: &MemberStatus| {
-        // Another disk under the voter's name does not know its promises, and has no vote.
-        let is_voter = |host: &Host| {
-            host.config.me == voter.member && host.replica_id() == Some(voter.replica_id)
-        };
-        world.hosts.iter().any(|host| is_voter(host) && host.has_passed_guard())
-    };
-    let lists: Vec<_> = (0..world.hosts.len())
-        .map(|host| {
-            (host, Vec::from_iter(world.members(host).into_iter().filter(|it| it.is_voter)))
-        })
-        .filter(|(_, voters)| !voters.is_empty())
-        .map(|(host, voters)| (world.hosts[host].has_passed_guard(), voters))
+    let passed: Vec<_> = (world.hosts.iter().enumerate())
+        .filter(|(_, host)| host.has_passed_guard())
+        .map(|(number, host)| (number, host.config.me.name.clone(), host.replica_id()))
         .collect();
-    let has_candidate = lists.iter().any(|(is_candidate, _)| *is_candidate);
-    lists
-        .iter()
-        .filter(|(is_candidate, _)| *is_candidate || !has_candidate)
-        .any(|(_, voters)| voters.iter().filter(|it| has_passed(it)).count() * 2 <= voters.len())
+    let voters_of = |host: usize| {
+        let voters = world.members(host).into_iter().filter(|member| member.is_voter);
+        Vec::from_iter(voters.map(|voter| (voter.member.name, Some(voter.replica_id))))
+    };
+    let lists_of = |hosts: Vec<usize>| {
+        Vec::from_iter(hosts.into_iter().map(voters_of).filter(|voters| !voters.is_empty()))
+    };
+    let mut lists = lists_of(passed.iter().map(|(number, ..)| *number).collect());
+    if lists.is_empty() {
+        lists = lists_of((0..world.hosts.len()).collect());
+    }
+    too_few_have_passed(&Vec::from_iter(passed.into_iter().map(|(_, name, id)| (name, id))), &lists)
+}
+
+/// A member's name, and the id of its disk.
+type NamedDisk = (String, Option<u64>);
+
+/// A disk from before a rebuild has the voter's name, but no vote. Such a disk also has an outdated
+/// list of voters, so the ids show that no election is possible only if they do so for every list.
+fn too_few_have_passed(passed: &[NamedDisk], lists: &[Vec<NamedDisk>]) -> bool {
+    let is_minority = |voters: &[NamedDisk], counts: &dyn Fn(&NamedDisk) -> bool| {
+        voters.iter().filter(|voter| counts(voter)).count() * 2 <= voters.len()
+    };
+    let by_name = |voter: &NamedDisk| passed.iter().any(|(name, _)| *name == voter.0);
+    let by_disk = |voter: &NamedDisk| passed.contains(voter);
+    lists.iter().any(|voters| is_minority(voters, &by_name))
+        || !lists.is_empty() && lists.iter().all(|voters| is_minority(voters, &by_disk))
 }
 
 fn change_membership(world: &mut World, host: usize, is_addition: bool) {
@@ -284,4 +295,20 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         }
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_disk_has_no_vote_and_its_old_list_excuses_no_stall() {
+        let disks = |ids: [u64; 3]| {
+            Vec::from_iter((0..3).map(|number| (format!("r{number}"), Some(ids[number]))))
+        };
+        let lists = [disks([11, 12, 13]), disks([1, 2, 3])];
+        let running = disks([11, 12, 3]);
+        assert!(too_few_have_passed(&[running[0].clone(), running[2].clone()], &lists));
+        assert!(!too_few_have_passed(&running, &lists));
+    }
 }
