@@ -22,7 +22,7 @@ Seed 371 gets stuck in the same way at 90c934e0, and its log shows why. Two of s
 **The simulation's rule now compares disks.** At c4d664a8, seed 188 of CI's 300 got stuck in the same way. All three voters had restarted, and one waited for the blob store. Another had come back on a copy
 from before its log was damaged, so it ran under the id 3, which the cluster had replaced. One voter of three had passed the guard, and no safe election was possible. The rule counted two, because it compared names.
 It now also accepts the wait if, by the ids of the disks, no host that has passed the guard can gather a majority of its own list of voters.
-Our first version asked that of any one list. A review showed that an outdated list would then excuse a real failure to elect, and a unit test now holds that example. The seed, the faults and the limits are unchanged. In such a run the members must still become ready once the blob store is back, and every other check still applies.
+Our first version asked that of any one list. A review showed that an outdated list would then excuse a real failure to elect, and a second review showed the same for a list in the middle of a swap of disks. A unit test holds both examples. The seed, the faults and the limits are unchanged. In such a run the members must still become ready once the blob store is back, and every other check still applies.
 The rule still ignores floors. The wait itself remains an open bug.
 
 **Attempt to break it.** A review ran the rewritten case. It shows the wait, and holds when the blob store works. Unlike the three seeds, it does not depend on the simulation's histories. The review also traced seed 6000651.

@@ -212,8 +212,14 @@ fn too_few_have_passed(passed: &[NamedDisk], lists: &[Vec<NamedDisk>]) -> bool {
     };
     let by_name = |voter: &NamedDisk| passed.iter().any(|(name, _)| *name == voter.0);
     let by_disk = |voter: &NamedDisk| passed.contains(voter);
+    // While a member's disk is being swapped, a list has its name twice, and one majority says nothing.
+    let is_settled = |voters: &[NamedDisk]| {
+        voters.iter().all(|voter| voters.iter().filter(|other| other.0 == voter.0).count() == 1)
+    };
+    let elects_nobody =
+        |voters: &Vec<NamedDisk>| is_settled(voters) && is_minority(voters, &by_disk);
     lists.iter().any(|voters| is_minority(voters, &by_name))
-        || !lists.is_empty() && lists.iter().all(|voters| is_minority(voters, &by_disk))
+        || !lists.is_empty() && lists.iter().all(elects_nobody)
 }
 
 fn change_membership(world: &mut World, host: usize, is_addition: bool) {
@@ -310,5 +316,8 @@ mod tests {
         let running = disks([11, 12, 3]);
         assert!(too_few_have_passed(&[running[0].clone(), running[2].clone()], &lists));
         assert!(!too_few_have_passed(&running, &lists));
+
+        let swapping = [disks([11, 12, 13]), vec![("r2".into(), Some(14))]].concat();
+        assert!(!too_few_have_passed(&running, &[swapping, disks([1, 2, 3])]));
     }
 }
