@@ -11,6 +11,8 @@
 
 use std::sync::Arc;
 
+use axum::http::HeaderMap;
+use axum::http::header::USER_AGENT;
 use metrics::counter;
 use tokio::time::{sleep, timeout};
 use trunkline_model::Seq;
@@ -19,7 +21,7 @@ use trunkline_protocol::{
 };
 
 use crate::limits::{BEHIND_WAIT, LOG_PAGE_LANDS, UPSTREAM_RETRY_FOR};
-use crate::repository::{Repository, RepositoryName};
+use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
 use crate::store::CommitRecord;
 use crate::{GitGateway, Payer};
 
@@ -49,16 +51,47 @@ pub(crate) enum LagNotice {
     InPack,
 }
 
+/// Which kind of program sent a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum GitClient {
+    Git,
+    Library,
+}
+
+impl GitClient {
+    /// Git can be set to send any name, so the libraries are recognized instead. Most of them start
+    /// their names with `git/` as Git does, but no version number follows.
+    pub(crate) fn of(headers: &HeaderMap) -> GitClient {
+        let user_agent = headers.get(USER_AGENT).map_or(&[][..], |value| value.as_bytes());
+        let lacks_version = |rest: &[u8]| !rest.first().is_some_and(u8::is_ascii_digit);
+        if user_agent.starts_with(b"JGit/")
+            || user_agent.strip_prefix(b"git/").is_some_and(lacks_version)
+        {
+            GitClient::Library
+        } else {
+            GitClient::Git
+        }
+    }
+}
+
 impl Lag {
     pub(crate) const BRANCH_PREFIX: &str = "refs/heads/gateway-is-behind/";
 
-    /// Each call gives another name, because Git says nothing of a branch that it has fetched before.
-    pub(crate) fn branch(self) -> String {
+    /// The refs that tell of the lag. Each ends with the name of a late ref, so every pattern of
+    /// `git ls-remote` that matches the late ref matches a notice too.
+    pub(crate) fn notices(self, client: GitClient) -> Vec<String> {
+        let start = format!("{}at-land-{}-of-{}", Self::BRANCH_PREFIX, self.through, self.head);
+        // A client says nothing of a branch that it has fetched before.
         let unique = u128::from_le_bytes(new_retry_id().0) as u32;
-        format!("{}at-land-{}-of-{}-{unique:08x}", Self::BRANCH_PREFIX, self.through, self.head)
+        let mut notices = vec![format!("{start}-{unique:08x}/{MAIN_BRANCH}")];
+        if client == GitClient::Git {
+            // Git skips a name with two dots, and says so even with `--quiet`. A library may fail on it.
+            notices.push(format!("{start}..fetch-again-later/HEAD"));
+        }
+        notices
     }
 
-    pub(crate) fn warning(self) -> String {
+    fn warning(self) -> String {
         let Lag { through, head } = self;
         format!(
             "Warning: this gateway is behind, at land {through} of {head}. Fetch again later for \
@@ -81,12 +114,33 @@ impl GitGateway {
         self.record_offer(&repository, tip.as_ref().map_or(Seq::ZERO, |tip| tip.seq)).await?;
         let lag = (through < head).then_some(Lag { through, head });
         counter!("trunkline_git_late_heads_total").increment(lag.is_some().into());
-        match (&tip, lag) {
-            (Some(tip), Some(lag)) => self.late_heads.insert(tip.id, lag),
-            (Some(tip), None) => drop(self.late_heads.remove(&tip.id)),
-            (None, _) => {}
+        if let Some(tip) = &tip {
+            self.listed_heads.insert(tip.id, lag);
         }
         Ok(OfferedHead { repository, tip, lag })
+    }
+
+    /// The message for a pack whose newest commit is `commit`, unless that commit is the head.
+    ///
+    /// A load balancer may have sent the listing to another gateway, which was behind. So only a
+    /// commit that this gateway has listed as the head goes unchecked.
+    pub(crate) async fn pack_warning(
+        &self,
+        payer: &Payer,
+        repository: &Repository,
+        commit: &CommitRecord,
+    ) -> Result<Option<String>> {
+        if let Some(lag) = self.listed_heads.get(&commit.id) {
+            return Ok(lag.map(Lag::warning));
+        }
+        let head = self.trunk.confirmed_head(&payer.client).await?;
+        let through = match repository.through_and_tip() {
+            (through, Some(tip)) if tip.id == commit.id => through,
+            _ => commit.seq,
+        };
+        Ok((through < head).then(|| {
+            format!("Note: this fetch is behind the trunk, at land {through} of {head}.\n")
+        }))
     }
 
     /// Must succeed before Git is told that its push has landed as `seq`.

@@ -49,7 +49,7 @@ use trunkline_repo::RequestContext;
 
 use crate::heads::Lag;
 use crate::limits::{
-    CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, LATE_HEADS_MAX, OVERDUE_FOLDERS_MAX,
+    CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, LISTED_HEADS_MAX, OVERDUE_FOLDERS_MAX,
     REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
 };
 use crate::repository::{OverdueFolder, Repository, RepositoryName};
@@ -76,8 +76,8 @@ pub struct GitGateway {
     /// Each folder in this queue holds one of `overdue_places`, which bounds the queue.
     overdue_folders: mpsc::UnboundedSender<OverdueFolder>,
     overdue_places: Arc<Semaphore>,
-    /// The commits that were last offered as late heads. A pack for one of them carries a warning.
-    late_heads: Cache<GitId, Lag>,
+    /// The commits that were last listed as heads, each with its lag at that time.
+    listed_heads: Cache<GitId, Option<Lag>>,
 }
 
 /// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
@@ -147,7 +147,7 @@ impl GitGateway {
             trunk_repository: OnceLock::new(),
             trunk_is_used: Notify::new(),
             overdue_folders,
-            late_heads: Cache::new(LATE_HEADS_MAX),
+            listed_heads: Cache::new(LISTED_HEADS_MAX),
             overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });
         if config.warm || matches!(gateway.store.tip(RepositoryName::Trunk.key()), Ok(Some(_))) {

@@ -20,8 +20,8 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 pub(crate) const DERIVE_WAIT: Duration = Duration::from_secs(120);
 /// A fetch waits this long for the trunk's head, and then takes an older commit if it may.
 pub(crate) const BEHIND_WAIT: Duration = Duration::from_secs(3);
-/// How many late heads are remembered. A client asks for its pack within moments.
-pub(crate) const LATE_HEADS_MAX: usize = 16_384;
+/// How many listed heads are remembered. A client asks for its pack within moments.
+pub(crate) const LISTED_HEADS_MAX: usize = 16_384;
 /// The background derives at most this many folders that are behind, since no caller pays for them.
 pub(crate) const OVERDUE_FOLDERS_MAX: usize = 2;
 /// How long a request waits for the feed to deliver a head that the quorum has confirmed.

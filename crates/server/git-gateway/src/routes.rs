@@ -28,6 +28,7 @@ use trunkline_protocol::{Error, ErrorCode, HistoryName, Result, Stream};
 use trunkline_repo::Repo;
 
 use crate::clone_origin::{CloneOrigin, OUTDATED_CLONE_ADVICE};
+use crate::heads::GitClient;
 use crate::limits::{FETCH_REQUEST_BYTES_MAX, PUSH_BYTES_MAX, REQUEST_TIMEOUT};
 use crate::repository::RepositoryName;
 use crate::{GitGateway, Payer, fetch};
@@ -218,18 +219,16 @@ async fn advertise(
     origin.check(&payer.client, service == Some(FETCH_SERVICE)).await?;
     let header = |name| headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let knows_version_2 = header("git-protocol").split(':').any(|version| version == "version=2");
-    let caller = repo.context().caller();
+    let (caller, client) = (repo.context().caller(), GitClient::of(&headers));
     let (service, refs) = match service {
         Some(FETCH_SERVICE)
             if knows_version_2
-                && !gateway
-                    .needs_version_0(&payer, &name, caller, header("user-agent"))
-                    .await? =>
+                && !gateway.needs_version_0(&payer, &name, caller, client).await? =>
         {
             return respond(FETCH_SERVICE, "advertisement", fetch::capabilities());
         }
         Some(FETCH_SERVICE) => {
-            (FETCH_SERVICE, gateway.advertise_fetch(&payer, &name, caller).await?)
+            (FETCH_SERVICE, gateway.advertise_fetch(&payer, &name, caller, client).await?)
         }
         Some(PUSH_SERVICE) => (PUSH_SERVICE, gateway.advertise_push(&payer, &name, caller).await?),
         _ => Err(Error::invalid("this server has only Git's smart HTTP protocol"))?,
@@ -253,7 +252,8 @@ async fn upload_pack(
     let body = match payer.compute(move || UploadRequest::parse(&body).map_err(malformed)).await? {
         UploadRequest::Probe => Body::empty(),
         UploadRequest::ListRefs(request) => {
-            gateway.list_refs(&payer, &name, repo.context().caller(), request).await?.into()
+            let (caller, client) = (repo.context().caller(), GitClient::of(&headers));
+            gateway.list_refs(&payer, &name, caller, client, request).await?.into()
         }
         UploadRequest::Fetch(request) => {
             let parts =

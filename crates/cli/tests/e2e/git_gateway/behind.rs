@@ -61,6 +61,16 @@ fn it_offers_its_newest_commit_and_says_so_but_never_goes_back_or_omits_the_call
             assert!(said.contains("gateway-is-behind/at-land-1-of-2"), "{said}");
         }
 
+        for script in [
+            format!("{fetch} --quiet"),
+            format!("git -C {number} ls-remote origin HEAD"),
+            format!("git -C {number} ls-remote origin main"),
+            format!("git -C {number} ls-remote --refs --heads origin refs/heads/main"),
+        ] {
+            let said = cluster.shell(&script).ok();
+            assert!(said.contains("gateway-is-behind/at-land-1-of-2"), "{script}: {said}");
+        }
+
         // These would see neither a message nor that branch, so they must wait.
         for git in ["git", "git -c protocol.version=0"] {
             let fetch = format!("cd {number}; timeout 1 {git} fetch origin main; echo $?");
@@ -80,6 +90,22 @@ fn it_offers_its_newest_commit_and_says_so_but_never_goes_back_or_omits_the_call
     for (fetch, newest) in waiting {
         assert_eq!(fetch.next_line(), newest);
     }
+}
+
+/// A load balancer can send the listing to a gateway that is behind, and the next request to another.
+#[test]
+fn a_gateway_warns_of_a_late_head_that_another_gateway_listed() {
+    let mut cluster = for_git(Cluster::with("--replicas 1 --caches 0 --git-gateways 2"));
+    let other = cluster.git_url("git-2", &cluster.new_token("--name reader --role read"));
+    cluster.set_variable("OTHER", other);
+    cluster.land("Start", &[("app/a", "old\n")]);
+    cluster.shell("git ls-remote $GIT/trunk.git HEAD | cut -f1 >listed").ok();
+    cluster.land("Late", &[("app/a", "new\n")]);
+    let fetch = "git init -q new; git -C new fetch -q $OTHER/trunk.git $(cat listed) 2>&1";
+    let said = cluster.shell(fetch).ok();
+    assert!(said.contains("behind the trunk, at land 1 of 2"), "{said}");
+    cluster.shell("git ls-remote $GIT/trunk.git HEAD | cut -f1 >listed").ok();
+    assert_eq!(cluster.shell(fetch).ok(), "");
 }
 
 /// Git moves `origin/main` to a pushed commit, so even a pull with another token must include it.

@@ -18,8 +18,9 @@ use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
 use self::history::CommitSelection;
 use self::objects::{PackList, Wants};
-use crate::heads::{Lag, LagNotice, OfferedHead};
+use crate::heads::{GitClient, Lag, LagNotice, OfferedHead};
 use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
+use crate::store::CommitRecord;
 use crate::{FetchLimits, GitGateway, Payer};
 
 pub(crate) const AGENT: &str = concat!("agent=trunkline/", env!("CARGO_PKG_VERSION"));
@@ -59,13 +60,8 @@ pub(crate) fn put_refs(out: &mut Vec<u8>, refs: &[(GitId, String)], capabilities
 struct Answer {
     opening: Vec<u8>,
     pack: Option<PackList>,
-}
-
-/// Git can be set to send any name, so the libraries are recognized instead. Most of them start
-/// their names with `git/` as Git does, but no version number follows.
-fn is_library(user_agent: &str) -> bool {
-    let rest = user_agent.strip_prefix("git/");
-    user_agent.starts_with("JGit/") || rest.is_some_and(|it| !it.starts_with(char::is_numeric))
+    /// The newest commit that the pack was asked for.
+    newest: Option<CommitRecord>,
 }
 
 impl GitGateway {
@@ -79,10 +75,10 @@ impl GitGateway {
         payer: &Payer,
         name: &RepositoryName,
         caller: &Caller,
-        user_agent: &str,
+        client: GitClient,
     ) -> Result<bool> {
         // A folder's repository has no boundary.
-        if *name != RepositoryName::Trunk || is_library(user_agent) {
+        if *name != RepositoryName::Trunk || client == GitClient::Library {
             return Ok(false);
         }
         let repository = self.open_recent(payer, name, caller).await?;
@@ -95,11 +91,13 @@ impl GitGateway {
         payer: &Payer,
         name: &RepositoryName,
         caller: &Caller,
+        client: GitClient,
     ) -> Result<Vec<u8>> {
         // This version does not tell which branches the client will look at.
         let OfferedHead { repository, tip, lag } =
             self.offer_head(payer, name, caller, LagNotice::InPack).await?;
-        let names = ["HEAD".into(), MAIN_BRANCH.into()].into_iter().chain(lag.map(Lag::branch));
+        let notices = lag.into_iter().flat_map(|lag| lag.notices(client));
+        let names = ["HEAD".into(), MAIN_BRANCH.into()].into_iter().chain(notices);
         let refs = names.filter_map(|name| Some((tip.as_ref()?.id, name)));
         let mut out = Vec::new();
         put_refs(&mut out, &Vec::from_iter(refs), VERSION_0_CAPABILITIES);
@@ -115,6 +113,7 @@ impl GitGateway {
         payer: &Payer,
         name: &RepositoryName,
         caller: &Caller,
+        client: GitClient,
         request: ListRefs,
     ) -> Result<Vec<u8>> {
         let is_wanted = |name: &str| {
@@ -129,7 +128,8 @@ impl GitGateway {
             let target = request.shows_symrefs.then(|| format!(" symref-target:{MAIN_BRANCH}"));
             put_line(&mut out, format!("{id} HEAD{}", target.unwrap_or_default()));
         }
-        for branch in [MAIN_BRANCH.into()].into_iter().chain(lag.map(Lag::branch)) {
+        let notices = lag.into_iter().flat_map(|lag| lag.notices(client));
+        for branch in [MAIN_BRANCH.into()].into_iter().chain(notices) {
             if is_wanted(&branch) && tip.is_some() {
                 put_line(&mut out, format!("{id} {branch}"));
             }
@@ -152,7 +152,7 @@ impl GitGateway {
             payer.compute(move || answer(&repository, &own_payer, limits, &token_name, &request))
         };
         let repository = self.open(payer, name).await?;
-        let Answer { mut opening, pack } = match attempt(repository.clone()).await {
+        let Answer { mut opening, pack, newest } = match attempt(repository.clone()).await {
             // The client may have learned the id from another gateway, or before this one was wiped.
             Err(error) if error.code == ErrorCode::NotFound => {
                 attempt(self.open_current(payer, name).await?).await?
@@ -160,9 +160,10 @@ impl GitGateway {
             answer => answer?,
         };
         let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
-        let lag = request.wants.iter().find_map(|id| self.late_heads.get(id));
-        if let Some(lag) = lag.filter(|_| pack.is_some() && has_side_band) {
-            put_band(&mut opening, Band::Message, lag.warning().as_bytes());
+        if let Some(newest) = newest.filter(|_| has_side_band)
+            && let Some(warning) = self.pack_warning(payer, &repository, &newest).await?
+        {
+            put_band(&mut opening, Band::Message, warning.as_bytes());
         }
         let pack = pack.map(|list| send::pack(repository, payer.clone(), list, has_side_band));
         let opening = stream::once(future::ok(opening.into()));
@@ -198,7 +199,7 @@ fn answer(
         None => negotiate_in_version_2(&mut opening, request, round, &selection),
     };
     if !sends_pack {
-        return Ok(Answer { opening, pack: None });
+        return Ok(Answer { opening, pack: None, newest: None });
     }
     if would_be_ignored {
         return Err(Error::invalid(format!(
@@ -220,12 +221,9 @@ fn answer(
     }
     let pack =
         PackList::new(repository, &payer.budget, limits, &wants, &selection, request.filter)?;
-    if let Some(newest) = wants.commits.last() {
-        repository.store.record_fetch(
-            repository.key,
-            token_name,
-            repository.commit(*newest)?.id,
-        )?;
+    let newest = wants.commits.last().map(|position| repository.commit(*position)).transpose()?;
+    if let Some(newest) = &newest {
+        repository.store.record_fetch(repository.key, token_name, newest.id)?;
     }
     let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
     if has_side_band && has_unasked_boundary {
@@ -246,7 +244,7 @@ fn answer(
             }
         }
     }
-    Ok(Answer { opening, pack: Some(pack) })
+    Ok(Answer { opening, pack: Some(pack), newest })
 }
 
 /// What one round of the negotiation has found.
