@@ -9,8 +9,8 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::{
-    age, damage, drafts, enter, generate, job_cost, merge, monitor, prepare, read, replay, run,
-    slice, warm,
+    age, damage, drafts, enter, generate, import, job_cost, merge, monitor, prepare, read, replay,
+    run, slice, warm,
 };
 
 #[global_allocator]
@@ -25,6 +25,7 @@ enum Command {
     JobCost(job_cost::Args),
     Enter(enter::Args),
     Generate(generate::Args),
+    Import(import::Args),
     Replay(replay::Args),
     Warm(warm::Args),
     Drafts(drafts::Args),
@@ -44,6 +45,7 @@ fn main() -> ExitCode {
         Command::JobCost(args) => block_on(args.run()),
         Command::Enter(args) => block_on(args.run()),
         Command::Generate(args) => args.run(),
+        Command::Import(args) => block_on(args.run()),
         Command::Replay(args) => block_on(args.run()),
         Command::Warm(args) => block_on(args.run()),
         Command::Drafts(args) => block_on(args.run()),

@@ -144,7 +144,8 @@ pub struct Trace {
     pub lands: Vec<Land>,
     /// The checkouts, in the order they are due.
     pub jobs: Vec<Job>,
-    /// A hash of the file, which ties a record to its trace. Zero until the trace is read from one.
+    /// A hash that ties a record to its trace. It leaves out the jobs' paths, of which a slice has
+    /// only its own. Zero until the trace is read from a file.
     pub digest: u64,
 }
 
@@ -160,15 +161,20 @@ impl Trace {
         let (mut trace, mut hasher) = (Self::default(), Xxh3::new());
         for (index, line) in BufReader::new(file).lines().enumerate() {
             let line = line?;
-            hasher.update(line.as_bytes());
             if line.trim().is_empty() {
                 continue;
             }
             let place = || format!("{}, line {}", path.display(), index + 1);
             match serde_json::from_str(&line).with_context(place)? {
-                Line::Land(land) => trace.lands.push(land),
-                Line::Checkout(job) if is_wanted(&job) => trace.jobs.push(job),
-                Line::Checkout(job) => trace.jobs.push(Job { paths: Vec::new(), ..job }),
+                Line::Land(land) => {
+                    hasher.update(line.as_bytes());
+                    trace.lands.push(land);
+                }
+                Line::Checkout(mut job) => {
+                    let paths = std::mem::take(&mut job.paths);
+                    hasher.update(&serde_json::to_vec(&job)?);
+                    trace.jobs.push(if is_wanted(&job) { Job { paths, ..job } } else { job });
+                }
             }
         }
         let events = trace.lands.len() + trace.jobs.len();

@@ -5,6 +5,7 @@ pub mod damage;
 pub mod drafts;
 pub mod enter;
 pub mod generate;
+pub mod import;
 pub mod job_cost;
 pub mod merge;
 pub mod monitor;

@@ -51,6 +51,11 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let is_own = |job: &Job| self.machines.is_some_and(|share| share.has(job.machine));
         let trace = Trace::read_with_paths_of(&self.trace, is_own)?;
+        let lacks_paths = |job: &Job| is_own(job) && job.files.is_some() && job.paths.is_empty();
+        ensure!(
+            !trace.jobs.iter().any(lacks_paths),
+            "the trace has another machine's paths; check --paths-of"
+        );
         let manifest = Manifest::beside(&self.trace)?;
         let start_at_us = (self.start_at * 1e6) as u64;
         let late_s = now_us() as f64 / 1e6 - self.start_at;

@@ -42,7 +42,7 @@ pub fn add_all(trace: &mut Trace, workload: &Workload, layout: &Layout, seed: u6
     }
     let jobs = slots.into_par_iter().enumerate().map(|(index, Slot { mut job, kind, size })| {
         let files = drawer.selector.draw(kind, size, &mut Random::stream(seed, "files", index));
-        job.paths.extend(drawer.selector.paths(&files));
+        job.paths.extend(drawer.paths(job.machine, &files));
         Job { files: Some(files.len() as u64), ..job }
     });
     trace.jobs.par_extend(jobs);
@@ -82,10 +82,17 @@ impl Drawer<'_> {
         mix(count, fleet.job_files, fleet.scattered_share, random)
     }
 
+    fn paths(&self, machine: usize, files: &[usize]) -> Vec<String> {
+        let first_machine = machine % self.workload.fleet.stride();
+        let is_wanted = self.workload.paths_of.is_none_or(|wanted| wanted == first_machine);
+        if is_wanted { self.selector.paths(files) } else { Vec::new() }
+    }
+
     /// A job of these files on a host's first machine.
     fn job_of(&self, files: &[usize], host: usize, at_ms: u64) -> Job {
-        let (paths, files) = (self.selector.paths(files), Some(files.len() as u64));
-        Job { at_ms, machine: self.machine(host, 0), paths, files, ..Job::default() }
+        let machine = self.machine(host, 0);
+        let (paths, files) = (self.paths(machine, files), Some(files.len() as u64));
+        Job { at_ms, machine, paths, files, ..Job::default() }
     }
 
     /// Gives a machine the files of its past jobs, which are drawn like any others. Running them all

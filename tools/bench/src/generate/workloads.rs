@@ -147,6 +147,10 @@ pub struct Options {
     /// The regional caches start empty, and no job warms the node caches
     #[arg(long)]
     pub cold: bool,
+    /// At the real size, write the paths of only the machines whose number is K modulo the machine
+    /// stride. All machines' paths take gigabytes, and only `merge` needs them
+    #[arg(long, value_name = "K")]
+    pub paths_of: Option<usize>,
 }
 
 /// What the steady stream of lands looks like.
@@ -263,6 +267,7 @@ pub struct Workload {
     ends_after_bursts: bool,
     pub(super) fleet: Fleet,
     pub(super) regions_warm: bool,
+    pub(super) paths_of: Option<usize>,
 }
 
 impl Workload {
@@ -329,6 +334,7 @@ impl Workload {
             ends_after_bursts: true,
             fleet: idle,
             regions_warm: false,
+            paths_of: None,
         };
         let with = |fleet| Self { fleet, duration_ms: 30_000, ..lands.clone() };
         // A hard burst has a tenth of the fleet. Small lands go on until its slowest job should end.
@@ -471,6 +477,7 @@ impl Workload {
         let scale = options.scale.unwrap_or(1.0);
         let scaled = |count: usize| ((count as f64 * scale).round() as usize).max(count.min(1));
         let milliseconds = |seconds: f64| (seconds * 1e3) as u64;
+        self.paths_of = options.paths_of;
         self.repo.has_small_files = options.small_files;
         let fleet = &mut self.fleet;
         if let Some(files) = options.files {

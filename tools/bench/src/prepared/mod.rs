@@ -102,8 +102,17 @@ async fn import(
     let mut address = cluster.address;
     address.nodes.retain(|node| node.role == "replica");
     address.regions = vec![address.nodes.iter().map(|node| node.url.clone()).collect()];
-    let replicas = Cluster::new(address, cluster.trunkline)?;
+    import_history(&Cluster::new(address, cluster.trunkline)?, layout, dir, on_progress).await
+}
 
+/// Imports a generated history into an empty cluster, through a few gigabytes of scratch space in `dir`.
+/// It returns when the cluster's nodes have stored and derived everything.
+pub async fn import_history(
+    replicas: &Cluster,
+    layout: &Layout,
+    dir: &Path,
+    on_progress: impl Fn(String),
+) -> Result<()> {
     let (scratch, history) = (tempfile::tempdir_in(dir)?, History::new(layout));
     let repo = scratch.path().join("repo.git");
     create_repo(&repo)?;
