@@ -8,7 +8,7 @@ Tier 2. Cases: `draft-read-of-a-deep-draft-takes-gigabytes`.
 
 **Fix.** The folders are visited one at a time, and each only once.
 
-**Test.** `each_folder_is_named_once_and_only_when_it_is_asked_for` in `crates/core/model/src/draft_overlay.rs`. Only the case measures the memory.
+**Test.** `each_folder_is_named_once_and_only_when_it_is_asked_for` in `crates/core/model/src/overlay.rs`. Only the case measures the memory.
 
 **Attempt to break it.** An independent review read the fix, and found nothing. The test failed when folders were named more than once.
 

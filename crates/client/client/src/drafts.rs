@@ -2,12 +2,12 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    ChangeId, DraftChange, DraftEvent, DraftOverlay, DraftVersion, EventNumber, Page, RepoPath,
-    Seq, VersionNumber,
+    ChangeId, DraftChange, DraftEvent, DraftVersion, EventNumber, Layer, Overlay, Page, RepoPath,
+    Revision, Seq, VersionNumber,
 };
 use trunkline_protocol::wire::{
     DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall,
-    DraftVersionCall, VoidedEventsCall,
+    DraftVersionCall, LayerBaseCall, OverlayCall, VoidedEventsCall,
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness,
@@ -71,14 +71,21 @@ impl Client {
         self.call(DraftVersionCall { number, keeps_merged_authors: Some(true) }).await
     }
 
-    /// The trunk number on which a version was written. Fails if the version has expired.
-    pub async fn draft_base(&self, number: VersionNumber) -> Result<Seq> {
-        self.call(DraftBaseCall(number)).await
+    /// The trunk number on which a layer was written. Fails if its contents have expired.
+    pub async fn layer_base(&self, layer: Layer) -> Result<Seq> {
+        match Revision::from(layer).version() {
+            // Nodes of 0.1.0 know only the calls for drafts.
+            Some(number) => self.call(DraftBaseCall(number)).await,
+            None => self.call(LayerBaseCall(layer)).await,
+        }
     }
 
-    /// What a version and its parents do to a tree. Fails if the version has expired.
-    pub async fn draft_overlay(&self, number: VersionNumber) -> Result<DraftOverlay> {
-        self.call_in_bulk(DraftOverlayCall(number)).await
+    /// What a layer does to a tree. Fails if its contents have expired.
+    pub async fn overlay(&self, layer: Layer) -> Result<Overlay> {
+        match Revision::from(layer).version() {
+            Some(number) => self.call_in_bulk(DraftOverlayCall(number)).await,
+            None => self.call_in_bulk(OverlayCall(layer)).await,
+        }
     }
 
     /// The changes of one version whose paths sort after `after` (the root, for the first page).

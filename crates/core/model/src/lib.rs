@@ -20,10 +20,10 @@ mod content;
 mod cost;
 mod deceptive;
 mod draft;
-mod draft_overlay;
 mod git_rules;
 mod id;
 mod object;
+mod overlay;
 mod patch;
 mod path;
 mod revision;
@@ -44,7 +44,6 @@ pub use draft::{
     Actor, ChangeSinceReview, CheckReport, CheckResult, Comment, DraftChange, DraftEvent,
     DraftEventKind, DraftState, DraftVersion, EventNumber, RetryId, Review, Vote,
 };
-pub use draft_overlay::DraftOverlay;
 pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, Seq, TreeId, TrunkId,
@@ -53,9 +52,10 @@ pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
     PACKED_HEADER_BYTES, UnpackedObject,
 };
+pub use overlay::Overlay;
 pub use patch::{ChangedLines, FilePatch};
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath, shared_prefix_len};
-pub use revision::{InvalidRevision, Revision, RevisionName, VersionNumber};
+pub use revision::{InvalidRevision, Layer, Revision, RevisionName, VersionNumber};
 pub use selection::Selection;
 pub use similarity::{FileLines, pair_equal_files, pair_similar_files};
 pub use tree::{

@@ -70,6 +70,29 @@ pub enum Revision {
     Over(#[n(0)] Seq, #[n(1)] VersionNumber),
 }
 
+/// Changes that are not on the trunk, and that a revision lays over a trunk number. A layer never changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Encode, Decode)]
+pub enum Layer {
+    /// A version of a draft, with its parents.
+    #[n(0)]
+    Draft(#[n(0)] VersionNumber),
+}
+
+impl fmt::Display for Layer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Revision::from(*self).fmt(f)
+    }
+}
+
+/// The layer on its own base.
+impl From<Layer> for Revision {
+    fn from(layer: Layer) -> Self {
+        match layer {
+            Layer::Draft(version) => Revision::Draft(version),
+        }
+    }
+}
+
 impl Revision {
     /// The tree before the first land, which has no files.
     pub const EMPTY: Revision = Revision::Trunk(Seq::ZERO);
@@ -81,9 +104,22 @@ impl Revision {
 
     /// The newest land that this revision is known to include. A draft's name does not tell its base.
     pub fn trunk_seq(self) -> Seq {
+        self.stated_seq().unwrap_or(Seq::ZERO)
+    }
+
+    /// What this revision lays over a trunk number.
+    pub fn layer(self) -> Option<Layer> {
         match self {
-            Revision::Trunk(seq) | Revision::Over(seq, _) => seq,
-            Revision::Draft(_) => Seq::ZERO,
+            Revision::Trunk(_) => None,
+            Revision::Draft(version) | Revision::Over(_, version) => Some(Layer::Draft(version)),
+        }
+    }
+
+    /// The trunk number, unless that is the layer's own base, which only the cluster can tell.
+    pub fn stated_seq(self) -> Option<Seq> {
+        match self {
+            Revision::Trunk(seq) | Revision::Over(seq, _) => Some(seq),
+            Revision::Draft(_) => None,
         }
     }
 

@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use trunkline_client::Client;
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftChange, DraftOverlay, DraftVersion, EventNumber, ObjectId, Page,
-    RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource, VersionNumber,
+    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, Layer, ObjectId, Overlay,
+    Page, RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource, VersionNumber,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
@@ -82,12 +82,8 @@ impl ReadService for GitGateway {
         self.relay(context)?.head_at_least(min.max(self.trunk.head()), freshness).await
     }
 
-    async fn draft_overlay(
-        &self,
-        context: &RequestContext,
-        number: VersionNumber,
-    ) -> Result<DraftOverlay> {
-        self.relay(context)?.draft_overlay(number).await
+    async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay> {
+        self.relay(context)?.overlay(layer).await
     }
 
     async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView> {

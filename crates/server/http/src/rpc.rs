@@ -10,13 +10,13 @@ use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
-use trunkline_model::Seq;
+use trunkline_model::{Layer, Seq};
 use trunkline_protocol::wire::{
     AuthorsCall, Call, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall,
     DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall,
-    FeedCall, FindChangeCall, Frame, HeadCall, MissingBlobsCall, MissingDraftBlobsCall,
-    ObjectsCall, RevisionsCall, RevocationNews, RevocationNewsCall, StatusCall, UploadCall,
-    ViewCall, VoidedEventsCall, Wire, encode_objects,
+    FeedCall, FindChangeCall, Frame, HeadCall, LayerBaseCall, MissingBlobsCall,
+    MissingDraftBlobsCall, ObjectsCall, OverlayCall, RevisionsCall, RevocationNews,
+    RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, GitHeadOffer,
@@ -48,11 +48,14 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             Ok(repo.manifest(request).await?.into())
         })
         .call(RoutePolicy::READ, |repo, DraftBaseCall(number)| async move {
-            Ok(repo.draft_overlay(number).await?.base)
+            Ok(repo.overlay(Layer::Draft(number)).await?.base)
         })
-        .raw(RoutePolicy::READ, |repo, DraftOverlayCall(number)| async move {
-            let overlay = repo.draft_overlay(number).await?;
-            Ok(repo.context().compute(move || Ok(overlay.encode())).await?.into())
+        .raw(RoutePolicy::READ, |repo, DraftOverlayCall(number)| {
+            overlay(repo, Layer::Draft(number))
+        })
+        .raw(RoutePolicy::READ, |repo, OverlayCall(layer)| overlay(repo, layer))
+        .call(RoutePolicy::READ, |repo, LayerBaseCall(layer)| async move {
+            Ok(repo.overlay(layer).await?.base)
         })
         .raw(RoutePolicy::READ, objects)
         .call(RoutePolicy::HISTORY, |repo, report: ReadReport| async move {
@@ -154,6 +157,11 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             node.admin(&context, request).await
         })
         .router
+}
+
+async fn overlay(repo: Repo, layer: Layer) -> Result<Body> {
+    let overlay = repo.overlay(layer).await?;
+    Ok(repo.context().compute(move || Ok(overlay.encode())).await?.into())
 }
 
 async fn objects(repo: Repo, ObjectsCall(mut ids, asker): ObjectsCall) -> Result<Body> {

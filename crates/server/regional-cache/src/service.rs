@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftOverlay, ObjectId, Page, RepoPath, Seq, TreeId, TreeNode,
-    TreeSource, VersionNumber,
+    Change, ChangeId, Chunk, Layer, ObjectId, Overlay, Page, RepoPath, Seq, TreeId, TreeNode,
+    TreeSource,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, FeedEvent, Freshness, GitHeadOffer, LandRequest, LandsByRequest,
@@ -78,12 +78,8 @@ impl ReadService for RegionalCache {
         self.trunk.view(|| self.replicas.client_for(context.caller()), &context.budget, at).await
     }
 
-    async fn draft_overlay(
-        &self,
-        context: &RequestContext,
-        number: VersionNumber,
-    ) -> Result<DraftOverlay> {
-        self.replicas.client_for(context.caller())?.draft_overlay(number).await
+    async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay> {
+        self.replicas.client_for(context.caller())?.overlay(layer).await
     }
 
     async fn trees(

@@ -11,9 +11,9 @@
 mod blame;
 mod context;
 mod diff;
-mod draft_views;
 mod files;
 mod history;
+mod layer_views;
 mod manifest_pieces;
 mod popular_files;
 mod popularity;
@@ -25,8 +25,8 @@ mod shared_builds;
 
 pub use context::RequestContext;
 pub use diff::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, diff_lines};
-pub use draft_views::FETCHES_PER_VIEW;
 pub use files::FileDifference;
+pub use layer_views::FETCHES_PER_VIEW;
 pub use manifest_pieces::{PieceCache, PieceWeight};
 pub use popularity::Popularity;
 pub use repo::{Repo, RepoFactory};

@@ -16,7 +16,7 @@ use trunkline_protocol::{
 };
 
 use crate::blame::BlameCache;
-use crate::draft_views::DraftViews;
+use crate::layer_views::LayerViews;
 use crate::{DraftService, HeldView, ReadService, RequestContext, Service};
 
 /// How often an idle stream checks that its token is still valid.
@@ -33,7 +33,7 @@ const CHANGES_PAGE_BYTES_MAX: usize = 2 << 20;
 pub struct RepoFactory {
     service: Arc<dyn Service>,
     pub(crate) blames: BlameCache,
-    pub(crate) drafts: DraftViews,
+    pub(crate) layers: LayerViews,
     shutdown: CancellationToken,
 }
 
@@ -43,7 +43,7 @@ impl RepoFactory {
         Arc::new(RepoFactory {
             service,
             blames: BlameCache::default(),
-            drafts: DraftViews::default(),
+            layers: LayerViews::default(),
             shutdown,
         })
     }
@@ -98,10 +98,10 @@ impl Repo {
 
     /// The tree at a revision.
     pub async fn view(&self, at: impl Into<Revision>) -> Result<HeldView> {
-        match at.into() {
-            Revision::Trunk(seq) => self.service().view(&self.context, seq).await,
-            Revision::Draft(version) => self.draft_view(None, version).await,
-            Revision::Over(seq, version) => self.draft_view(Some(seq), version).await,
+        let at = at.into();
+        match at.layer() {
+            Some(layer) => self.layer_view(at.stated_seq(), layer).await,
+            None => self.service().view(&self.context, at.trunk_seq()).await,
         }
     }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use trunkline_admission::Permit;
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftChange, DraftOverlay, DraftVersion, EventNumber, ObjectId, Page,
-    RepoPath, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
+    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, Layer, ObjectId, Overlay,
+    Page, RepoPath, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
@@ -90,12 +90,8 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
     /// The tree at a trunk number.
     async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView>;
 
-    /// What a draft's version and its parents do to a tree. Fails if the version has expired.
-    async fn draft_overlay(
-        &self,
-        context: &RequestContext,
-        number: VersionNumber,
-    ) -> Result<DraftOverlay>;
+    /// What a layer does to a tree. Fails if its contents have expired.
+    async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay>;
 
     /// Loads tree nodes that [`TreeSource::node`] did not have in memory.
     async fn trees(

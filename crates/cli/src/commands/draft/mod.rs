@@ -6,7 +6,7 @@ mod save;
 mod show;
 mod take;
 
-use trunkline_model::{DraftChange, VersionNumber};
+use trunkline_model::{DraftChange, Layer, VersionNumber};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -48,7 +48,7 @@ pub fn run(context: &Context, args: Args) -> Result {
 fn readable_changes(context: &Context, version: VersionNumber) -> Result<Vec<DraftChange>> {
     let client = context.client()?;
     context.block_on(async {
-        client.draft_base(version).await?;
+        client.layer_base(Layer::Draft(version)).await?;
         Ok(client.draft_changes(version).await?)
     })
 }

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use tokio::time::timeout;
 use trunkline_client::Client;
 use trunkline_model::{
-    BLOB_BYTES_MAX, ChangesetId, FileChange, FileEntry, RepoPath, Revision, Selection, Seq,
+    BLOB_BYTES_MAX, ChangesetId, FileChange, FileEntry, Layer, RepoPath, Revision, Selection, Seq,
     net_changes,
 };
 use trunkline_protocol::wire::Wire;
@@ -33,7 +33,7 @@ impl Request<'_> {
     }
 
     pub async fn get_draft_base(&mut self, GetDraftBase { draft }: GetDraftBase) -> Result<Head> {
-        Ok(Head { seq: self.remote().await?.client.draft_base(draft).await? })
+        Ok(Head { seq: self.remote().await?.client.layer_base(Layer::Draft(draft)).await? })
     }
 
     pub async fn get_manifest(&mut self, call: GetManifest) -> Result<ManifestPages> {

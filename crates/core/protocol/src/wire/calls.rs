@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftChange, DraftOverlay, DraftVersion, EventNumber, ObjectId, Page,
-    RepoPath, Revision, Seq, VersionNumber, View, codec,
+    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, Layer, ObjectId, Overlay,
+    Page, RepoPath, Revision, Seq, VersionNumber, View, codec,
 };
 
 use super::reader::{ListLength, NoFields, Reader, put_objects};
@@ -114,6 +114,14 @@ pub struct DraftOverlayCall(#[n(0)] pub VersionNumber);
 #[derive(Debug, Encode, Decode)]
 pub struct DraftBaseCall(#[n(0)] pub VersionNumber);
 
+/// Asks what a layer does to a tree.
+#[derive(Debug, Encode, Decode)]
+pub struct OverlayCall(#[n(0)] pub Layer);
+
+/// Asks for the trunk number on which a layer was written. A regional cache answers this itself.
+#[derive(Debug, Encode, Decode)]
+pub struct LayerBaseCall(#[n(0)] pub Layer);
+
 /// Asks for the next events of drafts from this number on, or else for the next event's number.
 #[derive(Debug, Encode, Decode)]
 pub struct DraftEventsCall {
@@ -216,7 +224,7 @@ calls! {
     "draft-changes": DraftChangesCall => Page<DraftChange, RepoPath>;
     "draft-events": DraftEventsCall => DraftEvents;
     "draft-list": DraftQuery => DraftPage;
-    "draft-overlay": DraftOverlayCall => DraftOverlay;
+    "draft-overlay": DraftOverlayCall => Overlay;
     "draft-save": SaveRequest => Vec<VersionNumber>, up to 256 << 20;
     "draft-submit": SubmitRequest => Submitted;
     "draft-update": DraftUpdate => Draft, up to 256 << 10;
@@ -227,12 +235,14 @@ calls! {
     "head": HeadCall => Seq;
     "land": LandRequest => Seq, up to 1 << 30;
     "lands-by": LandsByRequest => Option<Vec<Summary>>, up to 256 << 10;
+    "layer-base": LayerBaseCall => Seq;
     "log": LogRequest => Vec<Summary>;
     "manifest": ManifestRequest => Manifest, up to 64 << 20;
     "missing-blobs": MissingBlobsCall => Vec<ObjectId>, up to 4 << 20;
     "missing-draft-blobs": MissingDraftBlobsCall => Vec<ObjectId>, up to 4 << 20;
     "objects": ObjectsCall => Frame, up to 34 * OBJECT_IDS_MAX + 1024;
     "offer-git-head": GitHeadOffer => Option<Seq>;
+    "overlay": OverlayCall => Overlay;
     "popular-files": PopularFilesRequest => PopularFiles;
     "report-reads": ReadReport => (), up to ReadReport::BYTES_MAX;
     "revisions": RevisionsCall => Vec<PathRevision>;
@@ -260,7 +270,7 @@ macro_rules! as_message {
 }
 
 as_message! {
-    DraftBaseCall, DraftOverlayCall, DraftOverlay,
+    DraftBaseCall, DraftOverlayCall, LayerBaseCall, OverlayCall, Overlay,
     DraftCall, DraftChangesCall, DraftEventsCall, DraftQuery, DraftUpdate, DraftVersionCall,
     SubmitRequest, Draft, DraftEvents, DraftPage, DraftVersion, Page<DraftChange, RepoPath>, Submitted,
     AdminRequest, BlameRequest, ChangesCall, FeedCall, FindChangeCall, FindGitCommitCall,

@@ -332,7 +332,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         message("DraftBaseCall", DraftBaseCall(number)),
         message("DraftCall", DraftCall(id())),
         message("DraftChangesCall", DraftChangesCall(number, path())),
-        message("DraftOverlay", DraftOverlay::new(base, changes.clone())),
+        message("DraftOverlay", Overlay::new(base, changes.clone())),
         message("DraftOverlayCall", DraftOverlayCall(number)),
         message("DraftChangesReply", Page { items: changes, next: Some(path()) }),
         message(

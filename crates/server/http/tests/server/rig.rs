@@ -19,6 +19,7 @@ use trunkline_admission::{Limits, Workload};
 use trunkline_auth::{ListenConfig, SigningKey};
 use trunkline_client::Client;
 use trunkline_http::Server;
+use trunkline_model::Layer;
 use trunkline_model::*;
 use trunkline_protocol::*;
 use trunkline_repo::{
@@ -67,7 +68,7 @@ pub struct Script {
     pub tree: Option<DerivedTree>,
     /// Of whatever version is asked for, with the time that the answer takes. The caller `stalled` never
     /// gets an answer.
-    pub overlay: Option<(DraftOverlay, Duration)>,
+    pub overlay: Option<(Overlay, Duration)>,
     pub overlay_requests: usize,
     pub asked_for: Vec<ObjectId>,
     pub lands: Vec<(RequestId, LandRequest)>,
@@ -282,11 +283,7 @@ impl ReadService for Node {
             .boxed()
     }
 
-    async fn draft_overlay(
-        &self,
-        context: &RequestContext,
-        _: VersionNumber,
-    ) -> Result<DraftOverlay> {
+    async fn overlay(&self, context: &RequestContext, _: Layer) -> Result<Overlay> {
         self.script.lock().overlay_requests += 1;
         let Some((overlay, delay)) = self.script.lock().overlay.clone() else {
             return unscripted();

@@ -4,15 +4,15 @@ use std::slice;
 use std::time::Duration;
 
 use trunkline_admission::Limits;
-use trunkline_model::{DraftOverlay, FileChange, Mode, Seq, VersionNumber, derive, pack_content};
+use trunkline_model::{FileChange, Layer, Mode, Overlay, Seq, VersionNumber, derive, pack_content};
 
 use crate::limits::{head, hear, send};
 use crate::rig::{client, eventually, start, start_with, token};
 
 const VERSION: VersionNumber = VersionNumber(1);
 
-fn overlay(base: u64, delay_ms: u64) -> Option<(DraftOverlay, Duration)> {
-    Some((DraftOverlay::new(Seq(base), Vec::new()), Duration::from_millis(delay_ms)))
+fn overlay(base: u64, delay_ms: u64) -> Option<(Overlay, Duration)> {
+    Some((Overlay::new(Seq(base), Vec::new()), Duration::from_millis(delay_ms)))
 }
 
 #[tokio::test]
@@ -20,10 +20,10 @@ async fn a_changed_overlay_is_noticed_even_if_no_reader_waits_for_the_answer() {
     let [node] = start().await;
     let reader = client(slice::from_ref(&node));
     node.script.lock().overlay = overlay(1, 0);
-    assert_eq!(reader.draft_base(VERSION).await, Ok(Seq(1)));
+    assert_eq!(reader.layer_base(Layer::Draft(VERSION)).await, Ok(Seq(1)));
     node.script.lock().overlay = overlay(2, 600);
     eventually("the new overlay is served", async || {
-        reader.draft_base(VERSION).await == Ok(Seq(2))
+        reader.layer_base(Layer::Draft(VERSION)).await == Ok(Seq(2))
     })
     .await;
 }
@@ -38,12 +38,12 @@ async fn a_caller_whose_fetches_stall_does_not_keep_a_draft_from_others() {
     let _flood = tokio::spawn(async move {
         loop {
             let stalled = stalled.clone();
-            tokio::spawn(async move { stalled.draft_base(VERSION).await });
+            tokio::spawn(async move { stalled.layer_base(Layer::Draft(VERSION)).await });
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     });
     eventually("the fetch has begun", async || node.script.lock().overlay_requests > 0).await;
-    assert_eq!(reader.draft_base(VERSION).await, Ok(Seq(1)));
+    assert_eq!(reader.layer_base(Layer::Draft(VERSION)).await, Ok(Seq(1)));
     assert!(node.script.lock().overlay_requests > 1);
 }
 

@@ -42,8 +42,8 @@ use trunkline_auth::SigningKey;
 use trunkline_consensus::{self as consensus, Consensus, Role};
 use trunkline_derived::Derived;
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftOverlay, ObjectId, Page, RepoPath, Seq, TreeId, TreeNode,
-    TreeSource, VersionNumber,
+    Change, ChangeId, Chunk, Layer, ObjectId, Overlay, Page, RepoPath, Seq, TreeId, TreeNode,
+    TreeSource,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, GitHeadOffer,
@@ -396,12 +396,8 @@ impl ReadService for Replica {
         self.on_one_state(views::view(self, &context.budget, at)).await
     }
 
-    async fn draft_overlay(
-        &self,
-        context: &RequestContext,
-        number: VersionNumber,
-    ) -> Result<DraftOverlay> {
-        self.on_one_state(views::draft_overlay(self, &context.budget, number)).await
+    async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay> {
+        self.on_one_state(views::overlay(self, &context.budget, layer)).await
     }
 
     async fn trees(

@@ -1,5 +1,5 @@
 //! Builds the view of a trunk number: the newest derived checkpoint at or before that number, plus
-//! an overlay of the changes since. It also reads the overlay that a draft's version adds to a view.
+//! an overlay of the changes since. It also reads the overlay that a layer adds to a view.
 
 use std::io;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use trunkline_database::damaged;
 use trunkline_derived::{DerivedData, DerivedTree, Gap, TREE_DISTANCE_MAX};
 use trunkline_drafts::ancestry;
 use trunkline_model::{
-    ChangesetId, Checkpoint, DraftOverlay, RepoPath, Seq, TreeId, TreeNode, VersionNumber, View,
+    ChangesetId, Checkpoint, Layer, Overlay, RepoPath, Seq, TreeId, TreeNode, VersionNumber, View,
 };
 use trunkline_protocol::{Error, ErrorCode, Result};
 use trunkline_repo::{HeldView, SharedBuilds};
@@ -103,12 +103,18 @@ fn build_view(
     Ok(Arc::new(View::new(at, id, checkpoint, &changes)))
 }
 
+pub(super) async fn overlay(replica: &Replica, budget: &Budget, layer: Layer) -> Result<Overlay> {
+    match layer {
+        Layer::Draft(number) => draft_overlay(replica, budget, number).await,
+    }
+}
+
 /// Combines a draft's version with its parents.
-pub(super) async fn draft_overlay(
+async fn draft_overlay(
     replica: &Replica,
     budget: &Budget,
     number: VersionNumber,
-) -> Result<DraftOverlay> {
+) -> Result<Overlay> {
     replica.check_ready()?;
     let read = || replica.compute(budget, move |_, live| ancestry(live, Some(number)));
     let stack = match read().await {
@@ -142,7 +148,7 @@ pub(super) async fn draft_overlay(
                 next = page.next;
             }
         }
-        Ok(DraftOverlay::new(base, changes))
+        Ok(Overlay::new(base, changes))
     };
     replica.compute(budget, combine).await
 }

@@ -15,7 +15,9 @@ use http::Uri;
 use maud::{Markup, html};
 use percent_encoding::percent_decode_str;
 use trunkline_http::ApiResult;
-use trunkline_model::{Actor, DraftState, DraftVersion, RepoPath, Revision, Seq, VersionNumber};
+use trunkline_model::{
+    Actor, DraftState, DraftVersion, Layer, RepoPath, Revision, Seq, VersionNumber,
+};
 use trunkline_protocol::{Draft, Error, ErrorCode, Freshness, Result, Role};
 use trunkline_repo::Repo;
 
@@ -83,7 +85,7 @@ pub(crate) async fn review(
     let compare = async {
         // The file lists are kept for good, so reading them does not tell of expiry.
         for version in review.against.iter().chain([&review.version]) {
-            match repo.draft_overlay(version.number).await {
+            match repo.overlay(Layer::Draft(version.number)).await {
                 Err(error) if error.code == ErrorCode::Expired => return Err(error),
                 _ => {}
             }

@@ -1,4 +1,4 @@
-//! What a draft's version and its parents do to a tree, and over which trees they can be laid.
+//! What a [`Layer`](crate::Layer) does to a tree, and over which trees it can be laid.
 //!
 //! The test for a conflict compares files, and not history. It therefore gives one answer for good,
 //! on any node, and also for a trunk number before the version's base. It accepts a tree in which a
@@ -10,9 +10,9 @@ use minicbor::{Decode, Encode};
 
 use crate::{Change, DraftChange, FileChange, FileEntry, RepoPath, Selection, Seq, View};
 
-/// The net effect of a stack of versions.
+/// The net effect of a layer's changes, such as those of a stack of versions.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
-pub struct DraftOverlay {
+pub struct Overlay {
     /// The trunk number on which the stack was written.
     #[n(0)]
     pub base: Seq,
@@ -31,7 +31,7 @@ struct OverlaidPath {
     earlier: Vec<Option<FileEntry>>,
 }
 
-impl DraftOverlay {
+impl Overlay {
     /// Combines the changes of a stack's versions, which must come oldest version first.
     pub fn new(base: Seq, changes: impl IntoIterator<Item = DraftChange>) -> Self {
         let mut paths = BTreeMap::<RepoPath, OverlaidPath>::new();
@@ -41,7 +41,7 @@ impl DraftOverlay {
             let last = Change { copied_from: None, ..change };
             paths.insert(last.path.clone(), OverlaidPath { last, earlier });
         }
-        DraftOverlay { base, paths: paths.into_values().collect() }
+        Overlay { base, paths: paths.into_values().collect() }
     }
 
     /// The view with this overlay on top. It keeps the number and the id of `trunk`. Unless `trunk`
@@ -120,7 +120,7 @@ mod tests {
             before: file(before),
             unchanged_since: None,
         };
-        let overlay = DraftOverlay::new(Seq(1), steps.iter().map(change));
+        let overlay = Overlay::new(Seq(1), steps.iter().map(change));
         let mut files = Vec::from_iter(
             tree.iter()
                 .map(|(path, text)| FileChange { path: path.parse().unwrap(), file: file(text) }),
@@ -150,7 +150,7 @@ mod tests {
             before: None,
             unchanged_since: None,
         };
-        let overlay = DraftOverlay::new(Seq(1), ["a/b/c", "a/b/d", "a/bb/e/f", "g"].map(change));
+        let overlay = Overlay::new(Seq(1), ["a/b/c", "a/b/d", "a/bb/e/f", "g"].map(change));
         let mut folders = overlay.folders().map(|folder| folder.to_string());
         assert_eq!(folders.next().unwrap(), "a");
         assert_eq!(Vec::from_iter(folders), ["a/b", "a/bb", "a/bb/e"]);

@@ -1,6 +1,6 @@
-//! The views of drafts. Each is the view of a trunk number with a [`DraftOverlay`] on top.
+//! The views of layers. Each is the view of a trunk number with a [`Overlay`] on top.
 //!
-//! A regional cache fetches a version's overlay once, and lays it over its own views of the trunk.
+//! A regional cache fetches a layer's overlay once, and lays it over its own views of the trunk.
 //! So many jobs that test one version on different heads cost the replicas one request.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,7 +10,7 @@ use std::time::Duration;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::time::{Instant, timeout};
-use trunkline_model::{ChangesetId, DraftOverlay, RepoPath, Seq, VersionNumber, View};
+use trunkline_model::{ChangesetId, Layer, Overlay, RepoPath, Seq, View};
 use trunkline_protocol::{Error, ErrorCode, Result};
 
 use crate::request_trees::RequestTrees;
@@ -32,15 +32,15 @@ pub const FETCHES_PER_VIEW: usize = 256;
 /// A reader that waits behind the failed fetches of others is told to try again after this time.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
-pub(crate) struct DraftViews {
-    overlays: SharedBuilds<VersionNumber, Arc<CachedOverlay>, MemoryWeight>,
+pub(crate) struct LayerViews {
+    overlays: SharedBuilds<Layer, Arc<CachedOverlay>, MemoryWeight>,
     /// By the overlay's serial and the id of the trunk's land.
     views: SharedBuilds<(u64, ChangesetId), Arc<View>, MemoryWeight>,
     next_serial: AtomicU64,
 }
 
 struct CachedOverlay {
-    overlay: Arc<DraftOverlay>,
+    overlay: Arc<Overlay>,
     serial: u64,
     checked_at: Mutex<Instant>,
 }
@@ -60,11 +60,11 @@ impl<K> Weighter<K, Arc<View>> for MemoryWeight {
     }
 }
 
-impl Default for DraftViews {
+impl Default for LayerViews {
     fn default() -> Self {
         // The cache has a shard for every few dozen items, and keeps nothing larger than a shard.
         const ITEMS: usize = 64;
-        DraftViews {
+        LayerViews {
             overlays: SharedBuilds::new(Cache::with_weighter(ITEMS, CACHE_BYTES, MemoryWeight)),
             views: SharedBuilds::new(Cache::with_weighter(ITEMS, CACHE_BYTES, MemoryWeight)),
             next_serial: AtomicU64::new(0),
@@ -87,58 +87,54 @@ impl CachedOverlay {
 }
 
 impl Repo {
-    /// What a draft's version and its parents do to a tree. Fails if the version has expired.
-    pub async fn draft_overlay(&self, number: VersionNumber) -> Result<Arc<DraftOverlay>> {
-        Ok(self.cached_overlay(number).await?.overlay.clone())
+    /// What a layer does to a tree. Fails if its contents have expired.
+    pub async fn overlay(&self, layer: Layer) -> Result<Arc<Overlay>> {
+        Ok(self.cached_overlay(layer).await?.overlay.clone())
     }
 
-    async fn cached_overlay(&self, number: VersionNumber) -> Result<Arc<CachedOverlay>> {
-        let DraftViews { overlays, next_serial, .. } = &self.node.drafts;
-        if let Some(cached) = overlays.get(&number) {
+    async fn cached_overlay(&self, layer: Layer) -> Result<Arc<CachedOverlay>> {
+        let LayerViews { overlays, next_serial, .. } = &self.node.layers;
+        if let Some(cached) = overlays.get(&layer) {
             if !cached.claim_recheck() {
                 return Ok(cached);
             }
-            let recheck = tokio::spawn(self.clone().evict_if_stale(number, cached.clone()));
+            let recheck = tokio::spawn(self.clone().evict_if_stale(layer, cached.clone()));
             if !matches!(timeout(RECHECK_WAIT, recheck).await, Ok(Ok(true))) {
                 return Ok(cached);
             }
         }
         let (budget, fetch) = (&self.context().budget, async {
-            let overlay = self.service().draft_overlay(self.context(), number).await?.into();
+            let overlay = self.service().overlay(self.context(), layer).await?.into();
             let serial = next_serial.fetch_add(1, Ordering::Relaxed);
             Ok(Arc::new(CachedOverlay { overlay, serial, checked_at: Instant::now().into() }))
         });
         let cached = timeout(FETCH_TIMEOUT, async {
             // The wait for the caller's own share comes first, so that no other caller waits with it.
             let _fetch = budget.fetches(FETCHES_PER_VIEW).await;
-            overlays.get_or_build(&number, budget, fetch).await
+            overlays.get_or_build(&layer, budget, fetch).await
         });
-        cached.await.map_err(|_| {
-            Error::unavailable(format!("{number} did not arrive in time; try again"))
-        })?
+        cached
+            .await
+            .map_err(|_| Error::unavailable(format!("{layer} did not arrive in time; try again")))?
     }
 
     /// Asks for the overlay again, and forgets it if it differs or is refused. Tells whether it did.
-    async fn evict_if_stale(self, number: VersionNumber, cached: Arc<CachedOverlay>) -> bool {
-        let fetch = self.service().draft_overlay(self.context(), number);
+    async fn evict_if_stale(self, layer: Layer, cached: Arc<CachedOverlay>) -> bool {
+        let fetch = self.service().overlay(self.context(), layer);
         let is_stale = match timeout(RECHECK_TIMEOUT, fetch).await {
             Ok(Ok(overlay)) => overlay != *cached.overlay,
             Ok(Err(error)) => !error.is_retryable(),
             Err(_) => false,
         };
         if is_stale {
-            self.node.drafts.overlays.remove_if(&number, |it| it.serial == cached.serial);
+            self.node.layers.overlays.remove_if(&layer, |it| it.serial == cached.serial);
         }
         is_stale
     }
 
-    /// The view of a version over a trunk number, or else over its own base.
-    pub(crate) async fn draft_view(
-        &self,
-        over: Option<Seq>,
-        number: VersionNumber,
-    ) -> Result<HeldView> {
-        let cached = self.cached_overlay(number).await?;
+    /// The view of a layer over a trunk number, or else over its own base.
+    pub(crate) async fn layer_view(&self, over: Option<Seq>, layer: Layer) -> Result<HeldView> {
+        let cached = self.cached_overlay(layer).await?;
         let overlay = cached.overlay.clone();
         let trunk = self.service().view(self.context(), over.unwrap_or(overlay.base)).await?;
         let (key, mut memory) = ((cached.serial, trunk.id()), None);
@@ -147,20 +143,20 @@ impl Repo {
             // Other callers may be waiting for this view, so this caller must not wait for memory.
             memory = Some(self.context().budget.try_reserve(bytes)?);
             if trunk.seq() != overlay.base {
-                self.refuse_conflicts(&trunk, &overlay, number).await?;
+                self.refuse_conflicts(&trunk, &overlay, layer).await?;
             }
             let trunk = trunk.view.clone();
             self.context().compute(move || Ok(Arc::new(overlay.lay_over(&trunk)))).await
         };
-        let view = self.node.drafts.views.get_or_build(&key, &self.context().budget, build).await?;
+        let view = self.node.layers.views.get_or_build(&key, &self.context().budget, build).await?;
         Ok(HeldView { view, memory })
     }
 
     async fn refuse_conflicts(
         &self,
         trunk: &HeldView,
-        overlay: &Arc<DraftOverlay>,
-        number: VersionNumber,
+        overlay: &Arc<Overlay>,
+        layer: Layer,
     ) -> Result<()> {
         let (mut files, mut next, mut memory) = (Vec::new(), Some(RepoPath::root()), Vec::new());
         while let Some(after) = next {
@@ -184,8 +180,8 @@ impl Repo {
             return Ok(());
         }
         let message = format!(
-            "{number} cannot be laid over trunk {}, which has other files at the same paths; read \
-             {number} on its own base, or rebase the draft",
+            "{layer} cannot be laid over trunk {}, which has other files at the same paths; read \
+             {layer} on its own base, or rebase the draft",
             trunk.seq()
         );
         Err(Error { paths, ..Error::new(ErrorCode::Conflict, message) })
