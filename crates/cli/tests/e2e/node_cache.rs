@@ -453,6 +453,20 @@ fn a_folder_is_reused_whatever_kind_of_working_copy_it_was() {
     assert!(cluster.path("home/mine").exists());
 }
 
+#[test]
+fn a_mount_is_not_reused_from_within_where_the_old_files_would_stay_in_sight() {
+    let cluster = cluster_with_files();
+    let overlay = needs::root().then_some("checkout job src/2 --method overlay");
+    for command in overlay.into_iter().chain(needs::fuse().then_some("mount job")) {
+        let script = format!(
+            "trunkline {command} >&2; cd job; trunkline checkout . src/1 --reuse || echo exit $?
+            cd src; trunkline checkout .. src/1 --reuse || echo exit $?
+            cd ../..; head -1 job/src/2/2; trunkline release job >&2"
+        );
+        assert_eq!(cluster.shell(&script).ok(), "exit 1\nexit 1\nfile 2\n");
+    }
+}
+
 /// A daemon that is killed while it waits for one of its own mounts never ends.
 #[test]
 fn the_daemon_does_no_work_inside_its_own_mounts() {
@@ -472,6 +486,7 @@ fn the_daemon_does_no_work_inside_its_own_mounts() {
         kill $!; wait $! || true
         # This one thread may, since it has given up the process's descriptors.
         apart=$(grep -lx refresh /proc/{pid}/task/*/comm | cut -d/ -f5)
+        for thread in $apart; do find /proc/{pid}/task/$thread/fd -lname /dev/fuse -o -lname 'socket:*'; done
         grep -q openat calls; ! grep -v \"^$apart \" calls | grep -F $PWD/outer/"
     );
     let expected = "plain\nexit 1\none inside the other\nfile 1\nReleased outer/inner.\n";

@@ -20,6 +20,7 @@ mod background;
 mod child;
 mod error;
 mod fill;
+mod folder_traits;
 mod layers;
 mod layout;
 mod method;

@@ -16,6 +16,7 @@ use trunkline_working_copy::{STATE_FOLDER, boot_id, mapped_writes_show};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::error::At;
+use crate::folder_traits::FolderTraits;
 use crate::layout::{MARKER_FILES, UNFINISHED};
 use crate::sweep::{Needed, Removable, sweep};
 use crate::{Result, Target, unfinished};
@@ -85,6 +86,8 @@ impl Stamps {
             must_read: !mapped_writes_show(&state).unwrap_or(false),
             note_kept: &|index, stat| found[index].set(Some(stamp_of(index, stat))),
             folder_permissions: 0o777 & !umask,
+            // A full disk has no room for a new folder, and must be cleared all the same.
+            folder_traits: FolderTraits::of_new_folder_in(root).ok(),
         };
         sweep(root, Removable::AllBut(&needed), &[STATE_FOLDER])?;
         self.of_file = found.into_iter().map(std::cell::Cell::into_inner).collect();

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, RepoPath, identify_content};
 use trunkline_working_copy::{CheckedFiles, FileTime};
 
+use crate::folder_traits::FolderTraits;
 use crate::unlinked::UnlinkedFiles;
 
 /// How the name of a file begins that a checkout is still writing.
@@ -49,6 +50,8 @@ pub(crate) struct Needed<'a> {
     pub note_kept: &'a dyn Fn(usize, &Stat),
     /// What a new folder would get.
     pub folder_permissions: u32,
+    /// Likewise. With `None`, no folder stays.
+    pub folder_traits: Option<FolderTraits>,
 }
 
 /// A folder on the way from the top to the one that is open.
@@ -58,6 +61,8 @@ struct Level {
     names_left: Vec<Listed>,
     /// How many paths had been kept when the folder was entered.
     kept_before: usize,
+    /// Whether the last job has left a lasting mark on this folder or on one above it.
+    is_altered: bool,
 }
 
 /// An entry of a folder, as the folder's listing showed it.
@@ -120,7 +125,7 @@ impl Level {
             }
         }
         // The times are read last, so that they cover the arrival of every name.
-        Ok(Level { stat: fs::fstat(folder)?, names_left, kept_before })
+        Ok(Level { stat: fs::fstat(folder)?, names_left, kept_before, is_altered: false })
     }
 }
 
@@ -150,7 +155,8 @@ impl Sweep<'_> {
             let holds = || self.holds(name, stat, &needed.files[*index].1).unwrap_or(false);
             (needed.is_unchanged)(*index, stat) && (!needed.must_read || holds())
         };
-        match path.and_then(find).filter(is_needed) {
+        let is_altered = self.levels.last().is_some_and(|level| level.is_altered);
+        match path.and_then(find).filter(|index| !is_altered && is_needed(index)) {
             Some(index) => (needed.note_kept)(index, stat),
             None => fs::unlinkat(&self.folder, name, AtFlags::empty())?,
         }
@@ -268,12 +274,16 @@ impl Sweep<'_> {
             }
             other => other?,
         };
-        let level = Level::read(&folder, self.kept.len())?;
+        let mut level = Level::read(&folder, self.kept.len())?;
         // Another folder may have taken the name since this one was judged.
         if level.stat.st_ino != stat.st_ino && !matches!(self.removable, Removable::Everything) {
             return Ok(false);
         }
         if let Removable::AllBut(needed) = self.removable {
+            // Nothing in such a folder is kept, so the folder goes too, and is made anew.
+            let traits = FolderTraits::of(&folder, &level.stat);
+            level.is_altered = self.levels.last().is_some_and(|parent| parent.is_altered)
+                || !traits.is_ok_and(|traits| Some(traits) == needed.folder_traits);
             // A folder that stays must not keep the rights that the last job gave it.
             let inherited = self.levels[0].stat.st_mode & SET_GROUP_ID;
             let permissions = needed.folder_permissions | OWNER_RIGHTS | inherited;

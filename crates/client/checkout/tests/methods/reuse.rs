@@ -52,6 +52,23 @@ async fn only_untouched_files_are_kept_and_nothing_else_is_left() {
 }
 
 #[tokio::test]
+async fn no_folder_keeps_the_attributes_that_the_last_job_gave_it() {
+    let machine = Machine::new(1 << 30);
+    let root = machine.path("job");
+    machine.reuse(&root, &tree("open/deep/same"), Method::Plain).await.unwrap();
+    // This is how the kernel stores `setfacl -d -m u::rwx,g::rwx,o::rwx`.
+    let entries = [1, 4, 32].map(|tag| [tag, 0, 7, 0, 255, 255, 255, 255]);
+    let (name, acl) =
+        ("system.posix_acl_default", [&[2, 0, 0, 0], entries.as_flattened()].concat());
+    rustix::fs::setxattr(root.join("open"), name, &acl, rustix::fs::XattrFlags::empty()).unwrap();
+
+    let files = tree("open/deep/same open/new");
+    machine.reuse(&root, &files, Method::Plain).await.unwrap();
+    assert_eq!(read_tree(&root), files);
+    assert_eq!(root.join("open/new").metadata().unwrap().mode() & 0o777, 0o644);
+}
+
+#[tokio::test]
 async fn a_write_through_a_memory_map_is_found_where_it_changes_no_time() {
     let machine = Machine::within("/dev/shm".as_ref(), 1 << 30);
     let (root, files) = (machine.path("job"), tree("mapped"));

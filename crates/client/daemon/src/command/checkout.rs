@@ -65,6 +65,13 @@ impl DaemonClient {
         if earlier == EarlierCheckout::Reuse
             && (trunkline_checkout::is_covered(folder) || is_mount())
         {
+            // A process keeps the mount that it is in, so the next job would build the last job's files.
+            if std::env::current_dir().is_ok_and(|current| current.starts_with(real_path(folder))) {
+                return Err(Failure::local(
+                    "the current folder is in the mount that `--reuse` would replace",
+                    "run the command from outside that folder, and enter the folder afterwards",
+                ));
+            }
             self.release(folder, true)?;
         }
         // A daemon that is killed while it waits for one of its own FUSE mounts never ends, so it
