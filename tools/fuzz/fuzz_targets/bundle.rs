@@ -10,7 +10,8 @@ use trunkline_model::{Mode, ObjectId, TrunkId, pack_content};
 use trunkline_node_cache::{NodeCache, Upstream};
 use trunkline_protocol::{PackedObject, Stream};
 
-const TEXTS: [&[u8]; 3] = [b"one", b"two", b"three"];
+/// The last one is long enough to be compressed.
+const TEXTS: [&[u8]; 3] = [b"one", b"two", &[b'3'; 3000]];
 
 struct Trunk;
 

@@ -33,5 +33,11 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             assert!(found.is_some() || !data.is_empty(), "the sample holds nothing");
             assert!(found.is_none_or(|found| found.unpack().plain == object.unpack().plain));
         }
+        // What is appended to a damaged segment must be whole.
+        let later = pack_content(&[b'd'; 3000], Mode::File).1.remove(0);
+        cache.insert(&later);
+        cache.flush().await;
+        let found = cache.read(Vec::from_iter(cache.find(later.id()))).await.objects.pop();
+        assert_eq!(found.map(|found| found.unpack().plain), Some(later.unpack().plain));
     });
 });

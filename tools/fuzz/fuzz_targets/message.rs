@@ -14,7 +14,7 @@ fn check<T: Wire>(bytes: Bytes) {
     }
 }
 
-const DECODERS: [fn(Bytes); 24] = [
+const DECODERS: [fn(Bytes); 29] = [
     check::<Manifest>,
     check::<ManifestRequest>,
     check::<UploadCall>,
@@ -39,6 +39,11 @@ const DECODERS: [fn(Bytes); 24] = [
     check::<ReadReport>,
     check::<PopularFilesRequest>,
     check::<PopularFiles>,
+    check::<RevocationNews>,
+    check::<ConfirmRevocationsCall>,
+    check::<LandsByRequest>,
+    check::<GitHeadOffer>,
+    check::<AuthorsCall>,
 ];
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

@@ -61,6 +61,15 @@ pub fn as_object(kind: ObjectKind, plain: &[u8]) -> UnpackedObject {
     UnpackedObject { id: kind.id_of(plain), kind, plain: Bytes::copy_from_slice(plain) }
 }
 
+/// The lines that are paths, in path order, without those that lie beneath another.
+pub fn file_paths(lines: &[u8]) -> Vec<RepoPath> {
+    let paths = lines.split(|byte| *byte == b'\n').filter_map(|line| RepoPath::new(line).ok());
+    let mut paths = Vec::from_iter(paths.filter(|path| !path.is_root()));
+    paths.sort();
+    paths.dedup_by(|later, earlier| earlier.covers(later));
+    paths
+}
+
 /// A land that writes each of `paths`.
 pub fn sample_land(id: &str, base: u64, paths: &[&str]) -> LandRequest {
     let (file, objects) = pack_content(b"text", Mode::File);

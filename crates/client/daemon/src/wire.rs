@@ -106,6 +106,7 @@ pub(crate) fn decode<T: for<'b> Decode<'b, ()>>(bytes: &[u8]) -> Result<T> {
 pub fn decode_as_every_call(bytes: &[u8]) {
     let _ = decode_request(bytes);
     let _ = decode_reply::<crate::calls::GetManifest>(bytes).map(|pages| pages.decode());
+    let _ = decode_reply::<crate::calls::Prewarm>(bytes);
 }
 
 fn message(envelope: &impl Encode<()>, content: Option<&impl Encode<()>>) -> Vec<u8> {

@@ -18,6 +18,8 @@ mod authors;
 mod checkpoints;
 mod contents;
 mod deriver;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod limits;
 mod node_rows;
 mod path_history;

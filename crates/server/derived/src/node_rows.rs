@@ -35,11 +35,11 @@ struct NodeRow {
     base: Option<ShortId>,
 }
 
-fn short_id(id: ObjectId) -> ShortId {
+pub(crate) fn short_id(id: ObjectId) -> ShortId {
     ShortId::from(*id.0.first_chunk().expect("an id is longer than its start"))
 }
 
-fn short_key(id: ShortId) -> Vec<u8> {
+pub(crate) fn short_key(id: ShortId) -> Vec<u8> {
     [&b"d"[..], &id[..]].concat()
 }
 

@@ -11,7 +11,9 @@ use trunkline_model::{
     TreeNode, TreeShard, pack_content,
 };
 use trunkline_protocol::wire::{Frame, UploadCall, Wire};
-use trunkline_protocol::{Error, Grant, Manifest, Role};
+use trunkline_protocol::{
+    Error, Grant, Manifest, PopularFiles, PopularFilesRequest, PopularityRank, ReadReport, Role,
+};
 use trunkline_state::LandRecord;
 
 fn seed(target: &str, input: &[u8]) {
@@ -92,6 +94,14 @@ fn main() {
         &[&[0], &Manifest { items: items.into(), ..Manifest::default() }.encode()[..]].concat(),
     );
     seed("message", &[&[2], &UploadCall(land.objects.clone()).encode()[..]].concat());
+    let report = ReadReport { folders: vec![("a/b".parse().unwrap(), 2)] };
+    let after = Some(PopularityRank { level: 3, folder: "a/b".parse().unwrap() });
+    seed("popularity", &report.encode());
+    seed("popularity", &PopularFiles { items: vec![file], next: after.clone() }.encode());
+    seed("popularity", &PopularFilesRequest { after }.encode());
+    seed("popularity", b"a/b/1\na/c\na/d/1\nab/1\ntop");
+    seed("manifest_pieces", b"a/b\na/c\nx/1\nx/2\ny");
+    seed("node_rows", b"\x01\x04\x01the first node\nthe second node\nthe first node");
     let frames = [Frame::Objects(land.objects), Frame::Failed(Error::unavailable("no"))];
     seed("frames", &frames.map(|frame| frame.encode()).concat());
 
