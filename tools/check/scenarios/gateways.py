@@ -1,9 +1,11 @@
 """Scenarios of Git gateways: how a push names its change, a gateway that is behind, and the rules above a folder."""
 
 import re
+import time
 from pathlib import Path
 
 from harness import need
+from record import now
 from scenarios.actor import Actor
 from scenarios.git import clone, git
 
@@ -78,8 +80,8 @@ def gateway_falls_behind(actor: Actor) -> None:
         if seq:
             actor.observe(
                 "P83",
-                "whether a fetch brought the head or said that it is behind",
-                seq == landed["seq"] or "behind" in said,
+                "whether a fetch brought the head or said how far behind it is",
+                seq == landed["seq"] or f", at land {seq} of {landed['seq']}." in said,
                 True,
                 f"{seq}: {said}",
             )
@@ -99,6 +101,11 @@ def gateway_falls_behind(actor: Actor) -> None:
     actor.observe(
         "P83", "whether a fetch failed or had the caller's own lands", seq in (None, landed["seq"]), True, f"{seq}: {said}"
     )
+    deadline = now() + 300
+    for gateway in rig.gateways:
+        while (seq := fetch(gateway, bystander)[0]) != landed["seq"] and now() < deadline:
+            time.sleep(1)
+        actor.observe("P83", "the land that a bystander fetched after 300 s more to catch up", seq, landed["seq"])
 
 
 def push_past_the_rules_above(actor: Actor) -> None:

@@ -29,13 +29,8 @@ def write_from_beneath(actor: Actor) -> None:
         shown = [{name: maps[name][:].decode() for name in wanted}, {path.name: path.read_text() for path in top.iterdir()}]
     actor.observe("P150", "what a mount's memory maps and files show after writes from beneath", shown, [wanted, wanted])
     code = actor.attempt("land", "-m", "Own edit", cwd=root)[0]
-    unlanded = {"edited": "old\n"} if code else {}
     actor.observe(
-        "P92 P150",
-        "the trunk after writes from beneath a mount and `land`",
-        actor.trunk(),
-        wanted | unlanded,
-        f"exit code {code}",
+        "P92 P150", "the exit code of `land` and the trunk after writes from beneath", [code, actor.trunk()], [0, wanted]
     )
     actor.attempt("release", "--force", root)
 

@@ -27,6 +27,7 @@ from scenarios import (
     overload,
     restarts,
     reviews,
+    rival_operators,
     servers,
     slow_nodes,
     stores,
@@ -38,6 +39,7 @@ from scenarios.actor import Actor, ScenarioRecord
 MODULES = (
     servers,
     losses,
+    rival_operators,
     restarts,
     large_submits,
     upgrades,
@@ -59,7 +61,8 @@ MODULES = (
 )
 UNDER_FAULTS = [scenario for module in MODULES for scenario in getattr(module, "UNDER_FAULTS", [])]
 ALONE = [scenario for module in MODULES for scenario in getattr(module, "ALONE", [])]
-REPLICAS = {servers.first_replica_on_an_older_disk: 1, **losses.REPLICAS}  # The other scenarios that are alone get three.
+# The other scenarios that are alone get three.
+REPLICAS = {servers.first_replica_on_an_older_disk: 1, **losses.REPLICAS, **rival_operators.REPLICAS}
 FAULTS = (
     ["kill_leader", "stop_leader", "kill_minority", "pause_leader", "kill_majority", "empty_disk", "roll_back", "cut_leader"],
     ["kill_cache", "pause_cache", "empty_caches", "kill_gateway", "cut_cache"],

@@ -120,6 +120,23 @@ fn up_finishes_an_interrupted_run_and_a_replica_with_old_keys_stays_out() {
     });
 }
 
+/// No disk holds the record's position, so only a new trunk gets past it.
+#[test]
+fn a_loss_gets_past_a_record_that_is_listed_but_cannot_be_read() {
+    let mut cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+    cluster.land("First", &[("a", "1")]);
+    cluster.shell("trunkline down --dir cluster; cd cluster/blobs/positions/*; mkdir 999-1").ok();
+    let _only = cluster.start_alone("replica-1");
+    wait_until("the replica reports the record", || {
+        cluster.run("cluster status").to_string().contains("is damaged")
+    });
+    let refusal = cluster.run("cluster rewrite-record");
+    assert!(refusal.code() == 1 && refusal.to_string().contains("accept-data-loss"), "{refusal}");
+    cluster.accept_data_loss();
+    assert_eq!(cluster.run("cat a").ok(), "1");
+    assert_eq!(cluster.land("Second", &[]), 2);
+}
+
 #[test]
 fn a_lost_record_is_rewritten_without_a_new_trunk() {
     let cluster = Cluster::with("--caches 0 --git-gateways 0");

@@ -506,6 +506,7 @@ fn release_and_resume_keep_the_daemon_out_of_its_own_mount() {
         grep -q sendmsg calls && echo traced
         # This one thread may, since it has given up the process's descriptors.
         apart=$(grep -lx refresh /proc/{pid}/task/*/comm | cut -d/ -f5)
+        for thread in $apart; do find /proc/{pid}/task/$thread/fd -lname /dev/fuse -o -lname 'socket:*'; done
         grep -F \"$PWD/work\" calls | grep -v -e sendmsg -e \"^$apart \" || cat work/a"
     );
     assert_eq!(cluster.shell(&script).ok(), "exit 1\ntraced\n2\n");

@@ -156,14 +156,17 @@ fn mount_tmpfs(folder: &Path, options: &str) -> bool {
 #[tokio::test(flavor = "multi_thread")]
 async fn writes_that_fail_halfway_cost_only_misses() {
     let [folder, full] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    if !mount_tmpfs(full.path(), "size=512k") {
+    if !mount_tmpfs(full.path(), "size=1m") {
         return;
     }
-    for name in ["0.objects", "0.index"] {
-        std::os::unix::fs::symlink(full.path().join(name), folder.path().join(name)).unwrap();
+    let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
+    // These are more segments than the capacity holds, so no write escapes the full disk.
+    for number in 0..16 {
+        for name in [format!("{number}.objects"), format!("{number}.index")] {
+            std::os::unix::fs::symlink(full.path().join(&name), folder.path().join(&name)).unwrap();
+        }
     }
     let objects: Vec<_> = (0..2000).map(object).collect();
-    let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
     let began = Instant::now();
     while began.elapsed() < Duration::from_secs(1) {
         objects.iter().for_each(|object| cache.insert(object));
@@ -183,6 +186,22 @@ async fn writes_that_fail_halfway_cost_only_misses() {
     Command::new("umount").arg("--lazy").arg(full.path()).status().unwrap();
     assert!(held_while_full < 2000, "no write failed");
     assert_eq!([held, kept], [100; 2], "once there is room, it writes again by itself");
+}
+
+#[tokio::test]
+async fn a_segment_that_cannot_be_created_costs_only_misses() {
+    let folder = tempfile::tempdir().unwrap();
+    let cache = DiskCache::open(folder.path(), CAPACITY).await.unwrap();
+    for name in ["0.objects", "1.index"] {
+        fs::create_dir(folder.path().join(name)).unwrap();
+    }
+    for held in [0, 0, 1] {
+        cache.insert(&object(0));
+        cache.flush().await;
+        assert_eq!(count_held(&cache, 0..1).await, held);
+    }
+    drop(cache);
+    assert_eq!(count_held(&fill(folder.path(), 0).await, 0..1).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -375,6 +375,14 @@ async fn an_upload_that_no_land_names_expires_and_never_reaches_the_store() {
     assert_eq!(cluster.client.land(land).await.unwrap_err().code, ErrorCode::Invalid);
 }
 
+async fn wait_until_uploads_expire(client: &Client) {
+    // Uploads expire in order, so this one outlasts the earlier ones.
+    let marker = request("unused", 0, &[("a", "newest")]).objects;
+    let blobs = vec![Chunk { blob: marker[0].id, size: 6 }];
+    client.upload(marker).await.unwrap();
+    until(async || client.missing_blobs(blobs.clone()).await.unwrap().pop()).await;
+}
+
 #[tokio::test]
 async fn a_large_file_that_has_landed_is_not_sent_again_even_after_its_uploads_have_expired() {
     let mut cluster = Cluster::create(1, &[]).await;
@@ -388,11 +396,7 @@ async fn a_large_file_that_has_landed_is_not_sent_again_even_after_its_uploads_h
     cluster.start_all().await;
     // This client repeats a request only if it has made progress, as a slow check of the chunks does.
     let ada = writer(&cluster.only(0), "ada").await.with_deadline(std::time::Duration::ZERO);
-    // Uploads expire in order, so this one outlasts those of the file.
-    let marker = request("unused", 0, &[("a", "marker")]).objects;
-    let blobs = vec![Chunk { blob: marker[0].id, size: 6 }];
-    ada.upload(marker).await.unwrap();
-    until(async || ada.missing_blobs(blobs.clone()).await.unwrap().pop()).await;
+    wait_until_uploads_expire(&ada).await;
     assert_eq!(land_large_file(&ada, "copy").await.unwrap().0, Seq(2));
 }
 
@@ -580,12 +584,19 @@ async fn landing_a_large_file_again_repairs_a_chunk_that_the_store_has_lost() {
 
 #[tokio::test]
 async fn uploading_all_of_a_large_file_repairs_a_chunk_that_the_store_has_lost() {
-    let cluster = without_retention().await;
+    let mut cluster = without_retention().await;
     lose_a_chunk(&cluster).await;
     let mut staging = cluster.client.stage();
     staging.send_known_blobs();
     let file = staging.add(large_file("copy"), Mode::File).await.unwrap();
     staging.land(Seq::ZERO, naming("copy", file).stack).await.unwrap();
+    assert_file_reaches_the_store(&cluster, file).await;
+
+    // Only now may uploads expire soon, because a busy machine can take long to land them.
+    cluster.stop_all().await;
+    cluster.configs[0].limits.upload_keep_s = 1;
+    cluster.start_all().await;
+    wait_until_uploads_expire(&cluster.client).await;
     assert_file_reaches_the_store(&cluster, file).await;
 }
 
