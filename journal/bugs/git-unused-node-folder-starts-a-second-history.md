@@ -28,3 +28,7 @@ The caches would also have to enrol, and the folder would no longer hold the key
 **One more option, which is not built.** The argument above assumes that both histories read the same bytes. They would differ if `init` left a permit in the blob store, which a bootstrap requires and the first start consumes.
 A copy could then not start on an emptied store. But `init` would have to reach the store, and today it runs on a machine that needs neither the store's volume nor its keys. A permit that is written only where the store
 happens to be reachable would protect by chance. So the fix needs a further step in every setup, against a second deployment by somebody who already holds the signing key.
+
+A separate command that writes the permit would not help either. Whoever deploys the copy follows the same guide, and so runs that command from the copy too. Only `init` is not repeated, so only `init` can leave the permit.
+[The guide](../../docs/guides/operations.md#set-up-the-cluster), as in 0.1.0, first needs the blob store two steps after `init`, and on other machines. Every fix therefore breaks the documented setup, and the bug stays open.
+The guide tells operators to replace each copy of the folder from before its first use.
