@@ -214,8 +214,9 @@ impl PolicyGate {
         reads_drafts: bool,
     ) -> Result<(Judgement, Result<()>)> {
         let (policy_version, policies) = host.policies();
-        // No policy can have refused an attempt before the first policy has landed.
-        let attempt = self.attempt.filter(|_| policy_version.is_some());
+        // The log records the refusal of a direct land only if a policy has refused it.
+        let is_direct = matches!(self.subjects[..], [Subject::Direct { .. }, ..]);
+        let attempt = self.attempt.filter(|_| policy_version.is_some() || !is_direct);
         if !reads_drafts && self.is_quick_to_judge(&policies) {
             let judgement = Judgement { policy_version, drafts_revision: None, attempt };
             return Ok((judgement, self.verdict(&policies, &DraftsOfLand::new())));

@@ -7,8 +7,8 @@ use trunkline_protocol::{
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftRecord, DraftRoom, Refusal, Tables, WaitingSubmit, disk_error,
-    is_attempt_refused, refusal_error, token_id,
+    DraftOperation, DraftRecord, DraftRoom, LASTING_REFUSALS_FEATURE_LEVEL, Refusal, Tables,
+    WaitingSubmit, disk_error, is_attempt_refused, refusal_error, token_id,
 };
 
 use crate::Host;
@@ -32,7 +32,7 @@ pub(crate) struct Target {
     pub(crate) override_reason: Option<String>,
     /// The waiting submit on whose behalf the server acts.
     pub(crate) waiting: Option<RetryId>,
-    /// Set for a submit that does not wait, because a refusal must stop its other copies.
+    /// Set for a caller's own submit, because a refusal must stop its other copies.
     pub(crate) retry_id: Option<RetryId>,
 }
 
@@ -56,54 +56,80 @@ pub async fn submit(
     request: SubmitRequest,
 ) -> Result<Submitted> {
     begin_write(host, context).await?;
-    let id = request.id.clone();
+    let SubmitRequest { id, retry_id, version, wait, override_reason } = request;
+    let caller = context.caller();
+    validate_conditions(&[], override_reason.as_deref(), &caller.grant)?;
+    let land_retry_id = retry_id.step(codec::encode(&(&id, version, &override_reason, wait)));
+    let target =
+        Target { id, version, override_reason, waiting: None, retry_id: Some(land_retry_id) };
+    // A caller who reuses a retry id for another version makes another submit. The id is derived
+    // even without a version, or a caller could choose the id of a save's receipt.
+    let wait_retry_id = wait.then(|| retry_id.step(codec::encode(&version)));
+    let refusal = match admit_by_size(host, context, &target, wait_retry_id).await {
+        Err(refusal) if !refusal.is_retryable() => refusal,
+        answer => return answer,
+    };
+    // An approval, a rebase or a save can end the cause of a refusal while another copy of the
+    // request is on its way. So the log stops the later copies, and tells what the earlier ones did.
+    refuse_for_good(host, &context.budget, attempt_of(caller, land_retry_id)).await?;
+    let mut waits = false;
+    if let Some(retry_id) = wait_retry_id
+        && host.info().feature_level >= LASTING_REFUSALS_FEATURE_LEVEL
+        && record(host, context, &target.id, retry_id, DraftOperation::Refuse).await?.is_ok()
+    {
+        refuse_if_cancelled(host, context, &target.id, retry_id).await?;
+        waits = true;
+    }
+    let actor = caller.actor();
+    match host.compute(&context.budget, move |_, live| landed_as(live, &target, &actor)).await? {
+        Some(seq) => Ok(Submitted::Landed { seq }),
+        None if waits => Ok(Submitted::Waiting { needs: Vec::new() }),
+        None => Err(refusal),
+    }
+}
+
+/// Runs [`land_or_wait`] within the budget that suits the stack's size.
+async fn admit_by_size(
+    host: &dyn Host,
+    context: &RequestContext,
+    target: &Target,
+    wait_retry_id: Option<RetryId>,
+) -> Result<Submitted> {
+    let id = target.id.clone();
     let count_changes = move |_: &dyn Host, live: &dyn Tables| {
         let stack = ancestry(live, Some(read_record(live, &id)?.newest()))?;
         Ok(stack.iter().map(|version| version.change_count).sum::<u64>())
     };
     if host.compute(&context.budget, count_changes).await? <= SMALL_SUBMIT_CHANGES_MAX {
-        return land_or_wait(host, context, request).await;
+        return land_or_wait(host, context, target, wait_retry_id).await;
     }
     let budget = host.admit(context.caller(), Workload::Upload)?;
     let (_cancel_on_drop, _running) = (budget.cancel_on_drop(), budget.wait_to_run().await?);
-    land_or_wait(host, &RequestContext { token: context.token.clone(), budget }, request).await
+    let context = RequestContext { token: context.token.clone(), budget };
+    land_or_wait(host, &context, target, wait_retry_id).await
 }
 
+/// With `wait_retry_id`, a draft that needs more is not refused, but made to wait under that id.
 async fn land_or_wait(
     host: &dyn Host,
     context: &RequestContext,
-    request: SubmitRequest,
+    target: &Target,
+    wait_retry_id: Option<RetryId>,
 ) -> Result<Submitted> {
-    let SubmitRequest { id, retry_id, version, wait, override_reason } = request;
-    let caller = context.caller();
-    validate_conditions(&[], override_reason.as_deref(), &caller.grant)?;
-    let land_retry_id = retry_id.step(codec::encode(&(&id, version, &override_reason)));
-    let target = Target {
-        id: id.clone(),
-        version,
-        override_reason,
-        waiting: None,
-        retry_id: (!wait).then_some(land_retry_id),
-    };
-    // A caller who reuses a retry id for another version makes another submit. The id is derived
-    // even without a version, or a caller could choose the id of a save's receipt.
-    let retry_id = retry_id.step(codec::encode(&version));
-    if wait && find_receipt(host, context, &id, retry_id).await?.is_some() {
-        refuse_if_cancelled(host, context, &id, retry_id).await?;
+    let (caller, id) = (context.caller(), &target.id);
+    if let Some(retry_id) = wait_retry_id
+        && find_receipt(host, context, id, retry_id).await?.is_some()
+    {
+        refuse_if_cancelled(host, context, id, retry_id).await?;
     }
     for _ in 0..ATTEMPTS_MAX {
-        let Unmet { version, needs, .. } = match attempt(host, context, &target, wait).await? {
-            Attempt::Landed(seq) => return Ok(Submitted::Landed { seq }),
-            Attempt::Unmet(unmet) if wait => unmet,
-            Attempt::Unmet(unmet) => {
-                refuse_for_good(host, &context.budget, attempt_of(caller, land_retry_id)).await?;
-                // Another copy may have landed the draft just before that refusal.
-                let actor = caller.actor();
-                let find = move |_: &dyn Host, live: &dyn Tables| landed_as(live, &target, &actor);
-                let landed = host.compute(&context.budget, find).await?;
-                let refusal = || Error::policy("the draft cannot land yet", unmet.needs);
-                return landed.map(|seq| Submitted::Landed { seq }).ok_or_else(refusal);
-            }
+        let Unmet { version, needs, .. } =
+            match attempt(host, context, target, wait_retry_id.is_some()).await? {
+                Attempt::Landed(seq) => return Ok(Submitted::Landed { seq }),
+                Attempt::Unmet(unmet) => unmet,
+            };
+        let Some(retry_id) = wait_retry_id else {
+            return Err(Error::policy("the draft cannot land yet", needs));
         };
         let submit = WaitingSubmit {
             token: token_id(caller),
@@ -112,11 +138,10 @@ async fn land_or_wait(
             expires: caller.expires,
             retry_id,
         };
-        match record(host, context, &id, retry_id, DraftOperation::Wait { version, submit }).await?
-        {
+        match record(host, context, id, retry_id, DraftOperation::Wait { version, submit }).await? {
             // The receipt may be that of an earlier copy of this request.
             Ok(_) => {
-                refuse_if_cancelled(host, context, &id, retry_id).await?;
+                refuse_if_cancelled(host, context, id, retry_id).await?;
                 return Ok(Submitted::Waiting { needs });
             }
             // The next attempt finds out which version has landed.

@@ -1,4 +1,4 @@
-//! Remembers the attempts to land that a policy has refused.
+//! Remembers the attempts to land that a policy has refused, and all refused submits.
 //!
 //! A conflict lasts for ever, but a policy can be met or changed while another copy of the refused
 //! request is still on its way. So the refusal is put in the log before it is given, and the log

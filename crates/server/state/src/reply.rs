@@ -131,10 +131,10 @@ pub enum Refusal {
         .0.as_str()
     )]
     ChangeIdOfDraft(#[n(0)] ChangeId),
-    /// The policy has refused another copy of this attempt.
+    /// Another copy of this attempt has been refused.
     #[n(17)]
     #[error(
-        "the policy has refused this very request before; to try again, send it with a new `retry_id`"
+        "this very request has been refused before; to try again, send it with a new `retry_id`"
     )]
     RefusedBefore,
 }

@@ -94,6 +94,53 @@ fn a_submit_is_told_that_it_waits_only_if_it_does() {
 }
 
 #[test]
+fn a_late_copy_of_a_refused_submit_does_not_land_once_the_cause_has_gone() {
+    let cluster = Cluster::small();
+    wait_for_strict_rules(&cluster);
+    let ada = Person::named(&cluster, "ada");
+    for wait in [false, true] {
+        let submit = |id: &str, retry_id: &str| {
+            ada.act(id, "submit", json!({"wait": wait, "retry_id": retry_id}))
+        };
+        let [unsaved, abandoned, conflicting] =
+            &["unsaved", "abandoned", "conflicting"].map(|cause| format!("{cause}-{wait}"));
+        submit(unsaved, "first").refused(404, "not_found");
+        ada.save(unsaved, &[(unsaved, "1")]);
+
+        ada.save(abandoned, &[(abandoned, "1")]);
+        ada.act(abandoned, "abandon", json!({})).ok();
+        submit(abandoned, "first").refused(400, "invalid");
+        ada.save(abandoned, &[(abandoned, "2")]);
+
+        ada.land(&format!("add-{wait}"), &[(conflicting, "a\nb\nc\n")]).ok();
+        ada.save(conflicting, &[(conflicting, "A\nb\nc\n")]);
+        ada.land(&format!("edit-{wait}"), &[(conflicting, "a\nb\nC\n")]).ok();
+        submit(conflicting, "first").refused(409, "conflict");
+        ada.act(conflicting, "rebase", json!({})).ok();
+
+        for id in [unsaved, abandoned, conflicting] {
+            assert_eq!(submit(id, "first").1["retryable"], false, "{id}");
+            assert_eq!(ada.draft(id)["state"], "open");
+            submit(id, "second").ok();
+        }
+    }
+}
+
+#[test]
+fn a_submit_without_a_retry_id_is_told_how_to_learn_an_unknown_outcome() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    ada.save("fix", &[("a", "1")]);
+    cluster.stop("replica-1", Signal::KILL);
+    let unknown = cluster
+        .curl("cache-1", "/v1/draft/fix/submit", &["--oauth2-bearer", &ada.token, "--json", "{}"])
+        .json();
+    assert_eq!(unknown["retryable"], true);
+    let message = unknown["message"].as_str().unwrap();
+    assert!(message.contains("may still land") && message.contains("`retry_id` \""), "{message}");
+}
+
+#[test]
 fn a_stranger_cannot_end_a_waiting_submit_by_another_submit_or_by_a_rebase() {
     let cluster = Cluster::small();
     let [ada, mallory, olga] = ["ada", "mallory", "olga"].map(|name| Person::named(&cluster, name));

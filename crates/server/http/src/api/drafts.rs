@@ -376,8 +376,9 @@ struct SubmitBody {
     /// Land it even if the policy forbids it, and record this reason. Only an administrator may.
     #[serde(rename = "override")]
     override_reason: Option<String>,
-    /// Any text. Requests of one token with the same text start one wait on one draft. Once the
-    /// policy has refused one of them, all are refused, so send another text to try again.
+    /// Any text. Requests of one token with the same text start one wait on one draft. Once one
+    /// of them has been refused, all are refused, so send another text to try again. Without it, a
+    /// refusal does not stop an earlier submit that got no final answer.
     retry_id: Option<String>,
 }
 
@@ -397,14 +398,27 @@ pub(super) async fn submit(
     body: Bytes,
 ) -> ApiResult {
     let body: SubmitBody = parse(&body)?;
+    let is_named = body.retry_id.is_some();
+    let drawn_name = || format!("{:032x}", u128::from_le_bytes(new_retry_id().0));
+    let name = body.retry_id.unwrap_or_else(drawn_name);
     let request = SubmitRequest {
         id: draft_id(&uri)?,
-        retry_id: retry_id(body.retry_id),
+        retry_id: RetryId::of(&name),
         version: version(body.version)?,
         wait: body.wait,
         override_reason: body.override_reason,
     };
-    let submitted = app.service.submit_draft(repo.context(), request).await?;
+    let submitted =
+        app.service.submit_draft(repo.context(), request).await.map_err(|mut error| {
+            if !is_named && error.is_retryable() {
+                error.message = format!(
+                    "{}. This submit may still land; to learn its outcome, send it again with the \
+                 `retry_id` {name:?}",
+                    error.message
+                );
+            }
+            error
+        })?;
     let status = match submitted {
         Submitted::Landed { .. } => StatusCode::OK,
         Submitted::Waiting { .. } => StatusCode::ACCEPTED,
