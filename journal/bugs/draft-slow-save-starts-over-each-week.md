@@ -13,3 +13,5 @@ Tier 3. It has no case.
 **Attempt to break it.** An independent review read the fix. A joined write of the week before gives a copy that lives as long as the version, and so does a copy under a later week. It found nothing.
 
 **Cost.** None.
+
+**Today.** [Saves go through the log](../180-drafts-go-through-the-log.md), which replaced this fix and its tests.

@@ -13,3 +13,5 @@ Tier 3. It has no case.
 **Attempt to break it.** An independent review read how a retry joins a write that fails or times out, and found nothing.
 
 **Cost.** A large batch syncs a folder store once for each group, and not once in all.
+
+**Today.** [Saves go through the log](../180-drafts-go-through-the-log.md), which replaced this fix and its tests.

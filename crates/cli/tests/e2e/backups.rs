@@ -379,6 +379,7 @@ fn cluster_with_a_lost_content() -> (Cluster, String) {
     let script = "trunkline checkout ../other; cd ../other; printf lost > b; printf kept > c
         trunkline draft save -m Other; trunkline submit d1";
     cluster.shell(&format!("{SAVE_A_DRAFT}; {script}")).ok();
+    cluster.wait_until_only_stored(1);
     let content = format!("cluster/blobs/staging/0/{}", first_object("lost"));
     // The restart empties the nodes' memory.
     cluster.shell(&format!("trunkline down --dir cluster; mv {content} found")).ok();

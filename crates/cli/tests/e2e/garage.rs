@@ -11,7 +11,6 @@ use trunkline_model::{Mode, Object, pack_content};
 use trunkline_store::{BlobStore, Config, Error};
 
 use crate::backups::{destroy_and_restore, everything, land_variety};
-use crate::garbage::{set_week, week};
 use crate::harness::{Cluster, Network, Sandbox, numbered, repository, wait_until};
 use crate::review::Person;
 
@@ -329,71 +328,25 @@ fn with_the_store_silent_new_lands_are_read_and_stored_contents_are_refused_as_r
 }
 
 #[test]
-fn a_save_that_timed_out_on_a_slow_store_does_not_start_over() {
+fn a_draft_is_saved_once_read_and_submitted_while_the_store_is_silent() {
     let garage = Garage::start();
     let cluster = garage.cluster();
     let admin = Person::admin(&cluster);
-    let staged_bytes = || cluster.total("replica", "trunkline_staged_bytes_total");
     admin.save("first", &[("a", "The cluster is ready for drafts.")]);
-    let (before, leader) = (staged_bytes(), cluster.leader());
-
-    (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
-    let draft =
-        serde_json::json!({"base": 0, "message": "", "changes": [{"path": "b", "text": "Slow"}]});
-    let put = ["--request", "PUT", "--json", &draft.to_string()];
-    assert_eq!(cluster.curl(&leader, "/v1/draft/slow", &put).status, 503);
-    (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
-    wait_until("the contents are staged although the request has ended", || {
-        staged_bytes() > before
-    });
-
-    (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
-    wait_until("the save needs the store no more", || {
-        cluster.curl(&leader, "/v1/draft/slow", &put).status == 200
-    });
-}
-
-#[test]
-fn a_retried_save_waits_for_the_write_that_is_under_way() {
-    let garage = Garage::start();
-    let cluster = garage.cluster();
-    Person::admin(&cluster).save("first", &[("a", "The cluster is ready for drafts.")]);
     let leader = cluster.leader();
     let log = || cluster.read(&format!("cluster/{leader}/node.log"));
     let write_count = || log().matches("storing contents ahead of a land").count();
     let before = write_count();
 
     (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
-    let draft = r#"{"base": 0, "changes": [{"path": "b", "text": "Slow"}]}"#;
+    let draft = r#"{"base": 0, "message": "Slow", "changes": [{"path": "b", "text": "Slow"}]}"#;
     let save = || cluster.curl(&leader, "/v1/draft/slow", &["--request", "PUT", "--json", draft]);
-    assert_eq!([save().status, save().status], [503, 503]);
+    assert_eq!([save().status, save().status], [200, 200]);
     assert_eq!(write_count(), before + 1);
+    assert_eq!(cluster.run("cat b --at d2").ok(), "Slow");
+    cluster.run("submit slow").ok();
     (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
-    wait_until("the save succeeds", || save().status == 200);
-}
-
-#[test]
-fn a_save_that_is_retried_in_the_next_week_waits_for_the_write_that_is_under_way() {
-    let garage = Garage::start();
-    let cluster = garage.cluster();
-    set_week(&cluster, 8);
-    Person::admin(&cluster).save("first", &[("a", "The cluster is ready for drafts.")]);
-    let leader = cluster.leader();
-    let log = || cluster.read(&format!("cluster/{leader}/node.log"));
-    let write_count = || log().matches("storing contents ahead of a land").count();
-    let (before, first_week, start) = (write_count(), week(&cluster), Instant::now());
-
-    (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
-    let draft = r#"{"base": 0, "changes": [{"path": "b", "text": "Slow"}]}"#;
-    let save = || cluster.curl(&leader, "/v1/draft/slow", &["--request", "PUT", "--json", draft]);
-    assert_eq!(save().status, 503);
-    wait_until("the next week has begun", || week(&cluster) > first_week);
-    assert_eq!(save().status, 503);
-    // On a slow machine the first write may have timed out, or have become too old to be of use.
-    let is_late = start.elapsed().as_secs() >= 19 || week(&cluster) > first_week + 1;
-    assert!(write_count() == before + 1 || is_late);
-    (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
-    wait_until("the save succeeds", || save().status == 200);
+    cluster.wait_until_stored(1);
 }
 
 #[tokio::test]

@@ -428,6 +428,7 @@ fn a_draft_that_expires_during_its_submit_is_called_expired() {
     let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
     let admin = crate::review::Person::admin(&cluster);
     admin.save("late", &[("a", "unlanded")]);
+    cluster.wait_until_only_stored(0);
     // Opening a pipe waits for a writer, so each submit stops at the read of its content.
     cluster.shell("mkfifo pipe; ln -f pipe cluster/blobs/staging/0/*").ok();
     set_week(&cluster, 1);

@@ -15,6 +15,6 @@ mod blob;
 mod disk;
 mod single_flight;
 
-pub use blob::{BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, StoredRevocations};
+pub use blob::{Area, BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, StoredRevocations};
 pub use disk::{DiskBatch, DiskCache, StoredObject};
 pub use single_flight::{FetchClaim, FetchReceiver, SingleFlight};

@@ -6,6 +6,7 @@
 //! `stored_keep_s`, and then covers the batches that were stored before it began. The rounds
 //! overlap. A new leader starts with a round of all retained batches.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use trunkline_database::damaged;
 use trunkline_model::{Object, ObjectId};
-use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo};
-use trunkline_store as store;
+use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo, staged_object};
+use trunkline_store::{self as store, Area};
 
 use crate::service::Replica;
 use crate::state::LiveState;
@@ -118,30 +119,45 @@ async fn check_step(
     after: RetainedNumber,
     last: RetainedNumber,
 ) -> io::Result<(RetainedNumber, bool)> {
-    let (ids, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
-    let lost = until_done("read contents back", || find_lost(replica, ids.clone())).await;
-    let read_copies = move |live: &LiveState| {
-        lost.into_iter().filter_map(|id| live.unstored(id).transpose()).collect()
-    };
-    let copies: Vec<Object> = replica.state.read(read_copies).await?;
-    if !copies.is_empty() {
-        counter!("trunkline_store_lost_total").increment(copies.len() as u64);
-        tracing::error!(
-            objects = copies.len(),
-            "the blob store has lost contents that it had acknowledged; putting them again"
-        );
-        until_done("put contents again", || replica.store.put_all(copies.clone())).await;
+    let (areas, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
+    let mut was_intact = true;
+    for (area, ids) in areas {
+        let lost = until_done("read contents back", || find_lost(replica, area, ids.clone())).await;
+        let copies = replica.state.read(move |live| read_copies(live, area, lost)).await?;
+        if !copies.is_empty() {
+            was_intact = false;
+            counter!("trunkline_store_lost_total").increment(copies.len() as u64);
+            tracing::error!(
+                objects = copies.len(),
+                "the blob store has lost contents that it had acknowledged; putting them again"
+            );
+            until_done("put contents again", || replica.store.put_all_in(area, copies.clone()))
+                .await;
+        }
     }
-    Ok((through, copies.is_empty()))
+    Ok((through, was_intact))
 }
+
+fn read_copies(live: &LiveState, area: Area, ids: Vec<ObjectId>) -> io::Result<Vec<Object>> {
+    let first_open_week = StateInfo::read(live)?.first_open_week();
+    let read = |id| match area {
+        Area::Permanent => live.unstored(id),
+        // A closed week is deleted on purpose.
+        Area::Staging(week) if week < first_open_week => Ok(None),
+        Area::Staging(_) => live.verified(staged_object(live, id)?),
+    };
+    ids.into_iter().filter_map(|id| read(id).transpose()).collect()
+}
+
+type IdsByArea = BTreeMap<Area, Vec<ObjectId>>;
 
 fn read_step(
     live: &LiveState,
     mut through: RetainedNumber,
     last: RetainedNumber,
-) -> io::Result<(Vec<ObjectId>, RetainedNumber)> {
-    let (mut ids, mut bytes) = (Vec::new(), 0);
-    while through < last && ids.len() < STEP_OBJECTS && bytes < STEP_BYTES {
+) -> io::Result<(IdsByArea, RetainedNumber)> {
+    let (mut ids, mut count, mut bytes) = (IdsByArea::new(), 0, 0);
+    while through < last && count < STEP_OBJECTS && bytes < STEP_BYTES {
         through += 1;
         let Some(batch) = RetainedBatch::read(live, through)? else {
             match StateInfo::read(live)?.retained() {
@@ -153,14 +169,19 @@ fn read_step(
                 _ => return Err(live.fail(damaged(format!("retained batch {through} is lost")))),
             }
         };
-        ids.extend(batch.objects);
+        count += batch.objects.len();
+        ids.entry(Area::of_week(batch.staged_in)).or_default().extend(batch.objects);
         bytes += batch.bytes;
     }
     Ok((ids, through))
 }
 
-async fn find_lost(replica: &Replica, ids: Vec<ObjectId>) -> Result<Vec<ObjectId>, store::Error> {
-    let (mut answers, mut lost) = (replica.store.get_all(ids), Vec::new());
+async fn find_lost(
+    replica: &Replica,
+    area: Area,
+    ids: Vec<ObjectId>,
+) -> Result<Vec<ObjectId>, store::Error> {
+    let (mut answers, mut lost) = (replica.store.get_all_in(area, ids), Vec::new());
     while let Some(batch) = answers.next().await {
         for (id, answer) in batch {
             match answer {

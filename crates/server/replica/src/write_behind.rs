@@ -1,16 +1,17 @@
 //! Moves the contents that came in the log to the blob store. The leader does it.
 //!
-//! There are two queues: the backlog of contents that came inline with lands, and the uploads. Each
-//! queue keeps equally many puts under way, so neither a large land nor many small lands can starve
+//! There are two queues: the backlog of contents that came inline with lands, and the uploads, which
+//! include the contents of drafts. Each queue keeps equally many puts under way, so neither a large land nor many small lands can starve
 //! the other. Batches are put in order, many at once, and a mark is logged only for batches of which
 //! every put has succeeded. Puts and marks can both be repeated, so a new leader starts at the last
 //! mark. The marked contents stay on the replicas until [`read_back`] releases them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Display;
 use std::io;
 use std::time::Duration;
 
-use futures::future::{ready, try_join4};
+use futures::future::{join_all, ready, try_join4};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::counter;
@@ -22,10 +23,11 @@ use trunkline_model::{Object, ObjectId};
 use trunkline_state::{
     BacklogBatch, BatchNumber, Command, InlineObject, RETENTION_FEATURE_LEVEL,
     STAGING_FEATURE_LEVEL, StateInfo, Tables, Upload, UploadNumber, UploadStatus, backlog_object,
-    uploaded_object,
+    staged_object, uploaded_object,
 };
+use trunkline_store::Area;
 
-use crate::service::Replica;
+use crate::service::{Replica, stage_overflow};
 use crate::state::LiveState;
 use crate::{read_back, seals};
 
@@ -57,7 +59,7 @@ const HELD_UPLOADS_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 struct Group {
-    objects: Vec<Object>,
+    objects: Vec<(Area, Object)>,
     bytes: usize,
     /// The batches or uploads of which no object is left after this group.
     completes: Vec<u64>,
@@ -126,7 +128,8 @@ fn read_backlog(
         if batch.is_none() && StateInfo::read(live)?.backlog.stored_through < through {
             return Err(live.fail(damaged(format!("backlog batch {through} is lost"))));
         }
-        groups.add(live, through, batch.map_or(Vec::new(), |it| it.objects), backlog_object)?;
+        let ids = batch.map_or(Vec::new(), |batch| batch.objects);
+        groups.add(live, through, Area::Permanent, ids, backlog_object)?;
     }
     Ok((groups.finish(), through))
 }
@@ -181,8 +184,8 @@ async fn stage_oldest_uploads(replica: &Replica, held_bytes_max: u64) -> io::Res
     };
     let (chosen, through) = replica.state.read(choose).await?;
     let stage = |group: Group| async move {
-        let stage = || replica.store.stage_all(replica.state.info().week(), group.objects.clone());
-        until_done("stage uploads", stage).await;
+        let objects = Vec::from_iter(group.objects.into_iter().map(|(_, object)| object));
+        until_done("stage uploads", || stage_overflow(replica, objects.clone())).await;
         Ok(())
     };
     upload_groups(replica, chosen)
@@ -218,8 +221,11 @@ fn read_uploads(
     while !groups.has_full_group()
         && let Some(number) = chosen.pop_front()
     {
-        match Upload::objects(live, number)? {
-            Some(ids) => groups.add(live, number, ids, uploaded_object)?,
+        match Upload::read(live, number)?.zip(Upload::objects(live, number)?) {
+            Some((Upload { staged_in, .. }, ids)) => {
+                let read = if staged_in.is_some() { staged_object } else { uploaded_object };
+                groups.add(live, number, Area::of_week(staged_in), ids, read)?
+            }
             None => match StateInfo::read(live)?.uploads {
                 totals if number <= totals.expired_through => {}
                 totals if number > totals.last => {
@@ -252,6 +258,7 @@ impl Groups {
         &mut self,
         live: &LiveState,
         number: u64,
+        area: Area,
         ids: Vec<ObjectId>,
         read: fn(&dyn Tables, ObjectId) -> io::Result<Option<InlineObject>>,
     ) -> io::Result<()> {
@@ -263,7 +270,7 @@ impl Groups {
                 self.full.push(std::mem::take(&mut self.open));
             }
             self.open.bytes += object.packed().len();
-            self.open.objects.push(object);
+            self.open.objects.push((area, object));
         }
         self.open.completes.push(number);
         Ok(())
@@ -314,14 +321,21 @@ async fn put(replica: Replica, group: Group) -> Vec<u64> {
     // If reading back falls behind, the backlog grows instead, and that has a bound.
     let bytes_max = read_back::retained_bytes_max(&replica);
     replica.state.reach(move |info| info.retained().bytes <= bytes_max).await;
-    until_done("put contents", || replica.store.put_all(group.objects.clone())).await;
+    let mut by_area = BTreeMap::<Area, Vec<Object>>::new();
+    for (area, object) in group.objects {
+        by_area.entry(area).or_default().push(object);
+    }
+    let puts = by_area.iter().map(|(area, objects)| {
+        until_done("put contents", || replica.store.put_all_in(*area, objects.clone()))
+    });
+    join_all(puts).await;
     group.completes
 }
 
 /// Repeats a request until it succeeds. The blob store's client logs why requests fail.
-pub(crate) async fn until_done<T, F>(purpose: &str, request: impl Fn() -> F) -> T
+pub(crate) async fn until_done<T, E: Display, F>(purpose: &str, request: impl Fn() -> F) -> T
 where
-    F: Future<Output = Result<T, trunkline_store::Error>>,
+    F: Future<Output = Result<T, E>>,
 {
     loop {
         match request().await {

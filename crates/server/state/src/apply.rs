@@ -136,6 +136,9 @@ fn execute(
             uploads::mark_named(state, &[number])?;
             return Ok(Ok(Outcome::Uploaded(number)));
         }
+        Command::StagedUpload(objects) => {
+            return Ok(Ok(Outcome::Uploaded(uploads::stage(state, objects, header.uploader)?)));
+        }
         Command::Upload(objects) => {
             return Ok(Ok(Outcome::Uploaded(uploads::hold(state, objects, header.uploader))));
         }

@@ -80,7 +80,10 @@ pub(crate) fn mark_stored(state: &mut Transaction<'_>, stored: BatchNumber) -> i
         let batch = batch.ok_or_else(|| damaged(format!("backlog batch {number} is lost")))?;
         let BacklogBatch { objects, bytes } = batch;
         let object_count = objects.len() as u64;
-        retained::retain(state, RetainedBatch { objects, bytes, is_upload: false });
+        retained::retain(
+            state,
+            RetainedBatch { objects, bytes, is_upload: false, staged_in: None },
+        );
         state.set(Table::Pending, &batch_key(number), None);
         let backlog = &mut state.info.backlog;
         backlog.stored_through = number;

@@ -51,6 +51,7 @@ mod reply;
 mod restore;
 mod retained;
 mod rule;
+mod staged_contents;
 mod staging;
 mod tables;
 mod tokens;
@@ -94,6 +95,7 @@ pub use reply::{
 };
 pub use restore::{DraftHistoryEntry, HistoryItem};
 pub use retained::{RetainedBatch, is_retained};
+pub use staged_contents::{StagedReceipt, staged_object};
 pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
 pub use tokens::{informed_nodes, revocations, token_records};

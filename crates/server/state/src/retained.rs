@@ -13,7 +13,7 @@ use trunkline_model::ObjectId;
 use crate::command::RETENTION_FEATURE_LEVEL;
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
-use crate::{RetainedNumber, Table, Tables, backlog, uploads};
+use crate::{RetainedNumber, Table, Tables, Week, backlog, staged_contents, uploads};
 
 /// The objects of one backlog batch or one upload.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -27,6 +27,9 @@ pub struct RetainedBatch {
     /// Tells under which keys the contents lie.
     #[n(2)]
     pub(crate) is_upload: bool,
+    /// The week of staging that holds the objects, unless they have permanent keys.
+    #[n(3)]
+    pub staged_in: Option<Week>,
 }
 
 fn batch_key(number: RetainedNumber) -> Vec<u8> {
@@ -44,9 +47,10 @@ impl RetainedBatch {
         read(tables, Table::Pending, &batch_key(number))
     }
 
+    /// The keys of those contents that are stored for good.
     fn content_keys(&self) -> impl Iterator<Item = Vec<u8>> {
         let key = if self.is_upload { uploads::content_key } else { backlog::content_key };
-        self.objects.iter().copied().map(key)
+        self.objects.iter().copied().filter(|_| self.staged_in.is_none()).map(key)
     }
 }
 
@@ -83,6 +87,9 @@ pub(crate) fn release(state: &mut Transaction<'_>, through: RetainedNumber) -> i
         for key in batch.content_keys() {
             state.set(Table::Contents, &key, None);
             state.set(Table::Pending, &marker_key(&key), None);
+        }
+        if let Some(week) = batch.staged_in {
+            staged_contents::release(state, &batch.objects, week)?;
         }
         state.set(Table::Pending, &batch_key(number), None);
         totals.released_through = number;

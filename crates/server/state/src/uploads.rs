@@ -23,7 +23,7 @@ use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
 use crate::{
     InlineObject, KeyRange, RetainedBatch, StateInfo, Table, Tables, UploadNumber, UploadTotals,
-    UploadedObject, retained,
+    UploadedObject, Week, retained, staged_contents,
 };
 
 /// How far an upload has come.
@@ -32,7 +32,7 @@ pub enum UploadStatus {
     /// No accepted land has named any of its objects.
     #[n(0)]
     Held,
-    /// An accepted land needs it, and the blob store is not known to hold it.
+    /// An accepted land or a draft needs it, and the blob store is not known to hold it.
     #[n(1)]
     Named,
     /// The blob store holds all of its objects.
@@ -52,6 +52,9 @@ pub struct Upload {
     /// The packed size of those objects.
     #[n(2)]
     pub bytes: u64,
+    /// The week of staging to which the objects go. Without one, they go to their permanent keys.
+    #[n(3)]
+    pub staged_in: Option<Week>,
 }
 
 /// A change to the uploads that the replicas hold. This is not part of the state.
@@ -147,6 +150,34 @@ pub(crate) fn hold(
     objects: Vec<UploadedObject>,
     uploader: Option<u64>,
 ) -> UploadNumber {
+    let number = list(state, &objects, uploader, None);
+    for UploadedObject { id, packed, blob_size } in objects {
+        let receipt = UploadReceipt { upload: Some(number), blob_size };
+        state.put(Table::Pending, &object_key(RECEIPT, id), &receipt);
+        state.set(Table::Contents, &content_key(id), Some(packed));
+    }
+    number
+}
+
+/// Queues contents for the current week of staging.
+pub(crate) fn stage(
+    state: &mut Transaction<'_>,
+    objects: Vec<UploadedObject>,
+    uploader: Option<u64>,
+) -> io::Result<UploadNumber> {
+    let week = state.info.week();
+    let number = list(state, &objects, uploader, Some(week));
+    staged_contents::hold(state, objects, week);
+    mark_named(state, &[number]).map(|()| number)
+}
+
+/// Gives an upload its number and its rows, apart from those of the contents.
+fn list(
+    state: &mut Transaction<'_>,
+    objects: &[UploadedObject],
+    uploader: Option<u64>,
+    staged_in: Option<Week>,
+) -> UploadNumber {
     let bytes = objects.iter().map(|object| object.packed.len() as u64).sum();
     let totals = &mut state.info.uploads;
     totals.last += 1;
@@ -157,15 +188,11 @@ pub(crate) fn hold(
         uploader,
         bytes,
     }));
-    let upload = Upload { status: UploadStatus::Held, object_count: objects.len() as u64, bytes };
+    let upload =
+        Upload { status: UploadStatus::Held, object_count: objects.len() as u64, bytes, staged_in };
     state.put(Table::Pending, &upload_key(UPLOAD, number), &upload);
     let list = ObjectList(objects.iter().map(|object| object.id).collect());
     state.put(Table::Pending, &upload_key(OBJECT_LIST, number), &list);
-    for UploadedObject { id, packed, blob_size } in objects {
-        let receipt = UploadReceipt { upload: Some(number), blob_size };
-        state.put(Table::Pending, &object_key(RECEIPT, id), &receipt);
-        state.set(Table::Contents, &content_key(id), Some(packed));
-    }
     number
 }
 
@@ -222,7 +249,15 @@ pub(crate) fn mark_stored(state: &mut Transaction<'_>, numbers: &[UploadNumber])
         let stored = Upload { status: UploadStatus::Stored, ..upload };
         state.put(Table::Pending, &upload_key(UPLOAD, number), &stored);
         let objects = existing_objects(state, number)?;
-        retained::retain(state, RetainedBatch { objects, bytes: upload.bytes, is_upload: true });
+        retained::retain(
+            state,
+            RetainedBatch {
+                objects,
+                bytes: upload.bytes,
+                is_upload: true,
+                staged_in: upload.staged_in,
+            },
+        );
     }
     Ok(())
 }

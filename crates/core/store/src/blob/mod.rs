@@ -53,8 +53,8 @@ impl From<Error> for trunkline_protocol::Error {
 }
 
 /// A part of the blob store. One object may have a copy in several areas.
-#[derive(Debug, Clone, Copy)]
-enum Area {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Area {
     /// The objects that are kept for good.
     Permanent,
     /// The objects that were staged in this week.
@@ -62,6 +62,11 @@ enum Area {
 }
 
 impl Area {
+    /// That week of staging, or the permanent area if there is no week.
+    pub fn of_week(week: Option<u64>) -> Self {
+        week.map_or(Area::Permanent, Area::Staging)
+    }
+
     fn key(self, id: ObjectId) -> String {
         match self {
             Area::Permanent => BlobStore::key(id),
@@ -240,7 +245,8 @@ impl BlobStore {
         self.put_all_in(Area::Permanent, objects).await
     }
 
-    async fn put_all_in(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
+    /// Like [`Self::put_all`], for any area.
+    pub async fn put_all_in(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
         if let Some(folder) = &self.folder {
             let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
             return folder.put_all(area, objects).await.inspect(|()| count_written(count, bytes));

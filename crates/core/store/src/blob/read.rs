@@ -35,7 +35,8 @@ impl BlobStore {
         self.get_all_in(Area::Permanent, ids)
     }
 
-    pub(super) fn get_all_in(
+    /// Like [`Self::get_all`], for any area.
+    pub fn get_all_in(
         &self,
         area: Area,
         ids: Vec<ObjectId>,

@@ -626,9 +626,9 @@ async fn a_bare_mount_point_takes_no_contents_and_denies_none() {
 }
 
 #[tokio::test]
-async fn saves_that_the_store_refuses_cost_no_quota() {
-    let mut cluster = Cluster::create(1, &[]).await;
-    cluster.configs[0].admission.upload_bytes_per_day = 2_000_000;
+async fn a_save_that_is_repeated_while_the_store_is_away_costs_its_quota_once() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.configs[0].admission.upload_bytes_per_day = 1_000_000;
     cluster.start_all().await;
     let (ada, folder) = (writer(&cluster.only(0), "ada").await, cluster.store_folder());
     let small = request("unused", 0, &[("a", "staged")]).objects;
@@ -636,8 +636,8 @@ async fn saves_that_the_store_refuses_cost_no_quota() {
     let objects = || request("unused", 0, &incompressible("a", 1)).objects;
     fs::rename(&folder, folder.with_extension("away")).unwrap();
     for _ in 0..3 {
-        assert_eq!(ada.upload_for_draft(objects()).await.unwrap_err().code, ErrorCode::Unavailable);
+        ada.upload_for_draft(objects()).await.unwrap();
     }
     fs::rename(folder.with_extension("away"), folder).unwrap();
-    settled(async || ada.upload_for_draft(objects()).await).await.unwrap();
+    cluster.wait_until_staged(&[objects()[0].id]).await;
 }

@@ -180,11 +180,17 @@ impl Cluster {
         BlobStore::open(&self.working_store()).unwrap()
     }
 
-    /// Waits until the replicas send caches to the blob store for this landed content.
+    /// Waits until the replicas send caches to the blob store for this content.
     pub async fn wait_until_left_to_store(&self, id: ObjectId) {
         let held = || self.client.objects(vec![id], ObjectRequester::LocalOnly);
         until(async || held().try_next().await.err().filter(|e| e.code == ErrorCode::NotFound))
             .await;
+    }
+
+    /// Waits until the first week of staging holds intact copies of these objects.
+    pub async fn wait_until_staged(&self, ids: &[ObjectId]) {
+        let find = async || self.store().find_staged(0..1, ids.to_vec()).await.ok();
+        until(async || find().await.filter(|found| found.len() == ids.len())).await;
     }
 
     pub fn store_folder(&self) -> PathBuf {

@@ -3,8 +3,9 @@
 use std::fs;
 use std::process::Command;
 
+use futures::TryStreamExt;
 use trunkline_model::{Mode, ObjectId, Seq, pack_content};
-use trunkline_protocol::ErrorCode;
+use trunkline_protocol::ObjectRequester;
 use trunkline_state::RETENTION_FEATURE_LEVEL;
 use trunkline_store::BlobStore;
 
@@ -47,6 +48,30 @@ async fn contents_that_the_store_forgets_after_acknowledging_them_are_served_and
 }
 
 #[tokio::test]
+async fn a_drafts_contents_survive_a_store_that_forgets_them_after_acknowledging_them() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    start_retaining(&mut cluster).await;
+    let mut land = request("draft", 0, &[("lost", "one"), ("torn", "two")]);
+    cluster.client.upload_for_draft(std::mem::take(&mut land.objects)).await.unwrap();
+    let ids = vec![id_of("one"), id_of("two")];
+    cluster.wait_until_staged(&ids).await;
+    let file = |text| cluster.store_folder().join(format!("staging/0/{}", id_of(text)));
+    fs::remove_file(file("one")).unwrap();
+    fs::write(file("two"), "").unwrap();
+    let read = cluster.client.objects(ids.clone(), ObjectRequester::Client).try_concat();
+    assert_eq!(read.await.unwrap().len(), 2);
+
+    cluster.stop_all().await;
+    cluster.configs.iter_mut().for_each(|config| config.limits.stored_keep_s = 0);
+    cluster.start_all().await;
+    for id in &ids {
+        cluster.wait_until_left_to_store(*id).await;
+    }
+    assert_eq!(cluster.store().find_staged(0..1, ids).await.unwrap().len(), 2);
+    assert_eq!(cluster.client.land(land).await, Ok(Seq(1)));
+}
+
+#[tokio::test]
 async fn a_land_that_is_too_large_for_the_log_survives_a_store_that_forgets_it() {
     let mut cluster = Cluster::create(1, &[]).await;
     cluster.configs[0].limits.upload_backlog_bytes_max = 1 << 20;
@@ -55,7 +80,8 @@ async fn a_land_that_is_too_large_for_the_log_survives_a_store_that_forgets_it()
     let id = land.objects[0].id;
     cluster.client.upload_for_draft(std::mem::take(&mut land.objects)).await.unwrap();
     assert_eq!(cluster.client.land(land).await, Ok(Seq(1)));
-    cluster.wait_until_left_to_store(id).await;
+    until(async || cluster.store().get(id).await.ok()?).await;
+    cluster.wait_until_staged(&[id]).await;
     fs::remove_file(cluster.store_folder().join(BlobStore::key(id))).unwrap();
     fs::remove_dir_all(cluster.store_folder().join("staging")).unwrap();
 
@@ -96,13 +122,13 @@ async fn an_old_copy_beneath_the_mount_point_takes_nothing_however_long_the_volu
     fs::rename(&copy, &folder).unwrap();
     cluster.client.land(request("2", 1, &[("b", "second")])).await.unwrap();
     let staged = request("unused", 0, &[("c", "a draft")]).objects;
-    let refusal = cluster.only(cluster.leader().await).upload_for_draft(staged).await.unwrap_err();
-    assert_eq!(refusal.code, ErrorCode::Unavailable);
-    assert!(refusal.message.contains("older copy"), "{refusal}");
+    cluster.client.upload_for_draft(staged).await.unwrap();
     assert!(!folder.join(BlobStore::key(id_of("second"))).exists());
 
     fs::rename(&folder, &copy).unwrap();
     fs::rename(&volume, &folder).unwrap();
     until(async || cluster.store().get(id_of("second")).await.unwrap()).await;
+    cluster.wait_until_staged(&[id_of("a draft")]).await;
+    assert!(!copy.join("staging").exists());
     assert_eq!(settled(async || cat(&cluster.client, 2, "b").await).await.unwrap(), "second");
 }

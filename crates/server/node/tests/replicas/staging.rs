@@ -156,12 +156,18 @@ async fn staged_contents_count_once_against_the_quota_of_their_token() {
 
 #[tokio::test]
 async fn every_replica_stages_a_content_again_that_the_store_has_damaged() {
-    let cluster = Cluster::start(3).await;
+    let mut cluster = Cluster::create(3, &[]).await;
+    cluster.configs.iter_mut().for_each(|config| config.limits.stored_keep_s = 0);
+    cluster.start_all().await;
     let objects = || request("draft", 0, &incompressible("a", 1)).objects;
     let id = objects()[0].id;
     let replicas = [0, 1, 2].map(|index| cluster.only(index));
     for replica in &replicas {
         replica.upload_for_draft(objects()).await.unwrap();
+    }
+    for replica in &replicas {
+        let held = || replica.objects(vec![id], ObjectRequester::LocalOnly).try_concat();
+        until(async || held().await.err().filter(|error| error.code == ErrorCode::NotFound)).await;
     }
     fs::write(store_folder(&cluster).join(format!("staging/0/{id}")), "damaged").unwrap();
     let blobs = vec![Chunk { blob: id, size: 800_000 }];

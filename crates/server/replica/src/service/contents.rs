@@ -152,8 +152,12 @@ impl Contents {
                 self.accept(file, &object)?;
                 continue;
             }
-            let staged = self.draft_week.and_then(|week| fresh_blob_size(replica, id, week));
-            if is_plain_blob(&file, staged) {
+            if let Some(week) = self.draft_week
+                && is_plain_blob(
+                    &file,
+                    fresh_blob_size(replica, live, id, week).map_err(disk_error)?,
+                )
+            {
                 continue;
             }
             // Uploads come first, so that landing a content again repairs a damaged copy.
@@ -244,7 +248,7 @@ impl Contents {
         self.size_bytes
     }
 
-    /// Reads from the blob store until nothing is sought, or until it has found staged contents.
+    /// Searches staging and the permanent keys until nothing is sought, or until it has found staged contents.
     /// It returns those with their weeks, and the caller must make them as durable as it needs them.
     /// The chunks of the lists that were found are sought next.
     pub(super) async fn find_in_store(
@@ -256,16 +260,20 @@ impl Contents {
         let mut staged = Vec::new();
         while !files.is_empty() && staged.is_empty() {
             let permit = budget.fetches(batch_length(&files)).await;
-            let batch = files.split_off(files.len() - permit.amount());
+            let mut batch = files.split_off(files.len() - permit.amount());
+            let ids = content_ids(&batch);
+            let read_held = move |_: &Replica, live: &LiveState| {
+                let held = ids.into_iter().filter_map(|id| live.staged(id).transpose());
+                held.collect::<io::Result<Vec<_>>>().map_err(disk_error)
+            };
+            staged = replica.compute(budget, read_held).await?;
+            self.accept_staged(&mut batch, &staged)?;
             let mut missing = self.read_from_store(replica, batch).await?;
-            let ids = BTreeSet::from_iter(missing.iter().map(|file| ObjectId::from(file.content)));
             let weeks = replica.state.info().open_weeks();
-            let search = replica.store.find_staged(weeks, Vec::from_iter(ids));
-            staged = timeout(STORE_SILENCE_MAX, search).await.map_err(|_| silent_store())??;
-            let by_id: HashMap<_, _> = staged.iter().map(|(_, it)| (it.id(), it)).collect();
-            for file in missing.extract_if(.., |file| by_id.contains_key(&file.content.into())) {
-                self.accept(file, by_id[&file.content.into()])?;
-            }
+            let search = replica.store.find_staged(weeks, content_ids(&missing));
+            let found = timeout(STORE_SILENCE_MAX, search).await.map_err(|_| silent_store())??;
+            self.accept_staged(&mut missing, &found)?;
+            staged.extend(found);
             // One missing content refuses the land, so the search ends with the batch that lacks it.
             if let Some(FileEntry { content, .. }) = missing.first() {
                 permit.release_with_penalty(missing.len());
@@ -281,6 +289,17 @@ impl Contents {
         }
         self.sought.append(&mut files);
         Ok(staged)
+    }
+
+    /// Takes the files whose contents are among `staged` out of `files`.
+    fn accept_staged(
+        &mut self,
+        files: &mut Vec<FileEntry>,
+        staged: &[(Week, Object)],
+    ) -> Result<()> {
+        let by_id: HashMap<_, _> = staged.iter().map(|(_, object)| (object.id(), object)).collect();
+        let mut found = files.extract_if(.., |file| by_id.contains_key(&file.content.into()));
+        found.try_for_each(|file| self.accept(file, by_id[&file.content.into()]))
     }
 
     /// Returns the files whose contents have no permanent key in the blob store.
@@ -347,6 +366,10 @@ impl Contents {
     pub(super) fn are_all_found(&self) -> bool {
         self.sought.is_empty()
     }
+}
+
+fn content_ids(files: &[FileEntry]) -> Vec<ObjectId> {
+    Vec::from_iter(BTreeSet::from_iter(files.iter().map(|file| file.content.into())))
 }
 
 /// A chunk, as if it were a file.

@@ -18,7 +18,6 @@ mod pacing;
 mod quota;
 mod staged_blobs;
 mod staging;
-mod staging_writes;
 mod stored_revocations;
 mod token_list;
 mod token_names;
@@ -56,6 +55,7 @@ use trunkline_state::{
 };
 use trunkline_store::BlobStore;
 
+pub(crate) use self::uploads::stage_overflow;
 use crate::state::{LiveState, State, refusal_error};
 use crate::{Limits, feature_level, garbage, maintenance, seals, write_behind};
 
@@ -116,7 +116,6 @@ pub struct ReplicaInner {
     stored_blobs: Cache<ObjectId, u32>,
     /// The blobs that this replica has recently staged, or has found in staging.
     staged_blobs: Cache<ObjectId, staged_blobs::StagedBlob>,
-    staging_writes: staging_writes::StagingWrites,
     paused_searches: lost_contents::PausedSearches,
     stored_marks: deployment::StoredMarks,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
@@ -193,7 +192,6 @@ impl Replica {
             store,
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
-            staging_writes: staging_writes::StagingWrites::default(),
             paused_searches: lost_contents::PausedSearches::default(),
             stored_marks: deployment::StoredMarks::default(),
             upload_entries: Semaphore::new(uploads::ENTRIES_AT_ONCE),

@@ -149,7 +149,11 @@ impl Search {
                 {
                     unstored = None;
                 }
-                match unstored.or_else(|| derived.packed_node(id).ok().flatten()) {
+                let mut held = unstored.or_else(|| derived.packed_node(id).ok().flatten());
+                if held.is_none() && includes_expiring {
+                    held = live.staged(id).map_err(disk_error)?.map(|(_, object)| object);
+                }
+                match held {
                     Some(object) => {
                         bytes += object.packed().len();
                         found.push(object);
@@ -251,7 +255,9 @@ fn will_be_stored(
     if named.is_none() {
         let ids = named.insert(HashSet::new());
         for upload in Upload::oldest_named(live, usize::MAX)? {
-            ids.extend(Upload::objects(live, upload)?.into_iter().flatten());
+            if Upload::read(live, upload)?.is_some_and(|upload| upload.staged_in.is_none()) {
+                ids.extend(Upload::objects(live, upload)?.into_iter().flatten());
+            }
         }
     }
     Ok(named.as_ref().is_some_and(|ids| ids.contains(&id)))

@@ -1,17 +1,20 @@
 //! What a replica remembers of the blobs in staging, and the check that the blob store still has them.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io;
 use std::time::Duration;
 
 use tokio::time::timeout;
 use trunkline_admission::Budget;
 use trunkline_model::{Object, ObjectId, ObjectKind};
-use trunkline_state::Week;
+use trunkline_protocol::Result;
+use trunkline_state::{StagedReceipt, Week};
 
-use super::Replica;
+use super::{Replica, disk_error};
+use crate::state::LiveState;
 
-/// The check leaves most of a request's time for writing what it finds missing.
-const VERIFY_TIME_MAX: Duration = Duration::from_secs(1);
+/// If the blob store takes longer, sending the contents through the log again is quicker.
+const VERIFY_TIME_MAX: Duration = Duration::from_millis(500);
 /// The check holds this many blobs at once, each of up to a megabyte.
 const VERIFY_BATCH_BLOBS: usize = 32;
 
@@ -32,8 +35,24 @@ fn fresh_blob(replica: &Replica, id: ObjectId, saved_in: Week) -> Option<StagedB
 }
 
 /// The size of a blob, if a version that is saved in this week may rely on a known staged copy.
-pub(super) fn fresh_blob_size(replica: &Replica, id: ObjectId, saved_in: Week) -> Option<u32> {
-    fresh_blob(replica, id, saved_in).map(|staged| staged.plain_bytes)
+pub(super) fn fresh_blob_size(
+    replica: &Replica,
+    live: &LiveState,
+    id: ObjectId,
+    saved_in: Week,
+) -> io::Result<Option<u32>> {
+    Ok(match fresh_blob(replica, id, saved_in) {
+        Some(staged) => Some(staged.plain_bytes),
+        None => fresh_receipt(live, id, saved_in)?.and_then(|receipt| receipt.blob_size),
+    })
+}
+
+fn fresh_receipt(
+    live: &LiveState,
+    id: ObjectId,
+    saved_in: Week,
+) -> io::Result<Option<StagedReceipt>> {
+    Ok(StagedReceipt::read(live, id)?.filter(|receipt| is_fresh(receipt.week, saved_in)))
 }
 
 pub(super) fn remember_staged(replica: &Replica, week: Week, object: &Object) {
@@ -47,9 +66,31 @@ pub(super) fn forget_staged(replica: &Replica, id: ObjectId) {
     replica.staged_blobs.remove(&id);
 }
 
+/// Those of `ids` that have a fresh and intact copy, on the replicas or in staging.
+pub(super) async fn find_fresh(
+    replica: &Replica,
+    budget: &Budget,
+    saved_in: Week,
+    ids: Vec<ObjectId>,
+) -> Result<HashSet<ObjectId>> {
+    let look = move |_: &Replica, live: &LiveState| {
+        let (mut held, mut others) = (HashSet::new(), Vec::new());
+        for id in ids {
+            match fresh_receipt(live, id, saved_in).map_err(disk_error)? {
+                Some(_) => held.extend([id]),
+                None => others.push(id),
+            }
+        }
+        Ok((held, others))
+    };
+    let (mut fresh, others) = replica.compute(budget, look).await?;
+    fresh.extend(verify_staged(replica, budget, saved_in, others).await);
+    Ok(fresh)
+}
+
 /// Reads those of `ids` that are remembered as freshly staged, and forgets each that the blob store
 /// has lost or damaged. Returns those that it found intact before its time ran out.
-pub(super) async fn verify_staged(
+async fn verify_staged(
     replica: &Replica,
     budget: &Budget,
     saved_in: Week,

@@ -1,11 +1,12 @@
-//! Puts the contents of drafts into the blob store's staging area, and takes staged contents out
-//! again for a land.
+//! Sends the contents of drafts through the log to the blob store's staging area, and takes staged
+//! contents out again for a land.
 //!
 //! Staged contents are deleted after some weeks, so a land never relies on them. The land sends
 //! them through the log like any other contents, and they get permanent keys only if it is accepted.
 
 use std::time::Duration;
 
+use metrics::counter;
 use tokio::time::Instant;
 use trunkline_model::{Chunk, Object, ObjectId, ObjectKind};
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
@@ -13,8 +14,7 @@ use trunkline_repo::RequestContext;
 use trunkline_state::{Command, RETENTION_FEATURE_LEVEL, Refusal, Week};
 
 use super::contents::{Contents, LOGGED_OBJECT_BYTES_MAX, MOVE_BATCH_BYTES, remember_stored};
-use super::staged_blobs::{is_fresh, remember_staged, verify_staged};
-use super::staging_writes::put;
+use super::staged_blobs::{find_fresh, is_fresh, remember_staged};
 use super::{Replica, disk_error, uploads};
 use crate::state::{LiveState, refusal_error};
 
@@ -64,7 +64,7 @@ pub(super) async fn missing_blobs(
 ) -> Result<Vec<ObjectId>> {
     let week = current_week(replica).await?;
     let mut missing = uploads::missing_blobs(replica, context, blobs).await?;
-    let intact = verify_staged(replica, &context.budget, week, missing.clone()).await;
+    let intact = find_fresh(replica, &context.budget, week, missing.clone()).await?;
     missing.retain(|id| !intact.contains(id));
     Ok(missing)
 }
@@ -77,6 +77,26 @@ pub(super) async fn upload(
 ) -> Result<()> {
     let objects = uploads::check_upload(replica, context, objects).await?;
     put(replica, context, current_week(replica).await?, objects).await
+}
+
+/// Stages the objects that have no fresh and intact copy yet, and charges them to the caller's quota.
+async fn put(
+    replica: &Replica,
+    context: &RequestContext,
+    week: Week,
+    mut objects: Vec<Object>,
+) -> Result<()> {
+    let ids = objects.iter().map(Object::id).collect();
+    let fresh = find_fresh(replica, &context.budget, week, ids).await?;
+    objects.retain(|object| !fresh.contains(&object.id()));
+    if objects.is_empty() {
+        return Ok(());
+    }
+    uploads::replicate_to_staging(replica, context, objects.clone()).await?;
+    objects.iter().for_each(|object| remember_staged(replica, week, object));
+    let bytes = objects.iter().map(|object| object.packed().len() as u64).sum();
+    counter!("trunkline_staged_bytes_total").increment(bytes);
+    Ok(())
 }
 
 /// Checks the contents of drafts, and makes sure that each has landed or is freshly staged. Returns

@@ -12,9 +12,10 @@ use trunkline_model::{Chunk, ChunkList, Object, ObjectId};
 use trunkline_protocol::{Caller, Error, ErrorCode, PackedObject, Result, Role};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, EntryHeader, Outcome, StateInfo, UploadNumber, UploadReceipt, UploadedObject,
-    unstored_object,
+    Command, EntryHeader, Outcome, RETENTION_FEATURE_LEVEL, StateInfo, UploadNumber, UploadReceipt,
+    UploadedObject, unstored_object,
 };
+use trunkline_store::Area;
 
 use super::contents::{
     LOGGED_OBJECT_BYTES_MAX, STORE_SILENCE_MAX, chunk_file, logged_bytes, verify,
@@ -128,24 +129,65 @@ pub(super) async fn replicate(
     context: &RequestContext,
     objects: Vec<Object>,
 ) -> Result<Vec<UploadNumber>> {
+    let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
+    let numbers = replicate_to(replica, context, Area::Permanent, objects).await?;
+    counter!("trunkline_uploaded_bytes_total").increment(bytes as u64);
+    Ok(numbers)
+}
+
+/// Makes verified objects durable for as long as the current week of staging is open.
+pub(super) async fn replicate_to_staging(
+    replica: &Replica,
+    context: &RequestContext,
+    objects: Vec<Object>,
+) -> Result<()> {
+    let area = Area::Staging(replica.state.info().week());
+    replicate_to(replica, context, area, objects).await.map(drop)
+}
+
+async fn replicate_to(
+    replica: &Replica,
+    context: &RequestContext,
+    area: Area,
+    objects: Vec<Object>,
+) -> Result<Vec<UploadNumber>> {
     wait_for_room(replica).await?;
     // Without a majority nothing can be stored, and the caller's retries must cost no quota.
     replica.confirm().await?;
     let charge = charge_and_log(replica, context, &objects)?;
-    let bytes: usize = objects.iter().map(|object| object.packed().len()).sum();
+    let (command, can_log): (fn(_) -> _, _) = match area {
+        Area::Permanent => (Command::Upload, true),
+        Area::Staging(_) => (Command::StagedUpload, stages_through_log(replica)),
+    };
     // Only the chunk list of a file far above the default size limit is too long for the log.
-    let (too_long, objects): (Vec<_>, Vec<_>) =
-        objects.into_iter().partition(|object| object.packed().len() > LOGGED_OBJECT_BYTES_MAX);
-    if !too_long.is_empty() {
-        let quota_bytes = quota_bytes(&too_long);
+    let fits_log = |object: &Object| can_log && object.packed().len() <= LOGGED_OBJECT_BYTES_MAX;
+    let (logged, unlogged): (Vec<_>, Vec<_>) = objects.into_iter().partition(fits_log);
+    if !unlogged.is_empty() {
+        let quota_bytes = quota_bytes(&unlogged);
         charge.keep(quota_bytes);
-        let stored = replica.store.put_all(too_long).await;
+        let stored = replica.store.put_all_in(area, unlogged).await;
         stored.inspect_err(|_| charge.refund(quota_bytes))?;
     }
-    let numbers = propose_all(replica, context, &charge, objects, Command::Upload).await?;
+    let numbers = propose_all(replica, context, &charge, logged, command).await?;
     charge.finish().await;
-    counter!("trunkline_uploaded_bytes_total").increment(bytes as u64);
     Ok(numbers)
+}
+
+/// Replicas of release 0.1.0 can only put contents straight into staging.
+fn stages_through_log(replica: &Replica) -> bool {
+    replica.state.info().feature_level >= RETENTION_FEATURE_LEVEL
+}
+
+/// Stages the contents of uploads that are about to expire for lack of room. It does not wait for room.
+pub(crate) async fn stage_overflow(replica: &Replica, objects: Vec<Object>) -> Result<()> {
+    if !stages_through_log(replica) {
+        return Ok(replica.store.stage_all(replica.state.info().week(), objects).await?);
+    }
+    let charge = QuotaCharge::spend(replica, &Budget::unlimited(), QuotaPurpose::Upload, 0)?;
+    for entry in entries(objects, replica.entry_bytes) {
+        propose(replica, None, &charge, entry, Command::StagedUpload).await?;
+    }
+    Ok(())
 }
 
 /// Sends staged objects through the log to their permanent keys, whether or not a land follows. The
@@ -205,7 +247,7 @@ fn no_room() -> Error {
 }
 
 /// Charges the caller's quota, and logs who sent the objects, because no land may ever name them.
-pub(super) fn charge_and_log(
+fn charge_and_log(
     replica: &Replica,
     context: &RequestContext,
     objects: &[Object],
@@ -218,7 +260,7 @@ pub(super) fn charge_and_log(
     Ok(charge)
 }
 
-pub(super) fn quota_bytes(objects: &[Object]) -> u64 {
+fn quota_bytes(objects: &[Object]) -> u64 {
     objects.iter().map(|object| STORED_BYTES_MIN.max(object.packed().len()) as u64).sum()
 }
 

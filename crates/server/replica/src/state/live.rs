@@ -16,7 +16,10 @@ use quick_cache::sync::Cache;
 use trunkline_database::{Database, Rows, damaged};
 use trunkline_model::{Changes, Object, ObjectId, RepoPath, Seq};
 use trunkline_protocol::{ChangesPage, Landed};
-use trunkline_state::{InlineObject, KeyRange, LandRecord, Table, Tables, Writes, unstored_object};
+use trunkline_state::{
+    InlineObject, KeyRange, LandRecord, StagedReceipt, StateInfo, Table, Tables, Week, Writes,
+    staged_object, unstored_object,
+};
 
 use super::flush_marker::FlushMarker;
 use super::ingestion_marker::IngestionMarker;
@@ -185,6 +188,18 @@ impl LiveState {
     /// A verified content that came in the log and is not known to be in the blob store yet.
     pub(crate) fn unstored(&self, id: ObjectId) -> io::Result<Option<Object>> {
         self.verified(unstored_object(self, id)?)
+    }
+
+    /// A staged content of an open week, while the replicas hold it.
+    pub(crate) fn staged(&self, id: ObjectId) -> io::Result<Option<(Week, Object)>> {
+        match StagedReceipt::read(self, id)? {
+            Some(StagedReceipt { week, .. })
+                if week >= StateInfo::read(self)?.first_open_week() =>
+            {
+                Ok(self.verified(staged_object(self, id)?)?.map(|object| (week, object)))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Checks a content that was read from this state, and fails the state if it is damaged.

@@ -68,7 +68,8 @@ pub const POLICY_WRITERS_FEATURE_LEVEL: u32 = 4;
 /// From this level on, the state records the heads that the Git gateways have offered.
 pub const GIT_HEADS_FEATURE_LEVEL: u32 = 5;
 
-/// From this level on, stored contents are retained until they are released, and seals are recorded.
+/// From this level on, stored contents are retained until they are released, seals are recorded, and
+/// staged contents go through the log.
 pub const RETENTION_FEATURE_LEVEL: u32 = 5;
 
 /// From this level on, the state records which nodes have confirmed the revocations.
@@ -305,6 +306,10 @@ pub enum Command {
     /// is for a land whose contents do not all fit into the room for uploads.
     #[n(53)]
     NamedUpload(#[n(0)] Vec<UploadedObject>),
+    /// Like [`Self::NamedUpload`], but the contents go to the current week of staging. A duplicate
+    /// stages them again.
+    #[n(90)]
+    StagedUpload(#[n(0)] Vec<UploadedObject>),
     /// Records that a node refuses the tokens of this version of the revocations. A late duplicate
     /// changes nothing.
     #[n(52)]
@@ -480,9 +485,9 @@ impl Command {
             Command::Land { objects, .. } | Command::FinishLand { objects, .. } => {
                 (2 * WRITE_OVERHEAD_BYTES * objects.len()) as u64
             }
-            Command::Upload(objects) | Command::NamedUpload(objects) => {
-                (3 * WRITE_OVERHEAD_BYTES * objects.len()) as u64
-            }
+            Command::Upload(objects)
+            | Command::NamedUpload(objects)
+            | Command::StagedUpload(objects) => (3 * WRITE_OVERHEAD_BYTES * objects.len()) as u64,
             Command::StoredThrough(_)
             | Command::UploadsStored(_)
             | Command::ExpireUploads(_)
@@ -529,9 +534,10 @@ impl Command {
                 STAGING_FEATURE_LEVEL
             }
             Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
-            Command::Release(_) | Command::RecordSeal(_) | Command::NamedUpload(_) => {
-                RETENTION_FEATURE_LEVEL
-            }
+            Command::Release(_)
+            | Command::RecordSeal(_)
+            | Command::NamedUpload(_)
+            | Command::StagedUpload(_) => RETENTION_FEATURE_LEVEL,
             Command::RecordInformed { .. } => INFORMED_NODES_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
