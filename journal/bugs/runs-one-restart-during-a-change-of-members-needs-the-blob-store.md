@@ -23,6 +23,7 @@ Seed 371 gets stuck in the same way at 90c934e0, and its log shows why. Two of s
 from before its log was damaged, so it ran under the id 3, which the cluster had replaced. One voter of three had passed the guard, and no safe election was possible. The rule counted two, because it compared names.
 It now also accepts the wait if, by the ids of the disks, no host that has passed the guard can gather a majority of its own list of voters.
 Our first version asked that of any one list. A review showed that an outdated list would then excuse a real failure to elect, and a second review showed the same for a list in the middle of a swap of disks. A unit test holds both examples. The seed, the faults and the limits are unchanged. In such a run the members must still become ready once the blob store is back, and every other check still applies.
+A third review found that the older comparison by names still accepted any one list. It now needs every list too, and a replica that has not passed the guard must say that it waits for the blob store. CI's 300 seeds pass with that.
 The rule still ignores floors. The wait itself remains an open bug.
 
 **Attempt to break it.** A review ran the rewritten case. It shows the wait, and holds when the blob store works. Unlike the three seeds, it does not depend on the simulation's histories. The review also traced seed 6000651.

@@ -183,6 +183,15 @@ fn wait_for_members(world: &mut World, spare: usize) -> Result<(), Violation> {
 /// campaign, so the other hosts' lists of voters, which may be old, count only if no such host has
 /// a list.
 fn guard_holds_back_a_majority(world: &World) -> bool {
+    let waits_for_the_store = |host: usize| {
+        let awaited = world.status(host).and_then(|status| status.waiting_for);
+        awaited.is_some_and(|awaited| awaited.contains("blob store"))
+    };
+    if !(0..world.hosts.len())
+        .any(|host| !world.hosts[host].has_passed_guard() && waits_for_the_store(host))
+    {
+        return false;
+    }
     let passed: Vec<_> = (world.hosts.iter().enumerate())
         .filter(|(_, host)| host.has_passed_guard())
         .map(|(number, host)| (number, host.config.me.name.clone(), host.replica_id()))
@@ -205,7 +214,7 @@ fn guard_holds_back_a_majority(world: &World) -> bool {
 type NamedDisk = (String, Option<u64>);
 
 /// A disk from before a rebuild has the voter's name, but no vote. Such a disk also has an outdated
-/// list of voters, so the ids show that no election is possible only if they do so for every list.
+/// list of voters, so a wait is excused only if no list at all can elect a leader.
 fn too_few_have_passed(passed: &[NamedDisk], lists: &[Vec<NamedDisk>]) -> bool {
     let is_minority = |voters: &[NamedDisk], counts: &dyn Fn(&NamedDisk) -> bool| {
         voters.iter().filter(|voter| counts(voter)).count() * 2 <= voters.len()
@@ -216,10 +225,10 @@ fn too_few_have_passed(passed: &[NamedDisk], lists: &[Vec<NamedDisk>]) -> bool {
     let is_settled = |voters: &[NamedDisk]| {
         voters.iter().all(|voter| voters.iter().filter(|other| other.0 == voter.0).count() == 1)
     };
-    let elects_nobody =
-        |voters: &Vec<NamedDisk>| is_settled(voters) && is_minority(voters, &by_disk);
-    lists.iter().any(|voters| is_minority(voters, &by_name))
-        || !lists.is_empty() && lists.iter().all(elects_nobody)
+    let elects_nobody = |voters: &Vec<NamedDisk>| {
+        is_minority(voters, &by_name) || is_settled(voters) && is_minority(voters, &by_disk)
+    };
+    !lists.is_empty() && lists.iter().all(elects_nobody)
 }
 
 fn change_membership(world: &mut World, host: usize, is_addition: bool) {
@@ -316,6 +325,12 @@ mod tests {
         let running = disks([11, 12, 3]);
         assert!(too_few_have_passed(&[running[0].clone(), running[2].clone()], &lists));
         assert!(!too_few_have_passed(&running, &lists));
+
+        let from_before_a_change_of_members = vec![("removed".into(), Some(4))];
+        assert!(!too_few_have_passed(
+            &running,
+            &[lists[0].clone(), from_before_a_change_of_members]
+        ));
 
         let swapping = [disks([11, 12, 13]), vec![("r2".into(), Some(14))]].concat();
         assert!(!too_few_have_passed(&running, &[swapping, disks([1, 2, 3])]));
