@@ -62,12 +62,16 @@ def jobs_follow_each_other(actor: Actor) -> None:
             held = []
             for _ in range(16):
                 (seq, files), folder = rng.choice(revisions), rng.choice(["", "", "d0", "d1"])
+                (built := actor.rig.tmp / "built").touch()
                 actor.do("checkout", root, f"{actor.folder}/{folder}".rstrip("/"), "--at", seq, "--method", method, "--reuse")
                 wanted = {path: (mode, text.encode()) for path, (mode, text) in files.items() if path.startswith(folder)}
                 top = root / actor.folder
                 empty = [str(path) for path in top.rglob("*") if path.is_dir() and not any(path.iterdir())]
                 found = [differences(files_in(top), wanted), empty, actor.do("status", cwd=root)["changes"]]
                 actor.observe("P107 P204", "the wrong files, empty folders and changes after `--reuse`", found, [[]] * 3, method)
+                if method == "overlay":
+                    older = [str(path) for path in top.rglob("*") if path.lstat().st_mtime_ns < built.stat().st_mtime_ns]
+                    actor.observe("P204", "the paths of an overlay that look older to `make` than an earlier build", older, [])
                 if method == "overlay" and rng.random() < 0.3:
                     path = rng.choice([path for path, (mode, _) in wanted.items() if mode != "symlink"])
                     held.append((leftovers.enter_context(open(top / path, "rb")), wanted[path][1]))
