@@ -38,6 +38,16 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Requests to the blob store fail" }
+      - alert: TrunklineOneStoreDown
+        expr: min by (store) (trunkline_store_up) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "One of the two blob stores is down" }
+      - alert: TrunklineSingleCopies
+        expr: max(trunkline_single_copies) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Some contents are in only one region" }
 
   - name: derivation lagging
     rules:

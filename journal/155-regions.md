@@ -1,7 +1,7 @@
 # Fallback regions, preferred leaders, and the plan for a second blob store
 
 **What holds today.** A client names caches of other regions as `fallback=URL`, and uses them only while all its other nodes have failed.
-Gateways get the other regions as fallbacks. The lead returns to a replica with `preferred_leader = true`. There is still one blob store, so losing its region still stops cold reads.
+Gateways get the other regions as fallbacks. The lead returns to a replica with `preferred_leader = true`. [The second blob store](181-a-second-blob-store.md) was built differently from the plan below.
 
 ## The problem
 

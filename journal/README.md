@@ -53,6 +53,7 @@ section "What holds today", and leave the rest.
 | 158 | [Long histories: every tree stays readable, and recovery starts from a checkpoint](158-long-histories.md) |
 | 159 | [Three costs that grew with history](159-small-costs-of-a-long-history.md) |
 | 180 | [The contents of drafts go through the log](180-drafts-go-through-the-log.md) |
+| 181 | [A second blob store](181-a-second-blob-store.md) |
 
 ## Landing
 

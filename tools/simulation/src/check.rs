@@ -57,16 +57,23 @@ pub(crate) fn read_trunk(state: &State) -> Vec<Landed> {
     (1..=head).map(|seq| read(seq).unwrap_or_else(|| panic!("number {seq} is a gap"))).collect()
 }
 
-/// At every moment, each content of each land that a replica has is with it or in the blob store.
+/// At every moment, each content of each land that a replica has is with it or in a blob store.
+/// It is in both of two stores, unless the state says that contents were dropped with one copy.
 pub(crate) fn check_contents(
     record: &Record,
     state: &State,
-    store: &Store,
+    stores: &[Store],
 ) -> Result<(), Violation> {
     let Ok(tables) = state.tables() else { return Ok(()) };
+    let copies_min =
+        if state.info().retained().last_single_copy() == 0 && state.info().retained.is_some() {
+            stores.len()
+        } else {
+            1
+        };
     for (index, land) in record.lands.iter().enumerate() {
         for id in land.new_contents.iter().chain(&land.old_contents).map(|object| object.id()) {
-            if !store.holds(id)
+            if stores.iter().filter(|store| store.holds(id)).count() < copies_min
                 && let Ok(Some(seq)) = find_change(&*tables, &change_id(index))
                 && let Ok(None) = unstored_object(&*tables, id)
             {

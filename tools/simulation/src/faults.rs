@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::host::Host;
+use crate::store::Store;
 use crate::{Image, StoreHealth, Violation, World};
 
 const FAULTS_DURATION: Duration = Duration::from_secs(15);
@@ -41,6 +42,10 @@ pub(crate) enum Fault {
     DeletedDerivedData,
     /// A majority is lost, and the operator founds a new trunk.
     AcceptedLoss,
+    /// A region's hosts lose power, and its blob store falls silent.
+    LostRegion,
+    /// A region's hosts reach only each other and their own blob store.
+    CutOffRegion,
 }
 
 impl Fault {
@@ -66,6 +71,9 @@ impl Fault {
         Self::MembershipChange,
     ];
 
+    /// A run with regions always has these among its kinds.
+    const OF_REGIONS: [Self; 2] = [Self::LostRegion, Self::CutOffRegion];
+
     /// These stop no replica, so they come on top of the others.
     const ON_TOP: [Self; 5] = [
         Self::Store(StoreHealth::Down),
@@ -80,8 +88,12 @@ impl Fault {
 pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violation> {
     // A few kinds a run: with all at once, most runs would be one long outage.
     let kind_count = world.random.random_range(2..=8);
-    let kinds: Vec<Fault> =
+    let mut kinds: Vec<Fault> =
         Fault::ALL.choose_multiple(&mut world.random, kind_count).copied().collect();
+    if world.options.has_regions {
+        kinds.extend(Fault::OF_REGIONS);
+        world.wait_for_feature_level()?;
+    }
     let gap_ms_max = *[300, 1000, 2500].choose(&mut world.random).expect("there are choices");
     let hosts = world.all_but(&[]);
     let mut copies: Vec<Vec<Image>> =
@@ -110,7 +122,7 @@ pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violatio
             world.calm();
         }
         if world.random.random_bool(0.15) {
-            world.set_store(StoreHealth::Up);
+            world.bring_stores_back();
         } else if let Some(&fault) = on_top.choose(&mut world.random)
             && world.random.random_bool(0.25)
         {
@@ -163,7 +175,9 @@ fn wait_for_members(world: &mut World, spare: usize) -> Result<(), Violation> {
         let are_ready = |world: &World| world.hosts[..spare].iter().all(Host::is_ready);
         world.run_until("the members are ready", are_ready)
     };
-    if !matches!(*world.store.health.lock(), StoreHealth::Down | StoreHealth::Silent) {
+    let is_out =
+        |store: &Store| matches!(*store.health.lock(), StoreHealth::Down | StoreHealth::Silent);
+    if !world.stores.iter().any(is_out) {
         return wait(world);
     }
     let must_wait = !world.hosts.iter().any(Host::has_passed_guard);
@@ -172,7 +186,7 @@ fn wait_for_members(world: &mut World, spare: usize) -> Result<(), Violation> {
             Err(Violation::LostLand("restarted replicas went on without the blob store".into()))
         }
         Err(_) if world.leader().is_none() && guard_holds_back_a_majority(world) => {
-            world.set_store(StoreHealth::Up);
+            world.bring_stores_back();
             wait(world)
         }
         outcome => outcome,
@@ -286,6 +300,8 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         }
         Fault::MembershipChange => change_membership(world, host, coin),
         Fault::Store(health) => world.set_store(health),
+        Fault::LostRegion => world.lose_region(world.region_of(host)),
+        Fault::CutOffRegion => world.cut_off_region(world.region_of(host)),
         Fault::BusyThreads => world.delay_threads(host, time_ms / 10),
         Fault::DeletedDerivedData => world.delete_derived(host),
         Fault::AcceptedLoss => unreachable!("only the module `losses` injects it"),

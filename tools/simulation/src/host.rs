@@ -17,6 +17,7 @@ use trunkline_derived::Derived;
 use trunkline_replica::Limits;
 use trunkline_replica::{Replica, ReplicaComponents, State, StoreWitness, Threads, TrunkTakeover};
 use trunkline_state::StateInfo;
+use trunkline_store::BlobStore;
 
 use crate::Bug;
 use crate::databases::DiskFolder;
@@ -24,7 +25,6 @@ use crate::disk::Disk;
 use crate::losses::Lineage;
 use crate::machine::SlowState;
 use crate::network::Port;
-use crate::store::Store;
 
 /// Just above a usual land, so that a long one need not be large.
 pub(crate) const ENTRY_BYTES: usize = 640;
@@ -110,7 +110,13 @@ impl Host {
         disk.write_back();
     }
 
-    pub fn start(&mut self, port: Port, store: &Arc<Store>, entropy: u64, bug: Option<Bug>) {
+    pub fn start(
+        &mut self,
+        port: Port,
+        connect: impl Fn() -> BlobStore,
+        entropy: u64,
+        bug: Option<Bug>,
+    ) {
         let (runtime, disk, strays) = (runtime(entropy), &self.disk, Arc::<AtomicBool>::default());
         let state = State::new(DiskFolder::state(disk, bug), threads(disk.clone(), entropy));
         let machine =
@@ -119,8 +125,7 @@ impl Host {
         let earlier_trunk_count = earlier_trunks.len();
         let started = async {
             let earlier_cluster_ids = earlier_trunks.iter().map(ToString::to_string).collect();
-            let takeover =
-                TrunkTakeover::new(earlier_trunks, members, state.clone(), store.connect());
+            let takeover = TrunkTakeover::new(earlier_trunks, members, state.clone(), connect());
             let config = Config {
                 entropy,
                 cluster_id: trunk.to_string(),
@@ -128,7 +133,7 @@ impl Host {
                 takeover: (survivor == self.config.me.name).then(|| Arc::new(takeover) as _),
                 ..self.config.clone()
             };
-            let witness = Arc::new(StoreWitness::new(store.connect(), trunk));
+            let witness = Arc::new(StoreWitness::new(connect(), trunk));
             let (machine, log) = (Arc::new(machine), Arc::new(disk.clone()));
             Consensus::start(config, machine, log, Arc::new(port), witness).await
         };
@@ -148,7 +153,7 @@ impl Host {
                 log: consensus.clone(),
                 state: state.clone(),
                 derived: derived.expect("an empty database always opens"),
-                store: store.connect(),
+                store: connect(),
             })
         };
         let (is_paused, unseen) = (false, Duration::ZERO);

@@ -6,14 +6,15 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::network::{Port, Quality};
-use crate::{Image, StoreHealth, World};
+use crate::{Image, StoreHealth, World, store};
 
 impl World {
     /// Starts a host's process, unless it runs.
     pub fn start(&mut self, host: usize) {
         if self.hosts[host].process.is_none() {
             let port = Port::listen(host, self.network.clone());
-            self.hosts[host].start(port, &self.store, self.random.random(), self.options.bug);
+            let connect = || store::connect(&self.stores, host);
+            self.hosts[host].start(port, connect, self.random.random(), self.options.bug);
         }
     }
 
@@ -85,9 +86,9 @@ impl World {
         self.hosts[host].disk.contents().cached.derived = Default::default();
     }
 
-    /// Sets how the blob store treats requests.
+    /// Sets how the first blob store treats requests.
     pub fn set_store(&mut self, health: StoreHealth) {
-        *self.store.health.lock() = health;
+        *self.stores[0].health.lock() = health;
     }
 
     /// Sets how long the host's work may wait for a thread.
@@ -155,6 +156,7 @@ impl World {
     /// Ends every partition.
     pub fn heal(&mut self) {
         self.network.lock().cut.clear();
+        self.stores.iter().for_each(|store| store.cut_off.lock().clear());
     }
 
     /// Delays the host's packets by up to this much, and loses this share of them.

@@ -8,7 +8,9 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::format::Writer;
-use trunkline_simulation::{LOG_TIME, sweep, sweep_with_losses, sweep_with_reviews};
+use trunkline_simulation::{
+    LOG_TIME, sweep, sweep_with_losses, sweep_with_regions, sweep_with_reviews,
+};
 
 /// Runs the replicas under random faults. Set RUST_LOG=trunkline=info to follow one seed.
 #[derive(Parser)]
@@ -28,6 +30,9 @@ struct Args {
     /// Begin each run with one or two accepted losses of data.
     #[arg(long, conflicts_with = "reviews")]
     losses: bool,
+    /// Spread the replicas over three regions with two blob stores, and let whole regions fail.
+    #[arg(long, conflicts_with_all = ["reviews", "losses"])]
+    regions: bool,
 }
 
 fn main() -> io::Result<ExitCode> {
@@ -44,6 +49,7 @@ fn main() -> io::Result<ExitCode> {
     let sweep = match args {
         Args { reviews: true, .. } => sweep_with_reviews,
         Args { losses: true, .. } => sweep_with_losses,
+        Args { regions: true, .. } => sweep_with_regions,
         _ => sweep,
     };
     let summary = sweep(args.first..args.first + args.seeds, args.threads);

@@ -35,23 +35,34 @@ pub enum StoreHealth {
     Silent,
 }
 
-#[derive(Debug)]
+/// Clones are the same store.
+#[derive(Clone, Debug)]
 pub(crate) struct Store {
-    objects: InMemory,
-    ids: Mutex<HashSet<ObjectId>>,
-    pub health: Mutex<StoreHealth>,
-    random: Mutex<StdRng>,
+    objects: Arc<InMemory>,
+    ids: Arc<Mutex<HashSet<ObjectId>>>,
+    pub health: Arc<Mutex<StoreHealth>>,
+    /// The store is silent for these hosts.
+    pub cut_off: Arc<Mutex<Vec<usize>>>,
+    random: Arc<Mutex<StdRng>>,
+    /// The host that uses this clone.
+    user: usize,
+}
+
+/// The real client, with its retries and hedges, for one store or two.
+pub(crate) fn connect(stores: &[Store], user: usize) -> BlobStore {
+    let doors = |store: &Store| vec![Arc::new(Store { user, ..store.clone() }) as _; DOOR_COUNT];
+    match stores {
+        [first, second] => BlobStore::pair_behind([doors(first), doors(second)]),
+        _ => BlobStore::behind(doors(&stores[0])),
+    }
 }
 
 impl Store {
-    pub fn new(seed: u64) -> Arc<Self> {
-        let (health, random) = (StoreHealth::Up.into(), StdRng::seed_from_u64(seed).into());
-        Arc::new(Store { objects: InMemory::new(), ids: Mutex::default(), health, random })
-    }
-
-    /// The real client, with its retries and hedges.
-    pub fn connect(self: &Arc<Self>) -> BlobStore {
-        BlobStore::behind(vec![self.clone(); DOOR_COUNT])
+    pub fn new(seed: u64) -> Self {
+        let health = Arc::new(StoreHealth::Up.into());
+        let random = Arc::new(StdRng::seed_from_u64(seed).into());
+        let (objects, ids, cut_off, user) = Default::default();
+        Store { objects, ids, health, cut_off, random, user }
     }
 
     pub fn holds(&self, id: ObjectId) -> bool {
@@ -60,7 +71,8 @@ impl Store {
 
     /// A request's way there, or its answer's way back.
     async fn travel(&self) -> Result<()> {
-        while *self.health.lock() == StoreHealth::Silent {
+        while *self.health.lock() == StoreHealth::Silent || self.cut_off.lock().contains(&self.user)
+        {
             sleep(Duration::from_millis(200)).await;
         }
         let (delay_ms_max, failures) = match *self.health.lock() {

@@ -89,6 +89,11 @@ pub fn sweep_with_losses(seeds: Range<u64>, threads: usize) -> Summary {
     run_many(seeds, threads, |options| Options { has_losses: true, ..options })
 }
 
+/// Like [`sweep`], over three regions with two blob stores. Whole regions fail too.
+pub fn sweep_with_regions(seeds: Range<u64>, threads: usize) -> Summary {
+    run_many(seeds, threads, |options| Options { has_regions: true, ..options })
+}
+
 fn run_many(seeds: Range<u64>, threads: usize, adjust: fn(Options) -> Options) -> Summary {
     let (seeds, total) = (Mutex::new(seeds), Mutex::new(Summary::default()));
     let next_seed = || seeds.lock().next();

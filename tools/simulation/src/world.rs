@@ -24,7 +24,7 @@ use crate::losses::Lineage;
 use crate::network::Network;
 use crate::requests::{ADMIN, change_id};
 use crate::reviews::{self, Reviewers};
-use crate::store::{Store, StoreHealth};
+use crate::store::{self, Store};
 
 const TICK: Duration = Duration::from_millis(2);
 /// How long anything that must happen may take, once nothing stands in its way.
@@ -63,12 +63,21 @@ pub struct Options {
     pub has_reviews: bool,
     /// Whether a random run begins with one or two accepted losses of data.
     pub has_losses: bool,
+    /// Whether the hosts are spread over three regions, of which the first two have a blob store.
+    pub has_regions: bool,
 }
 
 impl Options {
     /// No bug is planted.
     pub fn new(replicas: usize) -> Self {
-        Self { replicas, configure: |_| {}, bug: None, has_reviews: false, has_losses: false }
+        Self {
+            replicas,
+            configure: |_| {},
+            bug: None,
+            has_reviews: false,
+            has_losses: false,
+            has_regions: false,
+        }
     }
 }
 
@@ -76,7 +85,7 @@ impl Options {
 pub struct World {
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Arc<Mutex<Network>>,
-    pub(crate) store: Arc<Store>,
+    pub(crate) stores: Vec<Store>,
     pub(crate) clients: Clients,
     pub(crate) reviewers: Reviewers,
     pub(crate) random: StdRng,
@@ -94,7 +103,7 @@ impl World {
         let mut world = Self {
             hosts: Vec::new(),
             network: Arc::default(),
-            store: Store::new(seed),
+            stores: (seed..=seed + u64::from(options.has_regions)).map(Store::new).collect(),
             clients: Clients::default(),
             reviewers: Reviewers::default(),
             random: StdRng::seed_from_u64(seed),
@@ -121,7 +130,7 @@ impl World {
         // Small, so that logs are cut and snapshots sent all the time.
         config.log_keep_count = self.random.random_range(5..100);
         config.log_cache_bytes = self.random.random_range(0..20_000);
-        if self.options.has_reviews {
+        if self.options.has_reviews || self.options.has_regions {
             // Only then does the cluster reach the feature level of drafts.
             config.software = trunkline_replica::software();
         }
@@ -140,6 +149,9 @@ impl World {
         };
         if self.options.has_reviews {
             limits.week_s = reviews::WEEK.as_secs();
+        }
+        if self.options.has_regions {
+            limits.stored_keep_s = 1;
         }
         let last_info = StateInfo::default();
         self.hosts.push(Host {
@@ -240,7 +252,7 @@ impl World {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let store = self.store.connect();
+        let store = store::connect(&self.stores[..1], host);
         self.hosts[host].spawn(|process| request(process.replica.clone(), ADMIN.clone(), store))
     }
 
@@ -298,7 +310,7 @@ impl World {
 
     /// Checks that no running replica has dropped a content that the blob store lacks.
     pub fn check_contents(&self) -> Result<(), Violation> {
-        let check = |state| check::check_contents(&self.clients.record, state, &self.store);
+        let check = |state| check::check_contents(&self.clients.record, state, &self.stores);
         self.running_states().iter().try_for_each(check)
     }
 
@@ -395,7 +407,7 @@ impl World {
 
     fn wind_down_and_check(&mut self) -> Result<(), Violation> {
         self.calm();
-        self.set_store(StoreHealth::Up);
+        self.bring_stores_back();
         self.direct_clients_to(&[]);
         self.settle()?;
         (self.clients.is_winding_down, self.reviewers.is_winding_down) = (true, true);
@@ -419,10 +431,19 @@ impl World {
         self.run_until("the contents are stored", all(|own, _| own.objects_to_store() == 0))?;
         self.run_until("unnamed uploads expire", all(|own, _| own.uploads.unstored_bytes == 0))?;
         self.check_contents()?;
+        if self.options.has_regions {
+            self.run_until("nothing is retained", all(|own, _| own.retained().bytes == 0))?;
+            self.run_until("each store has every content", |world| {
+                let has_all = |store| {
+                    check::check_contents(&world.clients.record, &running[0], store).is_ok()
+                };
+                world.now.subsec_millis() == 0 && world.stores.chunks(1).all(has_all)
+            })?;
+        }
         self.run_until("the states are equal", all(|own, first| own == first))?;
         // A waiting submit may have landed meanwhile.
         self.run_until("its contents are stored", all(|own, _| own.objects_to_store() == 0))?;
-        let check = |state| reviews::check(&self.reviewers.record, state, &self.store);
+        let check = |state| reviews::check(&self.reviewers.record, state, &self.stores[0]);
         running.first().filter(|_| self.options.has_reviews).map_or(Ok(()), check)
     }
 }

@@ -95,7 +95,9 @@ pub async fn bootstrap(config_file: &Path) -> Result<()> {
     if !data_dir.join(BUILT).exists() {
         config.data_dir = data_dir.join(BUILDING);
         config.signing_key = folder.join(&config.signing_key);
-        resolve_store_paths(&mut config.store, config_file)?;
+        for store in std::iter::once(&mut config.store).chain(&mut config.second_store) {
+            resolve_store_paths(store, config_file)?;
+        }
         build(&config, &bootstrap_file(config_file), attempt(&data_dir)?).await?;
         fs::rename(&config.data_dir, data_dir.join(BUILT))?;
     }

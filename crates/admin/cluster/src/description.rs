@@ -19,6 +19,9 @@ pub struct ClusterDescription {
     pub tls: bool,
     /// The blob store.
     pub store: store::Config,
+    /// A second blob store in another region, which holds the same contents.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_store: Option<store::Config>,
     /// The replicas, usually three or five.
     pub replicas: Vec<ReplicaDescription>,
     /// The regional caches. The first one's region is the default for clients.
@@ -51,7 +54,10 @@ pub struct ReplicaDescription {
     pub peer_port: u16,
     /// The node's data folder. The default is `data` in the node's folder.
     pub data_dir: Option<PathBuf>,
-    /// Whether the lead returns to this replica, or to another with this setting, whenever one is well.
+    /// Makes the lead return to this replica, or to another with this setting, whenever one is well. A
+    /// leader near the writers saves each land a round trip between regions. It is off because each
+    /// return pauses lands briefly, and gains nothing within one region. Turn it on for the replicas of
+    /// the busiest region. See `journal/155-regions.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub preferred_leader: bool,
 }
@@ -213,6 +219,10 @@ impl ClusterDescription {
 
     pub(crate) fn check(&self) -> Result<()> {
         ensure!(!self.replicas.is_empty(), "it has no replica; add three or five `[[replicas]]`");
+        ensure!(
+            self.second_store.as_ref() != Some(&self.store),
+            "`second_store` is the same as `store`; name a folder or a bucket in another region"
+        );
         let replicas = self.replicas.iter().map(|r| (&r.name, &r.host, vec![r.port, r.peer_port]));
         let caches = self.caches.iter().map(|cache| (&cache.name, &cache.host, vec![cache.port]));
         let gateways = self.git_gateways.iter().map(|it| (&it.name, &it.host, vec![it.port]));

@@ -41,6 +41,10 @@ pub struct NodeStatus {
     pub backlog_objects: Option<u64>,
     /// The size of those objects.
     pub backlog_bytes: Option<u64>,
+    /// For a node with two blob stores, whether it reaches the first and the second.
+    pub stores_up: Option<[bool; 2]>,
+    /// For the leader, whether some contents may be in only one of two blob stores, and not on the replicas.
+    pub single_copies: Option<bool>,
     /// The release of Trunkline that the node runs.
     pub version: Option<String>,
     /// For a replica, the cluster's feature level as far as the replica knows.
@@ -103,7 +107,12 @@ async fn describe(client: &Client, SurveyedNode { url, status, .. }: SurveyedNod
     let metric = |name| metric_value(&metrics, name);
     let hits = metric("trunkline_cache_hits_total").unwrap_or(0.0);
     let asked = hits + metric("trunkline_cache_misses_total").unwrap_or(0.0);
+    let first_store = metric(r#"trunkline_store_up{store="first"}"#);
+    let stores_up = first_store.zip(metric(r#"trunkline_store_up{store="second"}"#));
+    let compares_stores = stores_up.is_some() && status.role == NodeRole::Leader;
     NodeStatus {
+        stores_up: stores_up.map(|(first, second)| [first > 0.0, second > 0.0]),
+        single_copies: compares_stores.then(|| metric("trunkline_single_copies") != Some(0.0)),
         name: Some(status.name),
         url,
         role: Some(status.role),

@@ -3,6 +3,7 @@
 //! - [`BlobStore`] holds one object for each id, in a local folder or behind any S3 endpoint. An
 //!   object is durable once its put returns, and every get verifies the object. Contents that have
 //!   not landed are *staged* under a separate prefix for each week, which is deleted as a whole.
+//!   It can stand for two stores in different regions.
 //! - [`StoredRevocations`] keeps a copy of each revoked name in the blob store.
 //! - [`DiskCache`] keeps a bounded number of bytes on a local disk, and may drop any of them.
 //! - [`SingleFlight`] merges concurrent cache misses, so that a key which many callers want is
@@ -15,6 +16,8 @@ mod blob;
 mod disk;
 mod single_flight;
 
-pub use blob::{Area, BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, StoredRevocations};
+pub use blob::{
+    Area, BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, Section, StoredRevocations,
+};
 pub use disk::{DiskBatch, DiskCache, StoredObject};
 pub use single_flight::{FetchClaim, FetchReceiver, SingleFlight};

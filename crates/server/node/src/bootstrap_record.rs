@@ -19,7 +19,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// The record of one first member, which no other attempt has put in the blob store.
 pub(crate) struct BootstrapRecord {
-    store: BlobStore,
+    stores: Vec<BlobStore>,
     note: String,
     text: Bytes,
 }
@@ -31,43 +31,48 @@ impl BootstrapRecord {
         attempt: u64,
     ) -> Result<Self, ReplicaError> {
         let note = format!("{FOUNDERS}/{trunk}/{}", config.name);
-        let store = BlobStore::open(&config.store)?;
+        let stores = config.stores().map(BlobStore::open).collect::<Result<Vec<_>, _>>()?;
         let text = format!("Keep this: it stops a second history under one trunk id.\n{attempt}\n");
-        match patiently(|| store.get_named(&note)).await? {
-            Some(found) if found != text => {
-                Err(ReplicaError::AlreadyBootstrapped(config.name.clone()))
+        for store in &stores {
+            if patiently(|| store.get_named(&note)).await?.is_some_and(|found| found != text) {
+                return Err(ReplicaError::AlreadyBootstrapped(config.name.clone()));
             }
-            _ => Ok(BootstrapRecord { store, note, text: text.into() }),
         }
+        Ok(BootstrapRecord { stores, note, text: text.into() })
     }
 
-    /// Fails unless the blob store holds these contents of a restored history. The restore may have
+    /// Fails unless the first blob store holds these contents of a restored history. The restore may have
     /// written them beneath the mount point of a volume that was mounted later.
     pub(crate) async fn check_restored(
         &self,
         contents: impl IntoIterator<Item = ContentId>,
     ) -> Result<(), ReplicaError> {
         for content in contents {
-            let found = patiently(|| self.store.get(content.into())).await?;
+            let found = patiently(|| self.stores[0].get(content.into())).await?;
             found.ok_or(ReplicaError::NotRestored(content))?;
         }
         Ok(())
     }
 
     pub(crate) async fn write(self) -> Result<(), ReplicaError> {
-        Ok(patiently(|| self.store.put_named(&self.note, self.text.clone())).await?)
+        for store in &self.stores {
+            patiently(|| store.put_named(&self.note, self.text.clone())).await?;
+        }
+        Ok(())
     }
 }
 
 /// A folder without the notes may be a bare mount point. What was stored there would go out of sight
 /// with the mount, after the replicas had dropped it.
-pub(crate) fn recognise_store(store: &store::Config) -> Result<(), ReplicaError> {
-    match store {
+/// Of two stores, one may be away. It is not used until it has the notes again.
+pub(crate) fn recognise_store(config: &ReplicaConfig) -> Result<(), ReplicaError> {
+    let recognise = |store: &store::Config| match store {
         store::Config::Folder(folder) if !folder.join(FOUNDERS).is_dir() => {
             Err(ReplicaError::StoreMissing(folder.clone()))
         }
         _ => Ok(()),
-    }
+    };
+    config.stores().map(recognise).reduce(Result::or).expect("there is a store")
 }
 
 async fn patiently<T, F>(call: impl Fn() -> F) -> Result<T, store::Error>

@@ -16,10 +16,15 @@ pub(crate) struct DiskGauges {
 }
 
 impl DiskGauges {
-    pub(crate) fn start(data_dir: &Path, store: Option<&trunkline_store::Config>) -> Self {
+    pub(crate) fn start<'a>(
+        data_dir: &Path,
+        stores: impl IntoIterator<Item = &'a trunkline_store::Config>,
+    ) -> Self {
         let mut senders = vec![watch("data", data_dir.into())];
-        if let Some(trunkline_store::Config::Folder(folder)) = store {
-            senders.push(watch("store", folder.clone()));
+        for (disk, store) in ["store", "second_store"].into_iter().zip(stores) {
+            if let trunkline_store::Config::Folder(folder) = store {
+                senders.push(watch(disk, folder.clone()));
+            }
         }
         DiskGauges { _keep_running: senders }
     }

@@ -60,7 +60,8 @@ pub struct ReplicaConfig {
     /// Each replica and the `host:port` of its peer port, this one included. They found a new
     /// cluster. Later the log says who the members are, and these only lead an empty disk to them.
     pub members: Vec<Member>,
-    /// Whether a leader without this setting hands over to this replica, once it is well.
+    /// Whether a leader without this setting hands over to this replica, once it is well. The
+    /// setting of the same name in the cluster's description says when to turn it on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub preferred_leader: bool,
     /// The trunks that `cluster accept-data-loss` has ended, oldest first. A disk of one counts as empty.
@@ -73,6 +74,9 @@ pub struct ReplicaConfig {
     pub server: ListenConfig,
     /// The blob store.
     pub store: trunkline_store::Config,
+    /// A second blob store in another region, which holds the same contents.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_store: Option<trunkline_store::Config>,
     /// The URLs of the cluster's Git gateways, which it tells to clients.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub git_gateways: Vec<String>,
@@ -82,6 +86,12 @@ pub struct ReplicaConfig {
     /// What one caller may use of this node.
     #[serde(default, skip_serializing_if = "trunkline_admission::Limits::is_default")]
     pub admission: trunkline_admission::Limits,
+}
+
+impl ReplicaConfig {
+    pub(crate) fn stores(&self) -> impl Iterator<Item = &trunkline_store::Config> {
+        std::iter::once(&self.store).chain(&self.second_store)
+    }
 }
 
 /// Why a replica could not be created or started.
@@ -181,11 +191,11 @@ pub async fn run_replica(
     let web = trunkline_web::routes(&config.server, &config.signing_key)?;
     let server = Server::bind(&config.server)?.with_limits(config.admission).merge(web);
     let key = SigningKey::load(&config.signing_key)?;
-    recognise_store(&config.store)?;
-    let store = BlobStore::open_for_node(&config.store)?;
+    recognise_store(&config)?;
+    let store = BlobStore::open_for_node(&config.store, config.second_store.as_ref())?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let anchor = Anchor::new(format_mark(&config.data_dir, *FORMATS.start())).map_err(in_folder)?;
-    let _gauges = DiskGauges::start(&config.data_dir, Some(&config.store));
+    let _gauges = DiskGauges::start(&config.data_dir, config.stores());
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
     let derived = derived_folder(config.data_dir.join("derived"));
     let derived = Derived::open(derived, config.limits.tree_cache_bytes).map_err(in_folder)?;

@@ -45,6 +45,9 @@ pub struct Config {
     pub server: trunkline_auth::ListenConfig,
     /// The blob store. Without it, contents are read through the replicas, in batches.
     pub store: Option<trunkline_store::Config>,
+    /// A second blob store in another region, which holds the same contents.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_store: Option<trunkline_store::Config>,
     /// What one caller may use of this node.
     #[serde(default, skip_serializing_if = "trunkline_admission::Limits::is_default")]
     pub admission: trunkline_admission::Limits,

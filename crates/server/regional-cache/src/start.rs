@@ -77,7 +77,8 @@ async fn assemble(
     let near_region =
         (!config.fills_from.is_empty()).then(|| connect(config, &config.fills_from, trunk_id));
     let near_region = near_region.transpose()?.map(|client| client.with_deadline(REGION_RETRY_FOR));
-    let store = config.store.as_ref().map(BlobStore::open_for_node).transpose()?;
+    let open_store = |first| BlobStore::open_for_node(first, config.second_store.as_ref());
+    let store = config.store.as_ref().map(open_store).transpose()?;
     let disk = open_disk(config, trunk_id).await.with_context(|| {
         format!("cannot keep objects in {}; check `data_dir`", config.data_dir.display())
     })?;

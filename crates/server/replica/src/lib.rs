@@ -18,6 +18,7 @@ mod config;
 mod feature_level;
 mod garbage;
 mod maintenance;
+mod mirror;
 mod read_back;
 mod seals;
 mod service;

@@ -5,6 +5,10 @@
 //! after the put, because an early read is answered from the store's memory. Each round waits for
 //! `stored_keep_s`, and then covers the batches that were stored before it began. The rounds
 //! overlap. A new leader starts with a round of all retained batches.
+//!
+//! With two stores, the replicas keep a content until both have delivered it. They settle for one
+//! store only if the other keeps failing and their room runs out. [`mirror`](crate::mirror) reports that,
+//! and makes up for it later.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,11 +21,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use trunkline_database::damaged;
 use trunkline_model::{Object, ObjectId};
 use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo, staged_object};
-use trunkline_store::{self as store, Area};
+use trunkline_store::{self as store, Area, BlobStore};
 
 use crate::service::Replica;
 use crate::state::LiveState;
-use crate::write_behind::{RETRY_PAUSE, propose, until_done};
+use crate::write_behind::{RETRY_PAUSE, propose};
 
 /// One release covers batches until it has this many objects or bytes. That bounds the time for
 /// which applying it delays lands, and the memory of a repair.
@@ -37,6 +41,8 @@ const WAITING_ROUNDS_MAX: usize = 1024;
 const BUCKET_KEEP_MIN: Duration = Duration::from_secs(45);
 /// The room for those contents. It bounds the rate of puts, so a small backlog must not shrink it.
 const BUCKET_RETAINED_BYTES_MIN: u64 = 4 << 30;
+/// A shorter failure of one of two stores never leaves a content with a single copy.
+const OUTAGE_MIN: Duration = Duration::from_secs(20);
 
 /// Puts wait while the replicas retain more than this.
 pub(crate) fn retained_bytes_max(replica: &Replica) -> u64 {
@@ -54,12 +60,15 @@ struct Round {
 
 /// Runs until the state cannot be read.
 pub(crate) async fn keep_releasing(replica: &Replica) -> io::Result<()> {
+    let stores = replica.store.each().into_iter();
+    let mut stores =
+        Vec::from_iter(stores.map(|store| CheckedStore { store, failing_since: None }));
     // A repair discards the waiting rounds, because what was put again must wait as long again.
     loop {
         let (sender, mut rounds) = mpsc::channel(WAITING_ROUNDS_MAX);
         let release_until_repair = async {
             while let Some(round) = rounds.recv().await
-                && release(replica, round).await?
+                && release(replica, &mut stores, round).await?
             {}
             io::Result::Ok(())
         };
@@ -79,63 +88,138 @@ async fn begin_rounds(replica: &Replica, rounds: mpsc::Sender<Round>) {
     }
 }
 
+/// How long after a put a read proves that the store has synced it.
+pub(crate) fn sync_time(replica: &Replica) -> Duration {
+    if replica.store.is_folder() { Duration::ZERO } else { keep_time(replica).min(BUCKET_KEEP_MIN) }
+}
+
+pub(crate) fn keep_time(replica: &Replica) -> Duration {
+    Duration::from_secs(replica.limits.stored_keep_s.min(u32::MAX.into()))
+}
+
+/// One of the cluster's blob stores.
+struct CheckedStore {
+    store: BlobStore,
+    failing_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    Intact,
+    /// Some contents were missing or damaged, and have been put again.
+    Repaired,
+    Failed,
+}
+
 /// Releases a round once it is due, and returns true. Returns false after a repair.
-async fn release(replica: &Replica, Round { last, began }: Round) -> io::Result<bool> {
-    let keep = Duration::from_secs(replica.limits.stored_keep_s.min(u32::MAX.into()));
-    let bytes_max = replica.limits.backlog_bytes_max;
-    if !replica.store.is_folder() {
-        sleep_until(began + keep.min(BUCKET_KEEP_MIN)).await;
-    }
+async fn release(
+    replica: &Replica,
+    stores: &mut [CheckedStore],
+    Round { last, began }: Round,
+) -> io::Result<bool> {
+    let (keep, bytes_max) = (keep_time(replica), replica.limits.backlog_bytes_max);
+    let is_crowded = move |info: &StateInfo| info.retained().bytes > bytes_max / 2;
+    sleep_until(began + sync_time(replica)).await;
     let mut after = replica.state.info().retained().released_through;
-    while after < last {
+    'steps: while after < last {
         // The oldest contents leave early if room is short, so that retention seldom slows a land.
-        let is_crowded = move |info: &StateInfo| info.retained().bytes > bytes_max / 2;
         timeout_at(began + keep, replica.state.reach(is_crowded)).await.ok();
         replica.background.yield_while(|| !is_crowded(&replica.state.info())).await;
-        let (through, was_intact) = check_step(replica, after, last).await?;
-        if !was_intact {
-            return repair_after(replica, through).await.map(|()| false);
+        let (ids, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
+        // While the replicas wait for a failing store, they need not read the other again and again.
+        stores.sort_by_key(|store| store.failing_since.is_none());
+        let mut copies = 0;
+        for store in &mut *stores {
+            match store.check(replica, &ids).await? {
+                Finding::Intact => copies += 1,
+                Finding::Repaired => {
+                    return repair_after(replica, store, through).await.map(|()| false);
+                }
+                Finding::Failed
+                    if store.has_failed_for(keep.min(OUTAGE_MIN))
+                        && is_crowded(&replica.state.info()) => {}
+                Finding::Failed => {
+                    sleep(RETRY_PAUSE).await;
+                    continue 'steps;
+                }
+            }
         }
-        propose(replica, Command::Release(through)).await;
+        match copies {
+            0 => {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            1 => propose(replica, Command::Release(through)).await,
+            _ => propose(replica, Command::ReleaseMirrored(through)).await,
+        }
         after = through;
     }
     Ok(true)
 }
 
-/// A store that has lost some contents has probably lost the later ones too.
-async fn repair_after(replica: &Replica, mut after: RetainedNumber) -> io::Result<()> {
+/// A store that lacks some contents probably lacks the later ones too.
+async fn repair_after(
+    replica: &Replica,
+    store: &mut CheckedStore,
+    mut after: RetainedNumber,
+) -> io::Result<()> {
     let last = replica.state.info().retained().last;
     while after < last {
-        (after, _) = check_step(replica, after, last).await?;
+        let (ids, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
+        if store.check(replica, &ids).await? == Finding::Failed {
+            break;
+        }
+        after = through;
     }
     sleep(RETRY_PAUSE).await;
     Ok(())
 }
 
-/// Reads back the next few batches, and puts again what is missing or damaged. Returns the number of
-/// the last of those batches, and whether all were intact.
-async fn check_step(
-    replica: &Replica,
-    after: RetainedNumber,
-    last: RetainedNumber,
-) -> io::Result<(RetainedNumber, bool)> {
-    let (areas, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
-    let mut was_intact = true;
-    for (area, ids) in areas {
-        let lost = until_done("read contents back", || find_lost(replica, area, ids.clone())).await;
-        let copies = replica.state.read(move |live| read_copies(live, area, lost)).await?;
-        if !copies.is_empty() {
-            was_intact = false;
-            counter!("trunkline_store_lost_total").increment(copies.len() as u64);
-            tracing::error!(
-                objects = copies.len(),
-                "the blob store has lost contents that it had acknowledged; putting them again"
-            );
-            until_done("put contents again", || replica.store.put_all_in(area, copies.clone()))
-                .await;
-        }
+impl CheckedStore {
+    fn has_failed_for(&self, time: Duration) -> bool {
+        self.failing_since.is_some_and(|since| since.elapsed() >= time)
     }
-    Ok((through, was_intact))
+
+    /// Reads contents back, and puts again what is missing or damaged.
+    async fn check(&mut self, replica: &Replica, ids: &IdsByArea) -> io::Result<Finding> {
+        let mut finding = Finding::Intact;
+        for (&area, ids) in ids {
+            let Ok(lost) = find_lost(&self.store, area, ids.clone()).await else {
+                return Ok(self.fail());
+            };
+            let copies = replica.state.read(move |live| read_copies(live, area, lost)).await?;
+            if copies.is_empty() {
+                continue;
+            }
+            let count = copies.len();
+            if self.store.put_all_in(area, copies).await.is_err() {
+                return Ok(self.fail());
+            }
+            report_repair(replica, count);
+            finding = Finding::Repaired;
+        }
+        self.failing_since = None;
+        Ok(finding)
+    }
+
+    /// The blob store's client has logged the cause.
+    fn fail(&mut self) -> Finding {
+        counter!("trunkline_write_behind_failures_total").increment(1);
+        self.failing_since.get_or_insert_with(Instant::now);
+        Finding::Failed
+    }
+}
+
+fn report_repair(replica: &Replica, objects: usize) {
+    // One of two stores may have been down, and never have acknowledged the contents.
+    if replica.store.each().len() > 1 {
+        return counter!("trunkline_store_copied_total").increment(objects as u64);
+    }
+    counter!("trunkline_store_lost_total").increment(objects as u64);
+    tracing::error!(
+        objects,
+        "the blob store has lost contents that it had acknowledged; they have been put again"
+    );
 }
 
 fn read_copies(live: &LiveState, area: Area, ids: Vec<ObjectId>) -> io::Result<Vec<Object>> {
@@ -176,12 +260,13 @@ fn read_step(
     Ok((ids, through))
 }
 
-async fn find_lost(
-    replica: &Replica,
+/// Those of `ids` of which the store has no intact copy.
+pub(crate) async fn find_lost(
+    store: &BlobStore,
     area: Area,
     ids: Vec<ObjectId>,
 ) -> Result<Vec<ObjectId>, store::Error> {
-    let (mut answers, mut lost) = (replica.store.get_all_in(area, ids), Vec::new());
+    let (mut answers, mut lost) = (store.get_all_in(area, ids), Vec::new());
     while let Some(batch) = answers.next().await {
         for (id, answer) in batch {
             match answer {
@@ -192,5 +277,5 @@ async fn find_lost(
         }
     }
     // A copy beneath the mount point proves nothing.
-    replica.store.check_mounted().await.map(|()| lost)
+    store.check_mounted().await.map(|()| lost)
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use trunkline_state::{Command, RETENTION_FEATURE_LEVEL, Seal, StateInfo};
+use trunkline_store::{self as store, BlobStore, FOUNDERS};
 
 use crate::service::Replica;
 use crate::write_behind::{propose, until_done};
@@ -33,7 +34,7 @@ pub(crate) async fn keep_requiring(replica: Replica) {
 
 /// The leader's part. It seals at once, because a copy is often made while the cluster is stopped.
 pub(crate) async fn keep_sealing(replica: &Replica) {
-    if !replica.store.is_folder() {
+    if !replica.store.each().iter().any(BlobStore::is_folder) {
         return;
     }
     let activity =
@@ -46,4 +47,15 @@ pub(crate) async fn keep_sealing(replica: &Replica) {
         sleep(SEAL_INTERVAL).await;
         replica.state.reach(move |now| activity(now) != activity(&info)).await;
     }
+}
+
+/// A new folder passes without a seal only while its subfolder for the notes is empty. Call this before
+/// adding a note.
+pub(crate) async fn seal_if_new(replica: &Replica, store: &BlobStore) -> Result<(), store::Error> {
+    if store.is_folder() && store.list_named(FOUNDERS).await?.is_empty() {
+        let newest = || recorded_number(replica, &replica.state.info());
+        store.put_seal(replica.trunk_id(), newest()).await?;
+        store.require_seal(replica.trunk_id(), newest());
+    }
+    Ok(())
 }

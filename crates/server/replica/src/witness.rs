@@ -7,6 +7,7 @@ use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -67,6 +68,13 @@ impl StoreWitness {
 
     async fn put(self, position: Position, record: Bytes) -> io::Result<()> {
         self.store.put_named(&self.name(position), record).await.map_err(io::Error::other)?;
+        let each =
+            self.store.each().into_iter().map(|store| StoreWitness { store, ..self.clone() });
+        join_all(Vec::from_iter(each.map(|witness| witness.delete_before(position)))).await;
+        Ok(())
+    }
+
+    async fn delete_before(self, position: Position) {
         let Listing { records, commits } = self.list().await.unwrap_or_default();
         let mut old = Vec::from_iter(records.iter().skip(RECORDS_KEPT).map(|it| self.name(*it)));
         let covered = commits.into_iter().filter(|commit| *commit < position);
@@ -76,7 +84,6 @@ impl StoreWitness {
             stream::iter(old).map(|name| async move { store.delete_named(&name).await });
         // What cannot be deleted now is deleted after the next record.
         deletions.buffer_unordered(DELETIONS_AT_ONCE).try_collect::<()>().await.ok();
-        Ok(())
     }
 
     async fn get_newest(self) -> io::Result<Option<(Position, Option<Bytes>)>> {

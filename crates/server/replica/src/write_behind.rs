@@ -11,7 +11,7 @@ use std::fmt::Display;
 use std::io;
 use std::time::Duration;
 
-use futures::future::{join_all, ready, try_join4};
+use futures::future::{join_all, ready, try_join5};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::counter;
@@ -29,7 +29,7 @@ use trunkline_store::Area;
 
 use crate::service::{Replica, stage_overflow};
 use crate::state::LiveState;
-use crate::{read_back, seals};
+use crate::{mirror, read_back, seals};
 
 /// Puts are started in groups of up to this size, `at_once` ahead of the oldest that has not finished.
 #[derive(Clone, Copy)]
@@ -75,16 +75,18 @@ pub(crate) async fn keep_storing(replica: Replica) {
         let deposed = async { status.wait_for(|status| status.role != Role::Leader).await.is_ok() };
         tokio::select! {
             _ = deposed => {}
-            Err(cause) = try_join4(
+            Err(cause) = try_join5(
                 store_backlog(&replica),
                 store_uploads(&replica),
                 read_back::keep_releasing(&replica),
                 seals::keep_sealing(&replica).map(Ok),
+                mirror::keep_matching(&replica).boxed().map(Ok),
             ) => {
                 tracing::warn!(%cause, "write-behind cannot read the state; trying again");
                 sleep(RETRY_PAUSE).await;
             }
         }
+        mirror::report_single_copies(false);
     }
 }
 

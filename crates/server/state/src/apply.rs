@@ -124,7 +124,8 @@ fn execute(
         Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,
         Command::StoredThrough(number) => backlog::mark_stored(state, number)?,
-        Command::Release(through) => retained::release(state, through)?,
+        Command::Release(through) => retained::release(state, through, false)?,
+        Command::ReleaseMirrored(through) => retained::release(state, through, true)?,
         Command::RecordSeal(seal) => {
             let recorded = state.info.seal.filter(|recorded| recorded.trunk == seal.trunk);
             if recorded.is_none_or(|recorded| recorded.number < seal.number) {

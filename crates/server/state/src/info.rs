@@ -82,6 +82,16 @@ pub struct RetainedTotals {
     /// The packed size of the batches that are kept.
     #[n(2)]
     pub bytes: u64,
+    /// If set, every batch after this one was read back from two blob stores.
+    #[n(3)]
+    pub(crate) mirrored_after: Option<RetainedNumber>,
+}
+
+impl RetainedTotals {
+    /// The last batch that was dropped although only one blob store was known to hold it, or 0.
+    pub fn last_single_copy(&self) -> RetainedNumber {
+        self.mirrored_after.unwrap_or(self.released_through)
+    }
 }
 
 /// Names an empty file, by which a blob store's folder is told from an older copy of it.

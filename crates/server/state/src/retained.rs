@@ -79,7 +79,11 @@ pub(crate) fn retain(state: &mut Transaction<'_>, batch: RetainedBatch) {
     }
 }
 
-pub(crate) fn release(state: &mut Transaction<'_>, through: RetainedNumber) -> io::Result<()> {
+pub(crate) fn release(
+    state: &mut Transaction<'_>,
+    through: RetainedNumber,
+    is_mirrored: bool,
+) -> io::Result<()> {
     let Some(mut totals) = state.info.retained else { return Ok(()) };
     for number in totals.released_through + 1..=through.min(totals.last) {
         let batch = RetainedBatch::read(state, number)?;
@@ -92,6 +96,7 @@ pub(crate) fn release(state: &mut Transaction<'_>, through: RetainedNumber) -> i
             staged_contents::release(state, &batch.objects, week)?;
         }
         state.set(Table::Pending, &batch_key(number), None);
+        totals.mirrored_after = is_mirrored.then_some(totals.last_single_copy());
         totals.released_through = number;
         totals.bytes -= batch.bytes;
     }

@@ -7,6 +7,7 @@ mod disks;
 mod floors;
 mod losses;
 mod membership;
+mod regions;
 mod reviews;
 mod rollback;
 mod seeds;

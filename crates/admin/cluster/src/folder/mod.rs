@@ -77,7 +77,9 @@ impl ClusterFolder {
     /// Writes the cluster that a description file describes. See [`Self::write`].
     pub fn init(dir: &Path, description_file: &Path) -> Result<Self> {
         let mut description = ClusterDescription::read(description_file)?;
-        resolve_store_paths(&mut description.store, description_file)?;
+        for store in std::iter::once(&mut description.store).chain(&mut description.second_store) {
+            resolve_store_paths(store, description_file)?;
+        }
         Self::write(dir, description)
     }
 

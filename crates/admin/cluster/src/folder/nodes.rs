@@ -16,6 +16,7 @@ use crate::files::{ignore_not_found, replace_file};
 
 pub(super) const CONFIG: &str = "node.toml";
 const STORE_KEY: &str = "store.key";
+const SECOND_STORE_KEY: &str = "second-store.key";
 
 /// One node of a [`ClusterFolder`].
 pub struct NodeFolder {
@@ -109,7 +110,8 @@ fn write_replica(
             listen: host.listen_address(replica.port),
             tls: keys.install_certificate(&folder, name, NodeKind::Replica, host)?,
         },
-        store: install_store(cluster, &folder)?,
+        store: install_store(cluster, &folder, &cluster.description.store, STORE_KEY)?,
+        second_store: install_second_store(cluster, &folder, true)?,
         git_gateways: cluster.description.git_gateway_urls(None),
         limits: cluster.description.limits,
         admission: cluster.description.admission,
@@ -147,7 +149,11 @@ fn write_cache(
             listen: host.listen_address(cache.port),
             tls: keys.install_certificate(&folder, name, NodeKind::Cache, host)?,
         },
-        store: cache.reads_store.then(|| install_store(cluster, &folder)).transpose()?,
+        store: cache
+            .reads_store
+            .then(|| install_store(cluster, &folder, &cluster.description.store, STORE_KEY))
+            .transpose()?,
+        second_store: install_second_store(cluster, &folder, cache.reads_store)?,
         admission: cluster.description.admission,
     };
     replace_file(&folder.join(CONFIG), toml::to_string(&config)?)
@@ -161,7 +167,7 @@ fn write_git_gateway(
     let GitGatewayDescription { name, host, .. } = gateway;
     let folder = cluster.dir.join(name);
     // A gateway must not keep a secret from an earlier node of the same name.
-    for secret in [SIGNING_KEY, STORE_KEY] {
+    for secret in [SIGNING_KEY, STORE_KEY, SECOND_STORE_KEY] {
         ignore_not_found(fs::remove_file(folder.join(secret)))?;
     }
     let config = trunkline_git_gateway::Config {
@@ -205,15 +211,33 @@ fn data_dir(described: &Option<PathBuf>) -> PathBuf {
 
 /// Copies the blob store's secret into a node's folder, and gives the store's configuration with
 /// paths that start from that folder.
-fn install_store(cluster: &ClusterFolder, node: &Path) -> Result<store::Config> {
-    let mut config = cluster.description.store.clone();
+fn install_store(
+    cluster: &ClusterFolder,
+    node: &Path,
+    store: &store::Config,
+    key_file: &str,
+) -> Result<store::Config> {
+    let mut config = store.clone();
     match &mut config {
         store::Config::Folder(folder) => *folder = Path::new("..").join(&folder),
         store::Config::S3(s3) => {
             if let Some(secret) = &mut s3.secret_key_file {
-                *secret = copy_into(node, &cluster.dir.join(&secret), STORE_KEY)?;
+                *secret = copy_into(node, &cluster.dir.join(&secret), key_file)?;
             }
         }
     }
     Ok(config)
+}
+
+/// A node that does not use a second store must not keep the secret of an earlier one.
+fn install_second_store(
+    cluster: &ClusterFolder,
+    node: &Path,
+    reads_store: bool,
+) -> Result<Option<store::Config>> {
+    let Some(store) = cluster.description.second_store.as_ref().filter(|_| reads_store) else {
+        ignore_not_found(fs::remove_file(node.join(SECOND_STORE_KEY)))?;
+        return Ok(None);
+    };
+    install_store(cluster, node, store, SECOND_STORE_KEY).map(Some)
 }

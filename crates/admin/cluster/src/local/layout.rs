@@ -73,6 +73,7 @@ impl LocalLayout {
         };
         Ok(ClusterDescription {
             tls: self.tls,
+            second_store: None,
             store: self
                 .store
                 .clone()

@@ -59,6 +59,9 @@ fn text(status: &ClusterStatus) -> String {
             HumanBytes(leader.backlog_bytes.unwrap_or(0))
         ),
     };
+    if let Some(stores) = status.leader().and_then(describe_stores) {
+        text += &format!("\n{stores}");
+    }
     if let Some(members) = members {
         let name = |member: &MemberInfo| {
             format!("{}{}", member.name, if member.is_voter { "" } else { " (joining)" })
@@ -75,6 +78,23 @@ fn text(status: &ClusterStatus) -> String {
         }
     }
     format!("{text}\n\n{}", table(&lines))
+}
+
+fn describe_stores(leader: &NodeStatus) -> Option<String> {
+    let reach = match leader.stores_up? {
+        [true, true] => style("Both blob stores are up."),
+        [false, true] => style("The first blob store is down.").red(),
+        [true, false] => style("The second blob store is down.").red(),
+        [false, false] => style("Both blob stores are down.").red(),
+    };
+    let copies = match leader.single_copies? {
+        true => {
+            style("Some contents may be in only one. The leader copies them while both are up.")
+                .red()
+        }
+        false => style("Every content is in both, or still on the replicas."),
+    };
+    Some(format!("{reach} {copies}"))
 }
 
 fn cells(row: &NodeStatus) -> Vec<String> {

@@ -46,8 +46,9 @@ pub struct S3Config {
     /// requests.
     #[serde(default)]
     pub atomic_puts: bool,
-    /// Sends a SHA-256 checksum with each upload, which a bucket with Object Lock requires. Some
-    /// other stores refuse it.
+    /// Sends a SHA-256 checksum with each upload. Turn it on for a bucket with Object Lock, which takes
+    /// no upload without one. It is off because some other stores refuse the checksum, and every read is
+    /// verified anyway. See `journal/181-a-second-blob-store.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checksums: bool,
     /// How many reads this node may have under way at once, and likewise plain and multipart writes.

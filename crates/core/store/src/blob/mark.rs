@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use trunkline_model::TrunkId;
 
+use super::folder::Folder;
 use super::{BlobStore, Error, FOUNDERS};
 
 /// What a folder must hold in order to be used. The default requires nothing.
@@ -68,30 +69,39 @@ fn seal_number(trunk: TrunkId, name: &str) -> Option<u64> {
 }
 
 impl BlobStore {
+    fn folders(&self) -> impl Iterator<Item = &Arc<Folder>> {
+        self.members.iter().filter_map(|member| member.store.folder.as_ref())
+    }
+
     /// Fails if a node's folder is not the trunk's blob store at the moment.
     pub async fn check_mounted(&self) -> Result<(), Error> {
-        match &self.folder {
-            Some(folder) => folder.check_mark().await,
-            None => Ok(()),
+        for folder in Vec::from_iter(self.folders()) {
+            folder.check_mark().await?;
         }
+        Ok(())
     }
 
     /// From now on, a node's folder is unavailable unless it holds this seal or a later one. The
     /// number 0 requires no seal.
     pub fn require_seal(&self, trunk: TrunkId, number: u64) {
-        if let Some(folder) = &self.folder {
+        for folder in self.folders() {
             *folder.mark.seal.lock() = (number > 0).then_some((trunk, number));
         }
     }
 
-    /// Durably adds a seal to a store that holds the seal before it.
+    /// Durably adds a seal to every folder, each of which must hold the seal before it. A folder that
+    /// was left out would count as an older copy from then on.
     pub async fn put_seal(&self, trunk: TrunkId, number: u64) -> Result<(), Error> {
         self.require_seal(trunk, number.saturating_sub(1));
-        self.put_named(&format!("{FOUNDERS}/{}", seal_name(trunk, number)), Bytes::new()).await?;
-        for name in self.list_named(FOUNDERS).await? {
-            // Other replicas still require the previous seal, and find it without a listing.
-            if seal_number(trunk, &name).is_some_and(|older| older < number.saturating_sub(1)) {
-                self.delete_named(&format!("{FOUNDERS}/{name}")).await?;
+        for store in self.each().into_iter().filter(BlobStore::is_folder) {
+            store
+                .put_named(&format!("{FOUNDERS}/{}", seal_name(trunk, number)), Bytes::new())
+                .await?;
+            for name in store.list_named(FOUNDERS).await? {
+                // Other replicas still require the previous seal, and find it without a listing.
+                if seal_number(trunk, &name).is_some_and(|older| older < number.saturating_sub(1)) {
+                    store.delete_named(&format!("{FOUNDERS}/{name}")).await?;
+                }
             }
         }
         Ok(())

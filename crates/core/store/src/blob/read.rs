@@ -13,6 +13,8 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_model::{OBJECT_BYTES_MAX, Object, ObjectId};
 
+use super::pair::all_failed;
+use super::single::SingleStore;
 use super::{Area, BlobStore, Error, failure};
 
 /// A folder is read in batches, each on one thread. Reading through `object_store` would switch
@@ -41,9 +43,9 @@ impl BlobStore {
         area: Area,
         ids: Vec<ObjectId>,
     ) -> BoxStream<'static, Vec<ReadResult>> {
-        let (batch_objects, at_once) = match self.folder {
-            Some(_) => (BATCH_OBJECTS, BATCHES_AT_ONCE),
-            None => (1, self.reads_max()),
+        let (batch_objects, at_once) = match self.is_folder() {
+            true => (BATCH_OBJECTS, BATCHES_AT_ONCE),
+            false => (1, self.reads_max()),
         };
         let batches: Vec<_> = ids.chunks(batch_objects).map(<[_]>::to_vec).collect();
         let store = self.clone();
@@ -53,12 +55,18 @@ impl BlobStore {
                 AbortOnDropHandle::new(tokio::spawn(
                     async move { store.read_batch(area, ids).await },
                 ));
-            async move { task.await.unwrap_or_else(|cause| all_failed(batch, &cause)) }
+            async move { task.await.unwrap_or_else(|cause| all_panicked(batch, &cause)) }
         };
         let answers = stream::iter(batches).map(read).buffer_unordered(at_once);
         answers.ready_chunks(at_once).map(|batches| batches.concat()).fuse().boxed()
     }
 
+    async fn read_batch(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
+        self.read(ids, |store, ids| store.read_batch(area, ids)).await
+    }
+}
+
+impl SingleStore {
     async fn read_batch(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
         let Some(folder) = self.folder.clone() else {
             let read = |id| async move {
@@ -87,7 +95,7 @@ impl BlobStore {
         };
         let batch = ids.clone();
         let answers = tokio::task::spawn_blocking(move || batch.into_iter().map(read).collect());
-        answers.await.unwrap_or_else(|cause| all_failed(ids, &cause))
+        answers.await.unwrap_or_else(|cause| all_panicked(ids, &cause))
     }
 
     async fn read_remote(self, area: Area, id: ObjectId) -> Result<Option<Bytes>, Error> {
@@ -138,6 +146,6 @@ fn verify(id: ObjectId, read: Result<Option<Bytes>, Error>) -> Result<Option<Obj
     })
 }
 
-fn all_failed(ids: Vec<ObjectId>, cause: &tokio::task::JoinError) -> Vec<ReadResult> {
-    ids.into_iter().map(|id| (id, Err(Error::Unavailable(cause.to_string())))).collect()
+fn all_panicked(ids: Vec<ObjectId>, cause: &tokio::task::JoinError) -> Vec<ReadResult> {
+    all_failed(ids, &Error::Unavailable(cause.to_string()))
 }

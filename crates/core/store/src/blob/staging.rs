@@ -12,11 +12,14 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use trunkline_model::{Object, ObjectId};
 
+use super::single::SingleStore;
 use super::{Area, BlobStore, Error};
 
 pub(super) const PREFIX: &str = "staging";
 /// One request deletes this many objects, so that it ends well within its time limit.
 const DELETE_BATCH_OBJECTS: usize = 256;
+
+type SearchResult = (ObjectId, Result<Option<(u64, Object)>, Error>);
 
 impl BlobStore {
     /// Stages objects durably. After an error, any of them may or may not have been staged.
@@ -32,25 +35,47 @@ impl BlobStore {
     pub async fn find_staged(
         &self,
         weeks: impl Iterator<Item = u64>,
-        mut ids: Vec<ObjectId>,
+        ids: Vec<ObjectId>,
     ) -> Result<Vec<(u64, Object)>, Error> {
-        let mut found = Vec::new();
-        for week in weeks {
+        let answers = self.search_staging(weeks, ids).await;
+        answers.into_iter().filter_map(|(_, answer)| answer.transpose()).collect()
+    }
+
+    /// Like [`Self::find_staged`], with an answer for each id. Of two stores, the nearer is searched first.
+    pub async fn search_staging(
+        &self,
+        weeks: impl Iterator<Item = u64>,
+        ids: Vec<ObjectId>,
+    ) -> Vec<SearchResult> {
+        let weeks = &Vec::from_iter(weeks);
+        self.read(ids, |store, ids| BlobStore::alone(store.clone()).search_weeks(weeks, ids)).await
+    }
+
+    async fn search_weeks(self, weeks: &[u64], mut ids: Vec<ObjectId>) -> Vec<SearchResult> {
+        let mut results = Vec::new();
+        for &week in weeks {
             let answers = self.get_all_in(Area::Staging(week), std::mem::take(&mut ids));
             for (id, answer) in answers.concat().await {
                 match answer {
-                    Ok(Some(object)) => found.push((week, object)),
+                    Ok(Some(object)) => results.push((id, Ok(Some((week, object))))),
                     Ok(None) | Err(Error::Damaged(_)) => ids.push(id),
-                    Err(failure) => return Err(failure),
+                    Err(failure) => results.push((id, Err(failure))),
                 }
             }
         }
-        Ok(found)
+        results.extend(ids.into_iter().map(|id| (id, Ok(None))));
+        results
     }
 
     /// Deletes everything that was staged before the week `first_kept`, and returns the weeks that
     /// still held something. After an error, call it again to delete the rest.
     pub async fn delete_staged_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
+        self.write(|store| store.delete_staged_before(first_kept)).await
+    }
+}
+
+impl SingleStore {
+    async fn delete_staged_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
         if let Some(folder) = &self.folder {
             return folder.delete_weeks_before(first_kept).await;
         }

@@ -103,7 +103,7 @@ async fn a_node_starts_before_its_folder_is_mounted_and_creates_nothing() {
     }
     for name in ["node/../bare", "node/../absent/blobs"] {
         let (folder, config) = (root.path().join(name), Config::Folder(root.path().join(name)));
-        let store = BlobStore::open_for_node(&config).unwrap();
+        let store = BlobStore::open_for_node(&config, None).unwrap();
         assert!(matches!(store.get(object(1).id()).await, Err(Error::Unavailable(_))));
         assert_eq!(fs::read_dir(&folder).into_iter().flatten().count(), 0);
 
@@ -118,7 +118,7 @@ async fn named_values_that_are_on_their_way_do_not_make_a_vanished_folder_again(
     let root = tempfile::tempdir().unwrap();
     let (folder, away) = (root.path().join("blobs"), root.path().join("away"));
     fs::create_dir_all(folder.join("founders")).unwrap();
-    let store = &BlobStore::open_for_node(&Config::Folder(folder.clone())).unwrap();
+    let store = &BlobStore::open_for_node(&Config::Folder(folder.clone()), None).unwrap();
     let put = |number| async move {
         store.put_named(&format!("notes/all/{number}"), "text".into()).await.map(|()| number)
     };
@@ -135,7 +135,7 @@ async fn named_values_that_are_on_their_way_do_not_make_a_vanished_folder_again(
 async fn a_running_node_writes_to_a_folder_that_was_made_anew_with_only_its_mark() {
     let root = tempfile::tempdir().unwrap();
     let folder = root.path().join("blobs");
-    let store = BlobStore::open_for_node(&Config::Folder(folder.clone())).unwrap();
+    let store = BlobStore::open_for_node(&Config::Folder(folder.clone()), None).unwrap();
     fs::create_dir_all(folder.join("founders")).unwrap();
     store.put_named("notes/first", "text".into()).await.unwrap();
 
@@ -148,7 +148,7 @@ async fn a_running_node_writes_to_a_folder_that_was_made_anew_with_only_its_mark
 #[tokio::test]
 async fn a_node_neither_reads_nor_writes_named_values_beneath_a_bare_mount_point() {
     let mount_point = tempfile::tempdir().unwrap();
-    let store = BlobStore::open_for_node(&Config::Folder(mount_point.path().into())).unwrap();
+    let store = BlobStore::open_for_node(&Config::Folder(mount_point.path().into()), None).unwrap();
     assert!(matches!(store.list_named("notes").await, Err(Error::Unavailable(_))));
     assert!(matches!(store.get_named("notes/1").await, Err(Error::Unavailable(_))));
     assert!(matches!(store.put_named("notes/1", "text".into()).await, Err(Error::Unavailable(_))));
@@ -163,7 +163,7 @@ async fn a_folder_that_lacks_the_newest_seal_is_unavailable_until_an_operator_ac
     let root = tempfile::tempdir().unwrap();
     let (founders, trunk) = (root.path().join("founders"), trunkline_model::TrunkId([7; 16]));
     fs::create_dir(&founders).unwrap();
-    let store = BlobStore::open_for_node(&Config::Folder(root.path().into())).unwrap();
+    let store = BlobStore::open_for_node(&Config::Folder(root.path().into()), None).unwrap();
     for number in 1..=4 {
         store.put_seal(trunk, number).await.unwrap();
     }

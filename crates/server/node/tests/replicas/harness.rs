@@ -76,6 +76,7 @@ impl Cluster {
                 members: members.clone(),
                 server: trunkline_auth::ListenConfig { listen: for_clients[at], tls: tls.ok() },
                 store: store.clone(),
+                second_store: None,
                 limits: Limits::default(),
                 admission: Default::default(),
             };

@@ -9,4 +9,5 @@ mod large_lands;
 mod recovery;
 mod retention;
 mod staging;
+mod two_stores;
 mod validation;

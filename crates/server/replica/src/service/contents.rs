@@ -268,7 +268,7 @@ impl Contents {
             };
             staged = replica.compute(budget, read_held).await?;
             self.accept_staged(&mut batch, &staged)?;
-            let mut missing = self.read_from_store(replica, batch).await?;
+            let (mut missing, absence) = self.read_from_store(replica, batch).await?;
             let weeks = replica.state.info().open_weeks();
             let search = replica.store.find_staged(weeks, content_ids(&missing));
             let found = timeout(STORE_SILENCE_MAX, search).await.map_err(|_| silent_store())??;
@@ -277,6 +277,7 @@ impl Contents {
             // One missing content refuses the land, so the search ends with the batch that lacks it.
             if let Some(FileEntry { content, .. }) = missing.first() {
                 permit.release_with_penalty(missing.len());
+                absence?;
                 missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
                 return Err(match self.lost.contains(&(*content).into()) {
                     true => Error::lost_content(*content),
@@ -302,16 +303,17 @@ impl Contents {
         found.try_for_each(|file| self.accept(file, by_id[&file.content.into()]))
     }
 
-    /// Returns the files whose contents have no permanent key in the blob store.
+    /// Returns the files whose contents have no permanent key in the blob store, and an error if that is
+    /// not certain because one of two stores is down.
     async fn read_from_store(
         &mut self,
         replica: &Replica,
         files: Vec<FileEntry>,
-    ) -> Result<Vec<FileEntry>> {
+    ) -> Result<(Vec<FileEntry>, Result<()>)> {
         let get =
             |file: FileEntry| async move { (file, replica.store.get(file.content.into()).await) };
         let mut answers = stream::iter(files).map(get).buffer_unordered(replica.store.reads_max());
-        let mut missing = Vec::new();
+        let (mut missing, mut absence) = (Vec::new(), Ok(()));
         while let Some((file, answer)) =
             timeout(STORE_SILENCE_MAX, answers.next()).await.map_err(|_| silent_store())?
         {
@@ -323,10 +325,14 @@ impl Contents {
                 }
                 Ok(None) => missing.push(file),
                 Err(trunkline_store::Error::Damaged(_)) if is_lost => missing.push(file),
+                Err(doubt @ trunkline_store::Error::Unconfirmed) => {
+                    missing.push(file);
+                    absence = Err(doubt.into());
+                }
                 Err(failure) => return Err(failure.into()),
             }
         }
-        Ok(missing)
+        Ok((missing, absence))
     }
 
     /// Checks an object against the file that names it, and goes on to seek its chunks.

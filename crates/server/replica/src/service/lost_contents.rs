@@ -109,9 +109,7 @@ async fn read_batch(
                 }
                 Ok(Some(_)) => {}
                 Ok(None) | Err(store::Error::Damaged(_)) => lost.push(file),
-                Err(store::Error::Unavailable(_) | store::Error::Config(_)) => {
-                    return Err(store_is_down());
-                }
+                Err(_) => return Err(store_is_down()),
             }
         }
     }

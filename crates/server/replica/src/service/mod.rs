@@ -55,6 +55,7 @@ use trunkline_state::{
 };
 use trunkline_store::BlobStore;
 
+pub(crate) use self::objects::will_be_stored;
 pub(crate) use self::uploads::stage_overflow;
 use crate::state::{LiveState, State, refusal_error};
 use crate::{Limits, feature_level, garbage, maintenance, seals, write_behind};

@@ -189,16 +189,17 @@ impl Search {
 
     /// Looks in staging for the objects that have no permanent key, such as the contents of drafts.
     async fn add_staged(&mut self, answers: &mut [ReadResult]) {
-        let absent = answers.iter_mut().filter(|(_, answer)| matches!(answer, Ok(None)));
+        let absent = answers.iter_mut().filter(|(_, answer)| {
+            matches!(answer, Ok(None) | Err(trunkline_store::Error::Unconfirmed))
+        });
         let mut absent: BTreeMap<_, _> = absent.map(|(id, answer)| (*id, answer)).collect();
         let (weeks, ids) =
             (self.replica.state.info().open_weeks(), absent.keys().copied().collect());
-        match self.replica.store.find_staged(weeks, ids).await {
-            Ok(staged) => staged.into_iter().for_each(|(_, object)| {
-                **absent.get_mut(&object.id()).expect("it was asked for") =
-                    Ok(Some(object.clone()));
-            }),
-            Err(failure) => absent.into_values().for_each(|answer| *answer = Err(failure.clone())),
+        for (id, staged) in self.replica.store.search_staging(weeks, ids).await {
+            if let Some(staged) = staged.transpose() {
+                **absent.get_mut(&id).expect("it was asked for") =
+                    staged.map(|(_, object)| Some(object));
+            }
         }
     }
 
@@ -244,7 +245,7 @@ impl Search {
 
 /// Whether write-behind is still to put this object in the blob store, or to read it back. `named` keeps the ids in all
 /// named uploads from one call to the next.
-fn will_be_stored(
+pub(crate) fn will_be_stored(
     live: &LiveState,
     id: ObjectId,
     named: &mut Option<HashSet<ObjectId>>,

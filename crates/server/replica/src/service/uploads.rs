@@ -4,6 +4,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use tokio::time::timeout;
@@ -165,7 +166,10 @@ async fn replicate_to(
     if !unlogged.is_empty() {
         let quota_bytes = quota_bytes(&unlogged);
         charge.keep(quota_bytes);
-        let stored = replica.store.put_all_in(area, unlogged).await;
+        // Nothing reads these back, so each store must take them now.
+        let stores = replica.store.each();
+        let stored =
+            try_join_all(stores.iter().map(|store| store.put_all_in(area, unlogged.clone()))).await;
         stored.inspect_err(|_| charge.refund(quota_bytes))?;
     }
     let numbers = propose_all(replica, context, &charge, logged, command).await?;

@@ -299,6 +299,9 @@ pub enum Command {
     /// A duplicate changes nothing.
     #[n(50)]
     Release(#[n(0)] crate::RetainedNumber),
+    /// Like [`Self::Release`], for contents that have been read back from both of two blob stores.
+    #[n(91)]
+    ReleaseMirrored(#[n(0)] crate::RetainedNumber),
     /// Records that the blob store holds this seal. A late duplicate changes nothing.
     #[n(51)]
     RecordSeal(#[n(0)] crate::Seal),
@@ -491,6 +494,7 @@ impl Command {
             Command::StoredThrough(_)
             | Command::UploadsStored(_)
             | Command::ExpireUploads(_)
+            | Command::ReleaseMirrored(_)
             | Command::Release(_) => DROP_CONTENTS_MEMORY_BYTES,
             _ => 0,
         };
@@ -535,6 +539,7 @@ impl Command {
             }
             Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
             Command::Release(_)
+            | Command::ReleaseMirrored(_)
             | Command::RecordSeal(_)
             | Command::NamedUpload(_)
             | Command::StagedUpload(_) => RETENTION_FEATURE_LEVEL,

@@ -1,0 +1,84 @@
+//! Lists the objects that a store holds.
+
+use std::sync::Arc;
+use std::{fs, io};
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStore;
+use object_store::path::Path;
+use trunkline_model::ObjectId;
+
+use super::single::SingleStore;
+use super::{Area, BlobStore, Error, staging};
+
+/// One page of an S3 listing, which ends well within a request's time limit.
+const PAGE_KEYS: usize = 1000;
+
+/// The objects whose keys share a folder.
+#[derive(Debug, Clone, Copy)]
+pub enum Section {
+    /// The permanent objects whose ids begin with this byte.
+    Permanent(u8),
+    /// The objects that were staged in this week.
+    Staging(u64),
+}
+
+impl Section {
+    /// The area that the section is a part of.
+    pub fn area(self) -> Area {
+        match self {
+            Section::Permanent(_) => Area::Permanent,
+            Section::Staging(week) => Area::Staging(week),
+        }
+    }
+
+    fn folder(self) -> String {
+        match self {
+            Section::Permanent(first_byte) => format!("{first_byte:02x}"),
+            Section::Staging(week) => format!("{}/{week}", staging::PREFIX),
+        }
+    }
+}
+
+impl BlobStore {
+    /// The sorted ids of the objects in a section. No object is read, so some may be damaged.
+    pub async fn list_objects(&self, section: Section) -> Result<Vec<ObjectId>, Error> {
+        self.list(|store| store.while_mounted(store.list_objects(section))).await
+    }
+}
+
+impl SingleStore {
+    async fn list_objects(&self, section: Section) -> Result<Vec<ObjectId>, Error> {
+        if let Some(folder) = &self.folder {
+            let path = folder.path.join(section.folder());
+            let listing = tokio::task::spawn_blocking(move || list_files(&path));
+            return async { listing.await? }
+                .await
+                .map_err(|cause| Error::Unavailable(cause.to_string()));
+        }
+        let prefix = &Path::from(section.folder());
+        let (mut ids, mut last) = (Vec::new(), prefix.clone());
+        loop {
+            let after = &last;
+            let list_page = |store: Arc<dyn ObjectStore>| async move {
+                let listed = store.list_with_offset(Some(prefix), after).take(PAGE_KEYS);
+                listed.map_ok(|object| object.location).try_collect::<Vec<_>>().await
+            };
+            let mut page = self.multipart_writes.call(list_page).await?;
+            ids.extend(page.iter().filter_map(|key| key.filename()?.parse::<ObjectId>().ok()));
+            if page.len() < PAGE_KEYS {
+                return Ok(ids);
+            }
+            last = page.swap_remove(PAGE_KEYS - 1);
+        }
+    }
+}
+
+fn list_files(folder: &std::path::Path) -> io::Result<Vec<ObjectId>> {
+    let entries = match fs::read_dir(folder) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let id_of = |entry: fs::DirEntry| entry.file_name().to_str()?.parse().ok();
+    entries.filter_map(|entry| entry.map(id_of).transpose()).collect()
+}

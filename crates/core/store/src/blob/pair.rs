@@ -1,0 +1,141 @@
+//! Sends a request to one store or to both, and combines their answers.
+
+use futures::future::{join_all, try_join_all};
+
+use super::health::{self, Health};
+use super::single::SingleStore;
+use super::{BlobStore, Error};
+
+#[derive(Clone)]
+pub(super) struct Member {
+    pub(super) store: SingleStore,
+    /// Only a store that has a partner is probed.
+    health: Option<Health>,
+}
+
+type Answer<T> = Result<Option<T>, Error>;
+
+impl Member {
+    /// Gives a request up once the store is down, unless its partner is down too.
+    async fn unless_down<T>(
+        &self,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let Some(health) = &self.health else { return request.await };
+        tokio::select! {
+            biased;
+            () = health.until_only_this_is_down() => {
+                Err(Error::Unavailable(format!("the {} store is down", health.name())))
+            }
+            answer = request => answer,
+        }
+    }
+}
+
+impl BlobStore {
+    pub(super) fn alone(store: SingleStore) -> Self {
+        BlobStore { members: [Member { store, health: None }].into() }
+    }
+
+    /// Probes both stores on the current runtime, for as long as the connection is in use.
+    pub(super) fn pair(stores: [SingleStore; 2]) -> Self {
+        let members = health::start_probing(stores.clone()).into_iter().zip(stores);
+        BlobStore {
+            members: members
+                .map(|(health, store)| Member { store, health: Some(health) })
+                .collect(),
+        }
+    }
+
+    /// A connection to each store by itself.
+    pub fn each(&self) -> Vec<BlobStore> {
+        self.members.iter().map(|member| BlobStore { members: [member.clone()].into() }).collect()
+    }
+
+    pub(super) async fn write<'a, T, F>(
+        &'a self,
+        request: impl Fn(&'a SingleStore) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let writes = self.members.iter().map(|member| member.unless_down(request(&member.store)));
+        let writes = join_all(Vec::from_iter(writes));
+        writes.await.into_iter().reduce(Result::or).expect("there is a store")
+    }
+
+    /// The sorted union of what the stores list.
+    pub(super) async fn list<'a, T: Ord, F>(
+        &'a self,
+        request: impl Fn(&'a SingleStore) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<Vec<T>, Error>>,
+    {
+        let lists = self.members.iter().map(|member| member.unless_down(request(&member.store)));
+        let lists = try_join_all(Vec::from_iter(lists));
+        let mut union = Vec::from_iter(lists.await?.into_iter().flatten());
+        union.sort_unstable();
+        union.dedup();
+        Ok(union)
+    }
+
+    /// Asks the better store for all keys, and the other store for those that the first did not deliver.
+    pub(super) async fn read<'a, K: Copy + PartialEq, T, F>(
+        &'a self,
+        keys: Vec<K>,
+        request: impl Fn(&'a SingleStore, Vec<K>) -> F,
+    ) -> Vec<(K, Answer<T>)>
+    where
+        F: Future<Output = Vec<(K, Answer<T>)>>,
+    {
+        let ask = |member: &'a Member, keys| Box::pin(request(&member.store, keys));
+        let [first @ Member { health: Some(health), .. }, second] = &*self.members else {
+            let only = &self.members[0];
+            let answers = only.unless_down(async { Ok(ask(only, keys.clone()).await) }).await;
+            return answers.unwrap_or_else(|cause| all_failed(keys, &cause));
+        };
+        let (mut better, mut other, health) = match health.is_preferred() {
+            true => (first, second, health.clone()),
+            false => (second, first, health.of_partner()),
+        };
+        let mut answers = tokio::select! {
+            biased;
+            answers = ask(better, keys.clone()) => answers,
+            () = health.until_partner_is_fitter() => {
+                std::mem::swap(&mut better, &mut other);
+                ask(better, keys).await
+            }
+        };
+        let misses =
+            Vec::from_iter(answers.extract_if(.., |(_, answer)| !matches!(answer, Ok(Some(_)))));
+        if misses.is_empty() {
+            return answers;
+        }
+        let keys = Vec::from_iter(misses.iter().map(|(key, _)| *key));
+        let retries = other.unless_down(async { Ok(ask(other, keys.clone()).await) }).await;
+        for (key, retry) in retries.unwrap_or_else(|cause| all_failed(keys, &cause)) {
+            let (_, miss) =
+                misses.iter().find(|(missed, _)| *missed == key).expect("it was asked for");
+            answers.push((key, combine(miss.as_ref().err().cloned(), retry)));
+        }
+        answers
+    }
+}
+
+/// `miss` is why one store did not deliver, or `None` if it lacks the key.
+fn combine<T>(miss: Option<Error>, retry: Answer<T>) -> Answer<T> {
+    match (miss, retry) {
+        (_, Ok(Some(found))) => Ok(Some(found)),
+        (Some(Error::Unavailable(_)), Err(cause @ Error::Unavailable(_))) => Err(cause),
+        (Some(Error::Unavailable(_)), _) | (_, Err(Error::Unavailable(_))) => {
+            Err(Error::Unconfirmed)
+        }
+        (Some(damage), _) | (None, Err(damage)) => Err(damage),
+        (None, Ok(None)) => Ok(None),
+    }
+}
+
+pub(super) fn all_failed<K, T>(keys: Vec<K>, cause: &Error) -> Vec<(K, Answer<T>)> {
+    keys.into_iter().map(|key| (key, Err(cause.clone()))).collect()
+}

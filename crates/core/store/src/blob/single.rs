@@ -1,0 +1,262 @@
+//! The connection to one folder or bucket.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use metrics::counter;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use trunkline_model::Object;
+
+use super::circuit_breaker::CircuitBreaker;
+use super::config::Backend;
+use super::endpoints::EndpointPool;
+use super::folder::Folder;
+use super::window::Window;
+use super::{Area, Error, S3Config, failure};
+
+/// Clones share the concurrency limits. Requests beyond those
+/// limits wait in order.
+#[derive(Clone)]
+pub(super) struct SingleStore {
+    pub(super) reads: Arc<RequestPool>,
+    writes: Arc<RequestPool>,
+    /// Staged contents and named values. Somebody waits for these, so they must not queue behind the
+    /// backlog of landed contents.
+    urgent_writes: Arc<RequestPool>,
+    /// Multipart writes take many times longer. In the pool of plain writes they would look
+    /// stalled, and be hedged.
+    pub(super) multipart_writes: Arc<RequestPool>,
+    urgent_multipart_writes: Arc<RequestPool>,
+    /// A probe must not queue behind other requests, or a busy store would look silent.
+    probes: Arc<RequestPool>,
+    pub(super) circuit_breaker: Arc<CircuitBreaker>,
+    pub(super) folder: Option<Arc<Folder>>,
+    plain_put_bytes_max: usize,
+}
+
+/// Limits the concurrency of one kind of request, so that a backlog of writes does not delay reads.
+pub(super) struct RequestPool {
+    endpoints: EndpointPool,
+    pub(super) window: Window,
+}
+
+impl RequestPool {
+    pub(super) async fn call<T, F>(
+        &self,
+        request: impl Fn(Arc<dyn ObjectStore>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let mut place = self.window.enter().await;
+        let answer = self.endpoints.call(request).await;
+        place.has_succeeded = answer.is_ok();
+        answer.inspect_err(failure::report)
+    }
+}
+
+impl SingleStore {
+    /// A store made of the given endpoints. All must serve the same objects and put them
+    /// atomically.
+    pub(super) fn behind(endpoints: Vec<Arc<dyn ObjectStore>>) -> Self {
+        let concurrency = S3Config::default_requests_max();
+        Self::new(Backend {
+            endpoints,
+            reads_max: concurrency,
+            writes_max: concurrency,
+            folder: None,
+            plain_put_bytes_max: usize::MAX,
+        })
+    }
+
+    pub(super) fn new(backend: Backend) -> Self {
+        let pool = |size_min, size_max| {
+            // Hedging helps on a network, but on a local disk the second request would only queue.
+            let endpoints = EndpointPool::new(&backend.endpoints, backend.folder.is_none());
+            Arc::new(RequestPool { endpoints, window: Window::new(size_min, size_max) })
+        };
+        let (reads_max, writes_max) = (backend.reads_max, backend.writes_max);
+        SingleStore {
+            reads: pool(reads_max, reads_max),
+            // Only the landed contents are a backlog that is offered again for as long as it takes.
+            writes: pool(1, writes_max),
+            multipart_writes: pool(1, writes_max),
+            urgent_writes: pool(writes_max, writes_max),
+            urgent_multipart_writes: pool(writes_max, writes_max),
+            probes: pool(1, 1),
+            circuit_breaker: Arc::new(CircuitBreaker::new()),
+            folder: backend.folder.map(Arc::new),
+            plain_put_bytes_max: backend.plain_put_bytes_max,
+        }
+    }
+
+    pub(super) async fn put_in(&self, area: Area, object: &Object) -> Result<(), Error> {
+        let is_urgent = matches!(area, Area::Staging(_));
+        self.write(&area.key(object.id()), object.packed(), is_urgent).await?;
+        count_written(1, object.packed().len());
+        Ok(())
+    }
+
+    /// Reads a key that does not exist.
+    pub(super) async fn probe(&self) -> Result<(), Error> {
+        self.get_through(&self.probes, "probe").await.map(drop)
+    }
+
+    pub(super) async fn get_named(&self, name: &str) -> Result<Option<Bytes>, Error> {
+        self.get_through(&self.reads, name).await
+    }
+
+    async fn get_through(&self, pool: &RequestPool, name: &str) -> Result<Option<Bytes>, Error> {
+        let key = &Path::from(name);
+        let read = |store: Arc<dyn ObjectStore>| async move {
+            match store.get(key).await {
+                Err(cause) if failure::is_absence(&cause) => Ok(None),
+                found => found?.bytes().await.map(Some),
+            }
+        };
+        self.while_mounted(pool.call(read)).await
+    }
+
+    /// Runs a request that would otherwise take a bare mount point for an empty store.
+    pub(super) async fn while_mounted<T>(
+        &self,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let Some(folder) = &self.folder else { return request.await };
+        folder.check_mark().await?;
+        let answer = request.await?;
+        folder.check_mark().await.map(|()| answer)
+    }
+
+    pub(super) async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        match &self.folder {
+            // The general client would make the store's own folder again, if that has just gone.
+            Some(folder) if folder.mark.is_required() => folder.put_named(name, bytes).await,
+            _ => self.write(name, &bytes, true).await,
+        }
+    }
+
+    pub(super) async fn list_named(&self, folder: &str) -> Result<Vec<String>, Error> {
+        let folder = &Path::from(folder);
+        let list = |store: Arc<dyn ObjectStore>| async move {
+            store.list_with_delimiter(Some(folder)).await
+        };
+        // A listing is as slow as a multipart write, and would look stalled in another pool.
+        let found = self.while_mounted(self.urgent_multipart_writes.call(list)).await?;
+        let paths = found.objects.iter().map(|it| &it.location).chain(&found.common_prefixes);
+        Ok(paths.filter_map(|path| Some(path.filename()?.to_owned())).collect())
+    }
+
+    pub(super) async fn delete_named(&self, name: &str) -> Result<(), Error> {
+        let key = &Path::from(name);
+        let delete = |store: Arc<dyn ObjectStore>| async move {
+            match store.delete(key).await {
+                Err(cause) if failure::is_absence(&cause) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        self.urgent_multipart_writes.call(delete).await
+    }
+
+    pub(super) async fn put_all_in(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
+        if let Some(folder) = &self.folder {
+            let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
+            return folder.put_all(area, objects).await.inspect(|()| count_written(count, bytes));
+        }
+        let puts =
+            stream::iter(objects).map(|object| async move { self.put_in(area, &object).await });
+        puts.buffer_unordered(self.writes.window.size_max).try_collect().await
+    }
+
+    /// Writes one key. Large values use a multipart upload, because on some stores an interrupted
+    /// plain put deletes the existing value.
+    async fn write(&self, key: &str, bytes: &Bytes, is_urgent: bool) -> Result<(), Error> {
+        let (plain_pool, multipart_pool) = match is_urgent {
+            false => (&self.writes, &self.multipart_writes),
+            true => (&self.urgent_writes, &self.urgent_multipart_writes),
+        };
+        let key = &Path::from(key);
+        if bytes.len() <= self.plain_put_bytes_max {
+            let put = |store: Arc<dyn ObjectStore>| async move {
+                store.put(key, bytes.clone().into()).await
+            };
+            return plain_pool.call(put).await.map(drop);
+        }
+        let upload = |store: Arc<dyn ObjectStore>| async move {
+            // The upload is never aborted, even after an error, because that could delete a
+            // completed version.
+            let mut upload = store.put_multipart(key).await?;
+            upload.put_part(bytes.clone().into()).await?;
+            upload.complete().await
+        };
+        multipart_pool.call(upload).await.map(drop)
+    }
+}
+
+fn count_written(objects: usize, bytes: usize) {
+    counter!("trunkline_store_writes_total").increment(objects as u64);
+    counter!("trunkline_store_written_bytes_total").increment(bytes as u64);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use trunkline_model::{Mode, pack_content};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_staged_multipart_write_does_not_queue_behind_landed_ones() {
+        let wait_put_per_call = Duration::from_millis(100);
+        let slow = ThrottleConfig { wait_put_per_call, ..Default::default() };
+        let store = SingleStore::behind(vec![Arc::new(ThrottledStore::new(InMemory::new(), slow))]);
+        let store = SingleStore { plain_put_bytes_max: 0, ..store };
+        let object = |n: usize| pack_content(&n.to_be_bytes(), Mode::File).1.remove(0);
+        let landed = Vec::from_iter((0..4 * store.writes.window.size_max).map(object));
+        let backlog = join_all(landed.iter().map(|object| store.put_in(Area::Permanent, object)));
+        // The clock is paused, so this sleep ends only once every other put is queued.
+        let stage = async {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            store.put_all_in(Area::Staging(1), vec![object(0)]).await
+        };
+        tokio::select! {
+            biased;
+            _ = backlog => panic!("staging came last"),
+            staged = stage => staged.unwrap(),
+        }
+    }
+
+    /// The store does one write at a time, and also finishes those that the client has given up.
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_drains_into_a_store_that_is_too_slow_for_all_requests_at_once() {
+        const COUNT: u32 = 2000;
+        const WRITE_TIME: Duration = Duration::from_millis(300);
+        let store = SingleStore::behind(vec![Arc::new(InMemory::new())]);
+        let disk = Arc::new(tokio::sync::Mutex::new(()));
+        let write = |_| {
+            let disk = disk.clone();
+            let work = tokio::spawn(async move {
+                let _turn = disk.lock().await;
+                tokio::time::sleep(WRITE_TIME).await;
+            });
+            async { work.await.map_err(object_store::Error::from) }
+        };
+        let put = |_| async { while store.writes.call(write).await.is_err() {} };
+        let backlog = tokio::time::timeout(3 * COUNT * WRITE_TIME, join_all((0..COUNT).map(put)));
+        backlog.await.expect("the store worked only for requests that had been given up");
+
+        // Once the store is quick again, the pool sends as many requests at once as before.
+        let quick = |_| async {
+            tokio::time::sleep(WRITE_TIME).await;
+            Ok(())
+        };
+        let rest = join_all((0..COUNT).map(|_| store.writes.call(quick)));
+        tokio::time::timeout(COUNT * WRITE_TIME / 50, rest).await.unwrap();
+    }
+}

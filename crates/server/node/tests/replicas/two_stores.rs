@@ -1,0 +1,147 @@
+//! With two blob stores, either can be lost, and each is given what it lacks.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use futures::TryStreamExt;
+use trunkline_model::{ObjectId, Seq};
+use trunkline_protocol::{AdminRequest, ErrorCode, LandRequest, ObjectRequester};
+use trunkline_store::{BlobStore, Config};
+
+use crate::contents::writer;
+use crate::harness::{Cluster, cat, request, settled, until};
+
+/// Three replicas that drop each content as soon as they may.
+async fn cluster_with_room(backlog_bytes_max: u64) -> Cluster {
+    let mut cluster = Cluster::create(3, &[]).await;
+    for config in &mut cluster.configs {
+        (config.limits.stored_keep_s, config.limits.backlog_bytes_max) = (0, backlog_bytes_max);
+    }
+    cluster.started().await
+}
+
+/// Restarts the replicas in turn with a second store, and waits until that is filled.
+async fn add_second_store(cluster: &mut Cluster) -> PathBuf {
+    let second = cluster.store_folder().with_extension("second");
+    fs::create_dir_all(second.join("founders")).unwrap();
+    for at in 0..3 {
+        cluster.configs[at].second_store = Some(Config::Folder(second.clone()));
+        cluster.stop(at).await;
+        cluster.start_all().await;
+    }
+    until(async || stamp(&second)).await;
+    second
+}
+
+fn stamp(store: &Path) -> Option<String> {
+    let file = store.join("mirror").join(trunkline_model::TrunkId([7; 16]).to_string());
+    fs::read_to_string(file).ok().filter(|stamp| !stamp.is_empty())
+}
+
+async fn land(cluster: &Cluster, name: &str) -> ObjectId {
+    let land = request(name, 0, &[(name, name)]);
+    let id = land.objects[0].id;
+    cluster.client.land(land).await.unwrap();
+    id
+}
+
+/// Stages a content, and returns a land that names it.
+async fn stage(cluster: &Cluster, name: &str) -> (LandRequest, ObjectId) {
+    let mut land = request(name, 0, &[(name, name)]);
+    let id = land.objects[0].id;
+    cluster.client.upload_for_draft(std::mem::take(&mut land.objects)).await.unwrap();
+    (land, id)
+}
+
+async fn wait_until_dropped(cluster: &Cluster, id: ObjectId) {
+    for replica in (0..3).map(|at| cluster.only(at)) {
+        let held = || replica.objects(vec![id], ObjectRequester::LocalOnly).try_concat();
+        until(async || held().await.err().filter(|error| error.code == ErrorCode::NotFound)).await;
+    }
+}
+
+fn count_records(store: &Path, kind: &str) -> usize {
+    let trunks = fs::read_dir(store.join(kind)).into_iter().flatten().flatten();
+    trunks.map(|trunk| fs::read_dir(trunk.path()).unwrap().count()).sum()
+}
+
+#[tokio::test]
+async fn a_store_that_is_added_later_gets_everything_and_can_replace_the_first() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    land(&cluster, "old").await;
+    writer(&cluster.client, "ada").await;
+    let (submit, staged) = stage(&cluster, "draft").await;
+    wait_until_dropped(&cluster, staged).await;
+    let (first, second) = (cluster.store_folder(), add_second_store(&mut cluster).await);
+    assert_eq!(count_records(&second, "revocations"), 1);
+
+    cluster.stop_all().await;
+    fs::remove_dir_all(first).unwrap();
+    for config in &mut cluster.configs {
+        config.store = config.second_store.take().unwrap();
+    }
+    cluster.start_all().await;
+    assert_eq!(cat(&cluster.client, 1, "old").await.unwrap(), "old");
+    assert_eq!(cluster.client.land(submit).await, Ok(Seq(2)));
+}
+
+#[tokio::test]
+async fn work_goes_on_without_one_store_beyond_the_replicas_room_and_that_store_catches_up() {
+    let mut cluster = cluster_with_room(1).await;
+    let (first, second) = (cluster.store_folder(), add_second_store(&mut cluster).await);
+    let (away, stamp_before) = (first.with_extension("away"), stamp(&second));
+    fs::rename(&first, &away).unwrap();
+
+    let landed = land(&cluster, "landed").await;
+    until(async || second.join(BlobStore::key(landed)).exists().then_some(())).await;
+    let (submit, staged) = stage(&cluster, "draft").await;
+    wait_until_dropped(&cluster, staged).await;
+    let read = cluster.client.objects(vec![landed, staged], ObjectRequester::Client).try_concat();
+    assert_eq!(read.await.unwrap().len(), 2);
+    assert_eq!(cluster.client.land(submit).await, Ok(Seq(2)));
+    writer(&cluster.client, "ada").await;
+    cluster.client.admin(AdminRequest::RevokeToken { name: "ada".into() }).await.unwrap();
+    // The store that is away might hold it.
+    let unknown =
+        cluster.only(0).objects(vec![ObjectId([1; 32])], ObjectRequester::Client).try_concat();
+    assert_eq!(unknown.await.unwrap_err().code, ErrorCode::Unavailable);
+
+    fs::rename(&away, &first).unwrap();
+    until(async || stamp(&second).filter(|stamp| Some(stamp) != stamp_before.as_ref())).await;
+    assert!(first.join(BlobStore::key(landed)).exists());
+    assert!(first.join(format!("staging/0/{staged}")).exists());
+    assert_eq!(count_records(&first, "revocations"), 2);
+}
+
+#[tokio::test]
+async fn while_they_have_room_the_replicas_keep_what_one_store_lacks() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    let (first, second) = (cluster.store_folder(), add_second_store(&mut cluster).await);
+    fs::rename(&first, first.with_extension("away")).unwrap();
+    // Each mark takes a while, so a leader that did not wait would have dropped the first content.
+    let mut ids = Vec::new();
+    for name in ["a", "b", "c", "d"] {
+        ids.push(land(&cluster, name).await);
+        cluster.wait_until_left_to_store(ids[ids.len() - 1]).await;
+    }
+    fs::remove_file(second.join(BlobStore::key(ids[0]))).unwrap();
+    assert_eq!(settled(async || cat(&cluster.client, 4, "a").await).await.unwrap(), "a");
+
+    fs::rename(first.with_extension("away"), &first).unwrap();
+    for store in [first, second] {
+        until(async || store.join(BlobStore::key(ids[0])).exists().then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_comes_back_empty_is_filled_again() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    let first = cluster.store_folder();
+    add_second_store(&mut cluster).await;
+    let (_, staged) = stage(&cluster, "draft").await;
+    wait_until_dropped(&cluster, staged).await;
+    fs::rename(&first, first.with_extension("lost")).unwrap();
+    fs::create_dir_all(first.join("founders")).unwrap();
+    until(async || stamp(&first)).await;
+    assert!(first.join(format!("staging/0/{staged}")).exists());
+}

@@ -1,0 +1,217 @@
+//! Gives each of two blob stores what only the other holds. The leader does it.
+//!
+//! New contents reach both stores through write-behind and [`read_back`]. This module is for a store
+//! that is new, or that was away for longer than the replicas could keep its contents. It compares the
+//! stores' listings, so it needs to know nothing of lands or drafts.
+//!
+//! After a comparison it leaves a *stamp* in each store. The stamp names the
+//! [last batch](trunkline_state::RetainedTotals::last_single_copy) that the comparison has covered.
+//! While both stamps name the state's batch, every content is on the replicas or in both stores.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join, try_join};
+use futures::{StreamExt, TryStreamExt, stream};
+use metrics::{counter, gauge};
+use tokio::time::{sleep, timeout};
+use trunkline_model::ObjectId;
+use trunkline_protocol::{Result, new_retry_id};
+use trunkline_state::{
+    RETENTION_FEATURE_LEVEL, RetainedNumber, StagedReceipt, StateInfo, disk_error,
+};
+use trunkline_store::{self as store, Area, BlobStore, FOUNDERS, Section};
+
+use crate::service::{Replica, will_be_stored};
+use crate::state::LiveState;
+use crate::{read_back, seals};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How often the leader checks the stamps and the records, unless `stored_keep_s` is shorter.
+const CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// Together these bound a comparison to 256 objects of up to 1 MiB in memory.
+const SECTIONS_AT_ONCE: usize = 4;
+const BATCH_OBJECTS: usize = 64;
+
+type Pair = [BlobStore; 2];
+
+/// Runs for as long as it is polled.
+pub(crate) async fn keep_matching(replica: &Replica) {
+    let Ok(pair) = Pair::try_from(replica.store.each()) else { return };
+    // Nothing is known until the stamps have been read.
+    report_single_copies(true);
+    let mut compared_in =
+        replica.state.reach(|info| info.feature_level >= RETENTION_FEATURE_LEVEL).await.week();
+    loop {
+        let info = replica.state.info();
+        let batch = info.retained().last_single_copy();
+        // No stamp shows that somebody has deleted objects, or has put an older copy of a store back.
+        match check(replica, &pair, batch, info.week() != compared_in).await {
+            Ok(()) => {
+                compared_in = info.week();
+                let is_outdated = move |now: &StateInfo| now.retained().last_single_copy() != batch;
+                let interval = read_back::keep_time(replica).clamp(RETRY_PAUSE, CHECK_INTERVAL);
+                timeout(interval, replica.state.reach(is_outdated)).await.ok();
+            }
+            Err(cause) => {
+                tracing::debug!(%cause, "cannot compare the blob stores; trying again");
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bool) -> Result<()> {
+    let name = format!("mirror/{}", replica.trunk_id());
+    let stamps = join(pair[0].get_named(&name), pair[1].get_named(&name)).await;
+    let are_matched = match &stamps {
+        // Equal stamps would show that both settings lead to one store.
+        (Ok(first), Ok(second)) => {
+            first != second
+                && comparison_id(first, batch)
+                    .is_some_and(|id| Some(id) == comparison_id(second, batch))
+        }
+        (Ok(stamp), Err(_)) | (Err(_), Ok(stamp)) => comparison_id(stamp, batch).is_some(),
+        (Err(cause), Err(_)) => return Err(cause.clone().into()),
+    };
+    report_single_copies(!are_matched);
+    stamps.0.and(stamps.1)?;
+    if !are_matched {
+        // A stamp from an earlier partner must not vouch for this one, should this one go down.
+        try_join(pair[0].put_named(&name, Bytes::new()), pair[1].put_named(&name, Bytes::new()))
+            .await?;
+    }
+    copy_records(replica, pair).await?;
+    if is_due || !are_matched {
+        copy_objects_until_equal(replica, pair).await?;
+    }
+    if !are_matched {
+        let id = u128::from_le_bytes(new_retry_id().0);
+        for (index, store) in pair.iter().enumerate() {
+            store.put_named(&name, format!("{batch} {id:032x} {index}").into()).await?;
+        }
+        tracing::info!("both blob stores hold every content");
+        report_single_copies(replica.state.info().retained().last_single_copy() != batch);
+    }
+    Ok(())
+}
+
+/// The random number that the two stamps of one comparison share, if it has covered this batch.
+fn comparison_id(stamp: &Option<Bytes>, batch: RetainedNumber) -> Option<&[u8]> {
+    stamp.as_ref()?.strip_prefix(format!("{batch} ").as_bytes())?.split(|byte| *byte == b' ').next()
+}
+
+/// Only the leader knows, so every other replica reports false.
+pub(crate) fn report_single_copies(may_exist: bool) {
+    gauge!("trunkline_single_copies").set(u8::from(may_exist));
+}
+
+/// Copies the guard's records, the revocations and the notes of the bootstrap. None of them ever changes.
+async fn copy_records(replica: &Replica, pair: &Pair) -> Result<()> {
+    for store in pair {
+        seals::seal_if_new(replica, store).await?;
+    }
+    for kind in ["positions", "revocations", FOUNDERS] {
+        let folder = format!("{kind}/{}", replica.trunk_id());
+        let (first, second) =
+            try_join(pair[0].list_named(&folder), pair[1].list_named(&folder)).await?;
+        for (source, target, names) in differences(pair, [first, second]) {
+            for name in names {
+                let name = format!("{folder}/{name}");
+                if let Some(record) = source.get_named(&name).await? {
+                    target.put_named(&name, record).await?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// For each direction, the store to copy from, the store to copy to, and what only the former lists.
+fn differences<T: Ord + Clone>(
+    pair: &Pair,
+    listings: [Vec<T>; 2],
+) -> [(&BlobStore, &BlobStore, Vec<T>); 2] {
+    let listings = listings.map(BTreeSet::from_iter);
+    [(0, 1), (1, 0)].map(|(from, to)| {
+        (&pair[from], &pair[to], listings[from].difference(&listings[to]).cloned().collect())
+    })
+}
+
+/// A store may lose what it has just acknowledged, also to an earlier leader. So the last pass is one
+/// that begins well after every copy, and finds nothing to do.
+async fn copy_objects_until_equal(replica: &Replica, pair: &Pair) -> Result<()> {
+    if copy_objects(replica, pair).await? == Pass::FoundNoObject {
+        return Ok(());
+    }
+    loop {
+        sleep(read_back::sync_time(replica)).await;
+        if copy_objects(replica, pair).await? != Pass::Copied {
+            return Ok(());
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    FoundNoObject,
+    FoundNoDifference,
+    Copied,
+}
+
+async fn copy_objects(replica: &Replica, pair: &Pair) -> Result<Pass> {
+    let staging = replica.state.info().open_weeks().map(Section::Staging);
+    let sections = Vec::from_iter((0..=u8::MAX).map(Section::Permanent).chain(staging));
+    let passes = stream::iter(sections).map(|section| copy_section(replica, pair, section));
+    let passes: Vec<Pass> = passes.buffer_unordered(SECTIONS_AT_ONCE).try_collect().await?;
+    Ok(passes.into_iter().fold(Pass::FoundNoObject, Pass::max))
+}
+
+async fn copy_section(replica: &Replica, pair: &Pair, section: Section) -> Result<Pass> {
+    let (first, second) =
+        try_join(pair[0].list_objects(section), pair[1].list_objects(section)).await?;
+    if first.is_empty() && second.is_empty() {
+        return Ok(Pass::FoundNoObject);
+    }
+    let (area, mut pass) = (section.area(), Pass::FoundNoDifference);
+    for (source, target, ids) in differences(pair, [first, second]) {
+        let released = replica.state.read(move |live| without_pending(live, area, ids));
+        for batch in released.await.map_err(disk_error)?.chunks(BATCH_OBJECTS) {
+            // An object may have reached both stores between the two listings.
+            let missing = read_back::find_lost(target, area, batch.to_vec()).await?;
+            let mut objects = Vec::new();
+            for (_, answer) in source.get_all_in(area, missing).concat().await {
+                match answer {
+                    Ok(object) => objects.extend(object),
+                    // The store's client has logged and counted the damage, and only a restore repairs it.
+                    Err(store::Error::Damaged(_)) => {}
+                    Err(cause) => return Err(cause.into()),
+                }
+            }
+            if !objects.is_empty() {
+                let count = objects.len() as u64;
+                target.put_all_in(area, objects).await?;
+                counter!("trunkline_store_copied_total").increment(count);
+                pass = Pass::Copied;
+            }
+        }
+    }
+    Ok(pass)
+}
+
+/// Leaves out the contents that are still to be read back, which puts them into both stores.
+fn without_pending(live: &LiveState, area: Area, ids: Vec<ObjectId>) -> io::Result<Vec<ObjectId>> {
+    let (mut named, mut released) = (None, Vec::new());
+    for id in ids {
+        let is_pending = match area {
+            Area::Permanent => will_be_stored(live, id, &mut named)?,
+            Area::Staging(week) => {
+                StagedReceipt::read(live, id)?.is_some_and(|receipt| receipt.week == week)
+            }
+        };
+        released.extend((!is_pending).then_some(id));
+    }
+    Ok(released)
+}

@@ -1,0 +1,57 @@
+//! Five replicas over three regions, with a blob store in each of the first two.
+
+use trunkline_simulation::{Options, StoreHealth, Violation, World, sweep_with_regions};
+
+use crate::{Outcome, assert_lands, assert_no_lands, busy_cluster};
+
+pub fn cluster_with_regions<const N: usize>() -> Result<(World, [usize; N]), Violation> {
+    let (mut world, hosts) = busy_cluster(1, Options { has_regions: true, ..Options::new(N) })?;
+    world.wait_for_feature_level().map(|()| (world, hosts))
+}
+
+#[test]
+fn the_promises_hold_while_regions_are_lost() {
+    let summary = sweep_with_regions(0..30, 2);
+    assert!(summary.violations.is_empty() && summary.files_read > 30 * 50, "{summary}");
+}
+
+#[test]
+fn lands_and_reads_go_on_without_any_one_region() -> Outcome {
+    let (mut world, hosts) = cluster_with_regions::<5>()?;
+    for region in 0..3 {
+        world.lose_region(region);
+        let read_before = world.files_read();
+        assert!(world.count_new_lands_within_ms(100, 2900) > 0);
+        assert!(world.files_read() > read_before);
+        world.check_contents()?;
+        world.bring_stores_back();
+        hosts.into_iter().for_each(|host| world.start(host));
+        world.settle()?;
+    }
+    world.finish()
+}
+
+/// The first store has missed the record that names the new members, so it must not vouch alone.
+#[test]
+fn an_old_disk_does_not_trust_the_one_store_that_it_reaches() -> Outcome {
+    let (mut world, [first]) = cluster_with_regions()?;
+    world.set_store(StoreHealth::Down);
+    world.run_for_ms(1000);
+    let old_disk = world.copy_disk(first);
+    for name in ["second", "third"] {
+        let (host, member) = world.add_host(name);
+        world.call(first, |replica| async move { replica.add_member(member).await }).unwrap();
+        world.start(host);
+        world.settle()?;
+    }
+    assert_lands(&mut world);
+
+    world.replace_disk(first, old_disk);
+    world.cut_off_region(0);
+    world.set_store(StoreHealth::Up);
+    world.start(first);
+    world.direct_clients_to(&[first]);
+    world.run_for_ms(5000);
+    assert_no_lands(&mut world);
+    world.finish()
+}
