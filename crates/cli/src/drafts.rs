@@ -6,6 +6,7 @@ use trunkline_protocol::{
     Draft, DraftAction, Error, ErrorCode, Need, NewChangeset, merged_amendment,
 };
 
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::harmless;
@@ -274,7 +275,10 @@ pub fn need_lines(needs: &[Need]) -> String {
 pub fn readiness(draft: &Draft, known: VersionNumber) -> String {
     let newest = draft.newest().number;
     match (draft.state, draft.seq) {
-        (_, Some(seq)) => format!("The draft has landed as {seq}."),
+        (_, Some(seq)) => format!(
+            "The draft has landed as {}.",
+            NamedRevision::new(seq, draft.branch.as_ref()).text()
+        ),
         (DraftState::Open, _) if !draft.needs.is_empty() => {
             format!("The draft still needs:{}", need_lines(&draft.needs))
         }

@@ -3,15 +3,15 @@
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use trunkline_client::Client;
 use trunkline_model::{RepoPath, Revision, RevisionName, Seq};
-use trunkline_protocol::Freshness;
 
+use crate::context::Context;
 use crate::error::Result;
 
 /// Which trunk number to read history from.
 #[derive(clap::Args)]
 pub struct At {
-    /// Read this trunk number [default: head]
-    #[arg(long, value_name = "N", value_parser = trunk_number)]
+    /// Read this trunk number, tag, branch or `BRANCH@K` [default: head]
+    #[arg(long, value_name = "N", value_parser = landed_revision)]
     at: Option<RevisionName>,
 }
 
@@ -23,34 +23,54 @@ impl At {
 
     /// The number given, or a head that covers every land acknowledged so far.
     pub async fn resolve(&self, client: &Client) -> Result<Seq> {
-        resolve_number(self.at.unwrap_or_default(), client).await
+        resolve_number(self.at.clone().unwrap_or_default(), client).await
     }
 }
 
-/// Parses a trunk number or `head`.
-pub fn trunk_number(text: &str) -> Result<RevisionName, &'static str> {
+/// Parses a revision that is no draft.
+pub fn landed_revision(text: &str) -> Result<RevisionName, &'static str> {
     match text.parse() {
-        Ok(name @ (RevisionName::Head(None) | RevisionName::Fixed(Revision::Trunk(_)))) => Ok(name),
-        Ok(_) => Err("only the trunk has a history; write a trunk number or `head`"),
-        Err(_) => Err("write a trunk number or `head`"),
+        Ok(
+            name @ (RevisionName::Head(None)
+            | RevisionName::Fixed(Revision::Trunk(_))
+            | RevisionName::Named(_, _, None)),
+        ) => Ok(name),
+        Ok(_) => Err("a draft has not landed; write a trunk number, `head`, a branch or a tag"),
+        Err(_) => Err("write a trunk number, `head`, a tag, a branch or `BRANCH@2`"),
     }
 }
 
 /// Which revision to read files from.
 #[derive(clap::Args)]
 pub struct AtRevision {
-    /// Read this revision: a trunk number, a draft's version such as `d7`, or both as in `41+d7`
-    /// and `head+d7` [default: head]
+    /// Read this revision: a trunk number, a tag, a branch, `BRANCH@K`, a draft's version such as `d7`,
+    /// or a version over any of those as in `41+d7` and `head+d7` [default: head]
     #[arg(long, value_name = "REV")]
     pub at: Option<RevisionName>,
 }
 
-/// The revision that a name stands for. `head` covers every land acknowledged so far.
-pub async fn resolve(name: Option<RevisionName>, client: &Client) -> Result<Revision> {
-    Ok(name.unwrap_or_default().resolve(client.head(Freshness::Confirmed)).await?)
+impl AtRevision {
+    /// The revision for the node cache, which resolves `head` but knows no branch or tag by its name.
+    pub fn without_names(self, context: &Context) -> Result<Option<RevisionName>> {
+        Ok(match self.at {
+            Some(name @ RevisionName::Named(..)) => {
+                // The runtime's threads must leave the signals to a checkout, which undoes its work first.
+                let client = context.client()?;
+                let resolved =
+                    trunkline_daemon::without_signals(|| context.block_on(client.resolve(name)));
+                Some(RevisionName::Fixed(resolved?))
+            }
+            other => other,
+        })
+    }
 }
 
-/// The trunk number that a name from [`trunk_number`] stands for.
+/// The revision that a name stands for. `head` covers every land acknowledged so far.
+pub async fn resolve(name: Option<RevisionName>, client: &Client) -> Result<Revision> {
+    Ok(client.resolve(name.unwrap_or_default()).await?)
+}
+
+/// The number that a name from [`landed_revision`] stands for.
 pub async fn resolve_number(name: RevisionName, client: &Client) -> Result<Seq> {
     Ok(resolve(Some(name), client).await?.trunk_seq())
 }

@@ -25,8 +25,8 @@ pub fn explain(error: &clap::Error) -> Option<CommandError> {
         "fetch" | "merge" | "rebase" => {
             "`trunkline pull` moves your work to the head, and merges it"
         }
-        "branch" | "switch" | "stash" | "worktree" => {
-            "there is one branch; for other work make another working copy, with `trunkline mount DIR`"
+        "switch" | "stash" | "worktree" => {
+            "for other work make another working copy, with `trunkline mount DIR`"
         }
         "reset" | "uncommit" | "abandon" => {
             "`trunkline drop` takes back the newest commit, and `trunkline revert` throws away changes"

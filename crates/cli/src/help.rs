@@ -5,11 +5,12 @@ use std::fmt::Write;
 use clap::Command;
 
 /// Each heading and its commands, in the order in which the help shows them.
-const GROUPS: [(&str, &str); 7] = [
+const GROUPS: [(&str, &str); 8] = [
     ("Get a working copy (developers and CI jobs)", "checkout mount release"),
     ("Make a change (developers)", "status diff commit pull land resolve revert drop backout"),
     ("Review a change before it lands (developers and CI jobs)", "draft review check submit"),
     ("Adjust a working copy (developers)", "paths track prefetch bypass root"),
+    ("Ship a release (release owners)", "branch tag"),
     ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls watch"),
     ("Work with Git", "git-url git-hook import export"),
     ("Run a cluster (operators)", "up down init serve cluster token backup restore verify"),

@@ -6,6 +6,7 @@
 //! is first used, so that short commands start quickly.
 
 mod backup;
+mod branch_names;
 mod cluster;
 mod commands;
 mod context;

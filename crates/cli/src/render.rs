@@ -7,8 +7,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use console::style;
 use serde_json::{Value, json};
 use time::OffsetDateTime;
-use trunkline_model::{Revision, Seq, Timestamp, VersionNumber, is_deceptive};
+use trunkline_model::{RefName, Timestamp, is_deceptive};
 use trunkline_protocol::Summary;
+
+use crate::branch_names::NamedRevision;
 
 /// A number with its noun.
 pub fn count(number: impl ToString, noun: &str) -> String {
@@ -39,15 +41,6 @@ pub fn named(name: &str, bytes: &[u8]) -> Value {
     }
 }
 
-/// Adds the fields that say which tree was read: `seq`, and `revision` if a draft lies over that number.
-pub fn with_revision(mut body: Value, seq: Seq, draft: Option<VersionNumber>) -> Value {
-    body["seq"] = json!(seq);
-    if draft.is_some() {
-        body["revision"] = json!(Revision::new(seq, draft));
-    }
-    body
-}
-
 /// Formats a time in UTC, to the minute.
 pub fn time(time: Timestamp) -> String {
     match OffsetDateTime::from_unix_timestamp(time.0) {
@@ -56,17 +49,20 @@ pub fn time(time: Timestamp) -> String {
     }
 }
 
-/// Formats a landed change as one line.
-pub fn summary_line(summary: &Summary) -> impl Display {
+/// Formats a landed change as one line. `branch` is the one whose history is being read.
+pub fn summary_line(summary: &Summary, branch: Option<&RefName>) -> impl Display {
     let Summary { seq, header, .. } = summary;
     let name = header.author_name();
     let subject = harmless(header.message.lines().next().unwrap_or_default());
-    let (seq, when) = (style(seq).yellow().bold(), style(time(header.time)).cyan());
+    let (seq, when) = (
+        style(NamedRevision::new(*seq, branch).text()).yellow().bold(),
+        style(time(header.time)).cyan(),
+    );
     format!("{seq}  {when}  {}  {subject}", style(harmless(name)).green())
 }
 
 /// A landed change as JSON, without its files.
-pub fn summary_json(summary: &Summary) -> Value {
+pub fn summary_json(summary: &Summary, branch: Option<&RefName>) -> Value {
     let Summary { seq, id, header, change_count } = summary;
     let mut body = json!({
         "seq": seq,
@@ -81,7 +77,7 @@ pub fn summary_json(summary: &Summary) -> Value {
     if let Some(reason) = header.extensions.text(trunkline_model::Extensions::POLICY_OVERRIDE) {
         body["override"] = reason.into();
     }
-    body
+    NamedRevision::new(*seq, branch).add_names_to(body)
 }
 
 /// Rows whose columns line up. Cells may be coloured.
@@ -90,9 +86,10 @@ pub fn table(rows: &[Vec<String>]) -> String {
         let cells = rows.iter().filter_map(|row| row.get(column));
         cells.map(|cell| console::measure_text_width(cell)).max().unwrap_or(0)
     };
+    let widths = Vec::from_iter((0..rows.iter().map(Vec::len).max().unwrap_or(0)).map(width));
     let line = |row: &Vec<String>| {
         let pad = |(column, cell): (usize, &String)| {
-            console::pad_str(cell, width(column), console::Alignment::Left, None).into_owned()
+            console::pad_str(cell, widths[column], console::Alignment::Left, None).into_owned()
         };
         Vec::from_iter(row.iter().enumerate().map(pad)).join("  ").trim_end().to_owned()
     };

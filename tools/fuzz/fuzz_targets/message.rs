@@ -43,6 +43,9 @@ const DECODERS: [fn(Bytes); 29] = [
     check::<ConfirmRevocationsCall>,
     check::<LandsByRequest>,
     check::<GitHeadOffer>,
+    check::<ReleaseQuery>,
+    check::<ReleaseUpdate>,
+    check::<Releases>,
     check::<AuthorsCall>,
 ];
 

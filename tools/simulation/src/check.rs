@@ -74,7 +74,7 @@ pub(crate) fn check_contents(
     for (index, land) in record.lands.iter().enumerate() {
         for id in land.new_contents.iter().chain(&land.old_contents).map(|object| object.id()) {
             if stores.iter().filter(|store| store.holds(id)).count() < copies_min
-                && let Ok(Some(seq)) = find_change(&*tables, &change_id(index))
+                && let Ok(Some(seq)) = find_change(&*tables, None, &change_id(index))
                 && let Ok(None) = unstored_object(&*tables, id)
             {
                 return Err(Violation::LostContent(format!(

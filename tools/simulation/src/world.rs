@@ -365,7 +365,8 @@ impl World {
     pub(crate) fn applied_lands(&self, states: &[State]) -> BTreeSet<(usize, u64)> {
         let mut applied = BTreeSet::new();
         for tables in states.iter().filter_map(|state| state.tables().ok()) {
-            let number = |index| Some((index, find_change(&*tables, &change_id(index)).ok()??.0));
+            let number =
+                |index| Some((index, find_change(&*tables, None, &change_id(index)).ok()??.0));
             applied.extend((0..self.clients.record.lands.len()).filter_map(number));
         }
         applied

@@ -8,7 +8,7 @@ use trunkline_model::{
     Changeset, Content, DraftEvent, DraftEventKind, EventNumber, FileEntry, Mode, Seq, codec,
     pack_content,
 };
-use trunkline_protocol::{Freshness, ObjectRequester};
+use trunkline_protocol::ObjectRequester;
 use trunkline_state::{DraftHistoryEntry, oldest_live_week};
 use trunkline_store::BlobStore;
 
@@ -18,6 +18,7 @@ use crate::draft_copier::DraftCopier;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::HistoryWriter;
 use crate::index::{FORMAT, Index, Segment, is_save_due};
+use crate::releases::{ClusterReleases, files_in};
 use crate::{BackupError, OnProgress, ProgressCounter, format_1, voided};
 
 /// Everything that landed up to one number, and the drafts as they were then.
@@ -89,10 +90,12 @@ impl Backup {
         // Another run that gets further than this one reads its week after this run has read the
         // head. So no index that can win needs the contents that had expired by this earlier week.
         let week_before_head = DraftsEnd::of_cluster(client).await?.week;
-        let (head, start) = (client.head(Freshness::Confirmed).await?, self.index.tip());
+        let releases = ClusterReleases::read(client).await?;
+        let (head, start) = (releases.head, self.index.tip());
         if start.seq > head || ChainEnd::of_cluster(client, start.seq).await? != start {
             return Err(BackupError::OtherHistory(start.seq));
         }
+        self.check_same_releases(&releases)?;
         let drafts_end = DraftsEnd::of_cluster(client).await?;
         self.check_same_drafts(client, drafts_end).await?;
         self.index.drafts.week = drafts_end.week;
@@ -101,9 +104,11 @@ impl Backup {
         let (mut tip, progress) = (start, ProgressCounter::new(head.0 - start.seq.0, on_progress));
         let on_object = || progress.add_object();
         let store = self.store.clone();
-        let drafts = DraftCopier { client, store: &store, on_object: &on_object };
+        let drafts =
+            DraftCopier { client, releases: &releases, store: &store, on_object: &on_object };
         drafts.retry_lost(&mut self.index.drafts).await?;
         while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {
+            self.add_releases(client, &releases, releases.admitted_count(), &on_object).await?;
             self.save_progress(may_have_voided).await?;
         }
         while tip.seq < head {
@@ -116,10 +121,12 @@ impl Backup {
             let segment = Segment { through: tip, changesets, format: FORMAT };
             self.index.segments.push(segment);
             if tip.seq < head {
+                self.add_releases(client, &releases, releases.admitted_count(), &on_object).await?;
                 self.save_progress(may_have_voided).await?;
             }
             progress.add_lands(run.len());
         }
+        self.add_releases(client, &releases, releases.events.len() as u64, &on_object).await?;
         // The index must say that a week has expired before that week's contents are deleted.
         self.save_index().await?;
         if self.draft_event_count() > 0 {
@@ -199,7 +206,12 @@ impl Backup {
             last_event: self.index.drafts.last_event(),
             week: self.index.drafts.week,
         });
-        let mut history = HistoryWriter::begin(history, self.index.tip(), drafts)?;
+        let mut history = HistoryWriter::begin(
+            history,
+            self.index.tip(),
+            self.index.release_event_count(),
+            drafts,
+        )?;
         let (source, target) = (StoreArea::permanent(&self.store), StoreArea::permanent(target));
         let (mut tip, progress) = (ChainEnd::ROOT, ProgressCounter::new(self.seq().0, on_progress));
         for segment in &self.index.segments {
@@ -209,6 +221,14 @@ impl Backup {
             run.iter().try_for_each(|changeset| history.append_land(changeset))?;
             tip = segment.through;
             progress.add_lands(run.len());
+        }
+        for segment in &self.index.releases {
+            let entries = self.read_release_segment(segment).await?;
+            copy(&files_in(&entries), ObjectSource::Store(source), target, &|| {
+                progress.add_object()
+            })
+            .await?;
+            entries.iter().try_for_each(|entry| history.append_event(entry))?;
         }
         let (mut after, voided) = (0, voided::read(&self.store).await?);
         for segment in &self.index.drafts.segments {
@@ -221,7 +241,7 @@ impl Backup {
             }
             for mut entry in entries {
                 entry.is_void = voided.contains(&drafts::event_hash(&entry.event)).then_some(true);
-                history.append_draft(&entry)?;
+                history.append_event(&entry)?;
             }
             after = segment.through;
         }
@@ -286,7 +306,7 @@ impl Backup {
         })
     }
 
-    async fn read_file(&self, file: FileEntry) -> Result<Vec<u8>, BackupError> {
+    pub(crate) async fn read_file(&self, file: FileEntry) -> Result<Vec<u8>, BackupError> {
         let store = StoreArea::permanent(&self.store);
         let object = store.get(file.content.into()).await?;
         match file.open(object.unpack()).map_err(|wrong| BackupError::Damaged(wrong.to_string()))? {

@@ -12,9 +12,11 @@ use trunkline_store::BlobStore;
 use crate::BackupError;
 use crate::contents::{Files, ObjectSource, StoreArea, copy};
 use crate::drafts::{self, DraftIndex, DraftSegment, DraftsEnd, LostFile, SINGLE_FILES_AT_ONCE};
+use crate::releases::ClusterReleases;
 
 pub(crate) struct DraftCopier<'a> {
     pub(crate) client: &'a Client,
+    pub(crate) releases: &'a ClusterReleases,
     pub(crate) store: &'a BlobStore,
     pub(crate) on_object: &'a (dyn Fn() + Sync),
 }
@@ -27,7 +29,10 @@ impl DraftCopier<'_> {
         end: DraftsEnd,
         head: Seq,
     ) -> Result<bool, BackupError> {
-        let entries = drafts::next_batch(self.client, index.last_event(), end, head).await?;
+        let entries = drafts::next_batch(self.client, index.last_event(), end, &|seq| {
+            self.releases.admit(seq, head)
+        })
+        .await?;
         let Some(DraftHistoryEntry { event: last, .. }) = entries.last() else { return Ok(false) };
         for (week, files) in index.held_files(&entries) {
             let lost = self.copy_all_but_lost(week, &files).await;

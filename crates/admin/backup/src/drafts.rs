@@ -119,13 +119,14 @@ pub(crate) fn event_hash(event: &DraftEvent) -> ContentId {
 
 /// Reads the next entries after the event `after`, at most up to `end`.
 ///
-/// The batch ends early, and may be empty, at an event that needs a land after `head`. That event
+/// The batch ends early, and may be empty, at an event that needs a land for which `holds` is false.
+/// That event
 /// and all later ones came after that land, so the lands and the events still show one moment.
 pub(crate) async fn next_batch(
     client: &Client,
     after: EventNumber,
     end: DraftsEnd,
-    head: Seq,
+    holds: &(dyn Fn(Seq) -> bool + Sync),
 ) -> Result<Vec<DraftHistoryEntry>, BackupError> {
     let complete = |event: DraftEvent| async move {
         use DraftEventKind::{Rebased, Renewed, Saved};
@@ -152,7 +153,7 @@ pub(crate) async fn next_batch(
     let mut entries = events.map_ok(complete).try_buffered(VERSIONS_AT_ONCE);
     let (mut batch, mut weight) = (Vec::new(), 0);
     while weight < BATCH_WEIGHT
-        && let Some(entry) = entries.try_next().await?.filter(|entry| newest_land_of(entry) <= head)
+        && let Some(entry) = entries.try_next().await?.filter(|entry| holds(newest_land_of(entry)))
     {
         weight += (1 + entry.changes.len()).max(codec::encoded_len(&entry) / 200);
         batch.push(entry);

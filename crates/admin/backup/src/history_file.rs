@@ -6,18 +6,23 @@
 //! If there are drafts, the line has another label, and also gives the last event and the week. The
 //! events then follow the changesets. Each has a checksum of itself, the line and all earlier events.
 //!
-//! A backup without lands and drafts has a third label, which tells it from a new trunk.
+//! If there are branches or tags, a further label adds the number of their events. Those come before the
+//! events of drafts, and have the same checksums.
+//!
+//! A backup without lands and drafts has a label of its own, which tells it from a new trunk.
 
 use std::io::{self, BufRead, Read, Write};
 
+use minicbor::Encode;
 use trunkline_model::{Changeset, ContentId, codec};
-use trunkline_state::{DraftHistoryEntry, HistoryItem};
+use trunkline_state::HistoryItem;
 
 use crate::chain::ChainEnd;
 use crate::drafts::{DraftsEnd, hash_of};
 
 const LABEL: &str = "trunkline-history-v2";
 const LABEL_WITH_DRAFTS: &str = "trunkline-history-v3";
+const LABEL_WITH_RELEASES: &str = "trunkline-history-with-releases";
 const LABEL_OF_EMPTY_BACKUP: &str = "trunkline-empty-backup";
 
 /// The history file of a new, empty trunk.
@@ -26,8 +31,12 @@ pub fn empty_history() -> Vec<u8> {
     format!("{LABEL} {seq} {id}\n").into()
 }
 
-fn header(ChainEnd { seq, id }: ChainEnd, drafts: Option<DraftsEnd>) -> String {
+fn header(ChainEnd { seq, id }: ChainEnd, release_count: u64, drafts: Option<DraftsEnd>) -> String {
     match drafts {
+        _ if release_count > 0 => {
+            let DraftsEnd { last_event, week } = drafts.unwrap_or_default();
+            format!("{LABEL_WITH_RELEASES} {seq} {id} {last_event} {week} {release_count}\n")
+        }
         None if seq.0 == 0 => format!("{LABEL_OF_EMPTY_BACKUP} {seq} {id}\n"),
         None => format!("{LABEL} {seq} {id}\n"),
         Some(DraftsEnd { last_event, week }) => {
@@ -46,8 +55,13 @@ pub(crate) struct HistoryWriter<W> {
 }
 
 impl<W: Write> HistoryWriter<W> {
-    pub(crate) fn begin(mut file: W, end: ChainEnd, drafts: Option<DraftsEnd>) -> io::Result<Self> {
-        let line = header(end, drafts);
+    pub(crate) fn begin(
+        mut file: W,
+        end: ChainEnd,
+        release_count: u64,
+        drafts: Option<DraftsEnd>,
+    ) -> io::Result<Self> {
+        let line = header(end, release_count, drafts);
         file.write_all(line.as_bytes())?;
         Ok(HistoryWriter { file, checksum: hash_of(line.as_bytes()) })
     }
@@ -56,7 +70,7 @@ impl<W: Write> HistoryWriter<W> {
         self.append(&codec::encode(changeset))
     }
 
-    pub(crate) fn append_draft(&mut self, entry: &DraftHistoryEntry) -> io::Result<()> {
+    pub(crate) fn append_event(&mut self, entry: &impl Encode<()>) -> io::Result<()> {
         let encoded = codec::encode(entry);
         self.checksum = next_checksum(self.checksum, &encoded);
         self.append(&[&self.checksum.0[..], &encoded].concat())
@@ -76,7 +90,16 @@ pub fn read_history(
     let mut line = String::new();
     file.by_ref().take(200).read_line(&mut line)?;
     let parse = || {
-        let (seq, id, drafts) = match Vec::from_iter(line.split_whitespace())[..] {
+        let (mut words, mut release_count) = (Vec::from_iter(line.split_whitespace()), 0);
+        if let [LABEL_WITH_RELEASES, seq, id, last_event, week, count] = words[..] {
+            release_count = count.parse().ok().filter(|count| *count > 0)?;
+            words = if last_event == "0" {
+                vec![LABEL, seq, id]
+            } else {
+                vec![LABEL_WITH_DRAFTS, seq, id, last_event, week]
+            };
+        }
+        let (seq, id, drafts) = match words[..] {
             [LABEL, seq, id] | [LABEL_OF_EMPTY_BACKUP, seq @ "0", id] => (seq, id, None),
             [LABEL_WITH_DRAFTS, seq, id, last_event, week] => (
                 seq,
@@ -88,9 +111,9 @@ pub fn read_history(
         let end = ChainEnd { seq: seq.parse().ok()?, id: id.parse().ok()? };
         let is_sound =
             (end.seq.0 > 0 || end == ChainEnd::ROOT) && drafts.is_none_or(|it| it.last_event > 0);
-        is_sound.then_some((end, drafts))
+        is_sound.then_some((end, release_count, drafts))
     };
-    let (end, drafts) = parse().ok_or_else(|| {
+    let (end, release_count, drafts) = parse().ok_or_else(|| {
         io::Error::other("it is not a history file; make it again with this version of trunkline")
     })?;
     let (mut tip, mut checksum) = (ChainEnd::ROOT, hash_of(line.as_bytes()));
@@ -112,6 +135,12 @@ pub fn read_history(
         };
         let (stated, encoded) = bytes.split_at(bytes.len().min(size_of::<ContentId>()));
         checksum = next_checksum(checksum, encoded);
+        let Some(earlier_events) = earlier_events.checked_sub(release_count) else {
+            let entry = codec::decode(encoded).ok().filter(|_| stated == checksum.0);
+            return vec![
+                entry.map(HistoryItem::Release).ok_or_else(|| damaged("a branch or a tag".into())),
+            ];
+        };
         match codec::decode(encoded).ok().filter(|_| stated == checksum.0) {
             // The first checksum covers the week, which is not trusted before that.
             Some(entry) if earlier_events == 0 => {
@@ -122,7 +151,9 @@ pub fn read_history(
         }
     };
     let empty = line.starts_with(LABEL_OF_EMPTY_BACKUP).then_some(Ok(HistoryItem::EmptyBackup));
-    Ok((0..end.seq.0.saturating_add(last_event)).flat_map(read).chain(empty))
+    Ok((0..end.seq.0.saturating_add(release_count).saturating_add(last_event))
+        .flat_map(read)
+        .chain(empty))
 }
 
 fn read_one(file: &mut impl Read) -> Option<Vec<u8>> {
@@ -135,8 +166,10 @@ fn read_one(file: &mut impl Read) -> Option<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use trunkline_model::{
-        Actor, ChangeId, Changes, DraftEvent, DraftEventKind, Header, Timestamp, VersionNumber,
+        Actor, ChangeId, Changes, DraftEvent, DraftEventKind, Header, ReleaseEvent, Timestamp,
+        VersionNumber,
     };
+    use trunkline_state::{DraftHistoryEntry, ReleaseHistoryEntry};
 
     use super::*;
 
@@ -175,13 +208,20 @@ mod tests {
             changes: Vec::new(),
             is_void: None,
         };
-        for drafts in [None, Some(DraftsEnd { last_event: 2, week: 9 })] {
-            let mut writer = HistoryWriter::begin(Vec::new(), tip, drafts).unwrap();
+        let two_drafts = Some(DraftsEnd { last_event: 2, week: 9 });
+        for (release_count, drafts) in [(0, None), (0, two_drafts), (1, None), (3, two_drafts)] {
+            let mut writer = HistoryWriter::begin(Vec::new(), tip, release_count, drafts).unwrap();
             lands.iter().for_each(|land| writer.append_land(land).unwrap());
             let mut history = Vec::from_iter(lands.iter().cloned().map(HistoryItem::Land));
+            for _ in 0..release_count {
+                let event = ReleaseEvent::BranchClosed("old".parse().unwrap());
+                let entry = ReleaseHistoryEntry { event, changeset: None };
+                writer.append_event(&entry).unwrap();
+                history.push(HistoryItem::Release(entry.into()));
+            }
             history.extend(drafts.map(|it| HistoryItem::Week(it.week)));
             for entry in (1..=drafts.map_or(0, |it| it.last_event)).map(entry) {
-                writer.append_draft(&entry).unwrap();
+                writer.append_event(&entry).unwrap();
                 history.push(HistoryItem::Draft(entry.into()));
             }
             expect_all_damage_to_be_found(writer.file, history);

@@ -16,14 +16,15 @@ use trunkline_store::BlobStore;
 
 use crate::chain::ChainEnd;
 use crate::drafts::{DraftIndex, hash_of};
+use crate::releases::ReleaseSegment;
 use crate::{Backup, BackupError, format_1};
 
 /// The format that this program writes. It also reads every earlier one. Format 2 numbered the fields
-/// of changesets, 3 added drafts, and 4 added renewals of versions and voided votes.
+/// of changesets, 3 added drafts, 4 added renewals of versions and voided votes, and 5 added branches and tags.
 ///
 /// Unknown fields in the index and in changesets are skipped, so only a change that older programs
 /// must not ignore needs a new number.
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 5;
 
 /// The checksum is the first field of the JSON text, and covers all the bytes after that field.
 const CHECKSUM_OPENING: &str = r#"{"checksum":""#;
@@ -47,6 +48,7 @@ pub(crate) fn is_save_due(saved: usize, segments: usize) -> bool {
 pub(crate) struct Index {
     pub(crate) segments: Vec<Segment>,
     pub(crate) drafts: DraftIndex,
+    pub(crate) releases: Vec<ReleaseSegment>,
 }
 
 /// A run of changesets, stored like a file's content.
@@ -67,6 +69,8 @@ struct IndexFields {
     /// Absent before format 3.
     #[serde(default)]
     drafts: Option<DraftIndex>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    releases: Vec<ReleaseSegment>,
 }
 
 /// How far an index has come. Lands count first, because an index that holds a land also holds
@@ -76,6 +80,8 @@ struct Position {
     land: Seq,
     event: EventNumber,
     week: Week,
+    /// A name has this number after the week, unless it is 0.
+    release_event: u64,
 }
 
 /// The name of a file in the folder `index`.
@@ -87,12 +93,17 @@ struct IndexName {
 
 impl IndexName {
     fn parse(name: &str) -> Option<Self> {
-        let [land, event, week, checksum] = Vec::from_iter(name.split('-'))[..] else {
-            return None;
+        let (land, event, week, release_event, checksum) = match Vec::from_iter(name.split('-'))[..]
+        {
+            [land, event, week, checksum] => (land, event, week, 0, checksum),
+            [land, event, week, release, checksum] => {
+                (land, event, week, release.parse().ok()?, checksum)
+            }
+            _ => return None,
         };
         let (land, event, week) = (land.parse().ok()?, event.parse().ok()?, week.parse().ok()?);
         Some(IndexName {
-            position: Position { land, event, week },
+            position: Position { land, event, week, release_event },
             checksum: checksum.parse().ok()?,
         })
     }
@@ -105,8 +116,9 @@ impl IndexName {
 
 impl fmt::Display for IndexName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Position { land, event, week } = self.position;
-        write!(f, "{}/{land}-{event}-{week}-{}", Backup::INDEX_FOLDER, self.checksum)
+        let Position { land, event, week, release_event } = self.position;
+        let release = if release_event == 0 { String::new() } else { format!("-{release_event}") };
+        write!(f, "{}/{land}-{event}-{week}{release}-{}", Backup::INDEX_FOLDER, self.checksum)
     }
 }
 
@@ -128,12 +140,15 @@ impl IndexCopy {
         if !(1..=FORMAT).contains(&format) {
             return Err(BackupError::Format(format));
         }
-        let IndexFields { segments, drafts, .. } =
+        let IndexFields { segments, drafts, releases, .. } =
             IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
         }
-        Ok(IndexCopy { index: Index { segments, drafts: drafts.unwrap_or_default() }, checksum })
+        Ok(IndexCopy {
+            index: Index { segments, drafts: drafts.unwrap_or_default(), releases },
+            checksum,
+        })
     }
 
     fn name(&self) -> Option<IndexName> {
@@ -160,6 +175,10 @@ impl Index {
         self.segments.last().map_or(ChainEnd::ROOT, |segment| segment.through)
     }
 
+    pub(crate) fn release_event_count(&self) -> u64 {
+        self.releases.last().map_or(0, |segment| segment.through)
+    }
+
     /// The segments of lands and of drafts together.
     pub(crate) fn segment_count(&self) -> usize {
         self.segments.len() + self.drafts.segments.len()
@@ -168,7 +187,12 @@ impl Index {
     fn position(&self) -> Position {
         // An index without drafts is stored without its week.
         let week = if self.drafts.segments.is_empty() { 0 } else { self.drafts.week };
-        Position { land: self.tip().seq, event: self.drafts.last_event(), week }
+        Position {
+            land: self.tip().seq,
+            event: self.drafts.last_event(),
+            week,
+            release_event: self.release_event_count(),
+        }
     }
 
     /// Reads the furthest index. If only one of its two copies is sound, it also says what is wrong
@@ -201,7 +225,12 @@ impl Index {
         // A week without drafts would be compared with that of another cluster, and mean nothing.
         let drafts = DraftIndex { week: self.position().week, ..self.drafts.clone() };
         let segments = self.segments.clone();
-        let fields = IndexFields { format: FORMAT, segments, drafts: Some(drafts) };
+        let fields = IndexFields {
+            format: FORMAT,
+            segments,
+            drafts: Some(drafts),
+            releases: self.releases.clone(),
+        };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");
         let name = IndexName { position: self.position(), checksum: hash_of(covered.as_bytes()) };

@@ -2,7 +2,7 @@
 //!
 //! A [`Backup`] is a blob store of its own, in a folder or behind the S3 API. It holds every content
 //! that ever landed, the changesets cut into segments, and one small index that names the segments.
-//! It also holds the events of all drafts, in segments of their own, and the contents of the drafts
+//! It also holds the events of all branches, tags and drafts, in segments of their own, and the contents of the drafts
 //! that have not expired. It holds no trees, tokens or keys: trees are derived again, and a restored cluster is a new trunk.
 //!
 //! - [`Backup::update`] adds what has landed since the last time, through an ordinary client.
@@ -19,6 +19,7 @@ mod format_1;
 mod history_file;
 mod index;
 mod progress;
+mod releases;
 mod verify;
 mod voided;
 
@@ -62,6 +63,11 @@ pub enum BackupError {
         "the backup ends at an event {0} of drafts that this cluster does not have; back up to a new place"
     )]
     OtherDrafts(u64),
+    /// Adding to the backup would mix two histories of branches and tags.
+    #[error(
+        "the backup holds branches or tags that this cluster does not have; back up to a new place"
+    )]
+    OtherReleases,
     /// Later events would name a version that the backup holds under another number.
     #[error(
         "the backup holds a version {0} that this cluster has lost or renumbered; back up to a new place"

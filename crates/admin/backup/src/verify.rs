@@ -6,14 +6,16 @@ use futures::StreamExt;
 use serde::Serialize;
 use trunkline_client::Client;
 use trunkline_model::{
-    Changeset, ContentId, FileChange, FileEntry, ObjectId, RepoPath, Selection, Seq, net_changes,
+    Changeset, ContentId, FileChange, FileEntry, ObjectId, RefName, ReleaseEvent, RepoPath,
+    Revision, Selection, Seq, net_changes,
 };
 use trunkline_protocol::ObjectRequester;
-use trunkline_state::{DraftHistoryEntry, PolicyEdit, Week, oldest_live_week};
+use trunkline_state::{DraftHistoryEntry, PolicyEdit, ReleaseHistoryEntry, Week, oldest_live_week};
 
 use crate::chain::{ChainEnd, next_batch};
 use crate::contents::{self, ObjectSource, StoreArea, chunks_of, files_of};
 use crate::drafts::{self, DraftsEnd};
+use crate::releases::{self, ClusterReleases};
 use crate::{Backup, BackupError, OnProgress, ProgressCounter};
 
 /// With more damaged files than this, the whole store is probably lost or down, so the check stops.
@@ -59,6 +61,14 @@ impl Backup {
             check.progress.add_lands(segment.through.seq.0.saturating_sub(tip.seq.0) as usize);
             tip = segment.through;
         }
+        let mut branch_names = Vec::new();
+        for segment in &self.index.releases {
+            let source = ObjectSource::Store(StoreArea::permanent(&self.store));
+            match self.read_release_segment(segment).await {
+                Ok(entries) => check.release_contents(&entries, &mut branch_names, source).await,
+                Err(error) => check.damage.push(error.to_string()),
+            }
+        }
         let mut after = 0;
         for segment in &self.index.drafts.segments {
             match self.read_draft_segment(after, segment).await {
@@ -92,10 +102,11 @@ pub async fn verify_cluster(
     let mut check =
         Verification { progress, damage: Vec::new(), policies_without_effect: BTreeSet::new() };
     let mut first: Option<(&str, (ChainEnd, ContentId))> = None;
-    let mut drafts_end = None;
+    let (mut drafts_end, mut release_events) = (None, None);
     for (name, client) in replicas {
         let checked = async {
             let tip = check.replica(client, head, first.is_none()).await?;
+            check.releases(client, &mut release_events).await?;
             let end = match drafts_end {
                 Some(end) => end,
                 None => *drafts_end.insert(DraftsEnd::of_cluster(client).await?),
@@ -150,6 +161,68 @@ impl Verification<'_> {
         Ok(tip)
     }
 
+    /// Reads one replica's branches and tags, which must begin with the `agreed` events. For the first
+    /// replica, this sets those events and also reads the contents.
+    async fn releases(
+        &mut self,
+        client: &Client,
+        agreed: &mut Option<Vec<ReleaseEvent>>,
+    ) -> Result<(), BackupError> {
+        let events = ClusterReleases::read(client).await?.events;
+        if agreed.as_ref().is_some_and(|agreed| !events.starts_with(agreed)) {
+            return Err(BackupError::Damaged(
+                "its branches or tags differ from those of another replica".into(),
+            ));
+        }
+        let (mut unread, mut branch_names) = (&events[..], Vec::new());
+        while !unread.is_empty() {
+            let entries = releases::next_batch(client, unread).await?;
+            unread = &unread[entries.len()..];
+            if agreed.is_none() {
+                let source = ObjectSource::Cluster(client, ObjectRequester::Verifier);
+                self.release_contents(&entries, &mut branch_names, source).await;
+            }
+        }
+        agreed.get_or_insert(events);
+        Ok(())
+    }
+
+    /// Reads the contents of the lands on branches. `branch_names` collects the names from one call to the next.
+    async fn release_contents(
+        &mut self,
+        entries: &[ReleaseHistoryEntry],
+        branch_names: &mut Vec<RefName>,
+        source: ObjectSource<'_>,
+    ) {
+        let failures = self.read_files(&releases::files_in(entries), source).await;
+        for ReleaseHistoryEntry { event, changeset } in entries {
+            match (event, changeset) {
+                (ReleaseEvent::BranchCreated(name, _), _) => branch_names.push(name.clone()),
+                (ReleaseEvent::Landed(seq, _), Some(changeset)) => {
+                    let branch = seq
+                        .branch()
+                        .and_then(|branch| branch_names.get((branch.0 as usize).checked_sub(1)?));
+                    self.name_failures(&failures, changeset, Revision::from(*seq).text_on(branch));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn name_failures(
+        &mut self,
+        failures: &HashMap<ObjectId, BackupError>,
+        changeset: &Changeset,
+        land: impl std::fmt::Display,
+    ) {
+        for change in changeset.changes.iter() {
+            let id = change.file.map(|file| ObjectId::from(file.content));
+            if let Some(error) = id.and_then(|id| failures.get(&id)) {
+                self.damage.push(format!("{:?} of land {land}: {error}", change.path));
+            }
+        }
+    }
+
     /// Reads one replica's drafts up to `end`, and returns a hash of all their events and versions.
     async fn drafts(
         &mut self,
@@ -159,7 +232,7 @@ impl Verification<'_> {
     ) -> Result<ContentId, BackupError> {
         let (mut after, mut hash) = (0, drafts::hash_of(&[]));
         while after < end.last_event {
-            let mut entries = drafts::next_batch(client, after, end, Seq(u64::MAX)).await?;
+            let mut entries = drafts::next_batch(client, after, end, &|_| true).await?;
             after += entries.len() as u64;
             if with_contents {
                 let source = |_| ObjectSource::Cluster(client, ObjectRequester::Client);
@@ -239,12 +312,7 @@ impl Verification<'_> {
     async fn contents(&mut self, before: Seq, run: &[Changeset], source: ObjectSource<'_>) {
         let failures = self.read_files(&files_of(run), source).await;
         for (changeset, seq) in run.iter().zip(before.0 + 1..) {
-            for change in changeset.changes.iter() {
-                let id = change.file.map(|file| ObjectId::from(file.content));
-                if let Some(error) = id.and_then(|id| failures.get(&id)) {
-                    self.damage.push(format!("{:?} of land {seq}: {error}", change.path));
-                }
-            }
+            self.name_failures(&failures, changeset, seq);
         }
     }
 

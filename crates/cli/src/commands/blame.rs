@@ -5,10 +5,11 @@ use console::style;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
 use trunkline_client::Client;
-use trunkline_model::{RepoPath, Seq};
+use trunkline_model::{RefName, RepoPath, Seq};
 use trunkline_protocol::{Blame, BlameRequest, Error, NewChangeset, Summary};
 use trunkline_working_copy::{LineSource, WorkingCopyHost, short_id};
 
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::At;
@@ -61,7 +62,11 @@ pub fn run(context: &Context, Args { path, at }: Args) -> Result {
         return Err(CommandError::failed(format!("{path:?} is not text"))
             .hint("`trunkline log PATH` lists its lands"));
     }
-    if context.ui.is_json() { context.ui.json(&file.to_json()) } else { print(context, &file) }
+    let branch = context.branch_of(file.lands.first().map_or(Seq::ZERO, |newest| newest.seq))?;
+    match context.ui.is_json() {
+        true => context.ui.json(&file.to_json(branch.as_ref())),
+        false => print(context, &file, branch.as_ref()),
+    }
 }
 
 async fn blame_landed_file(client: &Client, at: Seq, path: &RepoPath) -> Result<BlamedFile> {
@@ -115,10 +120,13 @@ impl BlamedFile {
     }
 
     /// A line that has not landed has a `seq` of null, and names its local commit if it has one.
-    fn to_json(&self) -> Value {
+    fn to_json(&self, branch: Option<&RefName>) -> Value {
         let line = |(text, writer): (_, &Writer)| {
             let mut line = named("text", text);
-            line["seq"] = if let Writer::Land(seq) = writer { json!(seq) } else { Value::Null };
+            if let Writer::Land(seq) = writer {
+                return NamedRevision::new(*seq, branch).add_to(line);
+            }
+            line["seq"] = Value::Null;
             if let Writer::Commit(index) = writer {
                 line["change_id"] = json!(self.commits[*index].change_id);
             }
@@ -126,18 +134,18 @@ impl BlamedFile {
         };
         json!({
             "lines": self.lines().map(line).collect::<Value>(),
-            "lands": self.lands.iter().map(summary_json).collect::<Value>(),
+            "lands": self.lands.iter().map(|land| summary_json(land, branch)).collect::<Value>(),
             "commits": self.writing_commits().map(|(_, it)| commit_json(it)).collect::<Value>(),
         })
     }
 }
 
-fn print(context: &Context, file: &BlamedFile) -> Result {
+fn print(context: &Context, file: &BlamedFile, branch: Option<&RefName>) -> Result {
     let mut columns = HashMap::new();
     for Summary { seq, header, .. } in &file.lands {
         let day = render::time(header.time).split(' ').next().unwrap_or_default().to_owned();
         let name = harmless(header.author_name()).into_owned();
-        columns.insert(Writer::Land(*seq), [seq.to_string(), day, name]);
+        columns.insert(Writer::Land(*seq), [NamedRevision::new(*seq, branch).text(), day, name]);
     }
     for (index, commit) in file.writing_commits() {
         columns.insert(Writer::Commit(index), [short_id(commit), "not landed".into(), "".into()]);

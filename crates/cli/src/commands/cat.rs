@@ -3,13 +3,13 @@ use std::path::PathBuf;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use serde_json::json;
-use trunkline_model::{PathEntry, resolve};
+use trunkline_model::{PathEntry, Revision, resolve};
 use trunkline_protocol::Error;
 
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::{self, AtRevision};
-use crate::render::with_revision;
 use crate::working_copy::locate;
 
 /// JSON is built in memory; plain output is streamed, and has no limit.
@@ -33,10 +33,15 @@ pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
     let (path, client) = (locate(&path)?, context.client()?);
     let at = flags::resolve(at.at, &client).await?;
     let view = client.view(at).await?;
+    let branch = client.branch_of(view.seq()).await?;
+    let named = |revision: Revision| NamedRevision::new(revision, branch.as_ref());
     let found = resolve(&client, |trees| view.find(trees, &path)).await?;
     let file = found.and_then(PathEntry::file).ok_or_else(|| {
-        CommandError::from(Error::not_found(format!("there is no file {path:?} at {at}")))
-            .hint("`trunkline ls FOLDER` shows what there is")
+        CommandError::from(Error::not_found(format!(
+            "there is no file {path:?} at {}",
+            named(at).text()
+        )))
+        .hint("`trunkline ls FOLDER` shows what there is")
     })?;
     let mut pieces = client.read_file(file);
     if !context.ui.is_json() {
@@ -48,8 +53,8 @@ pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
     if file.size > JSON_BYTES_MAX {
         return Err(Error::too_large("the file has over 64 MiB; read it without --json").into());
     }
-    let mut body =
-        with_revision(json!({"mode": file.mode, "size": file.size}), view.seq(), at.version());
+    let mut body = named(Revision::new(view.seq(), at.version()))
+        .add_to(json!({"mode": file.mode, "size": file.size}));
     match String::from_utf8(pieces.try_collect::<Vec<_>>().await?.concat()) {
         Ok(text) => body["text"] = text.into(),
         Err(binary) => body["base64"] = BASE64_STANDARD.encode(binary.as_bytes()).into(),

@@ -1,5 +1,5 @@
 use clap::ArgGroup;
-use trunkline_model::{CheckResult, Revision};
+use trunkline_model::{CheckResult, RevisionName};
 use trunkline_protocol::DraftAction;
 
 use crate::context::Context;
@@ -20,8 +20,8 @@ pub struct Args {
     /// The check's name in the policy
     name: String,
     /// The revision that was tested, such as `d7` or `41+d7`. `checkout --json` gives it as `revision`
-    #[arg(long, value_name = "REV")]
-    at: Revision,
+    #[arg(long, value_name = "REV", value_parser = RevisionName::parse_fixed)]
+    at: RevisionName,
     /// The check passed
     #[arg(long, group = "outcome")]
     pass: bool,
@@ -34,8 +34,11 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, Args { id, name, at, pass, link, .. }: Args) -> Result {
+    let client = context.client()?;
+    let at = context.block_on(client.resolve(at))?;
+    let tested = context.named(at)?.text();
     let outcome = format!(
-        "Recorded that {} {} at {at}.",
+        "Recorded that {} {} at {tested}.",
         harmless(&name),
         if pass { "passed" } else { "failed" }
     );

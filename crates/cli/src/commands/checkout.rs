@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::daemon;
 use crate::error::{CommandError, Result};
 use crate::flags::{AtRevision, repo_path};
-use crate::render::{count, harmless, with_revision};
+use crate::render::{count, harmless};
 use crate::typed_text;
 use crate::working_copy::paths_json;
 
@@ -80,18 +80,20 @@ pub fn run(context: &Context, args: Args) -> Result {
         None if paths.is_empty() => paths.push(RepoPath::root()),
         None => {}
     }
+    let at = at.without_names(context)?.unwrap_or_default();
     let (folder, mut daemon) = (std::path::absolute(&dir)?, daemon::client(context.settings()?)?);
     let spinner = trunkline_daemon::without_signals(|| context.ui.progress("Checking out", None));
     let selection = Selection::from(paths);
     let earlier = if reuse { EarlierCheckout::Reuse } else { EarlierCheckout::Refuse };
     let CheckedOut { revision, files, fetched_bytes, method, absent } =
-        daemon.check_out(&folder, at.at.unwrap_or_default(), &selection, method, earlier)?;
+        daemon.check_out(&folder, at, &selection, method, earlier)?;
     drop(spinner);
+    let revision = context.named(revision)?;
     crate::working_copy::warn_of_unobeyed_attributes(context, &folder, &selection);
 
     for path in absent.iter().take(WARNINGS_MAX) {
         let path = path.to_string();
-        context.ui.note(format_args!("warning: trunk {revision} has no {}", harmless(&path)));
+        context.ui.note(format_args!("warning: {revision} has no {}", harmless(&path)));
     }
     if let Some(more @ 1..) = absent.len().checked_sub(WARNINGS_MAX) {
         context.ui.note(format_args!("warning: {more} more paths are left out too"));
@@ -101,12 +103,8 @@ pub fn run(context: &Context, args: Args) -> Result {
         body["absent"] = paths_json(&absent);
     }
     context.ui.result(
-        &with_revision(body, revision.trunk_seq(), revision.version()),
-        format_args!(
-            "Checked out {} of trunk {revision} into {}.",
-            count(files, "file"),
-            dir.display()
-        ),
+        &revision.add_to(body),
+        format_args!("Checked out {} of {revision} into {}.", count(files, "file"), dir.display()),
     )
 }
 

@@ -2,9 +2,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde_json::json;
+use trunkline_model::Seq;
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Error, LandConditions, LandOutcome, LandStatus, WorkingCopy};
 
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::count;
@@ -49,6 +51,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let (ui, mut current) = (&context.ui, CurrentWorkingCopy::here(context)?);
     current.host.uploads_all = args.upload_all;
     let mut working_copy = current.open()?;
+    let branch = context.branch_of(working_copy.origin().base)?;
     let message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
     let unchanged = args.unchanged.iter().map(|path| locate(path)).collect::<Result<_>>()?;
     let conditions = LandConditions { unchanged, override_reason: args.override_reason };
@@ -94,17 +97,19 @@ pub fn run(context: &Context, args: Args) -> Result {
             "warning: the stack has landed, but the working copy is still on its old base; run `trunkline pull`: {cause}"
         )),
     }
+    let (first, land) =
+        (Seq(seq.0 + 1 - commit_count as u64), NamedRevision::new(seq, branch.as_ref()));
+    let seq = land.text();
     let text = match commit_count {
         0 => format!("Nothing to land: the last commit has landed as {seq}."),
         1 => format!("Landed as {seq}."),
         _ => format!(
             "Landed {} as {} to {seq}.",
             count(commit_count, "commit"),
-            seq.0 + 1 - commit_count as u64
+            NamedRevision::new(first, branch.as_ref()).text()
         ),
     };
-    let mut body =
-        if args.pull { json!({"seq": seq, "pulls": pull_count}) } else { json!({"seq": seq}) };
+    let mut body = land.add_to(if args.pull { json!({"pulls": pull_count}) } else { json!({}) });
     if commit_count == 0 {
         body["already_landed"] = json!(true);
     }
@@ -121,7 +126,8 @@ fn pull_and_land(
     conditions: LandConditions,
 ) -> Result<LandOutcome, Error> {
     let seq = working_copy.pull()?.seq;
-    context.ui.note(format_args!("Pulled to trunk {seq}, because the land conflicted."));
+    let place = if seq.is_on_branch() { "" } else { "trunk " };
+    context.ui.note(format_args!("Pulled to {place}{seq}, because the land conflicted."));
     // If the pull has left markers, this fails and names their files.
     working_copy.land_with(None, conditions)
 }

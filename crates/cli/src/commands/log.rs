@@ -5,7 +5,7 @@ use console::style;
 use regex::{RegexSet, RegexSetBuilder};
 use serde_json::{Value, json};
 use trunkline_client::Client;
-use trunkline_model::{Change, RepoPath, Selection, Seq};
+use trunkline_model::{Change, RefName, RepoPath, RevisionName, Selection, Seq};
 use trunkline_protocol::{Freshness, LandsByRequest, LogRequest, NewChangeset, Summary};
 use trunkline_working_copy::{
     ContentStore, FileEdit, LocalRevision, WorkingCopy, edits_between, recorded_renames, short_id,
@@ -13,9 +13,10 @@ use trunkline_working_copy::{
 
 use super::diff::{Detail, print_stored};
 use super::show::{commit_header, header_lines, print_header};
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::flags::At;
+use crate::flags::{At, landed_revision, resolve_number};
 use crate::render::{harmless, summary_json, summary_line};
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json, locate};
 
@@ -27,7 +28,8 @@ const PAGE_LANDS: usize = 1000;
 /// starts at the head. The history of a file or folder follows renames, including your own.
 ///
 /// The first argument may be a range `A..B`, which lists the lands after A up to B. Each end is a
-/// trunk number, `base` or `head`, and may be left out. So `base..head` lists what a pull would bring,
+/// trunk number, a tag, a branch, `base` or `head`, and may be left out. Beside a `base` on a branch, `head`
+/// is the head of that branch. So `base..head` lists what a pull would bring,
 /// and `base..` lists only your local commits.
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,12 +69,12 @@ pub fn run(context: &Context, args: Args) -> Result {
     if paths.is_empty() || paths.iter().any(RepoPath::is_root) {
         paths = vec![RepoPath::root()];
     }
-    let Range { after, through } = range.unwrap_or_default();
+    let Range { after, through } = range.clone().unwrap_or_default();
     if through.is_some() && args.at.is_given() {
         return Err(CommandError::usage("give either `--at` or the end of a range"));
     }
     let starts_here = through.is_none() && !args.at.is_given();
-    let needs_working_copy = starts_here || [after, through].contains(&Some(End::Base));
+    let needs_working_copy = starts_here || [&after, &through].contains(&&Some(End::Base));
     let current = needs_working_copy.then(|| CurrentWorkingCopy::if_inside(context));
     let current = current.transpose()?.flatten();
     let working_copy = current.as_ref().map(CurrentWorkingCopy::open).transpose()?;
@@ -89,8 +91,11 @@ pub fn run(context: &Context, args: Args) -> Result {
         working_copy.unlock()?;
     }
     let resolve = |end| match end {
-        End::Number(seq) => Ok(seq),
-        End::Head => Ok(context.block_on(client.head(Freshness::Confirmed))?),
+        End::Named(name) => context.block_on(resolve_number(name, client)),
+        End::Head => Ok(context.block_on(client.head_at_least(
+            base.filter(|base| base.is_on_branch()).unwrap_or_default(),
+            Freshness::Confirmed,
+        ))?),
         End::Base => base.ok_or_else(|| CommandError::usage("`base` needs a working copy")),
     };
     let after = after.map_or(Ok(Seq::ZERO), resolve)?;
@@ -99,6 +104,9 @@ pub fn run(context: &Context, args: Args) -> Result {
         (None, Some(base)) => base,
         (None, None) => context.block_on(args.at.resolve(client))?,
     };
+
+    printer.branch = context.branch_of(newest)?;
+    let after = context.block_on(client.last_shared(after, newest))?;
 
     context.ui.page();
     let is_committed = !commits.is_empty();
@@ -112,6 +120,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     if let [history] = &mut histories[..]
         && history.path.is_root()
         && !printer.authors.is_empty()
+        && !newest.is_on_branch()
     {
         history.authors = context.block_on(matching_authors(client, &printer.authors, newest));
     }
@@ -148,15 +157,15 @@ async fn matching_authors(client: &Client, patterns: &RegexSet, at: Seq) -> Opti
 }
 
 /// The lands after one number, up to and including another.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Range {
     after: Option<End>,
     through: Option<End>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 enum End {
-    Number(Seq),
+    Named(RevisionName),
     Base,
     Head,
 }
@@ -168,10 +177,15 @@ impl Range {
             "" => Some(None),
             "base" => Some(Some(End::Base)),
             "head" => Some(Some(End::Head)),
-            number => number.parse().ok().map(|seq| Some(End::Number(seq))),
+            name => landed_revision(name).ok().map(|name| Some(End::Named(name))),
         };
         let (after, through) = argument.to_str().filter(|text| *text != "..")?.split_once("..")?;
-        Some(Range { after: end(after)?, through: end(through)? })
+        let range = Range { after: end(after)?, through: end(through)? };
+        // Nearly any word can name a tag, so a file called `notes..txt` wins over such a range.
+        let has_name = [&range.after, &range.through]
+            .iter()
+            .any(|end| matches!(end, Some(End::Named(RevisionName::Named(..)))));
+        Some(range).filter(|_| !has_name || argument.symlink_metadata().is_err())
     }
 }
 
@@ -266,6 +280,8 @@ fn take_newest(histories: &mut [PathHistory]) -> Option<(Summary, Selection)> {
 struct Printer<'a> {
     context: &'a Context,
     args: &'a Args,
+    /// The branch whose history is being listed.
+    branch: Option<RefName>,
     authors: RegexSet,
     messages: RegexSet,
     /// How many more changes may be listed.
@@ -285,6 +301,7 @@ impl<'a> Printer<'a> {
         Ok(Printer {
             context,
             args,
+            branch: None,
             authors: compile(&args.author)?,
             messages: compile(&args.grep)?,
             left: args.limit.unwrap_or(usize::MAX),
@@ -341,9 +358,12 @@ impl<'a> Printer<'a> {
         if !self.selects(Some(&header.author), &header.message) {
             return Ok(());
         }
-        let (id, line) = (style(seq).yellow().bold().to_string(), summary_line(land).to_string());
-        self.print_title(&id, &line, &header_lines(land), &header.message)?;
-        let mut body = summary_json(land);
+        let branch = self.branch.clone();
+        let id =
+            style(NamedRevision::new(*seq, branch.as_ref()).text()).yellow().bold().to_string();
+        let line = summary_line(land, branch.as_ref()).to_string();
+        self.print_title(&id, &line, &header_lines(land, branch.as_ref()), &header.message)?;
+        let mut body = summary_json(land, branch.as_ref());
         if self.shows_files() {
             let edits = edits_between(host, Seq(seq.0 - 1), *seq, names)?;
             // The file list can be very long, and only tells which of the deleted files were renamed.

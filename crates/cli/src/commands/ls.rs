@@ -5,10 +5,11 @@ use serde_json::{Value, json};
 use trunkline_model::{FileChange, Mode, PathEntry, RepoPath, Revision, Selection, resolve};
 use trunkline_protocol::{Error, ManifestRequest};
 
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flags::{self, AtRevision};
-use crate::render::{harmless, named, with_revision};
+use crate::render::{harmless, named};
 use crate::working_copy::locate;
 
 const PAGE_ENTRIES: usize = 10_000;
@@ -34,6 +35,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
         (context.client()?, locate(args.path.as_deref().unwrap_or(Path::new("")))?);
     let at = flags::resolve(args.at.at, &client).await?;
     let view = client.view(at).await?;
+    let branch = client.branch_of(view.seq()).await?;
+    let named = |revision: Revision| NamedRevision::new(revision, branch.as_ref());
     context.ui.page();
     let mut entries = Vec::new();
     let mut print = |name: &[u8], found: &PathEntry| match found {
@@ -47,7 +50,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
         _ if args.long => context.ui.line(format_args!("{:14}{}", "", entry(name, found))),
         _ => context.ui.line(entry(name, found)),
     };
-    let missing = || Error::not_found(format!("there is no folder {folder:?} at {at}"));
+    let missing =
+        || Error::not_found(format!("there is no folder {folder:?} at {}", named(at).text()));
     if args.recursive {
         let found = resolve(&client, |trees| view.find(trees, &folder)).await?;
         found.filter(|found| *found == PathEntry::Folder).ok_or_else(missing)?;
@@ -74,11 +78,10 @@ pub async fn run(context: &Context, args: Args) -> Result {
         }
     }
     if context.ui.is_json() {
-        context.ui.json(&with_revision(
-            json!({"entries": entries, "next": null}),
-            view.seq(),
-            at.version(),
-        ))?;
+        context.ui.json(
+            &named(Revision::new(view.seq(), at.version()))
+                .add_to(json!({"entries": entries, "next": null})),
+        )?;
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod backout;
 mod backup;
 mod blame;
+mod branch;
 mod bypass;
 mod cat;
 mod check;
@@ -41,6 +42,7 @@ mod serve;
 mod show;
 mod status;
 mod submit;
+mod tag;
 mod token;
 mod track;
 mod up;
@@ -80,6 +82,10 @@ pub enum Command {
     Review(review::Args),
     Check(check::Args),
     Submit(submit::Args),
+
+    // Releases.
+    Branch(branch::Args),
+    Tag(tag::Args),
 
     // Reading the trunk.
     Head(head::Args),
@@ -122,6 +128,7 @@ impl Command {
             Command::Backout(args) => backout::run(context, args),
             Command::Backup(args) => context.block_on(backup::run(context, args)),
             Command::Blame(args) => blame::run(context, args),
+            Command::Branch(args) => context.block_on(branch::run(context, args)),
             Command::Bypass(args) => bypass::run(context, args),
             Command::Cat(args) => context.block_on(cat::run(context, args)),
             Command::Check(args) => check::run(context, args),
@@ -160,6 +167,7 @@ impl Command {
             Command::Show(args) => show::run(context, args),
             Command::Status(args) => status::run(context, args),
             Command::Submit(args) => submit::run(context, args),
+            Command::Tag(args) => tag::run(context, args),
             Command::Token(args) => context.block_on(token::run(context, args)),
             Command::Track(args) => track::run(context, args),
             Command::Up(args) => context.block_on(up::run(context, args)),

@@ -8,7 +8,6 @@ use trunkline_working_copy::Error;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flags::AtRevision;
-use crate::render::with_revision;
 use crate::working_copy::{NodeHost, warn_of_unobeyed_attributes};
 
 /// Mount the whole repository, and fetch each file on first use
@@ -30,7 +29,8 @@ pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     let is_new = matches!(dir.try_exists(), Ok(false));
     let is_here = dir.canonicalize().is_ok_and(|it| std::env::current_dir().ok() == Some(it));
     let host = NodeHost::new(context);
-    let (seq, fetched_bytes) = host.mount(&std::path::absolute(&dir)?, at.at)?;
+    let (seq, fetched_bytes) =
+        host.mount(&std::path::absolute(&dir)?, at.without_names(context)?)?;
     host.warn_of_stray_files();
     is_new.then(|| crate::daemon::apply_umask(&dir)).transpose().map_err(lost_if_io_failed)?;
     // A mount that is only brought back must not wait for the cluster.
@@ -42,9 +42,10 @@ pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     }
     // The folder may have held a mount already.
     let draft = trunkline_working_copy::origin(&dir).map_err(lost_if_io_failed)?.draft;
+    let revision = context.named(Revision::new(seq, draft))?;
     context.ui.result(
-        &with_revision(json!({"fetched_bytes": fetched_bytes}), seq, draft),
-        format_args!("Mounted trunk {} at {}.", Revision::new(seq, draft), dir.display()),
+        &revision.add_to(json!({"fetched_bytes": fetched_bytes})),
+        format_args!("Mounted {revision} at {}.", dir.display()),
     )
 }
 

@@ -4,7 +4,7 @@ use trunkline_working_copy::PullOutcome;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::flags::trunk_number;
+use crate::flags::{landed_revision, resolve_number};
 use crate::render::count;
 use crate::working_copy::{CurrentWorkingCopy, conflicts};
 
@@ -22,8 +22,8 @@ use crate::working_copy::{CurrentWorkingCopy, conflicts};
 /// You can still land from an older number, unless a later land has touched the same paths.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Move to this trunk number, forwards or backwards [default: the head]
-    #[arg(long, value_name = "N", value_parser = trunk_number, conflicts_with_all = ["resume", "abort"])]
+    /// Move to this trunk number, tag, branch or `BRANCH@K`, forwards or backwards [default: the head]
+    #[arg(long, value_name = "N", value_parser = landed_revision, conflicts_with_all = ["resume", "abort"])]
     to: Option<RevisionName>,
     /// Put the resolved files into their commit, and replay the remaining commits
     #[arg(long = "continue")]
@@ -37,6 +37,11 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
+    let to = match args.to.clone() {
+        Some(RevisionName::Head(_)) | None => None,
+        Some(RevisionName::Fixed(to)) => Some(to.trunk_seq()),
+        Some(name) => Some(context.block_on(resolve_number(name, &context.client()?))?),
+    };
     let on_lost_base =
         if args.reattach { CurrentWorkingCopy::reattach_here(context)? } else { None };
     let (current, new_trunk) = match on_lost_base {
@@ -49,9 +54,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         (Some(trunk), _) => working_copy.pull_from_lost_base(trunk).map(Some),
         (_, Args { abort: true, .. }) => working_copy.abort_pull().map(|()| None),
         (_, Args { resume: true, .. }) => working_copy.continue_pull().map(|()| None),
-        (_, Args { to: Some(RevisionName::Fixed(to)), .. }) => {
-            working_copy.pull_to(Some(to.trunk_seq())).map(Some)
-        }
+        _ if to.is_some() => working_copy.pull_to(to).map(Some),
         _ => working_copy.pull().map(Some),
     };
     current.note_followed(&working_copy);
@@ -59,12 +62,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     let Some(PullOutcome { seq, file_count, landed_draft_count, landed_copy_count, unresolved }) =
         outcome?
     else {
-        let seq = working_copy.origin().base;
-        let text = format!(
-            "At trunk {seq}; the pull is {}.",
-            if args.abort { "aborted" } else { "finished" }
-        );
-        return context.ui.result(&json!({"seq": seq}), text);
+        let seq = context.named(working_copy.origin().base)?;
+        let text =
+            format!("At {seq}; the pull is {}.", if args.abort { "aborted" } else { "finished" });
+        return context.ui.result(&seq.add_to(json!({})), text);
     };
     for (landed_count, way) in
         [(landed_draft_count, "through review"), (landed_copy_count, "from another working copy")]
@@ -75,11 +76,12 @@ pub fn run(context: &Context, args: Args) -> Result {
             context.ui.note(format_args!("{commits} {verb} landed {way}, and left your stack."));
         }
     }
+    let seq = context.named(seq)?;
     current.note_hidden_files(&working_copy)?;
     if !unresolved.is_empty() {
-        let message = format!("moved to trunk {seq}, but these files did not merge");
+        let message = format!("moved to {seq}, but these files did not merge");
         return Err(conflicts(&message, unresolved, working_copy.unfinished_pull().as_ref()));
     }
-    let text = format!("At trunk {seq}; {} changed.", count(file_count, "file"));
-    context.ui.result(&json!({"seq": seq, "files": file_count}), text)
+    let text = format!("At {seq}; {} changed.", count(file_count, "file"));
+    context.ui.result(&seq.add_to(json!({"files": file_count})), text)
 }

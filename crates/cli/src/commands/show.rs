@@ -5,7 +5,8 @@ use console::style;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use trunkline_model::{
-    Change, CheckReport, Extensions, RepoPath, Review, Revision, RevisionName, Selection, Seq, Vote,
+    Change, CheckReport, Extensions, RefName, RepoPath, Review, Revision, RevisionName, Selection,
+    Seq, Vote,
 };
 use trunkline_protocol::{Draft, Error, ErrorCode, Freshness, LogRequest, NewChangeset, Summary};
 use trunkline_working_copy::{
@@ -13,6 +14,7 @@ use trunkline_working_copy::{
 };
 
 use super::diff::{Detail, print_stored};
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::drafts::{SHORT_ID_BYTES, actor_text, find_commit};
 use crate::error::{CommandError, Result};
@@ -32,7 +34,7 @@ const GIT_ID_DIGITS: std::ops::RangeInclusive<usize> = 7..=40;
 /// override of the policy.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A trunk number, `head`, or the start of a local commit's id or of a Git commit id [default: the newest
+    /// A trunk number, `head`, a tag, a branch, `BRANCH@K`, or the start of a local commit's id or of a Git commit id [default: the newest
     /// local commit, or else the change that the working copy is based on]
     #[arg(value_name = "N")]
     which: Option<String>,
@@ -75,9 +77,14 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
 
 /// The land with this number or this Git id.
 fn find_land(context: &Context, name: &str) -> Result<Seq> {
+    let is_numbered = name.contains('@');
     match name.parse() {
-        Ok(head @ RevisionName::Head(None)) => {
-            return context.block_on(resolve_number(head, &context.client()?));
+        Ok(name @ (RevisionName::Head(None) | RevisionName::Named(_, _, None))) => {
+            match context.block_on(resolve_number(name, &context.client()?)) {
+                // The user may as well have meant a local commit.
+                Err(error) if error.code() == Some(ErrorCode::NotFound) && !is_numbered => {}
+                found => return found,
+            }
         }
         // A version such as `d123456` is also the start of a Git id.
         Ok(RevisionName::Fixed(Revision::Draft(version)))
@@ -92,7 +99,7 @@ fn find_land(context: &Context, name: &str) -> Result<Seq> {
     let may_be_git_id =
         GIT_ID_DIGITS.contains(&name.len()) && name.bytes().all(|it| it.is_ascii_hexdigit());
     let unknown = || {
-        CommandError::usage(format!("{name:?} is neither a number nor a local commit"))
+        CommandError::usage(format!("{name:?} is not a number, a local commit, a branch or a tag"))
             .hint("`trunkline log` lists the lands, and `trunkline status` the local commits")
     };
     if !may_be_git_id {
@@ -117,12 +124,15 @@ fn show_land(context: &Context, seq: Seq, patch: bool) -> Result {
     let summary =
         found.first().ok_or_else(|| Error::not_found("0 is the empty tree, not a land"))?;
     let changes = context.block_on(client.changes(seq))?;
-    let (mut header, mut body) = (header_lines(summary), summary_json(summary));
+    let (seq, branch) = (summary.seq, context.branch_of(summary.seq)?);
+    let (mut header, mut body) =
+        (header_lines(summary, branch.as_ref()), summary_json(summary, branch.as_ref()));
     // A draft is read through a quorum, and a land must stay readable without one.
     match context.block_on(async {
         timeout(REVIEW_WAIT, client.draft(summary.header.change_id.clone())).await
     }) {
-        Ok(Ok(draft)) => add_review(&draft, &mut header, &mut body),
+        Ok(Ok(draft)) if draft.branch == branch => add_review(&draft, &mut header, &mut body),
+        Ok(Ok(_)) => {}
         Ok(Err(error)) if error.code == ErrorCode::NotFound => {}
         Ok(Err(_)) | Err(_) => {
             context
@@ -168,9 +178,15 @@ pub fn commit_header(commit: &NewChangeset) -> Vec<String> {
     vec![style(format!("Local commit {}", commit.change_id.as_str())).magenta().bold().to_string()]
 }
 
-pub fn header_lines(Summary { seq, header, .. }: &Summary) -> Vec<String> {
+pub fn header_lines(
+    Summary { seq, header, .. }: &Summary,
+    branch: Option<&RefName>,
+) -> Vec<String> {
     let mut lines = vec![
-        style(format_args!("Land {seq}")).yellow().bold().to_string(),
+        style(format!("Land {}", NamedRevision::new(*seq, branch).text()))
+            .yellow()
+            .bold()
+            .to_string(),
         format!("Change id: {}", harmless(header.change_id.as_str())),
         format!("Author:    {}", harmless(&header.author)),
     ];

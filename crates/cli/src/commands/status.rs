@@ -71,7 +71,7 @@ pub fn run(context: &Context, args: Args) -> Result {
             }
             body
         };
-        let mut body = json!({
+        let body = json!({
             "base": base,
             "changes": edits.iter().map(edit_json).collect::<Value>(),
             "commits": working_copy.stack().into_iter().map(describe).collect::<Value>(),
@@ -85,10 +85,7 @@ pub fn run(context: &Context, args: Args) -> Result {
                 "set_aside": paths_json(&pull.set_aside),
             })),
         });
-        if revision.version().is_some() {
-            body["revision"] = json!(revision);
-        }
-        return ui.json(&body);
+        return ui.json(&context.named(revision)?.add_names_to(body));
     }
     let is_plain =
         |it: &FileEdit| !unresolved.contains_key(&it.path) && !resolutions.contains(&it.path);
@@ -97,7 +94,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         format!("{}: {}", style(shown(path)).red(), advice(*trouble))
     };
     ui.page();
-    ui.line(format_args!("Based on trunk {}.", style(revision).yellow().bold()))?;
+    ui.line(format_args!("Based on {}.", style(context.named(revision)?).yellow().bold()))?;
     if let Some(version) = revision.version() {
         ui.line(format_args!(
             "This copy of the draft version {version} is for reading and testing."

@@ -5,6 +5,7 @@ use trunkline_protocol::{
     Draft, DraftAction, Error, ErrorCode, NeedKind, SubmitRequest, Submitted,
 };
 
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::drafts::{DraftArg, NamedDraft, TrustedVersions, need_lines};
 use crate::error::{CommandError, Result};
@@ -107,7 +108,8 @@ pub fn run(context: &Context, args: Args) -> Result {
             follow(context, &id, version)?.map_err(explain)?
         }
     };
-    ui.result(&Submitted::Landed { seq }, format_args!("Landed as {seq}."))
+    let land = NamedRevision::new(seq, named.draft.branch.as_ref());
+    ui.result(&land.add_to(serde_json::json!({})), format_args!("Landed as {}.", land.text()))
 }
 
 /// The version in which this working copy saved a draft that has landed. The server then tells

@@ -5,8 +5,8 @@ use trunkline_model::RevisionName;
 use trunkline_protocol::{FeedEvent, Freshness};
 
 use crate::context::Context;
-use crate::error::Result;
-use crate::flags::{resolve_number, trunk_number};
+use crate::error::{CommandError, Result};
+use crate::flags::{landed_revision, resolve_number};
 use crate::render::{summary_json, summary_line};
 
 /// Print each change as it lands
@@ -16,7 +16,7 @@ use crate::render::{summary_json, summary_line};
 #[derive(clap::Args)]
 pub struct Args {
     /// Start at this number [default: the one after the head]
-    #[arg(long, value_name = "N", value_parser = trunk_number)]
+    #[arg(long, value_name = "N", value_parser = landed_revision)]
     from: Option<RevisionName>,
 }
 
@@ -30,10 +30,16 @@ pub async fn run(context: &Context, args: Args) -> Result {
         }
         None => client.head(Freshness::Known).await?.next(),
     };
+    if from.is_on_branch() {
+        return Err(CommandError::usage("`watch` follows only the trunk; give a trunk number"));
+    }
     let mut feed = client.with_deadline(Duration::MAX).feed(from);
     while let Some(event) = feed.try_next().await? {
         if let FeedEvent::Landed(landed) = event {
-            context.ui.result(&summary_json(&landed.summary), summary_line(&landed.summary))?;
+            context.ui.result(
+                &summary_json(&landed.summary, None),
+                summary_line(&landed.summary, None),
+            )?;
             context.ui.flush()?;
         }
     }

@@ -13,8 +13,8 @@ use trunkline_client::{Client, Staging};
 use trunkline_daemon::calls::{self, Call};
 use trunkline_daemon::{DaemonClient, Failure};
 use trunkline_model::{
-    Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Revision, RevisionName,
-    Selection, Seq, TrunkId, VersionNumber,
+    BranchNumber, Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Revision,
+    RevisionName, Selection, Seq, TrunkId, VersionNumber,
 };
 use trunkline_protocol::{
     Draft, ErrorCode, Freshness, LandRequest, LogRequest, Manifest, PackedObject, PathRevision,
@@ -42,6 +42,8 @@ pub struct NodeHost<'a> {
     context: &'a Context,
     root: PathBuf,
     origin: Option<(TrunkId, Layout)>,
+    /// The release branch that the working copy is on.
+    branch: Option<BranchNumber>,
     /// Of an overlay checkout. It is sought when needed, as that makes and ends a mount.
     upper: OnceLock<Option<UpperFolder>>,
     daemon: Mutex<Option<DaemonClient>>,
@@ -61,6 +63,7 @@ impl<'a> NodeHost<'a> {
             context,
             root: PathBuf::new(),
             origin: None,
+            branch: None,
             upper: OnceLock::new(),
             daemon,
             client,
@@ -74,6 +77,7 @@ impl<'a> NodeHost<'a> {
         NodeHost {
             root: root.to_owned(),
             origin: Some((origin.trunk, origin.layout)),
+            branch: origin.base.branch(),
             ..NodeHost::new(context)
         }
     }
@@ -87,7 +91,10 @@ impl<'a> NodeHost<'a> {
             Some(RevisionName::Head(draft)) => {
                 (Some(self.head(Seq::ZERO, Freshness::Confirmed)?), draft)
             }
-            Some(RevisionName::Fixed(at)) => (Some(self.trunk_seq(at)?), at.version()),
+            Some(name) => {
+                let at = self.context.block_on(self.client()?.resolve(name))?;
+                (Some(self.trunk_seq(at)?), at.version())
+            }
         };
         self.start_mount(folder, at, draft, true).map(|it| (it.base, it.fetched_bytes))
     }
@@ -308,7 +315,7 @@ impl WorkingCopyHost for NodeHost<'_> {
     }
 
     fn find_change(&self, id: &ChangeId) -> Result<Option<Seq>> {
-        Ok(self.context.block_on(self.client()?.find_change(id.clone(), Freshness::Confirmed))?)
+        Ok(self.context.block_on(self.client()?.find_change_on(self.branch, id.clone()))?)
     }
 
     fn touched(&self) -> Result<ChangedPaths> {

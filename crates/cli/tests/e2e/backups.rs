@@ -152,7 +152,7 @@ fn a_damaged_backup_is_named_and_never_restored() {
     cluster.write("safe/backup.json", r#"{"format": 900}"#);
     assert_snapshot!(cluster.run("restore safe --dir new"), @"
     [stderr]
-    Error: the backup has format 900, and this program reads formats 1 to 4; upgrade trunkline
+    Error: the backup has format 900, and this program reads formats 1 to 5; upgrade trunkline
     [exit 1]
     ");
     assert_snapshot!(cluster.run("restore nowhere --dir other"), @"

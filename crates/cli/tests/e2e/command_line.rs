@@ -100,8 +100,8 @@ fn usage_errors_exit_2_also_as_json() {
     Error: "../up" is not a valid path: it may not contain `.` or `..`
     [exit 2]
     "#);
-    assert_snapshot!(sandbox.run("backout x --json"), @r#"
-    {"error":"invalid","hints":["see `trunkline --help`"],"message":"invalid value 'x' for '<N>': write a trunk number or `head`","retryable":false}
+    assert_snapshot!(sandbox.run("backout x..y --json"), @r#"
+    {"error":"invalid","hints":["see `trunkline --help`"],"message":"invalid value 'x..y' for '<N>': write a trunk number, `head`, a tag, a branch or `BRANCH@2`","retryable":false}
     [exit 2]
     "#);
     assert_eq!(sandbox.run("--json").error_json(2)["error"], "invalid");

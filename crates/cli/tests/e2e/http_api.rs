@@ -204,10 +204,10 @@ fn bad_lands_are_refused_and_change_nothing() {
 fn bad_reads_get_errors_in_the_one_form() {
     let cluster = Cluster::small();
     cluster.land("start", &[("folder/file", "text")]);
-    let invalid = "head?min=x head?fresh=2 file/x/a file/1/a/../b file/1/%00 tree/-1/ tree/1/?after=* \
-                   changeset/x change/%FF watch?from=x head?frsh=true change/a?min=1 tree/1/?next=a";
+    let invalid = "head?min=x head?fresh=2 file/x~/a file/1/a/../b file/1/%00 tree/-1/ tree/1/?after=* \
+                   changeset/x~ change/%FF watch?from=x head?frsh=true change/a?min=1 tree/1/?next=a";
     let absent = "file/1/ file/1/folder file/1/folder/file/ file/0/folder/file tree/1/folder/file \
-                  tree/1/absent changeset/0 change/absent nothing";
+                  tree/1/absent changeset/0 change/absent nothing file/x/a changeset/x";
     let unseen = "head?min=2 file/2/folder/file tree/2/ changeset/18446744073709551615";
     let check = |node: &str, path: &str, status: u16, code: &str| {
         let answer = cluster.curl(node, &format!("/v1/{path}"), &["--include"]);

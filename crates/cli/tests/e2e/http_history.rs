@@ -73,7 +73,8 @@ fn logs_and_blames_follow_renames_over_all_pages() {
             ("log/head?limit=0", 400),
             ("log/head?after=AA", 400),
             ("log/9", 503),
-            ("diff/1/never", 400),
+            ("diff/1/ne..ver", 400),
+            ("diff/1/never", 404),
             ("diff/1/9", 503),
             ("tree/head/src/c?recursive=true", 404),
         ];

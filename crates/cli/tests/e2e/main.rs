@@ -30,6 +30,7 @@ mod operations;
 mod prewarm;
 mod proxies;
 mod regional_cache;
+mod releases;
 mod review;
 mod slow_and_lost;
 mod upgrades;

@@ -17,6 +17,7 @@ use trunkline_protocol::{
 };
 
 use crate::Client;
+use crate::releases::with_numbers_beside;
 
 impl Client {
     /// The status of one node. The head in it may be below the highest head that this client has
@@ -30,8 +31,11 @@ impl Client {
         self.head_at_least(Seq::ZERO, freshness).await
     }
 
-    /// Like [`Self::head`], and not below `min` either.
+    /// Like [`Self::head`], and not below `min` either. For a number on a branch, it is the branch's head.
     pub async fn head_at_least(&self, min: Seq, freshness: Freshness) -> Result<Seq> {
+        if min.is_on_branch() {
+            return self.branch_head(min).await;
+        }
         let (floor, freshness) = self.floor().demand(freshness);
         let failure =
             match self.asking_for(freshness).call(HeadCall(min.max(floor), freshness)).await {
@@ -67,6 +71,9 @@ impl Client {
     ///
     /// This ignores the floor, which may include lost lands that this working copy never saw.
     pub async fn head_above(&self, base: Seq, freshness: Freshness) -> Result<Seq> {
+        if base.is_on_branch() {
+            return self.branch_head(base).await;
+        }
         if freshness == Freshness::Known {
             let head = self.call(HeadCall(Seq::ZERO, freshness)).await?;
             if head >= base {
@@ -211,7 +218,9 @@ impl Client {
     /// landed: send it again. [`Self::stage`] also packs and uploads the files.
     pub async fn land(&self, mut request: LandRequest) -> Result<Seq> {
         request.retry_id.get_or_insert_with(trunkline_protocol::new_retry_id);
-        let seq = self.asking_for(Freshness::Confirmed).call(request).await?;
+        let base = request.base;
+        let verdict = self.asking_for(Freshness::Confirmed).call(request).await;
+        let seq = verdict.map_err(|error| with_numbers_beside(base, error))?;
         self.note_seen(seq, Ok(seq))
     }
 

@@ -16,11 +16,13 @@ use trunkline_protocol::{
 
 use crate::Client;
 use crate::node::ConnectionKind;
+use crate::releases::with_numbers_beside;
 
 impl Client {
     /// Saves a stack of drafts, and gives the newest version of each, in the order of the stack.
     pub async fn save_drafts(&self, request: SaveRequest) -> Result<Vec<VersionNumber>> {
-        self.with_quorum().call(request).await
+        let base = request.base;
+        self.with_quorum().call(request).await.map_err(|error| with_numbers_beside(base, error))
     }
 
     /// A draft with its whole review.

@@ -91,6 +91,8 @@ impl HeadFloor {
 
     /// Notes a number that has landed, and gives the highest seen.
     pub fn raise(&self, seen: Seq) -> Seq {
+        // A number on a branch says nothing about the trunk's head.
+        let seen = if seen.is_on_branch() { Seq::ZERO } else { seen };
         let mut state = self.0.lock();
         state.highest = state.highest.max(seen);
         if let Err(cause) = state.merge_with_file() {

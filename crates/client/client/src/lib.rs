@@ -45,6 +45,7 @@ mod hedging;
 mod node;
 mod objects;
 mod popularity;
+mod releases;
 mod request;
 mod retry;
 mod staging;

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::{
-    Change, ChangeId, ChangesDigest, FileEntry, RepoPath, Revision, Seq, Timestamp, VersionNumber,
-    encode_as,
+    Change, ChangeId, ChangesDigest, FileEntry, RefName, RepoPath, Revision, Seq, Timestamp,
+    VersionNumber, encode_as,
 };
 
 /// The events of all drafts are numbered from 1, with no gaps.
@@ -54,7 +54,7 @@ pub struct DraftVersion {
     #[serde(rename = "id")]
     #[schema(value_type = String)]
     pub draft: ChangeId,
-    /// The trunk number on which the version, and its whole stack, was written.
+    /// The number, on the trunk or on the draft's branch, on which the version, and its whole stack, was written.
     #[n(2)]
     #[schema(value_type = u64)]
     pub base: Seq,
@@ -407,7 +407,7 @@ pub enum DraftEventKind {
     /// The draft's change id landed.
     #[n(9)]
     Landed {
-        /// Its trunk number.
+        /// Its number.
         #[n(0)]
         #[schema(value_type = u64)]
         seq: Seq,
@@ -415,6 +415,11 @@ pub enum DraftEventKind {
         #[n(1)]
         #[serde(rename = "override", skip_serializing_if = "Option::is_none")]
         override_reason: Option<String>,
+        /// The release branch that `seq` is on.
+        #[n(2)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>)]
+        branch: Option<RefName>,
     },
     /// An author or an administrator gave the draft up.
     #[n(10)]

@@ -4,7 +4,6 @@ use std::fmt;
 use std::str::FromStr;
 
 use minicbor::bytes::{ByteArray, ByteSlice};
-use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::encode_as;
@@ -18,51 +17,6 @@ pub enum InvalidId {
     /// A change id that is empty or too long.
     #[error("a change id must have 1 to {max} bytes, and this one has {0}", max = ChangeId::BYTES_MAX)]
     ChangeIdLength(usize),
-}
-
-/// A trunk number. 0 is the empty tree, and every landed changeset takes the next.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    Encode,
-    Decode,
-)]
-#[serde(transparent)]
-#[cbor(transparent)]
-pub struct Seq(#[n(0)] pub u64);
-
-impl Seq {
-    /// The empty tree, before the first land.
-    pub const ZERO: Seq = Seq(0);
-
-    /// The number after this one.
-    #[must_use]
-    pub fn next(self) -> Seq {
-        Seq(self.0.saturating_add(1))
-    }
-}
-
-impl fmt::Display for Seq {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-impl FromStr for Seq {
-    type Err = std::num::ParseIntError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        text.parse().map(Seq)
-    }
 }
 
 /// The writer's own name for a change. The trunk lands each at most once.

@@ -26,8 +26,11 @@ mod object;
 mod overlay;
 mod patch;
 mod path;
+mod ref_name;
+mod release;
 mod revision;
 mod selection;
+mod seq;
 mod similarity;
 mod tree;
 mod view;
@@ -46,7 +49,7 @@ pub use draft::{
 };
 pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
-    ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, Seq, TreeId, TrunkId,
+    ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, TreeId, TrunkId,
 };
 pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
@@ -55,8 +58,11 @@ pub use object::{
 pub use overlay::Overlay;
 pub use patch::{ChangedLines, FilePatch};
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath, shared_prefix_len};
+pub use ref_name::{InvalidRefName, RefName};
+pub use release::{Branch, ReleaseEvent, Tag, TagJson};
 pub use revision::{InvalidRevision, Layer, Revision, RevisionName, VersionNumber};
 pub use selection::Selection;
+pub use seq::{BranchNumber, Seq};
 pub use similarity::{FileLines, pair_equal_files, pair_similar_files};
 pub use tree::{
     DerivedTree, FileVisitor, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeLevel, TreeNode,

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use minicbor::{Decode, Encode};
 use serde::{Serialize, Serializer};
 
-use crate::Seq;
+use crate::{BranchNumber, RefName, Seq};
 
 /// Numbers the versions of all drafts from 1, in the order in which they were saved. Written `d7`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -23,7 +23,9 @@ pub enum InvalidRevision {
     #[error("{0:?} is not a revision; write a trunk number, a version such as `d7`, or `41+d7`")]
     Revision(String),
     /// A revision was expected, in which `head` may stand for the trunk number.
-    #[error("{0:?} is not a revision; write one such as `41`, `head`, `d7`, `41+d7` or `head+d7`")]
+    #[error(
+        "{0:?} is not a revision; write one such as `41`, `head`, `d7`, `41+d7`, `head+d7`, a tag, a branch or `BRANCH@2`"
+    )]
     Name(String),
 }
 
@@ -55,8 +57,7 @@ fn parse_digits(text: &str) -> Option<u64> {
 
 /// Names one tree that can be read. A revision never changes, so caches may keep what it names.
 ///
-/// Every read of files takes a revision. Reads of history take a [`Seq`], since only the trunk has
-/// a history.
+/// Every read of files takes a revision. Reads of history take a [`Seq`], since a draft has no history.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Encode, Decode)]
 pub enum Revision {
     /// The trunk as the land with this number left it.
@@ -65,9 +66,12 @@ pub enum Revision {
     /// A version of a draft, with its parents, on its own base. Written `d7`.
     #[n(1)]
     Draft(#[n(0)] VersionNumber),
-    /// A version of a draft, with its parents, laid over this trunk number. Written `41+d7`.
+    /// A version of a draft, with its parents, laid over this number of the trunk or of a branch. Written `41+d7`.
     #[n(2)]
     Over(#[n(0)] Seq, #[n(1)] VersionNumber),
+    /// A release branch after this many lands of its own. Written `@2`, behind the branch's name.
+    #[n(4)]
+    Branch(#[n(0)] BranchNumber, #[n(1)] u32),
 }
 
 /// Changes that are not on the trunk, and that a revision lays over a trunk number. A layer never changes.
@@ -99,7 +103,7 @@ impl Revision {
 
     /// A trunk number, with or without a version of a draft over it.
     pub fn new(seq: Seq, version: Option<VersionNumber>) -> Self {
-        version.map_or(Revision::Trunk(seq), |version| Revision::Over(seq, version))
+        version.map_or(seq.into(), |version| Revision::Over(seq, version))
     }
 
     /// The newest land that this revision is known to include. A draft's name does not tell its base.
@@ -110,15 +114,26 @@ impl Revision {
     /// What this revision lays over a trunk number.
     pub fn layer(self) -> Option<Layer> {
         match self {
-            Revision::Trunk(_) => None,
+            Revision::Trunk(_) | Revision::Branch(..) => None,
             Revision::Draft(version) | Revision::Over(_, version) => Some(Layer::Draft(version)),
         }
     }
 
-    /// The trunk number, unless that is the layer's own base, which only the cluster can tell.
+    /// The revision as users write it, given the name of the branch that it is on.
+    pub fn text_on(self, branch: Option<&RefName>) -> String {
+        format!("{}{self}", branch.map_or("", RefName::as_str))
+    }
+
+    /// The number of a revision that is a land, with nothing over it.
+    pub fn landed(self) -> Option<Seq> {
+        self.stated_seq().filter(|_| self.layer().is_none())
+    }
+
+    /// The number on the trunk or on a branch, unless that is the layer's own base, which only the cluster can tell.
     pub fn stated_seq(self) -> Option<Seq> {
         match self {
             Revision::Trunk(seq) | Revision::Over(seq, _) => Some(seq),
+            Revision::Branch(branch, lands) => Some(branch.at(lands)),
             Revision::Draft(_) => None,
         }
     }
@@ -126,7 +141,7 @@ impl Revision {
     /// The version of a draft that this revision includes.
     pub fn version(self) -> Option<VersionNumber> {
         match self {
-            Revision::Trunk(_) => None,
+            Revision::Trunk(_) | Revision::Branch(..) => None,
             Revision::Draft(version) | Revision::Over(_, version) => Some(version),
         }
     }
@@ -134,7 +149,8 @@ impl Revision {
 
 impl From<Seq> for Revision {
     fn from(seq: Seq) -> Self {
-        Revision::Trunk(seq)
+        seq.branch()
+            .map_or(Revision::Trunk(seq), |branch| Revision::Branch(branch, seq.number() as u32))
     }
 }
 
@@ -142,6 +158,7 @@ impl fmt::Display for Revision {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Revision::Trunk(seq) => seq.fmt(f),
+            Revision::Branch(branch, lands) => branch.at(*lands).fmt(f),
             Revision::Draft(version) => version.fmt(f),
             Revision::Over(seq, version) => f.pad(&format!("{seq}+{version}")),
         }
@@ -154,10 +171,10 @@ impl FromStr for Revision {
     fn from_str(text: &str) -> Result<Self, InvalidRevision> {
         let parse = || match text.split_once('+') {
             Some((seq, version)) => {
-                Some(Revision::Over(Seq(parse_digits(seq)?), version.parse().ok()?))
+                Some(Revision::Over(Seq::on_trunk(parse_digits(seq)?), version.parse().ok()?))
             }
             None if text.starts_with('d') => text.parse().ok().map(Revision::Draft),
-            None => parse_digits(text).map(|seq| Revision::Trunk(Seq(seq))),
+            None => parse_digits(text).map(|seq| Revision::Trunk(Seq::on_trunk(seq))),
         };
         parse().ok_or_else(|| InvalidRevision::Revision(text.into()))
     }
@@ -170,12 +187,14 @@ impl Serialize for Revision {
 }
 
 /// A revision as a user may write it. Unlike a [`Revision`], it can name another tree after each land.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum RevisionName {
     /// `41`, `d7` or `41+d7`.
     Fixed(Revision),
     /// `head` or `head+d7`.
     Head(Option<VersionNumber>),
+    /// `v1.56.1`, `release/1.56` or `release/1.56@2`, each with or without `+d7`.
+    Named(RefName, Option<u64>, Option<VersionNumber>),
 }
 
 impl Default for RevisionName {
@@ -185,14 +204,27 @@ impl Default for RevisionName {
 }
 
 impl RevisionName {
-    /// The revision that this name stands for now. `head` is awaited only if it is needed.
-    pub async fn resolve<E>(
+    /// Parses a name that can never come to mean another tree: a [`Revision`], or a number on a branch.
+    pub fn parse_fixed(text: &str) -> Result<Self, InvalidRevision> {
+        match text.parse() {
+            Ok(fixed @ RevisionName::Named(_, Some(_), _)) => Ok(fixed),
+            _ => text.parse().map(RevisionName::Fixed),
+        }
+    }
+
+    /// The revision that this name stands for now. `head` is awaited only if it is needed. `find` looks
+    /// up a tag, a branch's head, or a number on a branch.
+    pub async fn resolve<E, Found: Future<Output = Result<Seq, E>>>(
         self,
         head: impl Future<Output = Result<Seq, E>>,
+        find: impl FnOnce(RefName, Option<u64>) -> Found,
     ) -> Result<Revision, E> {
         match self {
             RevisionName::Fixed(revision) => Ok(revision),
             RevisionName::Head(version) => Ok(Revision::new(head.await?, version)),
+            RevisionName::Named(name, number, version) => {
+                Ok(Revision::new(find(name, number).await?, version))
+            }
         }
     }
 }
@@ -201,13 +233,23 @@ impl FromStr for RevisionName {
     type Err = InvalidRevision;
 
     fn from_str(text: &str) -> Result<Self, InvalidRevision> {
-        let name = match text.strip_prefix("head+") {
-            Some(version) => version.parse().map(|version| RevisionName::Head(Some(version))),
-            None if text == "head" => Ok(RevisionName::Head(None)),
-            None => text.parse().map(RevisionName::Fixed),
-        };
-        name.map_err(|_| InvalidRevision::Name(text.into()))
+        if let Ok(revision) = text.parse() {
+            return Ok(RevisionName::Fixed(revision));
+        }
+        let (start, version) = split_suffix(text, '+', |version| version.parse().ok());
+        if start == "head" {
+            return Ok(RevisionName::Head(version));
+        }
+        let (name, number) = split_suffix(start, '@', parse_digits);
+        let name = name.parse().map_err(|_| InvalidRevision::Name(text.into()))?;
+        Ok(RevisionName::Named(name, number, version))
     }
+}
+
+/// Takes off what follows the last `separator`, if that parses.
+fn split_suffix<T>(text: &str, separator: char, parse: fn(&str) -> Option<T>) -> (&str, Option<T>) {
+    let parts = text.rsplit_once(separator).map(|(start, suffix)| (start, parse(suffix)));
+    parts.filter(|(_, suffix)| suffix.is_some()).unwrap_or((text, None))
 }
 
 #[cfg(test)]
@@ -219,12 +261,15 @@ mod tests {
         for text in ["0", "41", "d7", "41+d7"] {
             assert_eq!(text.parse::<Revision>().unwrap().to_string(), text);
         }
-        for text in ["", "d", "+d7", "41+", "41+7", "d7+41", "d+7", "41+d+7", "D7", "-1", " 1"] {
+        for text in ["", "+d7", "41+", "41+7", "d7+41", "@2", "41+d+7", "D7", "-1", " 1"] {
             assert!(text.parse::<Revision>().is_err(), "{text}");
             assert!(text.parse::<RevisionName>().is_err(), "{text}");
         }
         assert_eq!("head+d7".parse(), Ok(RevisionName::Head(Some(VersionNumber(7)))));
-        for text in ["head+", "head+7", "headd7", "HEAD", "d7+head"] {
+        let named =
+            RevisionName::Named("a@b/1.0+c".parse().unwrap(), Some(2), Some(VersionNumber(7)));
+        assert_eq!("a@b/1.0+c@2+d7".parse(), Ok(named));
+        for text in ["head+", "head+7", "head@2", "HEAD", "d7+head"] {
             assert!(text.parse::<RevisionName>().is_err(), "{text}");
         }
     }

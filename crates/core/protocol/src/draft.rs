@@ -6,8 +6,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
     Actor, ChangeId, ChangesetId, CheckReport, CheckResult, Comment, DraftEvent, DraftState,
-    DraftVersion, EventNumber, RepoPath, RetryId, Review, Seq, Timestamp, VersionNumber, Vote,
-    encode_as,
+    DraftVersion, EventNumber, RefName, RepoPath, RetryId, Review, Seq, Timestamp, VersionNumber,
+    Vote, encode_as,
 };
 use utoipa::ToSchema;
 
@@ -196,6 +196,11 @@ pub struct Draft {
     #[n(12)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub approvals_without_ownership: Option<Vec<String>>,
+    /// The release branch that the draft is for. Its `seq` and each `base` are numbers on that branch.
+    #[n(80)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub branch: Option<RefName>,
 }
 
 impl Draft {
@@ -470,6 +475,11 @@ pub struct DraftSummary {
     #[n(10)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub submit_cancelled: Option<String>,
+    /// The release branch that the draft is for. Its `seq` and each `base` are numbers on that branch.
+    #[n(80)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub branch: Option<RefName>,
 }
 
 /// Consecutive events from the feed of all drafts.

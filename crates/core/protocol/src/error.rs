@@ -6,8 +6,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_admission::Refusal;
 use trunkline_model::{
-    ContentId, InvalidChanges, InvalidId, InvalidPath, InvalidRevision, RepoPath, Seq,
-    WrongContent, encode_as,
+    ContentId, InvalidChanges, InvalidId, InvalidPath, InvalidRefName, InvalidRevision, RepoPath,
+    Seq, WrongContent, encode_as,
 };
 
 use crate::Need;
@@ -319,4 +319,11 @@ macro_rules! invalid_from {
     )*};
 }
 
-invalid_from!(InvalidChanges, InvalidId, InvalidPath, InvalidRevision, WrongContent);
+invalid_from!(
+    InvalidChanges,
+    InvalidId,
+    InvalidPath,
+    InvalidRefName,
+    InvalidRevision,
+    WrongContent
+);

@@ -55,8 +55,8 @@ impl From<&Error> for ErrorBody {
             paths_base64: (binary.iter())
                 .map(|(_, path)| BASE64_STANDARD.encode(path.as_bytes()))
                 .collect(),
-            touched_by: touched_by.map(|seq| seq.0).collect(),
-            seq: error.seq.map(|seq| seq.0),
+            touched_by: touched_by.map(|seq| seq.number()).collect(),
+            seq: error.seq.map(|seq| seq.number()),
             needs: error.needs.as_ref().map(|needs| needs.0.clone()),
             made_progress: error.made_progress,
             needs_contents: error.needs_contents,

@@ -16,6 +16,7 @@ mod popularity;
 mod read;
 mod receive_buffer;
 mod region;
+mod release;
 mod request_id;
 mod version;
 pub mod wire;
@@ -47,6 +48,7 @@ pub use read::{
 };
 pub use receive_buffer::grow_receive_buffer;
 pub use region::Region;
+pub use release::{ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases};
 pub use request_id::RequestId;
 pub use version::VersionRange;
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Change, FileEntry, MissingNodes, RepoPath, TreeFetcher, TreeId, TreeNode, TreeSource, View,
-    resolve,
+    Change, FileEntry, MissingNodes, RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource,
+    View, resolve,
 };
-use trunkline_protocol::{Error, Result};
+use trunkline_protocol::{Error, NewChangeset, Result};
 use trunkline_state::{Misfit, Refusal, refusal_error};
 
 use crate::Host;
@@ -21,6 +21,28 @@ pub(crate) fn with_changes<'a>(tree: &View, changes: impl IntoIterator<Item = &'
     tree.advanced(tree.seq(), tree.id(), changes)
 }
 
+/// The files that each changeset of a stack replaces, if the stack lies on the changes `beneath`.
+/// Fails as `invalid` if a change does not fit.
+pub async fn files_replaced_by_stack(
+    host: &dyn Host,
+    budget: &Budget,
+    base: Seq,
+    beneath: &[Change],
+    stack: &[NewChangeset],
+) -> Result<Vec<Vec<Option<FileEntry>>>> {
+    let mut tree = host.trunk_view(budget, base).await?;
+    let (mut replaced, mut below) = (Vec::new(), beneath);
+    for changeset in stack {
+        if !below.is_empty() {
+            tree.view = with_changes(&tree, below).into();
+            tokio::task::yield_now().await;
+        }
+        replaced.push(files_replaced(host, budget, &tree, &changeset.changes).await?);
+        below = &changeset.changes;
+    }
+    Ok(replaced)
+}
+
 /// The file that each change replaces in a tree. Fails if a change does not fit the tree, so that
 /// every version describes a tree that can be read.
 pub(crate) async fn files_replaced(
@@ -30,7 +52,7 @@ pub(crate) async fn files_replaced(
     changes: &[Change],
 ) -> Result<Vec<Option<FileEntry>>> {
     let misfit = |change: &Change, what: &str| {
-        Error::invalid(format!("{:?} {what} at the draft's base", change.path.to_string()))
+        Error::invalid(format!("{:?} {what} at the change's base", change.path.to_string()))
     };
     let before =
         find_all(host, budget, changes, |trees, change| tree.file(trees, &change.path)).await?;

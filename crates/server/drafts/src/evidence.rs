@@ -144,8 +144,15 @@ mod tests {
 
     fn entry(name: &str, operation: DraftOperation) -> Bytes {
         let (time, retry_id) = (Timestamp(0), RetryId::of(format!("{operation:?}")));
-        let command =
-            DraftCommand { token: None, actor: actor(name), time, id: id(), retry_id, operation };
+        let command = DraftCommand {
+            is_by_administrator: None,
+            token: None,
+            actor: actor(name),
+            time,
+            id: id(),
+            retry_id,
+            operation,
+        };
         command.into_entries(ENTRY_BYTES).verdict
     }
 

@@ -70,7 +70,7 @@ pub trait Host: TreeSource + Send + Sync {
     /// Proposes a command of any length to the log.
     async fn propose_draft(&self, budget: &Budget, command: DraftCommand) -> Result<Reply>;
 
-    /// The trunk's tree at a number.
+    /// The tree at a number of the trunk or of a branch.
     async fn trunk_view(&self, budget: &Budget, at: Seq) -> Result<HeldView>;
 
     /// The tree nodes that are not in memory.

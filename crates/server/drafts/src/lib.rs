@@ -29,6 +29,7 @@ mod update;
 mod voided;
 mod waiting;
 
+pub use base_tree::files_replaced_by_stack;
 pub use conditions::is_one_line;
 pub use host::{Condition, Host, Work};
 pub use list::list;

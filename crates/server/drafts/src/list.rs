@@ -8,7 +8,7 @@ use trunkline_policy::{Exemptions, Policies, Standing};
 use trunkline_protocol::{DraftPage, DraftQuery, DraftSummary, Need, NeedKind, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftRecord, StateInfo, Tables, disk_error, drafts_in_state, read_draft_event,
+    DraftRecord, StateInfo, Tables, branch_name, disk_error, drafts_in_state, read_draft_event,
 };
 
 use crate::Host;
@@ -106,6 +106,7 @@ impl Search<'_> {
         }
         let DraftRecord { authors, reviews, landed_as: seq, waiting, .. } = record;
         let mut summary = DraftSummary {
+            branch: branch_name(self.live, record.branch).map_err(disk_error)?,
             newest,
             state,
             seq,

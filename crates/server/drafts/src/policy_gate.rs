@@ -10,13 +10,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use metrics::counter;
 use trunkline_admission::{Budget, QuotaPurpose};
-use trunkline_model::{Actor, ChangeId, Extensions, FileEntry, Header, Mode, RepoPath, RetryId};
+use trunkline_model::{
+    Actor, BranchNumber, ChangeId, Extensions, FileEntry, Header, Mode, RepoPath, RetryId, Seq,
+};
 use trunkline_policy::{
     Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies, Policy,
     TouchedFile, Writer, policy_folder,
 };
 use trunkline_protocol::{
-    Caller, Error, ErrorCode, LandRequest, NewChangeset, PackedObject, Result,
+    Caller, Error, ErrorCode, LandRequest, Need, NewChangeset, PackedObject, Result,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
@@ -78,6 +80,7 @@ type DraftsOfLand = BTreeMap<usize, DraftRecord>;
 
 /// All that is needed to judge one land, again and again if need be.
 pub struct PolicyGate {
+    branch: Option<BranchNumber>,
     subjects: Vec<Subject>,
     edits: Vec<ParsedEdit>,
     lander: Actor,
@@ -108,6 +111,7 @@ impl PolicyGate {
             is_imported: changeset.is_imported(),
         };
         let mut gate = PolicyGate {
+            branch: request.base.branch(),
             subjects: match drafts.is_empty() {
                 true => request.stack.iter().map(direct).collect(),
                 false => drafts.into_iter().map(Subject::Draft).collect(),
@@ -123,7 +127,15 @@ impl PolicyGate {
         if policy_files(&request.stack).next().is_some()
             || policy_mistakes::lookalikes(&request.stack).next().is_some()
         {
-            match Box::pin(read_edits(host, context, &request.stack, &request.objects)).await {
+            match Box::pin(read_edits(
+                host,
+                context,
+                request.base,
+                &request.stack,
+                &request.objects,
+            ))
+            .await
+            {
                 Ok(edits) => gate.edits = edits,
                 // The land may be a retry from before the cluster knew of policies.
                 Err(_) if Box::pin(gate.has_landed_id(host, &context.budget)).await? => {}
@@ -272,7 +284,8 @@ impl PolicyGate {
                     (Evidence::Draft(draft.review()), draft.exemptions(&self.lander, self.is_admin))
                 }
             };
-            policies.govern(subject.files(), exemptions).needs(subject.id(), evidence)
+            let needs = policies.govern(subject.files(), exemptions).needs(subject.id(), evidence);
+            needs.into_iter().chain(self.release_need(policies, subject))
         });
         let needs = Vec::from_iter(needs.take(NEEDS_MAX));
         if needs.is_empty() {
@@ -281,6 +294,19 @@ impl PolicyGate {
         let advice = "the policy does not allow this land; save the change as a draft with \
                       `trunkline draft save`, and submit the draft once it has what it needs";
         Err(Error::policy(advice, needs))
+    }
+
+    fn release_need(&self, policies: &Policies, subject: &Subject) -> Option<Need> {
+        self.branch?;
+        match subject {
+            Subject::Direct { .. }
+                if self.is_admin || policies.is_release_owner(&self.lander.name) =>
+            {
+                None
+            }
+            Subject::Direct { id, files, .. } => policies.release_need(id, files),
+            Subject::Draft(draft) => draft.release_need(policies),
+        }
     }
 
     /// Checks the land's `POLICY` files against the other policies.
@@ -311,8 +337,9 @@ impl PolicyGate {
     /// Whether one of the land's change ids has landed, as it has if the land is a retry.
     pub async fn has_landed_id(&self, host: &dyn Host, budget: &Budget) -> Result<bool> {
         let ids = Vec::from_iter(self.subjects.iter().map(|subject| subject.id().clone()));
+        let branch = self.branch;
         let find = move |_: &dyn Host, live: &dyn Tables| {
-            let landed = ids.iter().find_map(|id| find_change(live, id).transpose());
+            let landed = ids.iter().find_map(|id| find_change(live, branch, id).transpose());
             landed.transpose().map(|seq| seq.is_some()).map_err(disk_error)
         };
         host.compute(budget, find).await
@@ -372,9 +399,14 @@ fn policy_files(
 pub(crate) async fn read_edits(
     host: &dyn Host,
     context: &RequestContext,
+    base: Seq,
     stack: &[NewChangeset],
     inline: &[PackedObject],
 ) -> Result<Vec<ParsedEdit>> {
+    // On a release branch, such a file has no effect.
+    if base.is_on_branch() {
+        return Ok(Vec::new());
+    }
     policy_mistakes::refuse_misnamed_files(host, context, stack, inline).await?;
     let files = Vec::from_iter(
         policy_files(stack).map(|(at, folder, file)| (at, folder, file, stack[at].is_imported())),

@@ -8,7 +8,9 @@ use trunkline_model::{
 use trunkline_policy::Standing;
 use trunkline_protocol::{Draft, DraftEvents, FEED_BATCH_BYTES, PostedComment, Result, Thread};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftRecord, Tables, disk_error, read_draft_event, version_changes};
+use trunkline_state::{
+    DraftRecord, Tables, branch_name, disk_error, read_draft_event, version_changes,
+};
 
 use crate::Host;
 use crate::records::{READ_WAIT_MAX, read_existing_version, read_record, state_of};
@@ -49,6 +51,7 @@ pub(crate) async fn as_known(
         let DraftRecord { authors, reviews, checks, landed_as: seq, waiting, .. } = record;
         let waiting = waiting.map(|waiting| waiting.actor);
         Ok(Draft {
+            branch: branch_name(live, record.branch).map_err(disk_error)?,
             id,
             state,
             seq,

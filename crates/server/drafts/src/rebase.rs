@@ -16,7 +16,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftRecord, StateInfo, Tables, disk_error};
+use trunkline_state::{DraftRecord, StateInfo, Tables, Tip, disk_error, refusal_error};
 
 use crate::Host;
 use crate::base_tree::{files_replaced, find_all, with_changes};
@@ -61,7 +61,9 @@ async fn try_rebase(
     let load = move |host: &dyn Host, live: &dyn Tables| {
         let drafts = newest_of_stack(host, live, &own_context, &id)?;
         // The head is read last, so that it includes every parent that was found to have landed.
-        let head = StateInfo::read(live).map_err(disk_error)?.head;
+        let info = StateInfo::read(live).map_err(disk_error)?;
+        let tip = Tip::above(live, &info, drafts[0].reviewed.version.base).map_err(disk_error)?;
+        let head = tip.map_err(refusal_error)?.head;
         // A parent that has landed in between would be merged with its own land.
         if has_any_landed(live, &drafts)? {
             return Ok(None);
@@ -104,7 +106,7 @@ async fn try_rebase(
         lists.push(merged);
     }
     host.validate_stack(&stack, &context.caller().grant)?;
-    read_edits(host, context, &stack, &merger.objects).await?;
+    read_edits(host, context, base, &stack, &merger.objects).await?;
     let week = host.stage(context, &stack, merger.objects).await?;
 
     let mut parent = None;

@@ -55,7 +55,16 @@ pub(crate) async fn record(
 ) -> Result<Result<DraftReceipt, Refusal>> {
     let caller = context.caller();
     let (token, actor, time) = (Some(token_id(caller)), caller.actor(), trunkline_auth::now());
-    let command = DraftCommand { token, actor, time, id: id.clone(), retry_id, operation };
+    let is_by_administrator = caller.grant.is_full_admin().then_some(true);
+    let command = DraftCommand {
+        token,
+        actor,
+        time,
+        id: id.clone(),
+        retry_id,
+        operation,
+        is_by_administrator,
+    };
     let bytes = codec::encoded_len(&command).max(RECORD_BYTES_MIN) as u64;
     host.charge(&context.budget, QuotaPurpose::Upload, bytes)?;
     propose(host, &context.budget, command).await

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftEventKind, EventNumber, RetryId, VersionNumber, Vote,
+    ChangeId, CheckResult, Comment, DraftEventKind, EventNumber, RetryId, Revision, VersionNumber,
+    Vote,
 };
 use trunkline_policy::{Exemptions, Policies};
 use trunkline_protocol::{Caller, Error, ErrorCode, NewReview, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftRecord, Refusal, Tables, disk_error, read_draft_event, refusal_error,
+    DraftOperation, DraftRecord, Refusal, StateInfo, Tables, Tip, disk_error, read_draft_event,
+    refusal_error,
 };
 
 use crate::Host;
@@ -154,12 +156,9 @@ pub(crate) async fn check(
     let tested = at.version().ok_or_else(|| {
         Error::invalid("a check must name a version of the draft, such as `d7` or `41+d7`")
     })?;
-    if at.trunk_seq() > host.info().head {
-        return Err(Error::invalid(format!(
-            "the revision {at} does not exist yet; name the one that was tested"
-        )));
-    }
-    update(host, context, id, retry_id, move |_, caller, draft, policies| {
+    let info = host.info();
+    update(host, context, id, retry_id, move |live, caller, draft, policies| {
+        check_tested_number(live, &info, &draft.record, result.at)?;
         let (version, reporter) = (own_version(&draft.record, tested)?, caller.actor().name);
         let required = policies.govern(&draft.files, Exemptions::default()).checks();
         let reporters = required.iter().filter(|(name, _)| *name == result.name).map(|(_, by)| *by);
@@ -175,6 +174,23 @@ pub(crate) async fn check(
         Ok(DraftOperation::Check { version, result, is_required })
     })
     .await
+}
+
+fn check_tested_number(
+    live: &dyn Tables,
+    info: &StateInfo,
+    draft: &DraftRecord,
+    at: Revision,
+) -> Result<()> {
+    let Some(seq) = at.stated_seq() else { return Ok(()) };
+    let problem = if seq.branch() != draft.branch {
+        "is not on the branch or the trunk that the draft is for"
+    } else if Tip::above(live, info, seq).map_err(disk_error)?.is_err() {
+        "does not exist yet"
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid(format!("the revision {at} {problem}; name the one that was tested")))
 }
 
 pub(crate) async fn abandon(

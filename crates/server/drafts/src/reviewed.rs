@@ -1,7 +1,8 @@
 //! A version of a draft in the form in which a policy judges it.
 
 use trunkline_model::{Actor, Change, DraftVersion, Review, Vote};
-use trunkline_policy::{DraftReview, Exemptions, TouchedFile, policy_folder};
+use trunkline_policy::{DraftReview, Exemptions, Policies, TouchedFile, policy_folder};
+use trunkline_protocol::Need;
 use trunkline_state::DraftRecord;
 
 /// A version of a draft with all that a policy looks at.
@@ -19,6 +20,23 @@ impl ReviewedVersion {
     pub(crate) fn review(&self) -> DraftReview<'_> {
         let DraftRecord { authors, reviews, checks, .. } = &self.record;
         DraftReview { version: &self.version, authors, reviews, checks }
+    }
+
+    /// What a draft for a release branch needs beyond the policies of its folders.
+    pub(crate) fn release_need(&self, policies: &Policies) -> Option<Need> {
+        self.record.branch?;
+        let review = self.review();
+        let is_backed =
+            review.backers(&self.saved_by, &self.files).any(|actor| self.may_back(policies, actor));
+        policies.release_need(&self.record.id, &self.files).filter(|_| !is_backed)
+    }
+
+    /// Whether this is a draft for a branch, and the actor a release owner or an administrator.
+    pub(crate) fn may_back(&self, policies: &Policies, actor: &Actor) -> bool {
+        let mut administrators = self.record.administrators.iter().flatten();
+        self.record.branch.is_some()
+            && (policies.is_release_owner(&actor.name)
+                || administrators.any(|name| *name == actor.name))
     }
 
     /// What the draft is exempt from when `lander` submits it.

@@ -4,19 +4,20 @@ use std::collections::HashSet;
 
 use trunkline_admission::Budget;
 use trunkline_model::{
-    Actor, Change, ChangeId, DraftChange, DraftState, DraftVersion, FileEntry, LandCost, RetryId,
-    Seq, VersionNumber, codec,
+    Actor, Change, ChangeId, ChangesetId, DraftChange, DraftState, DraftVersion, FileEntry,
+    LandCost, RetryId, Seq, VersionNumber, codec,
 };
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, LandRecord, NewVersion, Refusal,
-    Tables, Week, disk_error, find_change, proposal_error, refusal_error, version_landed_as,
+    DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Tables, Tip,
+    Week, branch_name, changeset_id_at, disk_error, find_change, proposal_error, refusal_error,
+    version_landed_as,
 };
 
 use crate::Host;
-use crate::base_tree::{files_replaced, with_changes};
+use crate::base_tree::files_replaced_by_stack;
 use crate::evidence::{carry_approvals, drop_lapsed_results};
 use crate::policy_gate::read_edits;
 use crate::records::{
@@ -74,36 +75,18 @@ pub async fn save(
             stack.iter().fold(retry_id.step(codec::encode(&(base, parent))), |id, it| {
                 id.step(codec::encode(&(&it.change_id, &it.message, it.changes.digest())))
             });
-        let head = host.info().head;
-        match base_id.filter(|_| base > Seq::ZERO) {
-            Some(id)
-                if base > head
-                    || LandRecord::read_existing(live, base).map_err(disk_error)?.id != id =>
-            {
-                return Err(Error::lost_base(base));
-            }
-            _ if base > head => return Err(refusal_error(Refusal::UnknownBase { base, head })),
-            _ => {}
-        }
+        check_base(host, live, base, base_id)?;
         let beneath = Beneath::load(host, live, &own_context.budget, base, parent, &stack)?;
         let unnamed = if spares_other_saves { Replaces::OwnSave } else { Replaces::Anything };
         let replaced = replaced_versions(live, &stack, &replaces, unnamed)?;
         stack
             .iter()
-            .try_for_each(|changeset| refuse_id_like_version(live, &changeset.change_id))?;
+            .try_for_each(|changeset| refuse_id_like_version(live, base, &changeset.change_id))?;
         Ok((stack, beneath, replaced, retry_id))
     };
     let (mut stack, beneath, replaced, retry_id) = host.compute(budget, prepare).await?;
 
-    let mut tree = host.trunk_view(budget, base).await?;
-    let (mut befores, mut below) = (Vec::new(), &beneath.changes[..]);
-    for changeset in &stack {
-        if !below.is_empty() {
-            tree.view = with_changes(&tree, below).into();
-        }
-        befores.push(files_replaced(host, budget, &tree, &changeset.changes).await?);
-        below = &changeset.changes;
-    }
+    let befores = files_replaced_by_stack(host, budget, base, &beneath.changes, &stack).await?;
     let (actor, first_befores, own_replaced, own_budget) =
         (context.caller().actor(), befores[0].clone(), replaced.clone(), budget.clone());
     // A save that is sure to be refused must stage nothing.
@@ -114,7 +97,7 @@ pub async fn save(
         }
         for (changeset, replaced) in stack.iter().zip(own_replaced) {
             // The receipt is read last, so that a concurrent copy is not taken for another save.
-            let (id, newest) = (&changeset.change_id, newest_of(live, &changeset.change_id));
+            let (id, newest) = (&changeset.change_id, newest_of(live, base, &changeset.change_id));
             if DraftReceipt::read(live, id, &actor, retry_id).map_err(disk_error)?.is_none()
                 && let Some((_, newest)) = newest?
                 && newest.digest != changeset.changes.digest()
@@ -129,7 +112,7 @@ pub async fn save(
         Ok(stack)
     };
     let stack = host.compute(budget, check).await?;
-    read_edits(host, context, &stack, &objects).await?;
+    read_edits(host, context, base, &stack, &objects).await?;
     let week = host.stage(context, &stack, objects).await?;
 
     let (mut parent, mut numbers) = (parent, Vec::new());
@@ -140,6 +123,24 @@ pub async fn save(
         parent = Some(saved);
     }
     Ok(numbers)
+}
+
+fn check_base(
+    host: &dyn Host,
+    live: &dyn Tables,
+    base: Seq,
+    base_id: Option<ChangesetId>,
+) -> Result<()> {
+    let tip = Tip::above(live, &host.info(), base).map_err(disk_error)?;
+    if let Some(id) = base_id.filter(|_| base > Seq::ZERO)
+        && (tip.is_err() || changeset_id_at(live, base).map_err(disk_error)? != id)
+    {
+        return Err(Error::lost_base(base));
+    }
+    match tip.map_err(refusal_error)?.is_closed {
+        true => Err(refusal_error(Refusal::BranchClosed)),
+        false => Ok(()),
+    }
 }
 
 fn validate(host: &dyn Host, context: &RequestContext, stack: &[NewChangeset]) -> Result<()> {
@@ -157,8 +158,8 @@ fn validate(host: &dyn Host, context: &RequestContext, stack: &[NewChangeset]) -
 }
 
 /// Commands take a name such as `d7` for a version, so they could not name a new draft with that id.
-fn refuse_id_like_version(live: &dyn Tables, id: &ChangeId) -> Result<()> {
-    if id.as_str().parse::<VersionNumber>().is_ok() && newest_of(live, id)?.is_none() {
+fn refuse_id_like_version(live: &dyn Tables, base: Seq, id: &ChangeId) -> Result<()> {
+    if id.as_str().parse::<VersionNumber>().is_ok() && newest_of(live, base, id)?.is_none() {
         return Err(Error::invalid(format!("{id} is the name of a version; choose another id")));
     }
     Ok(())
@@ -292,12 +293,25 @@ fn check_takeover(caller: &Caller, newest: &LoadedVersion) -> Result<()> {
     }
 }
 
-/// A draft's record and newest version, if the draft exists. Fails if the change id has landed.
-fn newest_of(live: &dyn Tables, id: &ChangeId) -> Result<Option<(DraftRecord, DraftVersion)>> {
-    if let Some(seq) = find_change(live, id).map_err(disk_error)? {
+/// A draft's record and newest version, if the draft exists. Fails if the change id has landed
+/// where `base` is, or if the draft is for another branch.
+fn newest_of(
+    live: &dyn Tables,
+    base: Seq,
+    id: &ChangeId,
+) -> Result<Option<(DraftRecord, DraftVersion)>> {
+    if let Some(seq) = find_change(live, base.branch(), id).map_err(disk_error)? {
         return Err(refusal_error(Refusal::DraftLanded(seq)));
     }
     let Some(record) = DraftRecord::read(live, id).map_err(disk_error)? else { return Ok(None) };
+    if record.branch != base.branch() {
+        let branch = branch_name(live, record.branch).map_err(disk_error)?;
+        let place = branch.map_or("the trunk".to_owned(), |name| format!("the branch {name}"));
+        return Err(Error::invalid(format!(
+            "the draft {:?} is for {place}; save this change under another id",
+            id.as_str()
+        )));
+    }
     let newest = read_existing_version(live, record.newest())?;
     Ok(Some((record, newest)))
 }
@@ -341,13 +355,14 @@ async fn save_one(
     before: &[Option<FileEntry>],
     replaces: Replaces,
 ) -> Result<VersionNumber> {
+    let base = unsaved.base;
     for _ in 0..ATTEMPTS_MAX {
         let (id, actor, budget) =
             (unsaved.changeset.change_id.clone(), context.caller().actor(), context.budget.clone());
         let find = move |_: &dyn Host, live: &dyn Tables| {
             // The receipt is read last, so that a concurrent copy of this request is not taken for
             // somebody else's save.
-            let newest = newest_of(live, &id);
+            let newest = newest_of(live, base, &id);
             if let Some(receipt) =
                 DraftReceipt::read(live, &id, &actor, retry_id).map_err(disk_error)?
             {

@@ -62,7 +62,15 @@ impl LoadedVersion {
         let governed = policies.govern(&draft.files, Exemptions::default());
         let approvals = draft.record.reviews.iter().filter(|review| review.vote == Vote::Approve);
         let standing = |review: &Review| {
-            (review.actor.name.clone(), governed.standing(review, draft.review(), &draft.files))
+            let standing = match governed.standing(review, draft.review(), &draft.files) {
+                Standing::NotAnOwner if draft.may_back(policies, &review.actor) => {
+                    let has_lapsed =
+                        draft.files.iter().any(|file| file.approvable_since > review.version);
+                    if has_lapsed { Standing::Lapsed } else { Standing::Counts }
+                }
+                standing => standing,
+            };
+            (review.actor.name.clone(), standing)
         };
         approvals.map(standing).collect()
     }
@@ -70,9 +78,11 @@ impl LoadedVersion {
     /// What the policy requires of this draft alone.
     pub(crate) fn needs(&self, policies: &Policies, exemptions: Exemptions) -> Vec<Need> {
         let draft = &*self.reviewed;
-        policies
+        let mut needs = policies
             .govern(&draft.files, exemptions)
-            .needs(&draft.record.id, Evidence::Draft(draft.review()))
+            .needs(&draft.record.id, Evidence::Draft(draft.review()));
+        needs.extend(draft.release_need(policies));
+        needs
     }
 }
 
@@ -220,7 +230,10 @@ impl Stack {
         };
         let mut conflicts = Vec::new();
         for conflict in touched {
-            if is_conflict(&conflict) || stays_a_folder(live, &drafts, &conflict.path)? {
+            // A branch's index counts no files, so there the land itself finds such a folder.
+            if is_conflict(&conflict)
+                || !written_on.is_on_branch() && stays_a_folder(live, &drafts, &conflict.path)?
+            {
                 conflicts.push(conflict);
             }
         }
@@ -332,9 +345,17 @@ mod tests {
         let operation =
             DraftOperation::Save(Box::new(NewVersion::new(None, version, &[change], Vec::new())));
         let (time, retry_id) = (Timestamp(0), RetryId::of(name));
-        DraftCommand { token: None, actor, time, id, retry_id, operation }
-            .into_entries(ENTRY_BYTES)
-            .verdict
+        DraftCommand {
+            is_by_administrator: None,
+            token: None,
+            actor,
+            time,
+            id,
+            retry_id,
+            operation,
+        }
+        .into_entries(ENTRY_BYTES)
+        .verdict
     }
 
     fn land(name: &str) -> Bytes {

@@ -170,6 +170,7 @@ async fn try_to_land(host: &dyn Host, id: &ChangeId, awaits_repair: bool) -> Res
     }
     // The submitter's token may be the very reason, so the server acts without it.
     let command = DraftCommand {
+        is_by_administrator: None,
         token: None,
         actor: waiting.actor,
         time: trunkline_auth::now(),

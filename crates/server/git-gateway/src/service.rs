@@ -13,8 +13,8 @@ use trunkline_model::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
     Freshness, GitHeadOffer, LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject,
-    PathRevision, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted,
-    Summary, VoidedEvents,
+    PathRevision, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status,
+    Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 use trunkline_repo::{
     AdminService, DraftService, HeldView, ReadService, RequestContext, WriteService,
@@ -138,6 +138,10 @@ impl ReadService for GitGateway {
         self.relay(context)?.find_change(id, freshness).await
     }
 
+    async fn releases(&self, context: &RequestContext, query: ReleaseQuery) -> Result<Releases> {
+        self.relay(context)?.releases(query).await
+    }
+
     fn feed(&self, context: &RequestContext, from: Seq) -> Stream<FeedEvent> {
         self.relay_stream(context, |client| client.feed(from))
     }
@@ -161,6 +165,7 @@ relay_all! { WriteService:
     missing_draft_blobs(blobs: Vec<Chunk>) -> Vec<ObjectId> => missing_draft_blobs;
     upload_for_draft(objects: Vec<PackedObject>) -> () => upload_for_draft;
     land(request: LandRequest) -> Seq => land;
+    update_releases(update: ReleaseUpdate) -> Releases => send_release_update;
     offer_git_head(offer: GitHeadOffer) -> Option<Seq> => offer_git_head;
 }
 

@@ -21,7 +21,7 @@ use trunkline_protocol::wire::{
 use trunkline_protocol::{
     AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, GitHeadOffer,
     LandRequest, LandsByRequest, LogRequest, ManifestRequest, PackedObject, PopularFilesRequest,
-    ReadReport, Result, SaveRequest, Stream, SubmitRequest,
+    ReadReport, ReleaseQuery, ReleaseUpdate, Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -105,6 +105,13 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
                 node.upload_for_draft(&context, objects).await
             },
         )
+        .call(
+            RoutePolicy::READ,
+            |repo, query: ReleaseQuery| async move { repo.releases(query).await },
+        )
+        .write(RoutePolicy::LAND, |node, context, update: ReleaseUpdate| async move {
+            node.update_releases(&context, update).await
+        })
         .write(RoutePolicy::LAND, |node, context, request: LandRequest| async move {
             node.land(&context, request).await
         })

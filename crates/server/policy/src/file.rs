@@ -38,6 +38,7 @@ pub struct Policy {
     pub(crate) owners: Vec<String>,
     pub(crate) approvals: Option<u32>,
     pub(crate) direct: Vec<String>,
+    pub(crate) release_owners: Vec<String>,
     pub(crate) inherit: Option<bool>,
     pub(crate) max_file_bytes: Option<u64>,
     pub(crate) check: BTreeMap<String, Check>,
@@ -85,7 +86,11 @@ impl Policy {
     }
 
     fn names(&self) -> impl Iterator<Item = &String> {
-        self.owners.iter().chain(&self.direct).chain(self.check.values().map(|check| &check.by))
+        self.owners
+            .iter()
+            .chain(&self.direct)
+            .chain(&self.release_owners)
+            .chain(self.check.values().map(|check| &check.by))
     }
 
     fn check_form(&self, is_root: bool) -> Result<(), String> {
@@ -94,6 +99,12 @@ impl Policy {
         }
         if self.owners.len().max(self.direct.len()) > NAMES_MAX {
             return Err(format!("`owners` and `direct` may list {NAMES_MAX} names; use a group"));
+        }
+        if !is_root && !self.release_owners.is_empty() {
+            return Err("only the root's POLICY may name `release_owners`".into());
+        }
+        if self.release_owners.len() > NAMES_MAX {
+            return Err(format!("`release_owners` may list {NAMES_MAX} names; use a group"));
         }
         if self.check.len() > CHECKS_MAX {
             return Err(format!("one file may require {CHECKS_MAX} checks"));

@@ -22,6 +22,7 @@ mod file;
 mod growth;
 mod limits;
 mod needs;
+mod release_owners;
 mod rules;
 mod set;
 

@@ -292,7 +292,7 @@ impl<'a> Governed<'a> {
     }
 
     /// Replaces each small group by its members.
-    fn members_of<'n>(&self, listed: impl Iterator<Item = &'n str>) -> Vec<String> {
+    pub(crate) fn members_of<'n>(&self, listed: impl Iterator<Item = &'n str>) -> Vec<String> {
         let mut names = BTreeSet::new();
         for name in listed {
             match name.strip_prefix('@').map(|group| self.policies.members(group)) {

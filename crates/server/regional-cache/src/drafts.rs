@@ -34,7 +34,9 @@ impl DraftService for RegionalCache {
         request: SubmitRequest,
     ) -> Result<Submitted> {
         let submitted = self.replicas.client_for(context.caller())?.submit_draft(request).await?;
-        if let Submitted::Landed { seq } = submitted {
+        if let Submitted::Landed { seq } = submitted
+            && !seq.is_on_branch()
+        {
             // As for a land, this cache must not report an older head afterwards.
             self.trunk.head(seq, Freshness::Confirmed).await?;
         }

@@ -14,8 +14,8 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, FeedEvent, Freshness, GitHeadOffer, LandRequest, LandsByRequest,
-    LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, Result, Revocations, Status,
-    Stream, Summary,
+    LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, ReleaseQuery, ReleaseUpdate,
+    Releases, Result, Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{
     AdminService, HeldView, PieceCache, Popularity, ReadService, RequestContext, WriteService,
@@ -70,7 +70,10 @@ impl ReadService for RegionalCache {
         Some(&self.manifest_pieces)
     }
 
-    async fn head(&self, _: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq> {
+    async fn head(&self, context: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq> {
+        if min.is_on_branch() {
+            return self.replicas.client_for(context.caller())?.head_at_least(min, freshness).await;
+        }
         self.trunk.head(min, freshness).await
     }
 
@@ -172,6 +175,10 @@ impl ReadService for RegionalCache {
         within(UPSTREAM_TIMEOUT, self.trunk.find_change(context.caller(), id, freshness)).await
     }
 
+    async fn releases(&self, context: &RequestContext, query: ReleaseQuery) -> Result<Releases> {
+        within(UPSTREAM_TIMEOUT, self.replicas.client_for(context.caller())?.releases(query)).await
+    }
+
     fn feed(&self, context: &RequestContext, from: Seq) -> Stream<FeedEvent> {
         self.trunk.feed(context.token.clone(), from)
     }
@@ -222,6 +229,18 @@ impl WriteService for RegionalCache {
         }
         self.trunk.record_seq(seq);
         Ok(seq)
+    }
+
+    async fn update_releases(
+        &self,
+        context: &RequestContext,
+        update: ReleaseUpdate,
+    ) -> Result<Releases> {
+        within(
+            UPSTREAM_TIMEOUT,
+            self.replicas.client_for(context.caller())?.send_release_update(update),
+        )
+        .await
     }
 
     async fn offer_git_head(

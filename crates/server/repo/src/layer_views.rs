@@ -34,8 +34,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct LayerViews {
     overlays: SharedBuilds<Layer, Arc<CachedOverlay>, MemoryWeight>,
-    /// By the overlay's serial and the id of the trunk's land.
-    views: SharedBuilds<(u64, ChangesetId), Arc<View>, MemoryWeight>,
+    /// By the overlay's serial and the land beneath it.
+    views: SharedBuilds<(u64, Seq, ChangesetId), Arc<View>, MemoryWeight>,
     next_serial: AtomicU64,
 }
 
@@ -137,7 +137,7 @@ impl Repo {
         let cached = self.cached_overlay(layer).await?;
         let overlay = cached.overlay.clone();
         let trunk = self.service().view(self.context(), over.unwrap_or(overlay.base)).await?;
-        let (key, mut memory) = ((cached.serial, trunk.id()), None);
+        let (key, mut memory) = ((cached.serial, trunk.seq(), trunk.id()), None);
         let build = async {
             let bytes = trunk.memory_bytes() + overlay.memory_bytes();
             // Other callers may be waiting for this view, so this caller must not wait for memory.

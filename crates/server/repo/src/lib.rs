@@ -17,6 +17,7 @@ mod layer_views;
 mod manifest_pieces;
 mod popular_files;
 mod popularity;
+mod releases;
 mod repo;
 mod request_trees;
 mod revocation_lease;

@@ -17,6 +17,7 @@ use trunkline_protocol::{
 
 use crate::blame::BlameCache;
 use crate::layer_views::LayerViews;
+use crate::releases::KnownBranches;
 use crate::{DraftService, HeldView, ReadService, RequestContext, Service};
 
 /// How often an idle stream checks that its token is still valid.
@@ -33,6 +34,7 @@ const CHANGES_PAGE_BYTES_MAX: usize = 2 << 20;
 pub struct RepoFactory {
     service: Arc<dyn Service>,
     pub(crate) blames: BlameCache,
+    pub(crate) branches: KnownBranches,
     pub(crate) layers: LayerViews,
     shutdown: CancellationToken,
 }
@@ -43,6 +45,7 @@ impl RepoFactory {
         Arc::new(RepoFactory {
             service,
             blames: BlameCache::default(),
+            branches: KnownBranches::default(),
             layers: LayerViews::default(),
             shutdown,
         })

@@ -14,8 +14,8 @@ use trunkline_model::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
     FeedEvent, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ObjectRequester,
-    PackedObject, PathRevision, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest,
-    Submitted, Summary, VoidedEvents,
+    PackedObject, PathRevision, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations,
+    SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 
 use crate::{PieceCache, Popularity, RequestContext};
@@ -84,10 +84,10 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         None
     }
 
-    /// A head that is at least `min`.
+    /// A head that is at least `min`: the trunk's, or that of the branch that `min` is on.
     async fn head(&self, context: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq>;
 
-    /// The tree at a trunk number.
+    /// The tree at a number of the trunk or of a branch.
     async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView>;
 
     /// What a layer does to a tree. Fails if its contents have expired.
@@ -155,6 +155,9 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         freshness: Freshness,
     ) -> Result<Option<Seq>>;
 
+    /// Looks up release branches and tags.
+    async fn releases(&self, context: &RequestContext, query: ReleaseQuery) -> Result<Releases>;
+
     /// Every land from `from` on, without end.
     fn feed(&self, context: &RequestContext, from: Seq) -> Stream<FeedEvent>;
 }
@@ -188,6 +191,13 @@ pub trait WriteService: Send + Sync + 'static {
 
     /// Lands a stack, and gives the number of its last changeset.
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq>;
+
+    /// Changes a release branch or a tag, and gives it as it is after that.
+    async fn update_releases(
+        &self,
+        context: &RequestContext,
+        update: ReleaseUpdate,
+    ) -> Result<Releases>;
 
     /// Records the head that a Git gateway is about to offer, and gives the newest such head.
     async fn offer_git_head(

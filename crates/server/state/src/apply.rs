@@ -8,7 +8,7 @@ use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Tables, UploadEvent, Writes, attempts, backlog, check_feature_level, drafts,
-    git_heads, policies, quotas, retained, rule, staging, tokens, uploads, weeks,
+    git_heads, policies, quotas, releases, retained, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -120,6 +120,8 @@ fn execute(
             staging::remove(state, fragment.land)?;
             return drafts::apply(state, command);
         }
+        Command::ChangeReleases(command) => return releases::apply(state, *command),
+        Command::RestoreReleaseEvent(event) => return releases::perform(state, *event),
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,

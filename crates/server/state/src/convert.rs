@@ -36,6 +36,12 @@ pub fn refusal_error(refusal: Refusal) -> Error {
         }
         Refusal::DraftChanged => Error::new(ErrorCode::Stale, message),
         Refusal::DraftLanded(seq) => Error::new(ErrorCode::Landed, message).with_seq(seq),
+        Refusal::NameTaken(_) => Error::new(ErrorCode::Conflict, message),
+        Refusal::UnknownRelease => Error::not_found(message),
+        Refusal::BranchClosed | Refusal::MisfitAtBase(_) | Refusal::BranchOfBranch => {
+            Error::invalid(message)
+        }
+        Refusal::BranchFull | Refusal::TooManyBranches => Error::too_large(message),
         Refusal::DraftFull => Error::too_large(message),
         Refusal::ChangeIdOfDraft(_) => Error::forbidden(message),
         Refusal::RefusedBefore => Error {

@@ -1,19 +1,20 @@
 //! Landed changesets. A file list is stored in pages, so that no reader has to hold all of it.
 
+use std::borrow::Cow;
 use std::io;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, Changes, ChangesDigest, ChangesetId, FileEntry, Header, LandCost, Page,
-    RepoPath, Seq,
+    BranchNumber, Change, ChangeId, Changes, ChangesDigest, ChangesetId, FileEntry, Header,
+    LandCost, Page, RepoPath, Seq,
 };
 
 use crate::command::PreparedChangeset;
 use crate::limits::{BYTES_PER_WEIGHT, PAGE_BYTES, PAGE_CHANGES_MAX};
 use crate::tables::{damaged, decode, encode, read};
 use crate::transaction::Transaction;
-use crate::{Table, Tables};
+use crate::{Table, Tables, Tip};
 
 /// The fields of a stored [`Change`] that the land rule needs. The path borrows from the page, so
 /// the rule reads a file list without allocating for each change.
@@ -178,29 +179,60 @@ pub(crate) struct ChangeIdRow {
     pub(crate) digest: ChangesDigest,
 }
 
-/// The number that a change id landed as.
-pub fn find_change(tables: &dyn Tables, id: &ChangeId) -> io::Result<Option<Seq>> {
-    Ok(change_id_row(tables, id)?.map(|row| row.seq))
+/// The number that a change id landed as, on a branch or else on the trunk.
+pub fn find_change(
+    tables: &dyn Tables,
+    branch: Option<BranchNumber>,
+    id: &ChangeId,
+) -> io::Result<Option<Seq>> {
+    Ok(change_id_row(tables, branch, id)?.map(|row| row.seq))
 }
 
-pub(crate) fn change_id_row(tables: &dyn Tables, id: &ChangeId) -> io::Result<Option<ChangeIdRow>> {
-    read(tables, Table::ChangeIds, id.as_str().as_bytes())
+pub(crate) fn change_id_row(
+    tables: &dyn Tables,
+    branch: Option<BranchNumber>,
+    id: &ChangeId,
+) -> io::Result<Option<ChangeIdRow>> {
+    read(tables, Table::ChangeIds, &change_id_key(branch, id))
+}
+
+fn change_id_key(branch: Option<BranchNumber>, id: &ChangeId) -> Cow<'_, [u8]> {
+    /// No UTF-8 text starts with this byte, so no id on the trunk has such a key.
+    const BRANCH_PREFIX: &[u8] = &[0x80];
+    let id = id.as_str().as_bytes();
+    branch.map_or(id.into(), |branch| [BRANCH_PREFIX, &branch.0.to_be_bytes(), id].concat().into())
+}
+
+impl PreparedChangeset {
+    /// See [`LandRecord::weight`].
+    pub(crate) fn weight(&self) -> u64 {
+        let list_bytes: u64 = self.pages.iter().map(|page| page.len() as u64).sum();
+        let least_weight = if self.page_ends.is_empty() { 0 } else { PAGE_CHANGES_MAX as u64 };
+        self.change_count.max(list_bytes / BYTES_PER_WEIGHT).max(least_weight)
+    }
 }
 
 /// Gives a changeset the next number, with the head as its parent. That is the whole rebase.
-pub(crate) fn append(state: &mut Transaction<'_>, changeset: PreparedChangeset) {
+pub(crate) fn append(
+    state: &mut Transaction<'_>,
+    tip: &mut Tip,
+    changeset: PreparedChangeset,
+) -> io::Result<()> {
+    let weight = changeset.weight();
     let PreparedChangeset { header, digest, change_count, pages, page_ends } = changeset;
-    let (seq, id) = (state.info.head.next(), header.id_on(state.info.head_id, digest));
-    let list_bytes: u64 = pages.iter().map(|page| page.len() as u64).sum();
-    let least_weight = if page_ends.is_empty() { 0 } else { PAGE_CHANGES_MAX as u64 };
-    let weight = change_count.max(list_bytes / BYTES_PER_WEIGHT).max(least_weight);
-    let total_weight = state.info.total_weight.saturating_add(weight);
-    (state.info.head, state.info.head_id, state.info.total_weight) = (seq, id, total_weight);
+    let (seq, id) = (tip.head.next(), header.id_on(tip.head_id, digest));
+    let total_weight = tip.total_weight.saturating_add(weight);
+    (tip.head, tip.head_id, tip.total_weight) = (seq, id, total_weight);
 
-    state.put(Table::ChangeIds, header.change_id.as_str().as_bytes(), &ChangeIdRow { seq, digest });
+    state.put(
+        Table::ChangeIds,
+        &change_id_key(seq.branch(), &header.change_id),
+        &ChangeIdRow { seq, digest },
+    );
     for (page, bytes) in pages.into_iter().enumerate() {
         state.set(Table::History, &page_key(seq, page), Some(bytes));
     }
     let record = LandRecord { seq, id, header, change_count, weight, total_weight, page_ends };
     state.put(Table::History, &seq.0.to_be_bytes(), &record);
+    tip.save(state)
 }

@@ -2,6 +2,11 @@
 //!
 //! A land reads and writes the rows of its own paths and of the folders above them, and no others.
 //! So its cost depends neither on the age of its base nor on the length of history.
+//!
+//! A release branch has rows only for the paths that its own lands have touched, so creating it copies
+//! nothing. Those rows tell conflicts, but not which files exist. A land without a conflict finds the
+//! same files at its paths at the head as at its base, which never changes. So its proposer checks the
+//! fit, and the entry carries the result.
 
 use std::collections::hash_map::Entry;
 use std::io;
@@ -52,7 +57,8 @@ pub fn touched_since<'a>(
 ) -> io::Result<Vec<PathConflict>> {
     let mut touched = Vec::new();
     for path in paths {
-        let (mut key, mut touched_by, mut touched_beneath) = (PathKey::ROOT, Seq::ZERO, Seq::ZERO);
+        let (mut key, mut touched_by, mut touched_beneath) =
+            (PathKey::root_of(base.branch()), Seq::ZERO, Seq::ZERO);
         for name in path.elements() {
             key = key.child(name);
             let row: PathRow = read(tables, Table::Paths, key.as_bytes())?.unwrap_or_default();
@@ -107,10 +113,15 @@ impl IndexUpdate {
         if !conflicts.is_empty() {
             return Ok(Err(Refusal::Conflict(conflicts)));
         }
+        if let Some(message) = &land.misfit_at_base {
+            return Ok(Err(Refusal::MisfitAtBase(message.clone())));
+        }
         for (nodes, seq) in changesets.iter().zip(head.0 + 1..) {
             // Deletions go first, because they make room for a file or a folder of the same name.
             for action in [Action::Delete, Action::Write] {
-                if let Some(refusal) = update.first_misfit(nodes, action)? {
+                if !head.is_on_branch()
+                    && let Some(refusal) = update.first_misfit(nodes, action)?
+                {
                     return Ok(Err(refusal));
                 }
                 update.record(nodes, action, Seq(seq))?;
@@ -133,7 +144,7 @@ impl IndexUpdate {
         let mut update = IndexUpdate { rows: Vec::new() };
         let (mut positions, mut changesets) = (HashMap::default(), Vec::new());
         for changeset in &land.stack {
-            let (mut walk, mut nodes) = (PathWalk::default(), Vec::<Node<'a>>::new());
+            let (mut walk, mut nodes) = (PathWalk::on(land.base.branch()), Vec::<Node<'a>>::new());
             // The positions of the nodes on the way to the current path, from the top.
             let mut ancestors = Vec::<usize>::new();
             for page in &changeset.pages {
@@ -232,7 +243,7 @@ impl IndexUpdate {
                     .ok_or_else(|| damaged("the path index miscounts a folder's files"))?;
             }
             if node.action == Some(action) {
-                let is_file = action == Action::Write;
+                let is_file = action == Action::Write && !seq.is_on_branch();
                 *gained.get_or_insert(0) += i64::from(is_file) - i64::from(row.is_file);
                 (row.touched, row.is_file) = (seq, is_file);
             }

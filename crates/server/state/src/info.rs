@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use trunkline_model::{ChangesetId, EventNumber, Seq, TrunkId, VersionNumber};
 
 use crate::tables::read;
-use crate::{KeptNumbers, Table, Tables};
+use crate::{KeptNumbers, ReleaseTotals, Table, Tables};
 
 /// The head, the running totals and the feature level of a state. The default is trunk 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
@@ -65,6 +65,9 @@ pub struct StateInfo {
     /// The newest seal that a leader has left in a blob store that is a folder.
     #[n(22)]
     pub seal: Option<Seal>,
+    /// The last numbers of branches and of their events, once there is a branch or a tag.
+    #[n(80)]
+    pub releases: Option<ReleaseTotals>,
 }
 
 /// Retained batches are numbered from 1, in the order in which they were stored.
@@ -169,6 +172,7 @@ impl Default for StateInfo {
             ticks: None,
             retained: None,
             seal: None,
+            releases: None,
         }
     }
 }
@@ -184,6 +188,11 @@ impl StateInfo {
     /// The number of the newest event of any draft, or 0.
     pub fn last_draft_event(&self) -> EventNumber {
         self.drafts.unwrap_or_default().last_event
+    }
+
+    /// The totals of branches and tags.
+    pub fn releases(&self) -> ReleaseTotals {
+        self.releases.unwrap_or_default()
     }
 
     /// The totals of the retained contents.

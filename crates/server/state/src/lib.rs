@@ -47,6 +47,7 @@ mod path_key;
 mod policies;
 mod proposal;
 mod quotas;
+mod releases;
 mod reply;
 mod restore;
 mod retained;
@@ -54,6 +55,7 @@ mod rule;
 mod staged_contents;
 mod staging;
 mod tables;
+mod tip;
 mod tokens;
 mod transaction;
 mod uploads;
@@ -84,20 +86,25 @@ pub use info::{
     Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, Seal, StateInfo,
     UploadNumber, UploadTotals,
 };
-pub use limits::{ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
+pub use limits::{BRANCH_WEIGHT_MAX, ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
 pub use path_key::{PathKey, PathWalk};
 pub use policies::policies_in_force;
 pub use proposal::{InvalidProposal, Proposal};
 pub use quotas::{QuotaUse, quota_uses};
+pub use releases::{
+    Named, RELEASES_FEATURE_LEVEL, ReleaseCommand, ReleaseTotals, branch_name, branches_after,
+    find_name, read_branch, release_events_after, tags_after,
+};
 pub use reply::{
     DraftReceipt, Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply,
 };
-pub use restore::{DraftHistoryEntry, HistoryItem};
+pub use restore::{DraftHistoryEntry, HistoryItem, ReleaseHistoryEntry};
 pub use retained::{RetainedBatch, is_retained};
 pub use staged_contents::{StagedReceipt, staged_object};
 pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
+pub use tip::{Tip, changeset_id_at, land_at};
 pub use tokens::{informed_nodes, revocations, token_records};
 pub use uploads::{Upload, UploadEvent, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::{Week, oldest_live_week};

@@ -58,3 +58,7 @@ pub(crate) const DRAFT_BYTES_MAX: u64 = 4 << 20;
 
 /// How many authors, how many reviewers and how many check results one draft's record may list.
 pub(crate) const DRAFT_NAMES_MAX: u64 = 512;
+
+/// The [weight](crate::LandRecord::weight) of all lands of one branch. A branch has no trees of its own,
+/// so each reader of its head holds all of its changes in memory.
+pub const BRANCH_WEIGHT_MAX: u64 = 300_000;

@@ -3,7 +3,7 @@
 //! If a row were stored under its path, the rows of a path's folders would take space in proportion
 //! to the square of the path's length.
 
-use trunkline_model::RepoPath;
+use trunkline_model::{BranchNumber, RepoPath};
 
 /// The layout of a key is this byte, the start of its folder's hash, and its own hash.
 const TAG: u8 = b'p';
@@ -19,6 +19,11 @@ pub struct PathKey([u8; 32]);
 
 impl PathKey {
     pub(crate) const ROOT: PathKey = PathKey(*b"trunkline v1 path key...........");
+
+    /// The root of a branch's own rows, or of the trunk's. No name of a file holds a slash.
+    pub(crate) fn root_of(branch: Option<BranchNumber>) -> Self {
+        branch.map_or(Self::ROOT, |branch| Self::ROOT.child(format!("/{}", branch.0).as_bytes()))
+    }
 
     /// The key of a path.
     pub fn of(path: &RepoPath) -> Self {
@@ -42,12 +47,17 @@ impl PathKey {
 /// entries. The work is in proportion to the total length of the paths.
 #[derive(Debug, Default)]
 pub struct PathWalk {
+    branch: Option<BranchNumber>,
     previous: Vec<u8>,
     /// For each element of `previous`: where it ends, and the key of the path up to there.
     levels: Vec<(usize, PathKey)>,
 }
 
 impl PathWalk {
+    pub(crate) fn on(branch: Option<BranchNumber>) -> Self {
+        PathWalk { branch, ..PathWalk::default() }
+    }
+
     /// Moves on to `path`. Returns the folders above `path` that were not visited before, from the
     /// top, and then `path` itself. Each item holds a depth, which is 0 in the root folder, a path
     /// and its key.
@@ -60,8 +70,10 @@ impl PathWalk {
         while self.levels.pop_if(|(end, _)| !is_above(*end)).is_some() {}
         let known = self.levels.len();
 
-        let (mut start, mut key) =
-            self.levels.last().map_or((0, PathKey::ROOT), |(end, key)| (end + 1, *key));
+        let (mut start, mut key) = self
+            .levels
+            .last()
+            .map_or_else(|| (0, PathKey::root_of(self.branch)), |(end, key)| (end + 1, *key));
         for name in path[start..].split(|byte| *byte == b'/') {
             key = key.child(name);
             self.levels.push((start + name.len(), key));

@@ -92,6 +92,10 @@ pub(crate) fn judgement_holds(
     if judged == state.info.policy_version {
         return Ok(true);
     }
+    // The first policy of any folder makes a land on a branch need a release owner.
+    if land.base.is_on_branch() {
+        return Ok(false);
+    }
     // An entry that names no version may come from a proposer that does not know of policies.
     let (Some(judged), Some(current)) = (judged, state.info.policy_version) else {
         return Ok(false);

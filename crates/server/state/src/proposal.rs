@@ -14,7 +14,7 @@ use trunkline_model::{
 use crate::limits::{ENTRY_BYTES, HEADER_BYTES_MAX, MESSAGE_BYTES_MAX};
 use crate::rule::{self, Verdict};
 use crate::{
-    Command, InlineObject, LandEntries, PreparedLand, Refusal, StateInfo, Tables, TokenId,
+    Command, InlineObject, LandEntries, PreparedLand, Refusal, StateInfo, Tables, Tip, TokenId,
     UploadNumber, history, staging,
 };
 
@@ -110,6 +110,13 @@ impl Proposal {
         self
     }
 
+    /// Makes a land on a branch fail with this message, unless an earlier step of the rule refuses it.
+    #[must_use]
+    pub fn with_misfit_at_base(mut self, message: Option<String>) -> Self {
+        self.land.misfit_at_base = message;
+        self
+    }
+
     /// What the land costs every replica.
     pub fn cost(&self) -> LandCost {
         self.cost
@@ -124,7 +131,7 @@ impl Proposal {
         let info = StateInfo::read(tables)?;
         Ok(match rule::judge(tables, &self.land, &info)? {
             Verdict::AlreadyLanded(seq) => Ok(seq),
-            Verdict::Accepted(..) => Ok(Seq(info.head.0 + self.land.stack.len() as u64)),
+            Verdict::Accepted(tip, ..) => Ok(Seq(tip.head.0 + self.land.stack.len() as u64)),
             Verdict::Refused(refusal) => Err(refusal),
         })
     }
@@ -135,9 +142,13 @@ impl Proposal {
         rule::settled_by_ids(tables, &self.land)
     }
 
-    /// Refuses a base beyond `head`.
-    pub fn check_base(&self, head: Seq) -> Result<(), Refusal> {
-        rule::check_base(&self.land, head)
+    /// Refuses a base that the state has not reached.
+    pub fn check_base(
+        &self,
+        tables: &dyn Tables,
+        info: &StateInfo,
+    ) -> io::Result<Result<(), Refusal>> {
+        Ok(Tip::above(tables, info, self.land.base)?.map(drop))
     }
 
     /// Whether the land needs several entries of this size.

@@ -137,6 +137,43 @@ pub enum Refusal {
         "this very request has been refused before; to try again, send it with a new `retry_id`"
     )]
     RefusedBefore,
+    /// A new branch or tag clashes with the one that this text names.
+    #[n(80)]
+    #[error(
+        "the name clashes with {0}; choose another, because no name is used twice, in any letter case, or as both a name and a folder of names"
+    )]
+    NameTaken(#[n(0)] String),
+    /// The command names a branch or a tag that does not exist.
+    #[n(81)]
+    #[error(
+        "there is no such branch or tag; `trunkline branch list` and `trunkline tag list` show them"
+    )]
+    UnknownRelease,
+    /// The land or the draft is for a closed branch.
+    #[n(82)]
+    #[error("the branch is closed, and takes no more changes; use an open branch")]
+    BranchClosed,
+    /// The land would take its branch beyond [`BRANCH_WEIGHT_MAX`](crate::BRANCH_WEIGHT_MAX).
+    #[n(83)]
+    #[error(
+        "the lands of one branch may change {} files in all; create a branch at a newer trunk number",
+        crate::BRANCH_WEIGHT_MAX
+    )]
+    BranchFull,
+    /// The proposer of a land on a branch has found that the land does not fit the files at its base.
+    #[n(84)]
+    #[error("{0}")]
+    MisfitAtBase(#[n(0)] String),
+    /// A new branch's base is on another branch.
+    #[n(85)]
+    #[error(
+        "no branch starts from a branch; create it at a trunk number, and pick the fixes onto it"
+    )]
+    BranchOfBranch,
+    /// Every branch number has been given out.
+    #[n(86)]
+    #[error("this trunk has had 16 million branches, and can have no more")]
+    TooManyBranches,
 }
 
 /// A path of a land that another land touched after the base.

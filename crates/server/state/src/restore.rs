@@ -4,15 +4,18 @@
 //! other rows, so a backup does not depend on how the state is laid out.
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{Changeset, DraftChange, DraftEvent, DraftVersion};
+use trunkline_model::{Changeset, DraftChange, DraftEvent, DraftVersion, ReleaseEvent};
 
 use crate::Week;
 
-/// One step of a restore. All lands come first, then the week, and then the events of drafts.
+/// One step of a restore. The trunk's lands come first, then the branches and tags, then the week,
+/// and then the events of drafts.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum HistoryItem {
     /// The next land.
     Land(Changeset),
+    /// The next event of any branch or tag.
+    Release(Box<ReleaseHistoryEntry>),
     /// The week in which the backup was last updated. The new cluster continues from there.
     Week(Week),
     /// The next event of any draft.
@@ -36,4 +39,15 @@ pub struct DraftHistoryEntry {
     /// Set for a vote or a check result that a revocation has voided since.
     #[n(3)]
     pub is_void: Option<bool>,
+}
+
+/// An event of a branch or a tag, with everything that is needed to repeat it.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct ReleaseHistoryEntry {
+    /// The event.
+    #[n(0)]
+    pub event: ReleaseEvent,
+    /// What has landed, if the event is a land.
+    #[n(1)]
+    pub changeset: Option<Changeset>,
 }

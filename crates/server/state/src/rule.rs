@@ -4,24 +4,26 @@
 //! conflicts with later lands, whether the changes fit the files at the head, the paths asserted to
 //! be unchanged, and last whether its uploads still exist. Before all of them, `apply` checks that
 //! the land was judged by the current policies.
+//!
+//! The base says whether the land is for the trunk or for a release branch, and the rule is the same for both.
 
 use std::io;
 
 use trunkline_model::{RepoPath, Seq};
 
-use crate::command::LANDED_EARLIER_FEATURE_LEVEL;
+use crate::command::{LANDED_EARLIER_FEATURE_LEVEL, PreparedChangeset};
 use crate::index::{IndexUpdate, touched_since};
 use crate::transaction::Transaction;
 use crate::{
-    DraftRecord, InlineObject, Outcome, PathConflict, PreparedLand, Refusal, Reply, StateInfo,
-    Tables, backlog, drafts, history, policies, tokens, uploads,
+    BRANCH_WEIGHT_MAX, DraftRecord, InlineObject, Outcome, PathConflict, PreparedLand, Refusal,
+    Reply, StateInfo, Tables, Tip, backlog, drafts, history, policies, tokens, uploads,
 };
 
 pub(crate) enum Verdict {
     /// The land is a retry. The stack landed earlier, with this last number.
     AlreadyLanded(Seq),
     /// The records are those of the drafts that land with the stack.
-    Accepted(IndexUpdate, Vec<DraftRecord>),
+    Accepted(Tip, IndexUpdate, Vec<DraftRecord>),
     Refused(Refusal),
 }
 
@@ -31,16 +33,17 @@ pub(crate) fn judge(
     land: &PreparedLand,
     info: &StateInfo,
 ) -> io::Result<Verdict> {
-    let head = info.head;
     if tokens::is_revoked(tables, &land.token)? {
         return Ok(Verdict::Refused(Refusal::TokenRevoked));
     }
     if let Some(settled) = settled_by_ids(tables, land)? {
         return Ok(settled.map_or_else(Verdict::Refused, Verdict::AlreadyLanded));
     }
-    if let Err(refusal) = check_base(land, head) {
-        return Ok(Verdict::Refused(refusal));
-    }
+    let tip = match Tip::above(tables, info, land.base)?.and_then(|tip| check_room(land, tip)) {
+        Ok(tip) => tip,
+        Err(refusal) => return Ok(Verdict::Refused(refusal)),
+    };
+    let head = tip.head;
     let drafts = match drafts::drafts_of_land(tables, land, info)? {
         Ok(drafts) => drafts,
         Err(refusal) => return Ok(Verdict::Refused(refusal)),
@@ -55,7 +58,7 @@ pub(crate) fn judge(
     } else if !uploads::all_exist(info, &land.uploads) {
         Verdict::Refused(Refusal::UploadExpired)
     } else {
-        Verdict::Accepted(update, drafts)
+        Verdict::Accepted(tip, update, drafts)
     })
 }
 
@@ -74,38 +77,50 @@ fn stale_paths(
     Ok(stale)
 }
 
-/// Judges a land, and appends it to the trunk if it is accepted.
+/// Judges a land, and appends it to the trunk or to its branch if it is accepted.
 pub(crate) fn land(
     state: &mut Transaction<'_>,
     land: PreparedLand,
     objects: Vec<InlineObject>,
 ) -> io::Result<Reply> {
-    let head = state.info.head;
-    let drafts = match judge(state, &land, &state.info)? {
+    let (mut tip, drafts) = match judge(state, &land, &state.info)? {
         Verdict::AlreadyLanded(seq) if state.info.feature_level >= LANDED_EARLIER_FEATURE_LEVEL => {
             return Ok(Ok(Outcome::LandedEarlier(seq)));
         }
         Verdict::AlreadyLanded(seq) => return Ok(Ok(Outcome::Landed(seq))),
         Verdict::Refused(refusal) => return Ok(Err(refusal)),
-        Verdict::Accepted(update, drafts) => {
+        Verdict::Accepted(tip, update, drafts) => {
             update.save(state);
-            drafts
+            (tip, drafts)
         }
     };
-    let changesets = land.stack.len() as u64;
+    let (head, changesets) = (tip.head, land.stack.len() as u64);
     for changeset in land.stack {
-        policies::enact(state, &changeset.header)?;
-        history::append(state, changeset);
+        if !head.is_on_branch() {
+            policies::enact(state, &changeset.header)?;
+        }
+        history::append(state, &mut tip, changeset)?;
     }
     drafts.into_iter().try_for_each(|draft| drafts::mark_landed(state, draft))?;
-    assert_eq!(state.info.head.0 - head.0, changesets, "each changeset takes the next number");
+    assert_eq!(tip.head.0 - head.0, changesets, "each changeset takes the next number");
     backlog::queue(state, land.token, objects);
     uploads::mark_named(state, &land.uploads)?;
-    Ok(Ok(Outcome::Landed(state.info.head)))
+    Ok(Ok(Outcome::Landed(tip.head)))
 }
 
-pub(crate) fn check_base(land: &PreparedLand, head: Seq) -> Result<(), Refusal> {
-    if land.base <= head { Ok(()) } else { Err(Refusal::UnknownBase { base: land.base, head }) }
+fn check_room(land: &PreparedLand, tip: Tip) -> Result<Tip, Refusal> {
+    let weight = || land.stack.iter().map(PreparedChangeset::weight).sum::<u64>();
+    // A land without files weighs nothing, but reading the branch still visits it.
+    let land_count = tip.head.number() + land.stack.len() as u64;
+    if tip.is_closed {
+        Err(Refusal::BranchClosed)
+    } else if tip.head.is_on_branch()
+        && land_count.max(tip.total_weight + weight()) > BRANCH_WEIGHT_MAX
+    {
+        Err(Refusal::BranchFull)
+    } else {
+        Ok(tip)
+    }
 }
 
 /// The verdict, if one of the stack's change ids has landed.
@@ -116,7 +131,7 @@ pub(crate) fn settled_by_ids(
     let mut landed = Vec::new();
     for changeset in &land.stack {
         let id = &changeset.header.change_id;
-        match history::change_id_row(tables, id)? {
+        match history::change_id_row(tables, land.base.branch(), id)? {
             Some(row) if row.digest == changeset.digest => landed.push((id, row.seq)),
             Some(row) => return Ok(Some(Err(Refusal::ChangeIdReused(id.clone(), row.seq)))),
             None => {}

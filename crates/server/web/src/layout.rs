@@ -35,6 +35,7 @@ pub(crate) enum Section {
     Timeline,
     Drafts,
     Files,
+    Releases,
     Cluster,
 }
 
@@ -63,6 +64,7 @@ pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) 
         (Section::Timeline, "/", "Timeline"),
         (Section::Drafts, "/drafts", "Drafts"),
         (Section::Files, "/tree/head", "Files"),
+        (Section::Releases, "/branches", "Releases"),
         (Section::Cluster, "/cluster", "Cluster"),
     ];
     let bar = html! {
@@ -95,7 +97,7 @@ pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
             (place.breadcrumbs())
             form.at action="/go" {
                 input type="hidden" name="to" value=(place.when(Seq::ZERO).link(current));
-                label { "at " input name="at" value=(place.at) required; }
+                label { "at " input name="at" value=(place.revision_text()) required; }
             }
             nav.tabs {
                 @for (page, name) in tabs {
@@ -137,7 +139,8 @@ pub(crate) fn other_fields(uri: &Uri, own_name: &str) -> Markup {
 }
 
 pub(crate) fn number(seq: Seq) -> Markup {
-    html! { a.seq href=(link("change", seq, b"")) { (seq) } }
+    let page = if seq.is_branch_start() { "log" } else { "change" };
+    html! { a.seq href=(link(page, seq, b"")) { (seq) } }
 }
 
 /// Turns errors into pages, and adds the headers.

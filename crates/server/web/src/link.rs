@@ -7,7 +7,7 @@ use http::request::Parts;
 use maud::{Markup, html};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use trunkline_http::ApiError;
-use trunkline_model::{RepoPath, Revision, Seq, VersionNumber};
+use trunkline_model::{BranchNumber, RefName, RepoPath, Revision, Seq, VersionNumber};
 use trunkline_protocol::{Error, Freshness, Result};
 use trunkline_repo::Repo;
 
@@ -15,29 +15,34 @@ use crate::text;
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
-/// A path at a trunk number or in a version of a draft.
+/// A path at any revision.
 #[derive(Clone)]
 pub(crate) struct Place {
     pub(crate) at: Revision,
     pub(crate) path: RepoPath,
+    /// The name of the branch that `at` is on, if this is the place of a request.
+    pub(crate) branch: Option<RefName>,
 }
 
 impl Place {
     pub(crate) fn root(at: impl Into<Revision>) -> Self {
-        Place { at: at.into(), path: RepoPath::root() }
+        Place { at: at.into(), path: RepoPath::root(), branch: None }
     }
 
     /// The same path at another number.
     pub(crate) fn when(&self, at: Seq) -> Self {
-        Place { at: at.into(), path: self.path.clone() }
+        Place { at: at.into(), path: self.path.clone(), branch: None }
     }
 
-    /// The trunk number, for a page that shows history.
+    /// The number, for a page that shows history.
     pub(crate) fn seq(&self) -> Result<Seq> {
-        match self.at {
-            Revision::Trunk(seq) => Ok(seq),
-            _ => Err(Error::invalid("a draft has no history of its own; use a trunk number")),
-        }
+        self.at
+            .landed()
+            .ok_or_else(|| Error::invalid("a draft has no history of its own; use a trunk number"))
+    }
+
+    pub(crate) fn revision_text(&self) -> String {
+        self.at.text_on(self.branch.as_ref())
     }
 
     pub(crate) fn link(&self, page: &str) -> String {
@@ -49,7 +54,7 @@ impl Place {
         let mut folders = self.path.folders_above();
         html! {
             h1.crumbs {
-                a href=(link("tree", self.at, b"")) { "trunk" }
+                a href=(link("tree", self.at, b"")) { (self.branch.as_ref().map_or("trunk", RefName::as_str)) }
                 @for name in self.path.elements() {
                     span.faint { "/" }
                     @if let Some(folder) = folders.next() {
@@ -64,7 +69,7 @@ impl Place {
 
     pub(crate) fn title(&self) -> String {
         let name = self.path.elements().next_back().unwrap_or(b"trunk");
-        format!("{} at {}", text::name(name), self.at)
+        format!("{} at {}", text::name(name), self.revision_text())
     }
 
     async fn of(repo: &Repo, uri: &Uri) -> Result<Result<Self, Redirect>> {
@@ -73,18 +78,27 @@ impl Place {
         let path = RepoPath::file_or_folder(Vec::from_iter(percent_decode_str(path)))?;
         let head = repo.head(Seq::ZERO, Freshness::Known).await?;
         if number == "head" {
-            return Ok(Err(Redirect::temporary(&Place { at: head.into(), path }.link(page))));
+            return Ok(Err(Redirect::temporary(&link(page, head, path.as_bytes()))));
         }
-        let at: Revision = number.parse().map_err(|cause| Error::invalid(format!("{cause}")))?;
+        let written = percent_decode_str(number).decode_utf8_lossy();
+        let at = match parse_numbered_branch(&written) {
+            Some(at) => at,
+            None => repo.resolve(written.parse()?).await?,
+        };
         let seq = at.trunk_seq();
-        if seq > head && seq > repo.head(head, Freshness::Confirmed).await? {
+        if !seq.is_on_branch() && seq > head && seq > repo.head(head, Freshness::Confirmed).await? {
             return Err(Error::not_found(format!("nothing has landed as {seq} yet")));
         }
-        Ok(Ok(Place { at, path }))
+        let place = Place { at, path, branch: repo.branch_of(seq).await? };
+        if place.revision_text() == written {
+            return Ok(Ok(place));
+        }
+        let address = named_link(page, &place.revision_text(), place.path.as_bytes());
+        Ok(Err(Redirect::temporary(&with_query(&address, uri, &[]))))
     }
 }
 
-/// `head` in place of a number leads to the number, so the address that people copy is stable.
+/// `head`, a tag or a branch in place of a number leads to the number, so the address that people copy is stable.
 impl<S: Sync> FromRequestParts<S> for Place {
     type Rejection = Response;
 
@@ -98,7 +112,31 @@ impl<S: Sync> FromRequestParts<S> for Place {
 }
 
 pub(crate) fn link(page: &str, at: impl Into<Revision>, path: &[u8]) -> String {
-    format!("/{page}/{}{}{}", at.into(), if path.is_empty() { "" } else { "/" }, encode(path))
+    // A page need not know the name of each branch that it links to. No name can hold a `~`.
+    let at = at.into();
+    let branch = at.trunk_seq().branch().map(|branch| format!("~{}", branch.0));
+    address(page, &format!("{}{at}", branch.unwrap_or_default()), path)
+}
+
+/// Like [`link`], for a revision as users write it.
+pub(crate) fn named_link(page: &str, revision: &str, path: &[u8]) -> String {
+    address(page, &encode_revision(revision), path)
+}
+
+pub(crate) fn encode_revision(revision: &str) -> String {
+    const ESCAPED_IN_REVISION: &AsciiSet = &ESCAPED.add(b'/').remove(b'@').remove(b'+');
+    percent_encode(revision.as_bytes(), ESCAPED_IN_REVISION).to_string()
+}
+
+/// Reads `~3@2` or `~3@2+d7`, as [`link`] writes them.
+fn parse_numbered_branch(text: &str) -> Option<Revision> {
+    let (branch, rest) = text.strip_prefix('~')?.split_once('@')?;
+    let (start, rest) = (BranchNumber(branch.parse().ok()?).at(0), rest.parse::<Revision>().ok()?);
+    Some(Revision::new(start.with_number(rest.stated_seq()?.number()), rest.version()))
+}
+
+fn address(page: &str, revision: &str, path: &[u8]) -> String {
+    format!("/{page}/{revision}{}{}", if path.is_empty() { "" } else { "/" }, encode(path))
 }
 
 pub(crate) fn review_link(version: VersionNumber) -> String {

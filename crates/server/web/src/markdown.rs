@@ -171,7 +171,8 @@ mod tests {
     use super::*;
 
     fn rendered(source: &str) -> String {
-        let file = Place { at: Seq(3).into(), path: RepoPath::new("docs/a.md").unwrap() };
+        let file =
+            Place { at: Seq(3).into(), path: RepoPath::new("docs/a.md").unwrap(), branch: None };
         document(source.as_bytes(), &file).into_string()
     }
 

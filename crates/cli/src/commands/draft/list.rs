@@ -6,6 +6,7 @@ use serde_json::json;
 use trunkline_model::DraftState;
 use trunkline_protocol::{DraftQuery, DraftSummary, NeedKind};
 
+use crate::branch_names::NamedRevision;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::{harmless, table, time};
@@ -70,13 +71,18 @@ pub fn run(context: &Context, Args { author, reviewer, path, state, limit }: Arg
 fn row(draft: &DraftSummary) -> Vec<String> {
     let DraftSummary { newest, state, seq, needs, .. } = draft;
     let mut status = match (state, seq) {
-        (_, Some(seq)) => format!("landed as {seq}"),
+        (_, Some(seq)) => {
+            format!("landed as {}", NamedRevision::new(*seq, draft.branch.as_ref()).text())
+        }
         (DraftState::Open, _) if needs.is_empty() => "ready".to_owned(),
         (DraftState::Open, _) => {
             format!("needs {}", Vec::from_iter(needs.iter().map(need_name)).join(", "))
         }
         (state, _) => state.to_string(),
     };
+    status.extend(
+        draft.branch.as_ref().filter(|_| seq.is_none()).map(|name| format!("; for {name}")),
+    );
     status.extend(draft.failed_checks.as_ref().map(|_| "; a check failed"));
     status.extend(draft.waiting.as_ref().map(|_| "; submit waiting"));
     status.extend(draft.submit_cancelled.as_ref().map(|_| "; submit cancelled"));

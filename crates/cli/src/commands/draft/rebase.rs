@@ -35,7 +35,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     warn_of_unseen_saves(context, &named, &rebased)?;
     let outcome = match *after == before {
         true => format!("{before} needs no rebase."),
-        false => format!("Rebased {before} onto trunk {base} as {after}."),
+        false => format!("Rebased {before} onto {} as {after}.", context.named(*base)?),
     };
     context
         .ui

@@ -3,6 +3,7 @@ use serde_json::json;
 use trunkline_model::{CheckReport, Comment, DraftVersion, Review, Vote};
 use trunkline_protocol::{Draft, Thread};
 
+use crate::branch_names::NamedRevision;
 use crate::commands::show::{change_json, describe};
 use crate::context::Context;
 use crate::drafts::{DraftArg, actor_text, readiness};
@@ -30,7 +31,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     }
     describe(ui, &header(draft, version), &version.message, &changes)?;
     let sections = [
-        ("Versions:", Vec::from_iter(draft.versions.iter().map(version_line))),
+        (
+            "Versions:",
+            Vec::from_iter(draft.versions.iter().map(|version| version_line(draft, version))),
+        ),
         ("Votes:", draft.reviews.iter().map(|review| vote_line(draft, review)).collect()),
         ("Checks:", draft.checks.iter().map(|report| check_line(draft, report)).collect()),
         ("Comments:", draft.threads.iter().flat_map(thread_lines).collect()),
@@ -57,14 +61,15 @@ fn header(draft: &Draft, version: &DraftVersion) -> Vec<String> {
             .to_string(),
         format!("Change id: {}", harmless(draft.id.as_str())),
         format!("Authors:   {}", harmless(&draft.authors.join(", "))),
-        format!("Base:      trunk {}{parent}", version.base),
+        format!("Base:      {}{parent}", NamedRevision::new(version.base, draft.branch.as_ref())),
     ]
 }
 
-fn version_line(version: &DraftVersion) -> String {
+fn version_line(draft: &Draft, version: &DraftVersion) -> String {
     let verb = if version.rebase_of.is_some() { "rebased" } else { "saved" };
     let DraftVersion { number, base, actor, .. } = version;
-    format!("{number}  {}  {verb} on trunk {base} by {}", time(version.time), actor_text(actor))
+    let base = NamedRevision::new(*base, draft.branch.as_ref());
+    format!("{number}  {}  {verb} on {base} by {}", time(version.time), actor_text(actor))
 }
 
 fn vote_line(draft: &Draft, review: &Review) -> String {

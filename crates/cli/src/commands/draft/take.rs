@@ -76,8 +76,9 @@ pub fn run(context: &Context, args: Args) -> Result {
     let lines = drafts
         .iter()
         .map(|(commit, version)| format!("\n  {}", version_line(*version, &commit.message)));
-    let text = format!("Based on trunk {base}, with these commits:{}", String::from_iter(lines));
-    context.ui.result(&json!({"seq": base, "drafts": listed}), text)
+    let base = context.named(base)?;
+    let text = format!("Based on {base}, with these commits:{}", String::from_iter(lines));
+    context.ui.result(&base.add_to(json!({"drafts": listed})), text)
 }
 
 /// A draft that has been saved again since the drafts above it were written.

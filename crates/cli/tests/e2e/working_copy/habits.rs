@@ -83,7 +83,7 @@ fn a_commit_is_made_and_looked_at_from_a_folder_below_the_root() {
     -5
     +five
     $ trunkline show abcx; trunkline revert typo; trunkline log typo
-    Error: "abcx" is neither a number nor a local commit
+    Error: "abcx" is not a number, a local commit, a branch or a tag
     Hint: `trunkline log` lists the lands, and `trunkline status` the local commits
     warning: there is no file or folder typo
     Reverted 0 files.

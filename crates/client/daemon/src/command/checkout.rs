@@ -118,6 +118,12 @@ impl DaemonClient {
         name: RevisionName,
     ) -> Result<(Option<Seq>, Option<VersionNumber>)> {
         Ok(match name {
+            RevisionName::Named(name, ..) => {
+                return Err(Failure::local(
+                    format!("the node cache cannot look up {name}"),
+                    "resolve the name first",
+                ));
+            }
             RevisionName::Head(draft) => (None, draft),
             RevisionName::Fixed(Revision::Draft(draft)) => {
                 (Some(self.call(&GetDraftBase { draft })?.seq), Some(draft))

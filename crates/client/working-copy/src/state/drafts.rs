@@ -165,6 +165,7 @@ mod tests {
             merged_authors: None,
         };
         Draft {
+            branch: None,
             lapsed_approvals: None,
             approvals_without_ownership: None,
             id: commit.change_id.clone(),

@@ -14,8 +14,8 @@ use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, CountedJobsCall, Draft, DraftEvents, DraftPage,
     DraftQuery, DraftUpdate, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest,
     Manifest, ManifestRequest, ObjectRequester, PackedObject, PathRevision, PopularFiles,
-    PopularFilesRequest, ReadReport, Result, SaveRequest, Status, SubmitRequest, Submitted,
-    Summary, VoidedEvents,
+    PopularFilesRequest, ReadReport, ReleaseQuery, ReleaseUpdate, Releases, Result, SaveRequest,
+    Status, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 
 /// The most objects that one call may ask for.
@@ -244,6 +244,8 @@ calls! {
     "offer-git-head": GitHeadOffer => Option<Seq>;
     "overlay": OverlayCall => Overlay;
     "popular-files": PopularFilesRequest => PopularFiles;
+    "release-update": ReleaseUpdate => Releases, up to 256 << 10;
+    "releases": ReleaseQuery => Releases;
     "report-reads": ReadReport => (), up to ReadReport::BYTES_MAX;
     "revisions": RevisionsCall => Vec<PathRevision>;
     "revocation-news": RevocationNewsCall => RevocationNews;
@@ -279,6 +281,7 @@ as_message! {
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     CountedJobsCall, PopularFilesRequest, PopularFiles,
     AuthorsCall, LandsByRequest,
+    ReleaseQuery, ReleaseUpdate, Releases,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }
 

@@ -23,7 +23,10 @@ fn frame(tag: u8, message: &[u8]) -> Vec<u8> {
 #[test]
 fn every_call_and_reply_survives_an_unknown_field() {
     for sample in samples().into_iter().filter(|sample| !sample.name.starts_with("Frame")) {
-        let newer = match ["Admin", "Submitted"].iter().any(|it| sample.name.starts_with(it)) {
+        let newer = match ["Admin", "ReleaseQuery", "Submitted"]
+            .iter()
+            .any(|it| sample.name.starts_with(it))
+        {
             // An enum is the number of its variant, then that variant's fields.
             true => [&sample.bytes[..2], &with_unknown_field(&sample.bytes[2..])].concat().into(),
             false => with_unknown_field(&sample.bytes),

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trunkline_model::*;
+use trunkline_model::{Branch, BranchNumber, RefName, ReleaseEvent, Tag};
 use trunkline_protocol::wire::*;
 use trunkline_protocol::*;
+use trunkline_protocol::{ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases};
 
 pub struct Sample {
     pub name: &'static str,
@@ -238,7 +240,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         DraftEventKind::Checked(result()),
         DraftEventKind::SubmitWaiting,
         DraftEventKind::SubmitCancelled { reason: "why".into() },
-        DraftEventKind::Landed { seq: base, override_reason: Some("why".into()) },
+        DraftEventKind::Landed { branch: None, seq: base, override_reason: Some("why".into()) },
         DraftEventKind::Abandoned,
     ];
     let events = kinds.map(|kind| DraftEvent {
@@ -255,6 +257,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     );
     let posted = PostedComment { id: 2, version: number, actor: actor(), time, comment: comment() };
     let draft = Draft {
+        branch: None,
         lapsed_approvals: None,
         approvals_without_ownership: None,
         id: id(),
@@ -271,6 +274,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     };
     let (state, kinds) = (DraftState::Abandoned, vec![NeedKind::Approval, NeedKind::Reopen]);
     let summary = DraftSummary {
+        branch: None,
         approvers: None,
         failed_checks: None,
         waiting: None,
@@ -396,9 +400,59 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         ),
         message("Submitted::Landed", Submitted::Landed { seq: base }),
         message("Submitted::Waiting", Submitted::Waiting { needs: needs() }),
+        message("ViewCall of a branch", ViewCall(BranchNumber(3).at(2).into())),
+        message(
+            "ViewCall of a draft over a branch",
+            ViewCall(Revision::Over(BranchNumber(3).at(2), number)),
+        ),
+        message("ReleaseQuery", ReleaseQuery::Named(branch_name(), Some(2))),
+        message(
+            "ReleaseUpdate",
+            ReleaseUpdate { retry_id, action: ReleaseAction::CreateBranch(branch_name(), base) },
+        ),
+        message("Releases", releases()),
         message("ViewCall of a draft", ViewCall(Revision::Draft(number))),
         message("ViewCall of a draft over a number", ViewCall(Revision::Over(base, number))),
     ]
+}
+
+fn branch_name() -> RefName {
+    "release/1".parse().unwrap()
+}
+
+fn releases() -> Releases {
+    let (number, head_id) = (BranchNumber(3), ChangesetId([5; 32]));
+    let (name, head) = (branch_name(), number.at(2));
+    let tag = Tag {
+        name: "v1".parse().unwrap(),
+        at: head,
+        branch: Some(name.clone()),
+        message: "Fix".into(),
+        created_by: "ada".into(),
+        time: Timestamp(7),
+        git_tag: Some(vec![1]),
+    };
+    Releases {
+        events: vec![
+            ReleaseEvent::BranchCreated(name.clone(), Seq(41)),
+            ReleaseEvent::Landed(head, head_id),
+            ReleaseEvent::BranchClosed(name.clone()),
+            ReleaseEvent::TagCreated(tag.clone()),
+            ReleaseEvent::TagDeleted(tag.name.clone()),
+        ],
+        branches: vec![Branch {
+            name,
+            base: Seq(41),
+            head,
+            is_closed: true,
+            head_id,
+            total_weight: 9,
+            number,
+        }],
+        tags: vec![tag],
+        event_count: 5,
+        land: Some(head),
+    }
 }
 
 #[test]

@@ -106,10 +106,11 @@ pub(super) async fn diff(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
         answer_bytes += file.path.as_bytes().len() + patch.as_ref().map_or(0, Vec::len);
         files.push((file, patch));
     }
+    let (old, new) = (repo.revision_text(from).await?, repo.revision_text(to).await?);
     respond(&repo, to, JSON_MEMORY_PER_BYTE * answer_bytes, move || {
         let changes = files.into_iter().map(|(file, patch)| changed_file(file, patch)).collect();
         let next = next.map(|last| url::cursor(last.as_bytes()));
-        to_json(&Diff { from: from.to_string(), to: to.to_string(), changes, next })
+        to_json(&Diff { from: old, to: new, changes, next })
     })
     .await
 }

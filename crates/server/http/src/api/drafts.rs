@@ -13,8 +13,8 @@ use http::{HeaderMap, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftState, EventNumber, RepoPath, RetryId, Seq, VersionNumber,
-    Vote, codec,
+    ChangeId, CheckResult, Comment, DraftState, EventNumber, RepoPath, RetryId, RevisionName, Seq,
+    VersionNumber, Vote, codec,
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, NewReview, Result,
@@ -57,25 +57,22 @@ pub(super) fn routes(app: &Arc<App>) -> Router {
         .route("/v1/drafts/watch", protect(RoutePolicy::WATCH, get(watch_drafts)))
 }
 
-/// The change id in `/v1/draft/{id}`. These routes take no query, so that a caller who adds
-/// `?dry_run=true` changes nothing by accident.
+/// The change id in `/v1/draft/{id}`.
 fn draft_id(uri: &Uri) -> Result<ChangeId> {
-    if uri.query().is_some_and(|query| !query.is_empty()) {
-        return Err(Error::invalid("this request takes no query parameters; remove them"));
-    }
+    url::refuse_query(uri)?;
     let id = String::from_utf8(url::first_element(uri));
     Ok(ChangeId::new(id.map_err(|_| Error::invalid("a change id is UTF-8 text"))?)?)
 }
 
 /// An empty body stands for `{}`.
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { body });
     parsed.map(|Object(fields)| fields).map_err(|cause| {
         Error::invalid(format!("the body is malformed: {:.1000}", cause.to_string()))
     })
 }
 
-fn retry_id(given: Option<String>) -> RetryId {
+pub(super) fn retry_id(given: Option<String>) -> RetryId {
     given.map_or_else(new_retry_id, RetryId::of)
 }
 
@@ -87,6 +84,8 @@ fn version(text: Option<String>) -> Result<Option<VersionNumber>> {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Save {
+    /// The release branch that the draft is for. `base` is then a number on that branch.
+    branch: Option<String>,
     /// The number that the change, and its whole stack, was written against.
     #[schema(example = 0)]
     base: u64,
@@ -131,9 +130,9 @@ pub(super) async fn save(
         let save: Save = parse(body)?;
         let PackedChangeset { changeset, objects, keeps_mode } =
             pack_changeset(id, save.message, save.changes)?;
-        Ok(SaveRequest {
+        let request = SaveRequest {
             retry_id: retry_id(save.retry_id),
-            base: Seq(save.base),
+            base: Seq::on_trunk(save.base),
             base_id: parse_base_id(save.base_id)?,
             parent: version(save.parent)?,
             stack: vec![changeset],
@@ -141,9 +140,12 @@ pub(super) async fn save(
             objects,
             spares_other_saves: true,
             keeps_mode,
-        })
+        };
+        Ok((request, save.branch))
     });
-    let versions = app.service.save_drafts(repo.context(), request.await?).await?;
+    let (mut request, branch) = request.await?;
+    request.base = super::releases::base_on(&repo, branch, request.base).await?;
+    let versions = app.service.save_drafts(repo.context(), request).await?;
     let version =
         *versions.last().ok_or_else(|| Error::unavailable("the replica named no version"))?;
     Ok(Json(Saved { version }))
@@ -282,7 +284,8 @@ pub(super) async fn check(
     body: Bytes,
 ) -> ApiResult<Json<Draft>> {
     let CheckBody { name, at, passed, link, retry_id } = parse(&body)?;
-    let result = CheckResult { name, at: at.parse()?, passed, link };
+    let at = repo.resolve(RevisionName::parse_fixed(&at)?).await?;
+    let result = CheckResult { name, at, passed, link };
     update(&app, &repo, &uri, retry_id, DraftAction::Check(result)).await
 }
 
@@ -420,7 +423,9 @@ pub(super) async fn submit(
             error
         })?;
     let status = match submitted {
-        Submitted::Landed { .. } => StatusCode::OK,
+        Submitted::Landed { seq } => {
+            return Ok(super::Number::of(&repo, seq).await?.into_response());
+        }
         Submitted::Waiting { .. } => StatusCode::ACCEPTED,
     };
     Ok((status, Json(submitted)).into_response())

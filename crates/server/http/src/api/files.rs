@@ -23,19 +23,19 @@ const PAGE_ENTRIES: usize = 1000;
 ///
 /// A symlink's bytes are its target.
 #[utoipa::path(get, path = "/v1/file/{revision}/{path}",
-    params(("revision" = String, Path, example = "1", description = "A trunk number, `head`, `d7`, `41+d7` or `head+d7`"), ("path" = String, Path, example = "a/b.rs")),
+    params(("revision" = String, Path, example = "1", description = "A trunk number, `head`, `d7`, `41+d7`, `head+d7`, a tag, a branch or `BRANCH@2`"), ("path" = String, Path, example = "a/b.rs")),
     responses((status = 200, description = "The bytes", content_type = "application/octet-stream")))]
 pub(super) async fn file(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
     let (revision, written) = url::revision_and_path(&repo, &uri).await?;
-    let path = RepoPath::file_or_folder(&written)?;
+    let (path, text) = (RepoPath::file_or_folder(&written)?, repo.revision_text(revision).await?);
     let file = match repo.find(revision, &path).await? {
         Some(PathEntry::File(file)) if !written.ends_with(b"/") => file,
         _ => {
-            return Err(Error::not_found(format!("there is no file {path:?} at {revision}")).into());
+            return Err(Error::not_found(format!("there is no file {path:?} at {text}")).into());
         }
     };
     let body = Body::from_stream(repo.read_file(file).await?);
-    let revision = [(REVISION_HEADER, revision.to_string())];
+    let revision = [(REVISION_HEADER, text)];
     Ok((
         revision,
         [(CONTENT_TYPE, "application/octet-stream")],
@@ -81,19 +81,19 @@ struct Entry {
 ///
 /// The root's path is empty.
 #[utoipa::path(get, path = "/v1/tree/{revision}/{path}",
-    params(("revision" = String, Path, example = "1", description = "A trunk number, `head`, `d7`, `41+d7` or `head+d7`"), ("path" = String, Path, example = "a"), TreeQuery),
+    params(("revision" = String, Path, example = "1", description = "A trunk number, `head`, `d7`, `41+d7`, `head+d7`, a tag, a branch or `BRANCH@2`"), ("path" = String, Path, example = "a"), TreeQuery),
     responses((status = 200, description = "A page of entries", body = Listing)))]
 pub(super) async fn tree(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
     let (revision, path) = url::revision_and_path(&repo, &uri).await?;
-    let path = RepoPath::file_or_folder(path)?;
+    let (path, text) = (RepoPath::file_or_folder(path)?, repo.revision_text(revision).await?);
     let TreeQuery { recursive, after } = url::query(&uri)?;
     let page = match recursive {
         Some(true) => list_files(&repo, revision, &path, after).await?,
         _ => list_entries(&repo, revision, &path, after).await?,
     };
     let page =
-        page.ok_or_else(|| Error::not_found(format!("there is no folder {path:?} at {revision}")))?;
-    Ok(([(REVISION_HEADER, revision.to_string())], Json(page)).into_response())
+        page.ok_or_else(|| Error::not_found(format!("there is no folder {path:?} at {text}")))?;
+    Ok(([(REVISION_HEADER, text)], Json(page)).into_response())
 }
 
 async fn list_entries(

@@ -10,8 +10,8 @@ use http::Uri;
 use http::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
 use trunkline_admission::{Budget, Permit, Refusal};
-use trunkline_model::{Change, ChangeId, Extensions, Page, RepoPath, Revision, Seq};
-use trunkline_protocol::{Error, Freshness, LogRequest, Summary};
+use trunkline_model::{Change, ChangeId, Extensions, Page, RefName, RepoPath, Seq};
+use trunkline_protocol::{Error, Freshness, LogRequest, ReleaseQuery, Summary};
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
 
@@ -33,6 +33,8 @@ struct HeadQuery {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct ChangeQuery {
+    /// Look on this release branch, and not on the trunk.
+    branch: Option<String>,
     /// Ask the quorum, so that the answer covers every land acknowledged before this request.
     fresh: Option<bool>,
 }
@@ -48,7 +50,7 @@ pub(super) async fn head(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
     let HeadQuery { min, fresh } = url::query(&uri)?;
     // Without `min`, a node cannot know which head the client has seen on another node.
     let fresh = fresh.or(Some(min.is_none()));
-    Ok(Json(repo.head(Seq(min.unwrap_or(0)), freshness(fresh)).await?.into()))
+    Number::of(&repo, repo.head(Seq::on_trunk(min.unwrap_or(0)), freshness(fresh)).await?).await
 }
 
 /// Find the number that a change id landed as
@@ -58,15 +60,21 @@ pub(super) async fn head(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
 pub(super) async fn change(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult<Json<Number>> {
     let id = String::from_utf8(url::rest(&uri));
     let id = ChangeId::new(id.map_err(|_| Error::invalid("a change id is UTF-8 text"))?)?;
-    let ChangeQuery { fresh } = url::query(&uri)?;
-    let found = repo.find_change(id, freshness(fresh)).await?;
+    let ChangeQuery { branch, fresh } = url::query(&uri)?;
+    let found = match super::releases::base_on(&repo, branch, Seq::ZERO).await?.branch() {
+        Some(branch) => repo.releases(ReleaseQuery::FindChange(branch, id)).await?.land,
+        None => repo.find_change(id, freshness(fresh)).await?,
+    };
     let unknown = || Error::not_found("no land that this node knows has that change id");
-    Ok(Json(found.ok_or_else(unknown)?.into()))
+    Number::of(&repo, found.ok_or_else(unknown)?).await
 }
 
 /// A landed change without its files.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Landed<'a> {
+    /// The release branch that `seq` is on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    branch: Option<&'a str>,
     seq: u64,
     /// Its link in the hash chain.
     id: String,
@@ -85,7 +93,13 @@ pub(super) struct Landed<'a> {
     override_reason: Option<String>,
 }
 
-impl Landed<'_> {
+impl<'a> Landed<'a> {
+    /// A land in the history of `branch`, which also has lands of the trunk.
+    pub(super) fn in_history_of(branch: Option<&'a RefName>, summary: &'a Summary) -> Self {
+        let branch = branch.filter(|_| summary.seq.is_on_branch()).map(RefName::as_str);
+        Landed { branch, ..summary.into() }
+    }
+
     /// Charges for encoding a long message, which takes far more memory than the result keeps.
     pub(super) fn reserve_for_encoding(
         budget: &Budget,
@@ -103,7 +117,8 @@ impl Landed<'_> {
 impl<'a> From<&'a Summary> for Landed<'a> {
     fn from(Summary { seq, id, header, change_count }: &'a Summary) -> Self {
         Landed {
-            seq: seq.0,
+            branch: None,
+            seq: seq.number(),
             id: id.to_string(),
             change_id: header.change_id.as_str(),
             author: &header.author,
@@ -149,23 +164,27 @@ impl From<&Change> for ChangedPath {
 }
 
 /// Get a landed change
-#[utoipa::path(get, path = "/v1/changeset/{seq}", params(("seq" = u64, Path, example = 1)),
+#[utoipa::path(get, path = "/v1/changeset/{seq}", params(("seq" = String, Path, example = "1", description = "A trunk number, a number on a branch, or a tag")),
     responses((status = 200, description = "The change and all its paths", body = Changeset)))]
 pub(super) async fn changeset(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
-    let (Revision::Trunk(seq), _) = url::revision_and_path(&repo, &uri).await? else {
+    let Some(seq) = url::revision_and_path(&repo, &uri).await?.0.landed() else {
         return Err(Error::invalid("a draft has not landed; ask `/v1/draft/{id}` for it").into());
     };
-    if seq == Seq::ZERO {
+    let log = repo.log(LogRequest { from: seq, path: RepoPath::root(), limit: 1 }).await?;
+    if log.is_empty() && seq.number() == 0 {
         return Err(Error::not_found("trunk 0 is the empty tree, and has no changeset").into());
     }
-    let log = repo.log(LogRequest { from: seq, path: RepoPath::root(), limit: 1 }).await?;
-    let summary = log.first().filter(|summary| summary.seq == seq);
+    let branch = repo.branch_of(seq).await?;
+    let summary = log.first().filter(|summary| summary.seq == seq || seq.is_branch_start());
     let summary = summary.ok_or_else(|| Error::unavailable(format!("this node lacks {seq}")))?;
     let _json = Landed::reserve_for_encoding(&repo.context().budget, summary)?;
     let first_page = repo.changes(seq, RepoPath::root()).await?;
 
     // A land may have millions of paths, so the list is left open and written a page at a time.
-    let mut text = to_json(&Changeset { landed: summary.into(), changes: Vec::new() });
+    let mut text = to_json(&Changeset {
+        landed: Landed::in_history_of(branch.as_ref(), summary),
+        changes: Vec::new(),
+    });
     text.truncate(text.len() - LIST_END.len());
     let mut list = OpenList { text, is_empty: true };
     let (start, next) = list.write(first_page);

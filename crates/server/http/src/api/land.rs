@@ -27,13 +27,15 @@ pub(super) const BODY_BYTES_MAX: usize = 16 << 20;
 /// A body up to this size is packed in about the time that a hop to another thread takes.
 const INLINE_BYTES_MAX: usize = 4 << 10;
 
-/// A change to put on the trunk.
+/// A change to put on the trunk, or on a release branch.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Land {
     /// Any text of 1 to 128 bytes. It lands at most once, so the request is safe to send again.
     #[schema(min_length = 1, max_length = 128, example = "fix-parser-1")]
     change_id: String,
+    /// The release branch to land on. `base` is then a number on that branch.
+    branch: Option<String>,
     /// The number that the change was written against.
     #[schema(example = 0)]
     base: u64,
@@ -159,18 +161,19 @@ fn one_of(text: Option<String>, base64: Option<String>, fields: &str) -> Result<
     }
 }
 
-/// Checks the body of `POST /v1/land`, and packs its files to ride in the request.
-pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
+/// Checks the body of `POST /v1/land`, and packs its files to ride in the request. Also gives the branch
+/// that the body names, on which the request's base must then be looked up.
+pub fn parse_json_land(body: &[u8]) -> Result<(LandRequest, Option<String>)> {
     let Object::<Land>(land) = serde_json::from_slice(body).map_err(|cause| {
         Error::invalid(format!("the land is malformed: {:.1000}", cause.to_string()))
     })?;
     let Land { change_id, base, base_id, message, changes, unchanged, override_reason, .. } = land;
     let PackedChangeset { changeset, objects, keeps_mode } =
         pack_changeset(ChangeId::new(change_id)?, message, changes)?;
-    let (base, stack) = (Seq(base), vec![changeset]);
+    let (base, stack) = (Seq::on_trunk(base), vec![changeset]);
     let base_id = parse_base_id(base_id)?;
     let retry_id = Some(RetryId::of(body));
-    Ok(LandRequest {
+    let request = LandRequest {
         base,
         base_id,
         stack,
@@ -179,7 +182,8 @@ pub fn parse_json_land(body: &[u8]) -> Result<LandRequest> {
         override_reason,
         retry_id,
         keeps_mode,
-    })
+    };
+    Ok((request, land.branch))
 }
 
 pub(super) fn parse_base_id(text: Option<String>) -> Result<Option<ChangesetId>> {
@@ -250,8 +254,9 @@ pub(super) async fn land(
     if uri.query().is_some_and(|query| !query.is_empty()) {
         return Err(Error::invalid("a land takes no query parameters; remove them").into());
     }
-    let (request, budget) =
+    let ((mut request, branch), budget) =
         (parse_body(&repo, body, parse_json_land).await?, &repo.context().budget);
     budget.keep(budget.reserve(request.list_bytes()).await?);
-    Ok(Json(app.service.land(repo.context(), request).await?.into()))
+    request.base = super::releases::base_on(&repo, branch, request.base).await?;
+    Number::of(&repo, app.service.land(repo.context(), request).await?).await
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http::Uri;
 use http::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
-use trunkline_model::{RepoPath, Revision, Seq};
+use trunkline_model::{RefName, RepoPath, Revision, Seq};
 use trunkline_protocol::{BlameRequest, Error, LogRequest, Result, Summary};
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
@@ -48,11 +48,11 @@ struct Log<'a> {
 ///
 /// The history follows renames. The root's path is empty, and lists every land.
 #[utoipa::path(get, path = "/v1/log/{revision}/{path}",
-    params(("revision" = String, Path, example = "1", description = "A trunk number or `head`"),
+    params(("revision" = String, Path, example = "1", description = "Any revision without a draft"),
         ("path" = String, Path, example = "a"), LogQuery),
     responses((status = 200, description = "A page of lands", body = Log)))]
 pub(super) async fn log(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
-    let (at, path) = trunk_number_and_path(&repo, &uri).await?;
+    let (at, path) = number_and_path(&repo, &uri).await?;
     let LogQuery { since, limit, after } = url::query(&uri)?;
     let limit = limit.map_or(PAGE_LANDS, u32::from).min(PAGE_LANDS_MAX);
     let (Ok(since), 1..) = (u64::try_from(since.unwrap_or(0)).map(Seq), limit) else {
@@ -61,7 +61,9 @@ pub(super) async fn log(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult
     // A cursor holds the number from which the history goes on, and the path's name at that number.
     let cursor = url::read_cursor(after, |bytes| {
         let (seq, path) = bytes.split_first_chunk()?;
-        Some((Seq(u64::from_be_bytes(*seq)), RepoPath::new(path).ok()?))
+        let seq = Some(Seq(u64::from_be_bytes(*seq)))
+            .filter(|seq| !seq.is_on_branch() || seq.branch() == at.branch());
+        Some((seq?, RepoPath::new(path).ok()?))
     })?;
     let (from, mut path) = cursor.unwrap_or((at, path));
     let request = LogRequest { from, path: path.clone(), limit };
@@ -78,8 +80,12 @@ pub(super) async fn log(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult
     let next = next.map(|seq| url::cursor(&[&seq.0.to_be_bytes(), path.as_bytes()].concat()));
     lands.retain(|land| land.seq > since);
     let bytes = encoding_bytes(&lands);
+    let branch = repo.branch_of(at).await?;
     respond(&repo, at, bytes, move || {
-        to_json(&Log { lands: lands.iter().map(Landed::from).collect(), next })
+        to_json(&Log {
+            lands: lands.iter().map(|land| Landed::in_history_of(branch.as_ref(), land)).collect(),
+            next,
+        })
     })
     .await
 }
@@ -88,18 +94,21 @@ pub(super) async fn log(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult
 #[derive(Serialize, ToSchema)]
 struct Blame<'a> {
     /// They cover the whole file, in order.
-    ranges: Vec<LineRange>,
+    ranges: Vec<LineRange<'a>>,
     /// Each land that a range names, newest first.
     lands: Vec<Landed<'a>>,
 }
 
 /// Adjacent lines that one land wrote.
 #[derive(Serialize, ToSchema)]
-struct LineRange {
+struct LineRange<'a> {
     /// The first line. Lines count from 1.
     line: usize,
     /// How many lines there are.
     count: usize,
+    /// The release branch that `seq` is on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    branch: Option<&'a str>,
     /// The number of the land.
     seq: u64,
 }
@@ -108,30 +117,34 @@ struct LineRange {
 ///
 /// Blame follows renames. The file may have up to 8 MiB.
 #[utoipa::path(get, path = "/v1/blame/{revision}/{path}",
-    params(("revision" = String, Path, example = "1", description = "A trunk number or `head`"),
+    params(("revision" = String, Path, example = "1", description = "Any revision without a draft"),
         ("path" = String, Path, example = "a/b.rs")),
     responses((status = 200, description = "The lines and their lands", body = Blame)))]
 pub(super) async fn blame(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
-    let (at, path) = trunk_number_and_path(&repo, &uri).await?;
+    let (at, path) = number_and_path(&repo, &uri).await?;
     let blame = repo.blame(BlameRequest { at, path }).await?;
     let range_count = blame.lines.chunk_by(Seq::eq).count();
     let bytes = encoding_bytes(&blame.lands) + range_count * BYTES_PER_RANGE;
+    let branch = repo.branch_of(at).await?;
     respond(&repo, at, bytes, move || {
         let ranges = blame.lines.chunk_by(Seq::eq).scan(1, |next_line, lines| {
             let line = std::mem::replace(next_line, *next_line + lines.len());
-            Some(LineRange { line, count: lines.len(), seq: lines[0].0 })
+            let branch = branch.as_ref().filter(|_| lines[0].is_on_branch()).map(RefName::as_str);
+            Some(LineRange { line, count: lines.len(), branch, seq: lines[0].number() })
         });
-        let lands = blame.lands.iter().map(Landed::from).collect();
+        let lands =
+            blame.lands.iter().map(|land| Landed::in_history_of(branch.as_ref(), land)).collect();
         to_json(&Blame { ranges: ranges.collect(), lands })
     })
     .await
 }
 
-async fn trunk_number_and_path(repo: &Repo, uri: &Uri) -> Result<(Seq, RepoPath)> {
-    match url::revision_and_path(repo, uri).await? {
-        (Revision::Trunk(seq), path) => Ok((seq, RepoPath::file_or_folder(path)?)),
-        _ => Err(Error::invalid("only the trunk has a history; write a trunk number or `head`")),
-    }
+async fn number_and_path(repo: &Repo, uri: &Uri) -> Result<(Seq, RepoPath)> {
+    let (revision, path) = url::revision_and_path(repo, uri).await?;
+    let unlanded = || {
+        Error::invalid("a draft has no history; write a trunk number, `head`, a branch or a tag")
+    };
+    Ok((revision.landed().ok_or_else(unlanded)?, RepoPath::file_or_folder(path)?))
 }
 
 fn encoding_bytes(lands: &[Summary]) -> usize {
@@ -143,12 +156,12 @@ fn encoding_bytes(lands: &[Summary]) -> usize {
 /// Encodes an answer that may be long on one of the caller's threads, and charges `bytes` meanwhile.
 pub(super) async fn respond(
     repo: &Repo,
-    revision: impl ToString,
+    revision: impl Into<Revision>,
     bytes: usize,
     encode: impl FnOnce() -> String + Send + 'static,
 ) -> ApiResult<Response> {
     let memory = repo.context().budget.reserve(bytes).await?;
     let (text, _memory) = repo.context().compute(move || Ok((encode(), memory))).await?;
-    let revision = [(REVISION_HEADER, revision.to_string())];
+    let revision = [(REVISION_HEADER, repo.revision_text(revision).await?)];
     Ok((revision, [(CONTENT_TYPE, "application/json")], Bytes::from(text)).into_response())
 }

@@ -9,21 +9,24 @@ mod log;
 mod node;
 mod openapi;
 mod rebase;
+mod releases;
 mod strict_json;
 mod url;
 mod watch;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::routing::{get, post};
+use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 pub use land::parse_json_land;
 pub use rebase::rebase_version;
 use serde::Serialize;
-use trunkline_model::{Mode, Seq};
+use trunkline_model::{Mode, RefName, Seq};
+use trunkline_repo::Repo;
 use utoipa::ToSchema;
 
+use crate::api_error::ApiResult;
 use crate::app::App;
 use crate::route_policy::RoutePolicy;
 
@@ -39,6 +42,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
     let diff = app.protect(RoutePolicy::HISTORY, get(diff::diff));
     let blame = app.protect(RoutePolicy::HISTORY, get(log::blame));
     drafts::routes(app)
+        .merge(releases::routes(app))
         .route("/v1/log/{revision}", log.clone())
         .route("/v1/log/{revision}/", log.clone())
         .route("/v1/log/{revision}/{*path}", log)
@@ -66,15 +70,19 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .route("/openapi.json", get(openapi::document))
 }
 
-/// A trunk number.
+/// A trunk number, or a number on a release branch.
 #[derive(Serialize, ToSchema)]
 struct Number {
+    /// The branch that `seq` is on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    branch: Option<RefName>,
     seq: u64,
 }
 
-impl From<Seq> for Number {
-    fn from(seq: Seq) -> Self {
-        Number { seq: seq.0 }
+impl Number {
+    async fn of(repo: &Repo, seq: Seq) -> ApiResult<Json<Self>> {
+        Ok(Json(Number { branch: repo.branch_of(seq).await?, seq: seq.number() }))
     }
 }
 

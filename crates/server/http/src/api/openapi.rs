@@ -9,7 +9,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::{diff, drafts, files, history, land, log, node, to_json, watch};
+use super::{diff, drafts, files, history, land, log, node, releases, to_json, watch};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -19,6 +19,8 @@ use super::{diff, drafts, files, history, land, log, node, to_json, watch};
         log::log, log::blame, diff::diff,
         watch::watch, drafts::save, drafts::show, drafts::review, drafts::check, drafts::rebase,
         drafts::abandon, drafts::submit, drafts::cancel_submit, drafts::list, drafts::watch_drafts,
+        releases::create_branch, releases::show_branch, releases::close_branch, releases::list_branches,
+        releases::create_tag, releases::show_tag, releases::delete_tag, releases::list_tags,
         node::status, node::healthz, node::metrics, document,
     ),
     components(schemas(ErrorBody)),
@@ -35,8 +37,9 @@ impl Modify for Common {
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         api.components.get_or_insert_default().add_security_scheme("token", bearer);
         let paths = api.paths.paths.values_mut();
-        for operation in
-            paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.put]).flatten()
+        for operation in paths
+            .flat_map(|path| [&mut path.get, &mut path.post, &mut path.put, &mut path.delete])
+            .flatten()
         {
             operation.tags = None;
             for (status, description) in [

@@ -14,6 +14,14 @@ pub(super) fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
         .map_err(|cause| Error::invalid(format!("the query is malformed: {cause}")))
 }
 
+/// A caller who adds `?dry_run=true` must not change anything by accident.
+pub(super) fn refuse_query(uri: &Uri) -> Result<()> {
+    match uri.query().unwrap_or_default() {
+        "" => Ok(()),
+        _ => Err(Error::invalid("this request takes no query parameters; remove them")),
+    }
+}
+
 /// What follows `/v1/ROUTE/`, decoded.
 pub(super) fn rest(uri: &Uri) -> Vec<u8> {
     percent_decode_str(encoded_rest(uri)).collect()
@@ -29,7 +37,7 @@ pub(super) fn first_element(uri: &Uri) -> Vec<u8> {
 /// `head` is confirmed by a quorum, so that it covers every land that the caller has seen.
 pub(super) async fn revision_and_path(repo: &Repo, uri: &Uri) -> Result<(Revision, Vec<u8>)> {
     let (name, path) = split_revision(encoded_rest(uri))?;
-    let revision = name.resolve(repo.head(Seq::ZERO, Freshness::Confirmed)).await?;
+    let revision = repo.resolve(name).await?;
     Ok((revision, percent_decode_str(path).collect()))
 }
 
@@ -41,7 +49,8 @@ pub(super) async fn two_revisions_and_path(
     let (from, rest) = split_revision(encoded_rest(uri))?;
     let (to, path) = split_revision(rest)?;
     let head = repo.head(Seq::ZERO, Freshness::Confirmed).shared();
-    let revisions = [from.resolve(head.clone()).await?, to.resolve(head).await?];
+    let find = |name, number| repo.find_named(name, number);
+    let revisions = [from.resolve(head.clone(), find).await?, to.resolve(head, find).await?];
     Ok((revisions, percent_decode_str(path).collect()))
 }
 

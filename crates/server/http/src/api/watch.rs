@@ -46,8 +46,8 @@ pub(super) async fn watch(
         last_event_id(&headers, |id| id.parse().ok())?,
         url::query::<WatchQuery>(&uri)?.from,
     ) {
-        (Some(last_seen), _) => Seq(last_seen).next(),
-        (None, Some(from)) => Seq(from.max(1)),
+        (Some(last_seen), _) => Seq::on_trunk(last_seen).next(),
+        (None, Some(from)) => Seq::on_trunk(from.max(1)),
         (None, None) => repo.head(Seq::ZERO, Freshness::Known).await?.next(),
     };
     let budget = repo.context().budget.clone();

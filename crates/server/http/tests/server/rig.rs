@@ -22,6 +22,7 @@ use trunkline_http::Server;
 use trunkline_model::Layer;
 use trunkline_model::*;
 use trunkline_protocol::*;
+use trunkline_protocol::{ReleaseQuery, ReleaseUpdate, Releases};
 use trunkline_repo::{
     AdminService, DraftService, HeldView, ReadService, Repo, RequestContext, WriteService,
 };
@@ -283,6 +284,10 @@ impl ReadService for Node {
             .boxed()
     }
 
+    async fn releases(&self, _: &RequestContext, _: ReleaseQuery) -> Result<Releases> {
+        unscripted()
+    }
+
     async fn overlay(&self, context: &RequestContext, _: Layer) -> Result<Overlay> {
         self.script.lock().overlay_requests += 1;
         let Some((overlay, delay)) = self.script.lock().overlay.clone() else {
@@ -369,6 +374,10 @@ impl WriteService for Node {
     async fn land(&self, _: &RequestContext, request: LandRequest) -> Result<Seq> {
         self.script.lock().lands.push((RequestId::current(), request));
         self.strike().await.map(|()| HEAD)
+    }
+
+    async fn update_releases(&self, _: &RequestContext, _: ReleaseUpdate) -> Result<Releases> {
+        unscripted()
     }
 
     async fn offer_git_head(&self, _: &RequestContext, _: GitHeadOffer) -> Result<Option<Seq>> {

@@ -142,6 +142,9 @@ impl TrunkState {
 
     /// Records that a number exists. The cache calls this before it reports a number to anyone.
     pub(crate) fn record_seq(&self, seq: Seq) {
+        if seq.is_on_branch() {
+            return;
+        }
         self.head.send_if_modified(|head| {
             let is_newer = seq > *head;
             *head = seq.max(*head);
@@ -242,7 +245,10 @@ impl TrunkState {
         if let Some(view) = self.views.get(&at) {
             return Ok(HeldView { view, memory: None });
         }
-        let view_inputs = self.recent_lands_at(at).await?.view_inputs(at);
+        let view_inputs = match at.is_on_branch() {
+            true => None,
+            false => self.recent_lands_at(at).await?.view_inputs(at),
+        };
         let (needs_fetch, mut is_new) = (view_inputs.is_none(), false);
         let make = async {
             is_new = true;
@@ -283,7 +289,9 @@ impl TrunkState {
     }
 
     pub(crate) async fn log(&self, caller: &Caller, request: LogRequest) -> Result<Vec<Summary>> {
-        let recent = {
+        let recent = if request.from.is_on_branch() {
+            Vec::new()
+        } else {
             let recent = self.recent_lands_at(request.from).await?;
             let is_here = request.path.is_root() && request.from <= recent.newest();
             let lands = recent.lands(recent.edge(), request.from).filter(|_| is_here);
@@ -310,7 +318,10 @@ impl TrunkState {
         seq: Seq,
         after: RepoPath,
     ) -> Result<Page<Change, RepoPath>> {
-        let page = self.recent_lands_at(seq).await?.changes_page(seq, &after);
+        let page = match seq.is_on_branch() {
+            true => None,
+            false => self.recent_lands_at(seq).await?.changes_page(seq, &after),
+        };
         match page {
             Some(page) => Ok(page),
             None => self.replicas.client_for(caller)?.changes_page(seq, after).await,

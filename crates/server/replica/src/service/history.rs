@@ -23,6 +23,43 @@ pub(super) async fn log(
     budget: &Budget,
     request: LogRequest,
 ) -> Result<Vec<Summary>> {
+    if !request.from.is_on_branch() {
+        return trunk_log(replica, budget, request).await;
+    }
+    let branch = super::branches::reach(replica, budget, request.from).await?;
+    let LogRequest { from, path, limit } = request.clone();
+    let (limit, own_budget) = (LOG_ENTRIES_MAX.min(limit as usize), budget.clone());
+    // A branch has no path history, and is short enough to be read land by land.
+    let read = move |_: &Replica, live: &LiveState| {
+        let mut found = Vec::new();
+        for seq in (branch.number.at(1).0..=from.0).rev().map(Seq) {
+            own_budget.check_cancelled()?;
+            if found.len() == limit {
+                break;
+            } else if path.is_root() || touches(live, seq, &path).map_err(disk_error)? {
+                found.push(seq);
+            }
+        }
+        summaries(live, found).map_err(disk_error)
+    };
+    let mut lands = replica.compute(budget, read).await?;
+    let mut bytes: usize = lands.iter().map(|land| land.header.variable_bytes()).sum();
+    if lands.len() < limit && bytes < LogRequest::PAGE_BYTES {
+        let rest = LogRequest { from: branch.base, limit: (limit - lands.len()) as u32, ..request };
+        lands.extend(trunk_log(replica, budget, rest).await?.into_iter().take_while(|land| {
+            let had_room = bytes < LogRequest::PAGE_BYTES;
+            bytes += land.header.variable_bytes();
+            had_room
+        }));
+    }
+    Ok(lands)
+}
+
+async fn trunk_log(
+    replica: &Replica,
+    budget: &Budget,
+    request: LogRequest,
+) -> Result<Vec<Summary>> {
     let LogRequest { from, path, limit } = request;
     let limit = LOG_ENTRIES_MAX.min(limit as usize);
     replica.reach(from).await?;
@@ -218,9 +255,9 @@ pub(super) async fn changes(
     after: RepoPath,
 ) -> Result<Page<Change, RepoPath>> {
     replica.reach(seq).await?;
-    if seq == Seq::ZERO {
-        return Ok(Page { items: Vec::new(), next: None });
-    }
-    let read = move |live: &LiveState| live.record(seq)?.changes_after(live, &after);
+    let read = move |live: &LiveState| match trunkline_state::land_at(live, seq)? {
+        Seq::ZERO => Ok(Page { items: Vec::new(), next: None }),
+        land => live.record(land)?.changes_after(live, &after),
+    };
     replica.compute(budget, move |_, live| read(live).map_err(disk_error)).await
 }

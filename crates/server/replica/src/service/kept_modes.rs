@@ -35,7 +35,7 @@ pub(super) async fn apply_to_land(
                 places_by_land.entry(seq).or_default().push(at);
             }
         }
-        match find_change(live, &changeset.change_id).map_err(disk_error)? {
+        match find_change(live, None, &changeset.change_id).map_err(disk_error)? {
             // A retry must have the modes that its first copy got.
             Some(landed) => places_by_land = BTreeMap::from([(landed, places)]),
             None if head < *base && base_id.is_some() => return Err(Error::lost_base(*base)),

@@ -14,7 +14,9 @@ use trunkline_drafts::{CHANGE_MEMORY_BYTES, Judgement, PolicyGate, ReviewedVersi
 use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq, codec};
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week};
+use trunkline_state::{
+    Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week, changeset_id_at,
+};
 
 use super::check_batches::{compute_in_batch, may_share_batch};
 use super::contents::{Contents, MOVE_BATCH_BYTES};
@@ -108,12 +110,19 @@ pub(super) async fn land(
     if let Ok(seq) = verdict {
         // The verdict may come from the leader before this replica has applied the land. Wait, so
         // that the client's next read from this replica sees the land.
-        let _ = timeout(CATCH_UP_TIMEOUT, replica.state.reach(move |info| info.head >= seq)).await;
+        wait_for_trunk(replica, seq).await;
         charge_until_caught_up(replica, context);
         histogram!("trunkline_land_seconds").record(start.elapsed());
     }
     counter!("trunkline_lands_total", "verdict" => verdict_label(&verdict)).increment(1);
     verdict
+}
+
+/// Waits briefly for this replica to apply a trunk number, and tells whether it has. A read of a branch
+/// catches up by itself.
+async fn wait_for_trunk(replica: &Replica, seq: Seq) -> bool {
+    let applied = replica.state.reach(move |info| info.head >= seq);
+    !seq.is_on_branch() && timeout(CATCH_UP_TIMEOUT, applied).await.is_ok()
 }
 
 async fn decide(
@@ -128,7 +137,10 @@ async fn decide(
     // A submit has paid for its changes already, when it read them.
     let paid_bytes: usize = drafts.iter().map(|it| it.files.len() * CHANGE_MEMORY_BYTES).sum();
     budget.keep(budget.reserve(memory_bytes(&request, cost).saturating_sub(paid_bytes)).await?);
-    if request.keeps_mode.contains(&true) {
+    let mut misfit = None;
+    if request.base.is_on_branch() {
+        misfit = Box::pin(super::branches::fit_to_base(replica, context, &mut request)).await?;
+    } else if request.keeps_mode.contains(&true) {
         request = Box::pin(super::kept_modes::apply_to_land(replica, budget, request)).await?;
     }
     let gate = PolicyGate::new(replica, context, &request, drafts).await?;
@@ -145,7 +157,8 @@ async fn decide(
     let is_batched = may_share_batch(budget, &request, cost);
     let (own_context, own_gate, base) = (context.clone(), gate.clone(), request.base);
     let first_step = move |replica: &Replica, live: &LiveState| {
-        let candidate = validate(&own_context, request, &own_gate, &replica.limits)?;
+        let mut candidate = validate(&own_context, request, &own_gate, &replica.limits)?;
+        candidate.proposal = candidate.proposal.with_misfit_at_base(misfit);
         next_step(replica, live, candidate)
     };
     let mut step = match is_batched {
@@ -202,8 +215,7 @@ async fn decide(
                 candidate
             }
             Step::Unresolved(mut candidate) => {
-                let has_base = replica.state.reach(move |info| info.head >= base);
-                let has_base = timeout(CATCH_UP_TIMEOUT, has_base).await.is_ok();
+                let has_base = wait_for_trunk(replica, base).await;
                 if is_confirmed {
                     let staged =
                         find_in_store_or_refuse(replica, budget, &mut candidate, base).await?;
@@ -235,7 +247,11 @@ async fn find_in_store_or_refuse(
 ) -> Result<Vec<(Week, Object)>> {
     // A land whose base is beyond the head must stay out of the log. A late duplicate of the entry
     // could be accepted once that base exists.
-    match candidate.proposal.check_base(replica.state.info().head) {
+    let live = replica.state.live().map_err(disk_error)?;
+    let has_base =
+        candidate.proposal.check_base(&*live, &replica.state.info()).map_err(disk_error)?;
+    drop(live);
+    match has_base {
         Ok(()) => candidate.contents.find_in_store(replica, budget).await.map_err(|error| Error {
             needs_contents: error.is_retryable().then_some(true),
             ..error
@@ -294,9 +310,10 @@ fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> R
         Some(Err(_)) => return Ok(ready(candidate.proposal, Vec::new())),
         None => {}
     }
-    let has_base = candidate.proposal.check_base(replica.state.info().head).is_ok();
+    let has_base =
+        candidate.proposal.check_base(live, &replica.state.info()).map_err(disk_error)?.is_ok();
     if let Some((base, id)) = candidate.known_base.filter(|_| has_base)
-        && live.record(base).map_err(disk_error)?.id != id
+        && changeset_id_at(live, base).map_err(disk_error)? != id
     {
         return Err(Error::lost_base(base));
     }
@@ -340,6 +357,9 @@ fn is_sure_to_be_refused(proposal: &Proposal, live: &LiveState) -> bool {
         Ok(Err(Refusal::Conflict(_)
             | Refusal::Stale(_)
             | Refusal::Misfit(..)
+            | Refusal::MisfitAtBase(_)
+            | Refusal::BranchClosed
+            | Refusal::BranchFull
             | Refusal::TokenRevoked))
     )
 }

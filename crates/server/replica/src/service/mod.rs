@@ -1,6 +1,7 @@
 //! A replica's request handlers. Each kind of request has a file, and this file holds shared code.
 
 mod admin;
+mod branches;
 mod check_batches;
 mod contents;
 mod deployment;
@@ -16,6 +17,7 @@ mod lost_contents;
 mod objects;
 mod pacing;
 mod quota;
+mod releases;
 mod staged_blobs;
 mod staging;
 mod stored_revocations;
@@ -47,7 +49,7 @@ use trunkline_model::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, GitHeadOffer,
     LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision,
-    Result, Revocations, Status, Stream, Summary,
+    ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 use trunkline_state::{
@@ -242,8 +244,11 @@ impl Replica {
         Err(Error::unavailable(format!("{name} reopened its data during the request; try again")))
     }
 
-    /// Waits until the head is at least `min`, and returns the head.
+    /// Waits until the head is at least `min`, and returns the head. For a number on a branch, that is the branch's head.
     async fn reach(&self, min: Seq) -> Result<Seq> {
+        if min.is_on_branch() {
+            return Ok(Box::pin(branches::reach(self, &Budget::unlimited(), min)).await?.head);
+        }
         self.check_ready()?;
         match timeout(READ_WAIT_MAX, self.state.reach(move |info| info.head >= min)).await {
             Ok(info) => Ok(info.head),
@@ -456,7 +461,9 @@ impl ReadService for Replica {
         freshness: Freshness,
     ) -> Result<Option<Seq>> {
         let find = |id| {
-            self.compute(&context.budget, move |_, live| find_change(live, &id).map_err(disk_error))
+            self.compute(&context.budget, move |_, live| {
+                find_change(live, None, &id).map_err(disk_error)
+            })
         };
         self.on_one_state(async {
             self.check_ready()?;
@@ -468,6 +475,10 @@ impl ReadService for Replica {
             find(id).await
         })
         .await
+    }
+
+    async fn releases(&self, context: &RequestContext, query: ReleaseQuery) -> Result<Releases> {
+        self.on_one_state(releases::query(self, &context.budget, query)).await
     }
 
     fn feed(&self, context: &RequestContext, from: Seq) -> Stream<FeedEvent> {
@@ -507,6 +518,14 @@ impl WriteService for Replica {
 
     async fn land(&self, context: &RequestContext, request: LandRequest) -> Result<Seq> {
         self.on_one_state(land::land(self, context, request, Vec::new())).await
+    }
+
+    async fn update_releases(
+        &self,
+        context: &RequestContext,
+        update: ReleaseUpdate,
+    ) -> Result<Releases> {
+        self.on_one_state(releases::update(self, context, update)).await
     }
 
     async fn offer_git_head(

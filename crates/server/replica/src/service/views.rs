@@ -11,11 +11,12 @@ use trunkline_database::damaged;
 use trunkline_derived::{DerivedData, DerivedTree, Gap, TREE_DISTANCE_MAX};
 use trunkline_drafts::ancestry;
 use trunkline_model::{
-    ChangesetId, Checkpoint, Layer, Overlay, RepoPath, Seq, TreeId, TreeNode, VersionNumber, View,
+    Change, ChangesetId, Checkpoint, Layer, Overlay, RepoPath, Seq, TreeId, TreeNode,
+    VersionNumber, View,
 };
 use trunkline_protocol::{Error, ErrorCode, Result};
 use trunkline_repo::{HeldView, SharedBuilds};
-use trunkline_state::{version_changes, version_landed_as};
+use trunkline_state::{changeset_id_at, version_changes, version_landed_as};
 
 use super::{READ_WAIT_MAX, Replica, disk_error};
 use crate::state::LiveState;
@@ -31,6 +32,8 @@ const _: () = assert!(TREE_DISTANCE_MAX <= OVERLAY_WEIGHT_USUAL);
 const OVERLAY_WEIGHT_MAX: u64 = 400_000;
 /// The memory of a view for each unit of weight: an entry of the overlay, and its path.
 const BYTES_PER_WEIGHT: usize = 320;
+/// A branch's view is built on one of this many views before it, if the cache has one.
+const EARLIER_VIEWS_SOUGHT: usize = 256;
 
 /// The key is the state's generation, the derived data's generation and the trunk number.
 pub(super) type ViewCache = SharedBuilds<(u64, u64, Seq), Arc<View>, ViewWeight>;
@@ -49,11 +52,46 @@ pub(super) fn cache() -> ViewCache {
 }
 
 pub(super) async fn view(replica: &Replica, budget: &Budget, at: Seq) -> Result<HeldView> {
+    match at.is_on_branch() {
+        true => Box::pin(branch_view(replica, budget, at)).await,
+        false => trunk_view(replica, budget, at).await,
+    }
+}
+
+fn cache_key(replica: &Replica, at: Seq) -> (u64, u64, Seq) {
+    (replica.state.generation(), replica.derived.current().generation(), at)
+}
+
+/// Lays a branch's lands over the view of its base, or over a recent view of the branch itself.
+async fn branch_view(replica: &Replica, budget: &Budget, at: Seq) -> Result<HeldView> {
+    let branch = super::branches::reach(replica, budget, at).await?;
+    let (start, mut memory) = (branch.number.at(0), None);
+    let build = async {
+        let mut earlier = (start.0..at.0).rev().take(EARLIER_VIEWS_SOUGHT);
+        let beneath = match earlier.find_map(|seq| replica.views.get(&cache_key(replica, Seq(seq))))
+        {
+            Some(view) => HeldView { view, memory: None },
+            None => trunk_view(replica, budget, branch.base).await?,
+        };
+        memory = Some(budget.try_reserve(
+            beneath.memory_bytes() + branch.total_weight as usize * BYTES_PER_WEIGHT,
+        )?);
+        let assemble = move |live: &LiveState| {
+            let changes = changes_between(live, beneath.seq().max(start), at)?;
+            Ok(Arc::new(beneath.advanced(at, changeset_id_at(live, at)?, &changes)))
+        };
+        replica.compute(budget, move |_, live| assemble(live).map_err(disk_error)).await
+    };
+    let view = replica.views.get_or_build(&cache_key(replica, at), budget, build).await?;
+    Ok(HeldView { view, memory })
+}
+
+async fn trunk_view(replica: &Replica, budget: &Budget, at: Seq) -> Result<HeldView> {
     replica.reach(at).await?;
     if at == Seq::ZERO {
         return Ok(HeldView::default());
     }
-    let key = (replica.state.generation(), replica.derived.current().generation(), at);
+    let key = cache_key(replica, at);
     let mut memory = None;
     let build = async {
         let record =
@@ -89,8 +127,13 @@ fn build_view(
     at: Seq,
     id: ChangesetId,
 ) -> io::Result<Arc<View>> {
+    Ok(Arc::new(View::new(at, id, checkpoint, &changes_between(live, checkpoint.seq, at)?)))
+}
+
+/// The changes of the lands after `after` up to `through`, oldest first.
+fn changes_between(live: &LiveState, after: Seq, through: Seq) -> io::Result<Vec<Change>> {
     let mut changes = Vec::new();
-    for seq in (checkpoint.seq.0 + 1..=at.0).map(Seq) {
+    for seq in (after.0 + 1..=through.0).map(Seq) {
         match &live.land(seq)?.changes {
             Some(list) => changes.extend_from_slice(list),
             None => {
@@ -100,7 +143,7 @@ fn build_view(
             }
         }
     }
-    Ok(Arc::new(View::new(at, id, checkpoint, &changes)))
+    Ok(changes)
 }
 
 pub(super) async fn overlay(replica: &Replica, budget: &Budget, layer: Layer) -> Result<Overlay> {

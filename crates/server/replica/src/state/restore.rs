@@ -2,10 +2,12 @@
 
 use std::io::{self, ErrorKind};
 
+use bytes::Bytes;
 use trunkline_consensus::Machine;
-use trunkline_model::{Changeset, Extensions};
+use trunkline_model::{Changeset, Extensions, ReleaseEvent};
 use trunkline_state::{
-    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, TICKS_PER_WEEK,
+    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, RELEASES_FEATURE_LEVEL,
+    ReleaseHistoryEntry, TICKS_PER_WEEK, changeset_id_at,
 };
 
 use super::State;
@@ -25,6 +27,7 @@ impl State {
             is_new_trunk = false;
             match item? {
                 HistoryItem::Land(changeset) => self.restore_land(changeset)?,
+                HistoryItem::Release(entry) => self.restore_release(*entry)?,
                 HistoryItem::Week(week) => {
                     self.restore_command(Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL))?;
                     let mut ticks = 1..=week.saturating_mul(TICKS_PER_WEEK);
@@ -43,8 +46,31 @@ impl State {
         Ok(())
     }
 
+    fn restore_release(&self, entry: ReleaseHistoryEntry) -> io::Result<()> {
+        if self.info().feature_level < RELEASES_FEATURE_LEVEL {
+            self.restore_command(Command::RaiseFeatureLevel(RELEASES_FEATURE_LEVEL))?;
+        }
+        let (&ReleaseEvent::Landed(seq, id), Some(changeset)) = (&entry.event, entry.changeset)
+        else {
+            return self.restore_command(Command::RestoreReleaseEvent(Box::new(entry.event)));
+        };
+        let base = seq.with_number(seq.number().saturating_sub(1));
+        let land = Proposal::restore_entry(base, changeset.header, &changeset.changes);
+        self.restore_entry(EntryHeader::judged_by(&land, self.info().policy_version)?)?;
+        match changeset_id_at(&*self.live()?, seq)? == id {
+            true => Ok(()),
+            false => Err(io::Error::other(format!(
+                "land {seq} of a branch does not follow the one before"
+            ))),
+        }
+    }
+
     fn restore_command(&self, command: Command) -> io::Result<()> {
-        match self.apply_batch(&[command.encode()], None)?.pop() {
+        self.restore_entry(command.encode())
+    }
+
+    fn restore_entry(&self, entry: Bytes) -> io::Result<()> {
+        match self.apply_batch(&[entry], None)?.pop() {
             Some(Err(refusal)) => Err(io::Error::other(refusal)),
             _ => Ok(()),
         }

@@ -31,9 +31,9 @@ const RUN_BYTES: u64 = 2 << 20;
 const RUN_VERSIONS: usize = 64;
 const RUNS_AT_ONCE: usize = 8;
 
-/// The land that wrote a version, and the file's path then. Not the land's number, which is used
-/// again if an operator gives the land up.
-type Key = (ChangesetId, RepoPath);
+/// The land that wrote a version, and the file's path then. Its number alone is used again if an
+/// operator gives the land up, and its id alone may also be that of a land on another branch.
+type Key = (Seq, ChangesetId, RepoPath);
 
 pub(crate) struct BlameCache(Cache<Key, Arc<Blame>, BySize>);
 
@@ -134,7 +134,7 @@ impl Repo {
                 return Ok((versions, None));
             };
             let (seq, is_renamed) = (revision.summary.seq, revision.source.is_some());
-            let key = (revision.summary.id, path.clone());
+            let key = (seq, revision.summary.id, path.clone());
             next = Some(BlameRequest {
                 at: Seq(seq.0 - 1),
                 path: revision.source.unwrap_or_else(|| path.clone()),

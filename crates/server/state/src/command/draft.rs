@@ -30,6 +30,9 @@ pub struct DraftCommand {
     /// What to do.
     #[n(5)]
     pub operation: DraftOperation,
+    /// Set if the token is an administrator's with no path limit. It matters only on a release branch.
+    #[n(80)]
+    pub is_by_administrator: Option<bool>,
 }
 
 /// What a [`DraftCommand`] does.

@@ -295,6 +295,12 @@ pub enum Command {
         #[n(1)]
         seq: Seq,
     },
+    /// Changes the branches or the tags. A duplicate finds its retry id, and changes nothing.
+    #[n(80)]
+    ChangeReleases(#[n(0)] Box<crate::ReleaseCommand>),
+    /// Repeats an event of a branch or a tag from a backup. It is applied directly, and never enters the log.
+    #[n(81)]
+    RestoreReleaseEvent(#[n(0)] Box<trunkline_model::ReleaseEvent>),
     /// Drops the retained contents up to this batch, which have been read back from the blob store.
     /// A duplicate changes nothing.
     #[n(50)]
@@ -345,6 +351,9 @@ pub struct PreparedLand {
     /// Of a submit: for each changeset, the revision of its draft's record that the proposer judged.
     #[n(5)]
     pub(crate) draft_revisions: Option<Vec<u64>>,
+    /// Of a land on a branch: how it fails to fit the files at its base.
+    #[n(80)]
+    pub(crate) misfit_at_base: Option<String>,
 }
 
 impl PreparedLand {
@@ -356,11 +365,15 @@ impl PreparedLand {
             uploads: Vec::new(),
             unchanged: None,
             draft_revisions: None,
+            misfit_at_base: None,
         }
     }
 
     /// The lowest feature level at which every replica gives this land the same effect.
     pub(crate) fn feature_level(&self) -> u32 {
+        if self.base.is_on_branch() {
+            return crate::RELEASES_FEATURE_LEVEL;
+        }
         let edits_policies =
             |it: &PreparedChangeset| it.header.extensions.get(Extensions::POLICY_EDITS).is_some();
         let is_plain = self.unchanged.is_none()
@@ -544,6 +557,9 @@ impl Command {
             | Command::NamedUpload(_)
             | Command::StagedUpload(_) => RETENTION_FEATURE_LEVEL,
             Command::RecordInformed { .. } => INFORMED_NODES_FEATURE_LEVEL,
+            Command::ChangeReleases(_) | Command::RestoreReleaseEvent(_) => {
+                crate::RELEASES_FEATURE_LEVEL
+            }
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
             Command::OfferGitHead { .. } => GIT_HEADS_FEATURE_LEVEL,

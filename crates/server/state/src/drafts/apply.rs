@@ -23,14 +23,20 @@ use crate::{
 };
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {
-    let DraftCommand { token, actor, time, id, retry_id, operation } = command;
+    let DraftCommand { token, actor, time, id, retry_id, operation, is_by_administrator } = command;
     if token.as_ref().map_or(Ok(false), |token| tokens::is_revoked(state, token))? {
         return Ok(Err(Refusal::TokenRevoked));
     }
     if let Some(receipt) = DraftReceipt::read(state, &id, &actor, retry_id)? {
         return Ok(Ok(Outcome::Drafted(receipt)));
     }
-    if let Some(seq) = history::find_change(state, &id)? {
+    let existing = DraftRecord::read(state, &id)?;
+    let branch = match (&existing, &operation) {
+        (Some(record), _) => record.branch,
+        (None, DraftOperation::Save(new)) => new.version.base.branch(),
+        (None, _) => None,
+    };
+    if let Some(seq) = history::find_change(state, branch, &id)? {
         return Ok(Err(Refusal::DraftLanded(seq)));
     }
     let refusal_key = refusal_key(&id, &actor.name, retry_id);
@@ -40,7 +46,6 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     if state.get(Table::History, &refusal_key)?.is_some() {
         return Ok(Err(Refusal::DraftChanged));
     }
-    let existing = DraftRecord::read(state, &id)?;
     if let Err(refusal) = check(&state.info, existing.as_ref(), &actor, &operation) {
         return Ok(Err(refusal));
     }
@@ -67,6 +72,9 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     }
     let mut edit = Edit::begin(state, existing.unwrap_or_else(|| new_record(id)), actor, time);
     edit.token = token;
+    if branch.is_some() {
+        edit.note_administrator(&operation, is_by_administrator == Some(true));
+    }
     edit.perform(operation)?;
     let receipt = edit.finish();
     state.put(Table::History, &receipt_key, &receipt);
@@ -199,6 +207,8 @@ fn new_record(id: ChangeId) -> DraftRecord {
         landed_version: None,
         bytes_by_person: None,
         endorsements: None,
+        branch: None,
+        administrators: None,
     }
 }
 
@@ -234,7 +244,9 @@ fn check(
             return Err(Refusal::UploadExpired);
         }
         DraftOperation::Save(new) => {
-            new.previous == newest && (is_open || new.version.rebase_of.is_none())
+            new.previous == newest
+                && (is_open || new.version.rebase_of.is_none())
+                && record.is_none_or(|record| record.branch == new.version.base.branch())
         }
         DraftOperation::Wait { submit, .. }
             if is_strict(info)
@@ -369,6 +381,19 @@ impl<'a, 'b> Edit<'a, 'b> {
         };
     }
 
+    fn note_administrator(&mut self, operation: &DraftOperation, is_administrator: bool) {
+        if matches!(
+            operation,
+            DraftOperation::Save(_) | DraftOperation::Review { vote: Some(_), .. }
+        ) {
+            let names = self.record.administrators.get_or_insert_default();
+            match is_administrator {
+                true => names.insert(self.actor.name.clone()),
+                false => names.remove(&self.actor.name),
+            };
+        }
+    }
+
     fn save(&mut self, new: NewVersion, number: VersionNumber) {
         let NewVersion { mut version, pages, page_ends, checks, .. } = new;
         self.cancel_wait("the draft has a new version");
@@ -384,6 +409,7 @@ impl<'a, 'b> Edit<'a, 'b> {
                 record.authors.push(name.clone());
             }
         }
+        record.branch = version.base.branch();
         record.versions.push(number);
         record.requested_checks.clear();
         (record.state, record.digest) = (DraftState::Open, version.digest);
@@ -466,6 +492,8 @@ pub(crate) fn drafts_of_land(
     }
     for (at, changeset) in land.stack.iter().enumerate() {
         let record = DraftRecord::read(tables, &changeset.header.change_id)?;
+        // A draft for another branch only shares the id.
+        let record = record.filter(|record| record.branch == land.base.branch());
         if let Some(judged) = &land.draft_revisions {
             if record.as_ref().map(|record| &record.revision) != judged.get(at) {
                 return Ok(Err(Refusal::DraftChanged));
@@ -505,18 +533,19 @@ pub(crate) fn blocks_were_judged(
 
 /// Records that a draft's change id has just landed.
 pub(crate) fn mark_landed(state: &mut Transaction<'_>, record: DraftRecord) -> io::Result<()> {
-    let landed = history::change_id_row(state, &record.id)?;
+    let landed = history::change_id_row(state, record.branch, &record.id)?;
     let landed = landed.ok_or_else(|| damaged("a change id that has just landed is lost"))?;
     let header = LandRecord::read_existing(state, landed.seq)?.header;
     let override_reason = header.extensions.text(Extensions::POLICY_OVERRIDE);
     let actor = Actor { name: header.landed_by, acts_for: None };
+    let branch = crate::branch_name(state, record.branch)?;
     let mut edit = Edit::begin(state, record, actor, header.time);
     let (record, seq) = (&mut edit.record, landed.seq);
     let newest = record.newest();
     record.landed_version = (record.digest == landed.digest).then_some(newest);
     (record.state, record.landed_as, record.waiting) = (DraftState::Landed, Some(seq), None);
     record.revision += 1;
-    edit.emit(newest, DraftEventKind::Landed { seq, override_reason });
+    edit.emit(newest, DraftEventKind::Landed { seq, override_reason, branch });
     edit.finish();
     Ok(())
 }

@@ -1,12 +1,12 @@
 //! The rows of drafts, and how to read them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Actor, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftState, DraftVersion,
-    EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
+    Actor, BranchNumber, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftState,
+    DraftVersion, EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
 };
 
 use crate::tables::{damaged, decode, read};
@@ -143,6 +143,12 @@ pub struct DraftRecord {
     /// the actor's name, and the check's name unless it is an approval.
     #[n(15)]
     pub(super) endorsements: Option<BTreeMap<(String, Option<String>), TokenId>>,
+    /// The release branch that the draft is for. Its first save decides that.
+    #[n(80)]
+    pub branch: Option<BranchNumber>,
+    /// Of a draft for a branch: those who last saved it or voted on it with an administrator's token.
+    #[n(81)]
+    pub administrators: Option<BTreeSet<String>>,
 }
 
 impl DraftRecord {

@@ -122,7 +122,15 @@ fn actor(name: &str) -> Actor {
 
 fn act(trunk: &mut Trunk, name: &str, retry_id: &str, operation: DraftOperation) -> Reply {
     let (token, actor, retry_id) = (Some(token(0)), actor(name), RetryId::of(retry_id));
-    let command = DraftCommand { token, actor, time: Timestamp(0), id: id(), retry_id, operation };
+    let command = DraftCommand {
+        is_by_administrator: None,
+        token,
+        actor,
+        time: Timestamp(0),
+        id: id(),
+        retry_id,
+        operation,
+    };
     trunk.apply(command.into_entries(ENTRY_BYTES).verdict)
 }
 
@@ -231,7 +239,15 @@ fn save_in_era(trunk: &mut Trunk, era: u64, time: Timestamp) -> Result<u64, Refu
     let (operation, retry_id) =
         (DraftOperation::Save(new), RetryId::of(format!("after {newest:?}")));
     let (token, actor) = (Some(token(0)), actor("ada"));
-    let command = DraftCommand { token, actor, time, id: id(), retry_id, operation };
+    let command = DraftCommand {
+        is_by_administrator: None,
+        token,
+        actor,
+        time,
+        id: id(),
+        retry_id,
+        operation,
+    };
     trunk.apply(command.into_entries(ENTRY_BYTES).verdict)?;
     Ok(record(trunk).newest().0)
 }
@@ -265,7 +281,15 @@ fn a_skip_that_was_lost_is_not_repeated_even_soon_after_an_earlier_skip() {
 fn entry_about(draft: &str, retry_id: &str, operation: DraftOperation) -> Bytes {
     let id = ChangeId::new(draft).unwrap();
     let (token, actor, retry_id) = (Some(token(0)), actor("ada"), RetryId::of(retry_id));
-    let command = DraftCommand { token, actor, time: Timestamp(0), id, retry_id, operation };
+    let command = DraftCommand {
+        is_by_administrator: None,
+        token,
+        actor,
+        time: Timestamp(0),
+        id,
+        retry_id,
+        operation,
+    };
     command.into_entries(ENTRY_BYTES).verdict
 }
 

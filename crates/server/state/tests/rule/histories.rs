@@ -168,7 +168,7 @@ impl Run {
             let record = LandRecord::read(state, seq).unwrap().unwrap();
             assert_eq!((record.id, &record.header), (expected.id(), &expected.header));
             assert_eq!(record.pages(state).flat_map(Result::unwrap).collect::<Vec<_>>(), **changes);
-            assert_eq!(find_change(state, &expected.header.change_id).unwrap(), Some(seq));
+            assert_eq!(find_change(state, None, &expected.header.change_id).unwrap(), Some(seq));
             parent = expected.id();
         }
         assert_eq!(self.trunk.info().head_id, parent);

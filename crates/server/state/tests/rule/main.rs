@@ -5,6 +5,7 @@ mod fine_points;
 mod histories;
 mod log_entries;
 mod naive;
+mod releases;
 mod scans;
 mod support;
 mod uploads;

@@ -8,8 +8,8 @@ use http::Uri;
 use maud::{Markup, html};
 use tokio::time::timeout;
 use trunkline_http::ApiResult;
-use trunkline_model::{Change, Page, RepoPath, Seq, VersionNumber};
-use trunkline_protocol::{Error, LogRequest, Result, Summary};
+use trunkline_model::{Change, Page, RefName, RepoPath, Seq, VersionNumber};
+use trunkline_protocol::{Error, Freshness, LogRequest, Result, Summary};
 use trunkline_repo::Repo;
 
 use super::files_at;
@@ -40,20 +40,33 @@ pub(crate) async fn change(
     let compare = edits::compare(&web, &repo, edits, edits::window(&uri, is_one_file));
     let draft = repo.drafts().draft(repo.context(), summary.header.change_id.clone());
     let (compared, draft) = futures::join!(compare, timeout(REVIEW_TIMEOUT, draft));
-    let review = draft.ok().and_then(Result::ok).map(|draft| draft.newest().number);
+    let review = draft
+        .ok()
+        .and_then(Result::ok)
+        .filter(|draft| draft.seq == Some(at))
+        .map(|draft| draft.newest().number);
     let ((edits, colours), budget) = (compared?, repo.context().budget.clone());
+    let head = match at.is_on_branch() {
+        true => timeout(REVIEW_TIMEOUT, repo.head(at, Freshness::Known))
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .unwrap_or(at),
+        false => repo.status().head,
+    };
     let render = move || {
         let address = link("change", at, b"");
         let pager = pager(&address, &uri, page.next.as_ref().map(RepoPath::as_bytes));
         let mut view = DiffView { uri: &uri, address, is_one_file, colours };
         let content = html! {
-            (heading(&summary, repo.status().head, review))
+            (heading(&summary, place.branch.as_ref(), head, review))
             (pager)
             (view.summary(&edits, !is_one_file && after.is_empty() && page.next.is_none()))
             (view.cards(&edits, &mut ()))
             (pager)
         };
-        let title = format!("{at}: {}", text::subject(&summary.header.message));
+        let title =
+            format!("{}: {}", place.revision_text(), text::subject(&summary.header.message));
         layout::page(&repo, Section::Timeline, &title, content)
     };
     budget.compute(render).await?
@@ -85,6 +98,7 @@ async fn changes(
 
 fn heading(
     Summary { seq, header, change_count, .. }: &Summary,
+    branch: Option<&RefName>,
     head: Seq,
     review: Option<VersionNumber>,
 ) -> Markup {
@@ -95,7 +109,7 @@ fn heading(
         .bar {
             h1 { (layout::number(*seq)) (text::subject(&header.message)) }
             nav.tabs {
-                @if seq.0 > 1 { a href=(link("change", Seq(seq.0 - 1), b"")) { "Before" } }
+                @if seq.number() > 1 { a href=(link("change", Seq(seq.0 - 1), b"")) { "Before" } }
                 @if *seq < head { a href=(link("change", seq.next(), b"")) { "After" } }
                 @if let Some(version) = review { a href=(review_link(version)) { "Review" } }
                 a href=(link("tree", *seq, b"")) { "Browse" }
@@ -107,6 +121,7 @@ fn heading(
         p.facts {
             b title=(text::subject(&header.author)) { (text::subject(header.author_name())) }
             @if header.landed_by != header.author { span { "landed by " (text::subject(&header.landed_by)) } }
+            @if let Some(branch) = branch { span { "on the branch " (branch) } }
             span { (day) " " (time) " UTC" }
             span { (text::count(*change_count, "file")) }
             code title="Change id" { (text::name(header.change_id.as_str().as_bytes())) }

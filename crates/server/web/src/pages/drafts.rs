@@ -151,6 +151,7 @@ fn tags(draft: &DraftSummary) -> Markup {
     let approvals = draft.approvers.as_ref().map_or(0, Vec::len);
     let has_failed = draft.failed_checks.is_some();
     html! {
+        @if let Some(branch) = &draft.branch { span.tag { "for " (branch) } }
         @if let Some(seq) = draft.seq { span.tag { "landed as " (seq) } }
         @if approvals > 0 { span.tag.added { (text::count(approvals as u64, "approval")) } }
         @if draft.waiting.is_some() { span.tag { "submit waiting" } }

@@ -55,7 +55,9 @@ async fn download(repo: &Repo, place: &Place, media_type: &str) -> ApiResult {
 }
 
 async fn file_at(repo: &Repo, place: &Place) -> Result<FileEntry> {
-    let missing = || Error::not_found(format!("there is no file {:?} at {}", place.path, place.at));
+    let missing = || {
+        Error::not_found(format!("there is no file {:?} at {}", place.path, place.revision_text()))
+    };
     files_at(repo, place.at, &[&place.path]).await?[0].ok_or_else(missing)
 }
 

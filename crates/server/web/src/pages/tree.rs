@@ -6,14 +6,14 @@ use axum::response::{IntoResponse, Redirect};
 use http::Uri;
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
-use trunkline_model::{Mode, Name, PathEntry, RepoPath, Revision};
+use trunkline_model::{Mode, Name, PathEntry, RepoPath, RevisionName};
 use trunkline_protocol::{Error, Result};
 use trunkline_repo::Repo;
 
 use super::{file, files_at};
 use crate::code::{self, mode_tag};
 use crate::layout::{self, Section, pager, place_bar};
-use crate::link::{Place, encode, query, query_text};
+use crate::link::{Place, encode, encode_revision, query, query_text};
 use crate::{Site, markdown, text};
 
 const PAGE_ENTRIES: usize = 500;
@@ -29,7 +29,8 @@ pub(crate) async fn tree(
     }
     let cursor = query(&uri, "after");
     let after = (!cursor.is_empty()).then(|| Name::new(&cursor)).transpose()?;
-    let missing = || Error::not_found(format!("there is no {:?} at {}", place.path, place.at));
+    let missing =
+        || Error::not_found(format!("there is no {:?} at {}", place.path, place.revision_text()));
     let page = repo.list(place.at, &place.path, after.clone(), PAGE_ENTRIES);
     let mut page = page.await?.ok_or_else(missing)?;
     if after.is_none() && page.next.is_none() {
@@ -65,15 +66,15 @@ async fn readme(repo: &Repo, folder: &Place) -> Result<Markup> {
     let Some(found) = found.filter(|it| it.mode == Mode::File && markdown::fits(&path, *it)) else {
         return Ok(html! {});
     };
-    let (place, source) = (Place { at: folder.at, path }, code::read_start(repo, found).await?);
+    let (place, source) = (Place { path, ..folder.clone() }, code::read_start(repo, found).await?);
     repo.context().compute(move || Ok(file::document(&place, &source))).await
 }
 
 /// Where the form that changes the revision leads. `to` is one of our pages, at 0.
 pub(crate) async fn go(uri: Uri) -> ApiResult {
     let to = String::from_utf8_lossy(&query(&uri, "to")).into_owned();
-    let at = query_text(&uri, "at").and_then(|at| at.trim().parse::<Revision>().ok());
-    let at = at.map_or("head".to_owned(), |at| at.to_string());
+    let at = query_text(&uri, "at").filter(|at| at.trim().parse::<RevisionName>().is_ok());
+    let at = at.map_or("head".to_owned(), |at| encode_revision(at.trim()));
     let is_ours = ["/tree/0", "/log/0", "/blame/0"].iter().any(|page| to.starts_with(page));
     if !is_ours || !to.bytes().all(|byte| byte.is_ascii_graphic()) {
         return Err(Error::invalid("that is not the address of a page").into());

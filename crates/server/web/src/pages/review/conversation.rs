@@ -216,7 +216,7 @@ fn event(event: &DraftEvent) -> Option<Markup> {
         DraftEventKind::SubmitCancelled { reason } => {
             html! { "ended the waiting submit: " (text::subject(reason)) }
         }
-        DraftEventKind::Landed { seq, override_reason } => html! {
+        DraftEventKind::Landed { seq, override_reason, .. } => html! {
             "landed " (version) " as " (layout::number(*seq))
             @if let Some(reason) = override_reason { ", overriding the policy: " (text::subject(reason)) }
         },

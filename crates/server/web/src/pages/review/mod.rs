@@ -155,9 +155,11 @@ async fn versions_beneath(repo: &Repo, version: &DraftVersion) -> Result<Vec<Par
     {
         let version = repo.drafts().draft_version(repo.context(), parent).await?;
         let mut landed_as = None;
-        if let Some(seq) = repo.find_change(version.draft.clone(), Freshness::Known).await? {
+        if version.base.is_on_branch()
+            || repo.find_change(version.draft.clone(), Freshness::Known).await?.is_some()
+        {
             let draft = repo.drafts().draft(repo.context(), version.draft.clone()).await?;
-            landed_as = Some((seq, draft.newest().clone()));
+            landed_as = draft.seq.map(|seq| (seq, draft.newest().clone()));
         }
         stack.push(Parent { version, landed_as });
     }
@@ -180,7 +182,7 @@ fn heading(review: &Review, stack: &[Parent]) -> Markup {
             span class={ "badge capital " (draft.state) } { (draft.state) }
             b { (text::subject(&draft.authors.join(", "))) }
             span { (day) " " (time) " UTC" }
-            span { "written on " (layout::number(version.base)) }
+            span { "written on " @if let Some(branch) = &draft.branch { "the branch " b { (branch) } " " } (layout::number(version.base)) }
             span { (text::count(version.change_count, "path")) }
             code title="The draft's id" { (text::name(draft.id.as_str().as_bytes())) }
         }

@@ -1,0 +1,83 @@
+//! Finds the name of the branch that a number is on, for a command's output.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use trunkline_model::{RefName, Revision, Seq};
+
+use crate::context::Context;
+use crate::error::Result;
+
+/// A revision with the name of its branch. It is shown as `trunk 41` or as `release/1.56@2`.
+pub struct NamedRevision {
+    revision: Revision,
+    branch: Option<RefName>,
+}
+
+impl NamedRevision {
+    /// `branch` counts only if the revision is on a branch.
+    pub fn new(revision: impl Into<Revision>, branch: Option<&RefName>) -> Self {
+        let revision = revision.into();
+        NamedRevision {
+            revision,
+            branch: branch.filter(|_| revision.trunk_seq().is_on_branch()).cloned(),
+        }
+    }
+
+    /// The revision as `--at` takes it.
+    pub fn text(&self) -> String {
+        self.revision.text_on(self.branch.as_ref())
+    }
+
+    /// Adds `seq`, `branch` if the number is on one, and `revision` if a draft lies over the number.
+    pub fn add_to(&self, mut body: Value) -> Value {
+        body["seq"] = json!(self.revision.trunk_seq());
+        self.add_names_to(body)
+    }
+
+    /// Like [`Self::add_to`], for a body that has the number already.
+    pub fn add_names_to(&self, mut body: Value) -> Value {
+        if let Some(branch) = &self.branch {
+            body["branch"] = json!(branch);
+        }
+        if self.revision.layer().is_some() {
+            body["revision"] = self.text().into();
+        }
+        body
+    }
+}
+
+impl std::fmt::Display for NamedRevision {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}{}", self.branch.as_ref().map_or("trunk ", RefName::as_str), self.revision)
+    }
+}
+
+impl Context {
+    /// The name of the branch that a number is on, or `None` for the trunk.
+    ///
+    /// A name never changes, so this machine remembers it, and `status` works without the cluster. Each
+    /// name is the target of a symlink, which cannot be left half written.
+    pub fn branch_of(&self, seq: Seq) -> Result<Option<RefName>> {
+        let Some(branch) = seq.branch() else { return Ok(None) };
+        let (client, folder) = (self.client()?, self.settings()?.cache_dir.join("branches"));
+        let link = folder.join(format!("{}-{}", client.trunk(), branch.0));
+        let known = fs::read_link(&link).ok().and_then(|name| name.to_str()?.parse().ok());
+        if known.is_some() {
+            return Ok(known);
+        }
+        let found = self.block_on(client.branch_of(seq))?;
+        if let Some(name) = &found {
+            // If this fails, the next command asks the cluster again.
+            let _ = fs::create_dir_all(folder)
+                .and_then(|()| std::os::unix::fs::symlink(name.as_str(), link));
+        }
+        Ok(found)
+    }
+
+    /// A revision in the form in which commands show it.
+    pub fn named(&self, revision: impl Into<Revision>) -> Result<NamedRevision> {
+        let revision = revision.into();
+        Ok(NamedRevision { revision, branch: self.branch_of(revision.trunk_seq())? })
+    }
+}

@@ -1,0 +1,78 @@
+//! The lists of release branches and of tags.
+
+use axum::Extension;
+use http::Uri;
+use maud::{Markup, html};
+use trunkline_http::ApiResult;
+use trunkline_model::{Branch, RefName};
+use trunkline_protocol::{ReleaseQuery, Releases, Result};
+use trunkline_repo::Repo;
+
+use crate::layout::{self, Section, pager};
+use crate::link::{link, named_link, query_text};
+use crate::text;
+
+const PAGE_NAMES: usize = 200;
+
+pub(crate) async fn branches(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
+    let (found, next) = read_page(&repo, &uri, ReleaseQuery::Branches).await?;
+    let rows = html! {
+        @for Branch { name, base, head, is_closed, .. } in &found.branches {
+            li {
+                (layout::number(*head))
+                a.subject href=(named_link("log", name.as_str(), b"")) { (name) }
+                span.author { "from trunk " (base) }
+                span.faint.files { (text::count(head.number(), "land")) }
+                span.faint { @if *is_closed { "closed" } }
+                a.browse href=(named_link("tree", name.as_str(), b"")) { "Browse" }
+            }
+        }
+    };
+    page(&repo, &uri, "Branches", rows, next)
+}
+
+pub(crate) async fn tags(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
+    let (found, next) = read_page(&repo, &uri, ReleaseQuery::Tags).await?;
+    let rows = html! {
+        @for tag in &found.tags {
+            li {
+                (layout::number(tag.at))
+                a.subject href=(link("log", tag.at, b"")) { b { (tag.name) } " " (text::subject(&tag.message)) }
+                span.author { (tag.branch.as_ref().map_or("trunk", RefName::as_str)) }
+                span.faint.files { (text::day_and_time(tag.time).0) }
+                span {}
+                a.browse href=(link("tree", tag.at, b"")) { "Browse" }
+            }
+        }
+    };
+    page(&repo, &uri, "Tags", rows, next)
+}
+
+async fn read_page(
+    repo: &Repo,
+    uri: &Uri,
+    query: fn(Option<RefName>) -> ReleaseQuery,
+) -> Result<(Releases, Option<RefName>)> {
+    let after = query_text(uri, "after").map(|name| name.trim().parse()).transpose()?;
+    repo.release_page(query, after, PAGE_NAMES).await
+}
+
+fn page(repo: &Repo, uri: &Uri, title: &str, rows: Markup, next: Option<RefName>) -> ApiResult {
+    let content = html! {
+        .bar {
+            h1 { (title) }
+            nav.tabs {
+                @for (address, name) in [("/branches", "Branches"), ("/tags", "Tags")] {
+                    a href=(address) aria-current=[(name == title).then_some("page")] { (name) }
+                }
+            }
+        }
+        @if rows.0.is_empty() {
+            p.empty { "There are none. See " code { "trunkline branch create" } " and " code { "trunkline tag create" } "." }
+        } @else {
+            ol.lands { (rows) }
+        }
+        (pager(uri.path(), uri, next.as_ref().map(|name| name.as_str().as_bytes())))
+    };
+    layout::page(repo, Section::Releases, title, content)
+}
