@@ -11,6 +11,8 @@ use crate::error::Result;
 /// A revision with the name of its branch. It is shown as `trunk 41` or as `release/1.56@2`.
 pub struct NamedRevision {
     revision: Revision,
+    /// The number at or over which the revision lies.
+    seq: Seq,
     branch: Option<RefName>,
 }
 
@@ -20,8 +22,15 @@ impl NamedRevision {
         let revision = revision.into();
         NamedRevision {
             revision,
+            seq: revision.trunk_seq(),
             branch: branch.filter(|_| revision.trunk_seq().is_on_branch()).cloned(),
         }
+    }
+
+    /// The same layer over this number. A candidate's name does not tell its base.
+    #[must_use]
+    pub fn over(self, seq: Seq) -> Self {
+        NamedRevision { revision: Revision::with_layer(seq, self.revision.layer()), seq, ..self }
     }
 
     /// The revision as `--at` takes it.
@@ -31,7 +40,7 @@ impl NamedRevision {
 
     /// Adds `seq`, `branch` if the number is on one, and `revision` if a draft lies over the number.
     pub fn add_to(&self, mut body: Value) -> Value {
-        body["seq"] = json!(self.revision.trunk_seq());
+        body["seq"] = json!(self.seq);
         self.add_names_to(body)
     }
 
@@ -49,7 +58,8 @@ impl NamedRevision {
 
 impl std::fmt::Display for NamedRevision {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}{}", self.branch.as_ref().map_or("trunk ", RefName::as_str), self.revision)
+        let kind = if let Revision::Candidate(_) = self.revision { "candidate " } else { "trunk " };
+        write!(f, "{}{}", self.branch.as_ref().map_or(kind, RefName::as_str), self.revision)
     }
 }
 
@@ -78,6 +88,6 @@ impl Context {
     /// A revision in the form in which commands show it.
     pub fn named(&self, revision: impl Into<Revision>) -> Result<NamedRevision> {
         let revision = revision.into();
-        Ok(NamedRevision { revision, branch: self.branch_of(revision.trunk_seq())? })
+        Ok(NamedRevision::new(revision, self.branch_of(revision.trunk_seq())?.as_ref()))
     }
 }

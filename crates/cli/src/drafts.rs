@@ -1,7 +1,7 @@
 //! Finds the draft that a user names, and says how drafts look.
 
 use console::style;
-use trunkline_model::{Actor, ChangeId, DraftState, DraftVersion, VersionNumber};
+use trunkline_model::{Actor, ChangeId, DraftState, DraftVersion, Layer, VersionNumber};
 use trunkline_protocol::{
     Draft, DraftAction, Error, ErrorCode, Need, NewChangeset, merged_amendment,
 };
@@ -56,7 +56,7 @@ impl DraftArg {
         // Another cluster gives the same numbers to other versions.
         current.host.client()?;
         let working_copy = current.open()?;
-        if let Some(version) = working_copy.origin().draft {
+        if let Some(Layer::Draft(version)) = working_copy.origin().draft {
             return NamedDraft::of_version(context, version);
         }
         let commit = working_copy.stack().pop().ok_or_else(usage)?;
@@ -279,6 +279,15 @@ pub fn readiness(draft: &Draft, known: VersionNumber) -> String {
             "The draft has landed as {}.",
             NamedRevision::new(seq, draft.branch.as_ref()).text()
         ),
+        (DraftState::Open, _) if let Some(ejection) = &draft.ejected => {
+            let paths =
+                ejection.paths.iter().map(|path| format!("\n  {}", harmless(&path.to_string())));
+            format!(
+                "The queue ejected the draft: {}.{}",
+                harmless(&ejection.message),
+                String::from_iter(paths)
+            )
+        }
         (DraftState::Open, _) if !draft.needs.is_empty() => {
             format!("The draft still needs:{}", need_lines(&draft.needs))
         }

@@ -44,7 +44,7 @@ pub fn landed_revision(text: &str) -> Result<RevisionName, &'static str> {
 #[derive(clap::Args)]
 pub struct AtRevision {
     /// Read this revision: a trunk number, a tag, a branch, `BRANCH@K`, a draft's version such as `d7`,
-    /// or a version over any of those as in `41+d7` and `head+d7` [default: head]
+    /// a version over any of those as in `41+d7` and `head+d7`, or a candidate of the queue such as `c12` [default: head]
     #[arg(long, value_name = "REV")]
     pub at: Option<RevisionName>,
 }

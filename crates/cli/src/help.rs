@@ -8,7 +8,7 @@ use clap::Command;
 const GROUPS: [(&str, &str); 8] = [
     ("Get a working copy (developers and CI jobs)", "checkout mount release"),
     ("Make a change (developers)", "status diff commit pull land resolve revert drop backout"),
-    ("Review a change before it lands (developers and CI jobs)", "draft review check submit"),
+    ("Review a change before it lands (developers and CI jobs)", "draft review check submit queue"),
     ("Adjust a working copy (developers)", "paths track prefetch bypass root"),
     ("Ship a release (release owners)", "branch tag"),
     ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls watch"),

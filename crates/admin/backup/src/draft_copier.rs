@@ -95,16 +95,16 @@ impl DraftCopier<'_> {
 /// Names each of these contents by the first file of that week that has it.
 fn name_files(entries: &[DraftHistoryEntry], week: Week, lost: Vec<ContentId>) -> Vec<LostFile> {
     let mut first_files = HashMap::new();
-    for DraftHistoryEntry { version, changes, .. } in entries {
-        let Some(version) = version.as_ref().filter(|it| it.week == week) else { continue };
-        for change in changes.iter().map(|it| &it.change) {
+    let staged = entries.iter().filter_map(drafts::staged_changes);
+    for (layer, _, changes) in staged.filter(|(_, staged_in, _)| *staged_in == week) {
+        for change in changes {
             let Some(file) = change.file else { continue };
-            first_files.entry(file.content).or_insert((file, &change.path, version.number));
+            first_files.entry(file.content).or_insert((file, &change.path, layer));
         }
     }
     let name = |content| {
-        let (file, path, version) = first_files[&content];
-        LostFile { week, file, name: format!("{path:?} of {version}") }
+        let (file, path, layer) = first_files[&content];
+        LostFile { week, file, name: format!("{path:?} of {layer}") }
     };
     let mut files = Vec::from_iter(lost.into_iter().map(name));
     files.sort_by(|one, other| one.name.cmp(&other.name));

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use trunkline_client::Client;
 use trunkline_model::{
-    ContentId, DraftEvent, DraftEventKind, EventNumber, FileEntry, Mode, Seq, codec,
+    Change, ContentId, DraftEvent, DraftEventKind, EventNumber, FileEntry, Layer, Mode, Seq, codec,
     identify_content,
 };
 use trunkline_state::{DraftHistoryEntry, Week, oldest_live_week};
@@ -162,24 +162,37 @@ pub(crate) async fn next_batch(
 }
 
 fn newest_land_of(entry: &DraftHistoryEntry) -> Seq {
-    match entry.event.kind {
-        DraftEventKind::Landed { seq, .. } => seq,
+    match &entry.event.kind {
+        DraftEventKind::Landed { seq, .. } => *seq,
+        DraftEventKind::Candidate(candidate) => candidate.base,
         _ => entry.version.as_ref().map_or(Seq::ZERO, |version| version.base),
     }
 }
 
-/// The files of the versions that have not expired in the week `now`, by the week of their version.
+/// The version or the candidate that an entry has made, with the week of its contents, and its changes.
+pub(crate) fn staged_changes(entry: &DraftHistoryEntry) -> Option<(Layer, Week, Vec<&Change>)> {
+    if let DraftEventKind::Candidate(candidate) = &entry.event.kind {
+        return Some((
+            Layer::Candidate(candidate.number),
+            candidate.week,
+            candidate.merged.iter().collect(),
+        ));
+    }
+    let changes = entry.changes.iter().map(|edit| &edit.change);
+    entry
+        .version
+        .as_ref()
+        .map(|version| (Layer::Draft(version.number), version.week, changes.collect()))
+}
+
+/// The files of the versions and candidates that have not expired in the week `now`, by their weeks.
 pub(crate) fn live_files(entries: &[DraftHistoryEntry], now: Week) -> BTreeMap<Week, Files> {
     let mut by_week = BTreeMap::<Week, Files>::new();
-    for DraftHistoryEntry { version, changes, .. } in entries {
-        let Some(version) = version.as_ref().filter(|it| it.week >= oldest_live_week(now)) else {
-            continue;
-        };
-        let files = changes.iter().filter_map(|it| it.change.file);
-        by_week
-            .entry(version.week)
-            .or_default()
-            .extend(files.map(|file| (file.content.into(), file)));
+    for (_, week, changes) in entries.iter().filter_map(staged_changes) {
+        if week >= oldest_live_week(now) {
+            let files = changes.iter().filter_map(|change| change.file);
+            by_week.entry(week).or_default().extend(files.map(|file| (file.content.into(), file)));
+        }
     }
     by_week
 }

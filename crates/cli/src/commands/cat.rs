@@ -53,7 +53,8 @@ pub async fn run(context: &Context, Args { path, at }: Args) -> Result {
     if file.size > JSON_BYTES_MAX {
         return Err(Error::too_large("the file has over 64 MiB; read it without --json").into());
     }
-    let mut body = named(Revision::new(view.seq(), at.version()))
+    let mut body = named(Revision::with_layer(view.seq(), at.layer()))
+        .over(view.seq())
         .add_to(json!({"mode": file.mode, "size": file.size}));
     match String::from_utf8(pieces.try_collect::<Vec<_>>().await?.concat()) {
         Ok(text) => body["text"] = text.into(),

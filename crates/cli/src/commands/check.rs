@@ -1,10 +1,10 @@
 use clap::ArgGroup;
-use trunkline_model::{CheckResult, RevisionName};
+use trunkline_model::{CheckResult, Guard, RevisionName};
 use trunkline_protocol::DraftAction;
 
 use crate::context::Context;
 use crate::drafts::{NamedDraft, readiness};
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 use crate::render::harmless;
 
 /// Report the result of a check on a draft
@@ -19,7 +19,7 @@ pub struct Args {
     id: String,
     /// The check's name in the policy
     name: String,
-    /// The revision that was tested, such as `d7` or `41+d7`. `checkout --json` gives it as `revision`
+    /// The revision that was tested, such as `d7`, `41+d7` or `c12`. `checkout --json` gives it as `revision`
     #[arg(long, value_name = "REV", value_parser = RevisionName::parse_fixed)]
     at: RevisionName,
     /// The check passed
@@ -31,9 +31,13 @@ pub struct Args {
     /// Where a person can read about the run
     #[arg(long, value_name = "URL")]
     link: Option<String>,
+    /// For the merge queue: a file or folder, from the root, on which the result depends; repeat it
+    /// for each [default: the folder and the `inputs` of each policy that requires the check]
+    #[arg(long, value_name = "PATH")]
+    guard: Vec<String>,
 }
 
-pub fn run(context: &Context, Args { id, name, at, pass, link, .. }: Args) -> Result {
+pub fn run(context: &Context, Args { id, name, at, pass, link, guard, .. }: Args) -> Result {
     let client = context.client()?;
     let at = context.block_on(client.resolve(at))?;
     let tested = context.named(at)?.text();
@@ -42,7 +46,8 @@ pub fn run(context: &Context, Args { id, name, at, pass, link, .. }: Args) -> Re
         harmless(&name),
         if pass { "passed" } else { "failed" }
     );
-    let result = CheckResult { name, at, passed: pass, link };
+    let guard = Guard::parse(&guard).map_err(|cause| CommandError::usage(cause.to_string()))?;
+    let result = CheckResult { name, at, passed: pass, link, guard };
     let draft = NamedDraft::find(context, &id)?.update(context, DraftAction::Check(result))?;
     let tested = at.version().unwrap_or(draft.newest().number);
     context.ui.result(&draft, format_args!("{outcome}\n{}", readiness(&draft, tested)))

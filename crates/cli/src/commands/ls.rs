@@ -79,7 +79,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
     }
     if context.ui.is_json() {
         context.ui.json(
-            &named(Revision::new(view.seq(), at.version()))
+            &named(Revision::with_layer(view.seq(), at.layer()))
+                .over(view.seq())
                 .add_to(json!({"entries": entries, "next": null})),
         )?;
     }

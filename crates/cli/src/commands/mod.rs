@@ -32,6 +32,7 @@ mod paths;
 mod prefetch;
 mod prewarm;
 mod pull;
+mod queue;
 mod release;
 mod resolve;
 mod restore;
@@ -82,6 +83,7 @@ pub enum Command {
     Review(review::Args),
     Check(check::Args),
     Submit(submit::Args),
+    Queue(queue::Args),
 
     // Releases.
     Branch(branch::Args),
@@ -166,6 +168,7 @@ impl Command {
             Command::Serve(args) => context.block_on(serve::run(context, args)),
             Command::Show(args) => show::run(context, args),
             Command::Status(args) => status::run(context, args),
+            Command::Queue(args) => queue::run(context, args),
             Command::Submit(args) => submit::run(context, args),
             Command::Tag(args) => tag::run(context, args),
             Command::Token(args) => context.block_on(token::run(context, args)),

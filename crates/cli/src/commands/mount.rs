@@ -42,7 +42,7 @@ pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     }
     // The folder may have held a mount already.
     let draft = trunkline_working_copy::origin(&dir).map_err(lost_if_io_failed)?.draft;
-    let revision = context.named(Revision::new(seq, draft))?;
+    let revision = context.named(Revision::with_layer(seq, draft))?.over(seq);
     context.ui.result(
         &revision.add_to(json!({"fetched_bytes": fetched_bytes})),
         format_args!("Mounted {revision} at {}.", dir.display()),

@@ -95,9 +95,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     ui.page();
     ui.line(format_args!("Based on {}.", style(context.named(revision)?).yellow().bold()))?;
-    if let Some(version) = revision.version() {
+    if let Some(layer) = revision.layer() {
         ui.line(format_args!(
-            "This copy of the draft version {version} is for reading and testing."
+            "This copy of the {} {layer} is for reading and testing.",
+            layer.kind()
         ))?;
     }
     let describe = |commit| match draft(commit) {

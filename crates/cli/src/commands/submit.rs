@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use trunkline_model::{ChangeId, DraftEventKind, Selection, Seq, VersionNumber};
+use trunkline_model::{ChangeId, DraftEventKind, EjectionCause, Selection, Seq, VersionNumber};
 use trunkline_protocol::{
-    Draft, DraftAction, Error, ErrorCode, NeedKind, SubmitRequest, Submitted,
+    Draft, DraftAction, Error, ErrorCode, Need, NeedKind, SubmitRequest, Submitted,
 };
 
 use crate::branch_names::NamedRevision;
@@ -27,7 +27,7 @@ pub struct Args {
     #[command(flatten)]
     draft: DraftArg,
     /// If the draft does not meet the policy yet, have the server land it once it does. The command
-    /// returns at once, and another save cancels the request
+    /// returns at once, and another save cancels the request. Under a merge queue, this enters the queue
     #[arg(long)]
     wait: bool,
     /// Like --wait, but return only when the draft has landed or the request has been cancelled
@@ -90,6 +90,11 @@ pub fn run(context: &Context, args: Args) -> Result {
         ErrorCode::Policy if !wait => CommandError::from(error).hint(format!(
             "`trunkline submit {version} --wait` lands it once nothing more is needed"
         )),
+        // A conflict that names no land is from a merge, which a rebase would only repeat.
+        ErrorCode::Conflict if error.touched_by.is_empty() => CommandError::from(error).hint(
+            "in a working copy with the draft, run `trunkline pull`, resolve the conflicts, then \
+             `trunkline draft save` and submit again",
+        ),
         ErrorCode::Conflict => CommandError::from(error).hint(&rebase_hint),
         _ => error.into(),
     };
@@ -105,7 +110,7 @@ pub fn run(context: &Context, args: Args) -> Result {
                 return ui.result(&submitted, text);
             }
             ui.note(text);
-            follow(context, &id, version)?.map_err(explain)?
+            follow(context, &id, version, needs.clone())?.map_err(explain)?
         }
     };
     let land = NamedRevision::new(seq, named.draft.branch.as_ref());
@@ -162,17 +167,40 @@ fn require_own_stack(context: &Context, named: &NamedDraft) -> Result<Option<Ver
 }
 
 /// Waits for the outcome of a waiting submit, through any outage of the cluster. The inner error is
-/// the refusal that a new submit would get.
-fn follow(context: &Context, id: &ChangeId, version: VersionNumber) -> Result<Result<Seq, Error>> {
+/// the refusal that a new submit would get. `shown` are the needs that the user has been told of.
+fn follow(
+    context: &Context,
+    id: &ChangeId,
+    version: VersionNumber,
+    mut shown: Vec<Need>,
+) -> Result<Result<Seq, Error>> {
     let client = context.client()?;
+    // The queue's rebase makes a later version too, but keeps the submit.
+    let has_ended = |draft: &Draft| {
+        let events = draft.events.iter().rev();
+        let mut since = events.take_while(|event| {
+            (event.version, &event.kind) != (version, &DraftEventKind::SubmitWaiting)
+        });
+        since.any(|event| matches!(event.kind, DraftEventKind::SubmitCancelled { .. }))
+    };
     // Neither a later version nor the need of a rebase can pass, so the submit below never waits.
     let is_decided = |draft: &Draft| {
         draft.seq.is_some()
-            || draft.newest().number != version
+            || draft.newest().number != version && has_ended(draft)
             || draft.needs.iter().any(|need| need.kind == NeedKind::Rebase)
     };
     loop {
         match context.block_on(client.draft(id.clone())) {
+            Ok(Draft { ejected: Some(ejection), .. }) => {
+                let message = format!("the queue ejected the draft: {}", ejection.message);
+                if ejection.cause != EjectionCause::Conflict {
+                    return Err(CommandError::failed(message));
+                }
+                return Ok(Err(Error {
+                    paths: ejection.paths,
+                    ..Error::new(ErrorCode::Conflict, message)
+                }));
+            }
             // The answer to a submit tells which version has landed, or why this one cannot.
             Ok(draft) if is_decided(&draft) => {
                 let request = SubmitRequest {
@@ -188,11 +216,23 @@ fn follow(context: &Context, id: &ChangeId, version: VersionNumber) -> Result<Re
             }
             Ok(draft) if draft.waiting.is_none() => {
                 let reason = draft.events.iter().rev().find_map(|event| match &event.kind {
-                    DraftEventKind::SubmitCancelled { reason } => Some(reason.clone()),
+                    DraftEventKind::SubmitCancelled { reason, .. } => Some(reason.clone()),
                     _ => None,
                 });
                 let reason = reason.unwrap_or_else(|| format!("the draft is {}", draft.state));
                 return Err(CommandError::failed(format!("the submit was cancelled: {reason}")));
+            }
+            Ok(draft) => {
+                let is_queued = draft.queue.is_some() || draft.newest().number != version;
+                if is_queued && !draft.needs.is_empty() && draft.needs != shown {
+                    context.ui.note(format_args!(
+                        "{} now needs:{}",
+                        draft.newest().number,
+                        need_lines(&draft.needs)
+                    ));
+                    shown = draft.needs;
+                }
+                std::thread::sleep(FOLLOW_INTERVAL);
             }
             Err(error) if !error.is_retryable() => return Err(error.into()),
             _ => std::thread::sleep(FOLLOW_INTERVAL),

@@ -13,8 +13,8 @@ use trunkline_client::{Client, Staging};
 use trunkline_daemon::calls::{self, Call};
 use trunkline_daemon::{DaemonClient, Failure};
 use trunkline_model::{
-    BranchNumber, Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Revision,
-    RevisionName, Selection, Seq, TrunkId, VersionNumber,
+    BranchNumber, Change, ChangeId, ChangesetId, FileChange, FileEntry, Layer, Object, RepoPath,
+    Revision, RevisionName, Selection, Seq, TrunkId, VersionNumber,
 };
 use trunkline_protocol::{
     Draft, ErrorCode, Freshness, LandRequest, LogRequest, Manifest, PackedObject, PathRevision,
@@ -89,11 +89,11 @@ impl<'a> NodeHost<'a> {
             None => (None, None),
             // A number makes the daemon refuse a folder that holds a mount of something else.
             Some(RevisionName::Head(draft)) => {
-                (Some(self.head(Seq::ZERO, Freshness::Confirmed)?), draft)
+                (Some(self.head(Seq::ZERO, Freshness::Confirmed)?), draft.map(Layer::Draft))
             }
             Some(name) => {
                 let at = self.context.block_on(self.client()?.resolve(name))?;
-                (Some(self.trunk_seq(at)?), at.version())
+                (Some(self.trunk_seq(at)?), at.layer())
             }
         };
         self.start_mount(folder, at, draft, true).map(|it| (it.base, it.fetched_bytes))
@@ -114,7 +114,7 @@ impl<'a> NodeHost<'a> {
         &self,
         folder: &Path,
         at: Option<Seq>,
-        draft: Option<VersionNumber>,
+        draft: Option<Layer>,
         may_create: bool,
     ) -> Result<calls::Mounted> {
         let root = trunkline_daemon::real_path(folder);
@@ -152,9 +152,9 @@ impl<'a> NodeHost<'a> {
 
     /// The trunk number that a revision is based on.
     fn trunk_seq(&self, revision: Revision) -> Result<Seq> {
-        match revision {
-            Revision::Draft(draft) => Ok(self.call(calls::GetDraftBase { draft })?.seq),
-            other => Ok(other.trunk_seq()),
+        match (revision.stated_seq(), revision.layer()) {
+            (None, Some(draft)) => Ok(self.call(calls::GetDraftBase { draft })?.seq),
+            _ => Ok(revision.trunk_seq()),
         }
     }
 
@@ -228,7 +228,7 @@ impl WorkingCopyHost for NodeHost<'_> {
         since: Revision,
         selection: &Selection,
     ) -> Result<Manifest> {
-        let (at_draft, since_draft, selection) = (at.version(), since.version(), selection.clone());
+        let (at_draft, since_draft, selection) = (at.layer(), since.layer(), selection.clone());
         let (at, since) = (self.trunk_seq(at)?, self.trunk_seq(since)?);
         Ok(self
             .call(calls::GetManifest { at, since, selection, at_draft, since_draft })?

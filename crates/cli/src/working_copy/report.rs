@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use console::{Style, style};
 use serde_json::{Value, json};
-use trunkline_model::{ChangeId, RepoPath};
+use trunkline_model::{ChangeId, Layer, RepoPath};
 use trunkline_protocol::{ErrorCode, NewChangeset};
 use trunkline_working_copy::{DoubtfulMove, Error, NeededConversion, UnfinishedPull, short_id};
 
@@ -304,7 +304,10 @@ impl From<Error> for CommandError {
                 return CommandError::from(trunkline_protocol::Error::unavailable(message))
                     .hint("name or `trunkline track` the new files that you mean, or wait for the cluster");
             }
-            Error::ShowsDraft(version) => {
+            Error::ShowsDraft(Layer::Candidate(_)) => {
+                "to work on its draft, run `trunkline draft take` in a working copy of the trunk"
+            }
+            Error::ShowsDraft(Layer::Draft(version)) => {
                 return CommandError::failed(message)
                     .hint(format!("to work on the draft, run `trunkline draft take {version}` in a working copy of the trunk"))
                     .hint("`trunkline diff` shows the edits that you have made here");

@@ -180,6 +180,25 @@ fn start_draft_runner(cluster: &Cluster, job: &str) -> Runner {
 const POLICY_WITH_CHECK: (&str, &str) = ("app/POLICY", "[check.test]\nby = 'ci'\n");
 
 #[test]
+fn the_draft_runner_tests_candidates_and_skips_those_that_are_replaced() {
+    let cluster = Cluster::small();
+    let team = crate::queue::Team::start(&cluster, &[("POLICY", &crate::queue::policy(""))]);
+    for id in ["cancelled", "one", "two"] {
+        team.prepare(id, &[(&format!("app/{id}"), "1")]);
+    }
+    team.land_outside(&[("app/other", "1")]);
+    team.enqueue(&["cancelled"]);
+    team.candidate("cancelled");
+    cluster.run("submit cancelled --cancel").ok();
+    team.enqueue(&["one", "two"]);
+    let runner = start_draft_runner(&cluster, "! ls app/one app/two");
+    let results = ["d1 pass", "d2 pass", "d3 pass", "c2 pass", "c3 fail"];
+    assert_eq!(results.map(|_| runner.0.next_line()), results);
+    assert_eq!(team.ejection("two")["cause"], "failed");
+    assert_eq!(team.ada.draft("one")["checks"][1]["guard"], json!(["app"]));
+}
+
+#[test]
 fn the_draft_runner_repeats_a_job_whose_result_it_could_not_report() {
     let cluster = Cluster::small();
     cluster.land("Start", &[POLICY_WITH_CHECK]);

@@ -29,6 +29,7 @@ mod node_cache;
 mod operations;
 mod prewarm;
 mod proxies;
+mod queue;
 mod regional_cache;
 mod releases;
 mod review;

@@ -11,7 +11,8 @@ use trunkline_protocol::wire::{
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness,
-    HistoryName, Result, SaveRequest, Stream, SubmitRequest, Submitted, VoidedEvents, new_retry_id,
+    HistoryName, QueuePage, QueueQuery, Result, SaveRequest, Stream, SubmitRequest, Submitted,
+    VoidedEvents, new_retry_id,
 };
 
 use crate::Client;
@@ -65,6 +66,11 @@ impl Client {
 
     /// One page of the drafts that match a query.
     pub async fn list_drafts(&self, query: DraftQuery) -> Result<DraftPage> {
+        self.with_quorum().call(query).await
+    }
+
+    /// A page of the merge queue.
+    pub async fn queue(&self, query: QueueQuery) -> Result<QueuePage> {
         self.with_quorum().call(query).await
     }
 

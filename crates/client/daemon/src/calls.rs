@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use trunkline_checkout::Method;
 use trunkline_model::codec::foreign;
 use trunkline_model::{
-    ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, VersionNumber,
+    ChangesetId, FileChange, FileEntry, Layer, RepoPath, Selection, Seq, TrunkId,
 };
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Freshness, Manifest};
@@ -151,7 +151,7 @@ messages! {
         /// What a daemon would inherit from the caller.
         #[n(3)] resources: Option<Resources>,
         /// A draft's version to lay over that number.
-        #[n(8)] draft: Option<VersionNumber>,
+        #[n(8)] draft: Option<Layer>,
         /// The umask for the files of an overlay.
         #[n(9)] umask: Option<u32>,
     }
@@ -220,7 +220,7 @@ messages! {
     /// Asks for the trunk number on which a draft's version was written.
     GetDraftBase {
         /// The version.
-        #[n(0)] draft: VersionNumber,
+        #[n(0)] draft: Layer,
     }
     /// A trunk number.
     Head {
@@ -236,9 +236,9 @@ messages! {
         /// The files and folders of interest.
         #[n(2)] selection: Selection,
         /// A draft's version to lay over `at`.
-        #[n(3)] at_draft: Option<VersionNumber>,
+        #[n(3)] at_draft: Option<Layer>,
         /// A draft's version to lay over `since`.
-        #[n(4)] since_draft: Option<VersionNumber>,
+        #[n(4)] since_draft: Option<Layer>,
     }
     /// Asks for all files that differ between two numbers. The reply may also hold files that were
     /// changed and changed back.
@@ -295,7 +295,7 @@ messages! {
         /// What a daemon would inherit from the caller.
         #[n(3)] resources: Option<Resources>,
         /// A draft's version to lay over that number.
-        #[n(4)] draft: Option<VersionNumber>,
+        #[n(4)] draft: Option<Layer>,
     }
     /// A mount that is usable.
     Mounted {

@@ -9,7 +9,7 @@ use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionUnmounter};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use trunkline_model::{
-    ChangesetId, FileChange, FileEntry, RepoPath, Selection, Seq, TrunkId, VersionNumber, View,
+    ChangesetId, FileChange, FileEntry, Layer, RepoPath, Selection, Seq, TrunkId, View,
 };
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::Mounted;
@@ -36,7 +36,7 @@ pub struct Mount {
     unmounter: Mutex<SessionUnmounter>,
     /// The only path at which `unmounter` can unmount.
     started_at: PathBuf,
-    draft: Option<VersionNumber>,
+    draft: Option<Layer>,
     /// Tells this mount from another that comes to its path when a folder above is renamed.
     device: Option<Vec<u8>>,
     /// Held from the start of a move of the base until the kernel's cache has been invalidated.
@@ -153,7 +153,7 @@ impl Mount {
     }
 
     /// The draft's version that lies over the base.
-    pub fn draft(&self) -> Option<VersionNumber> {
+    pub fn draft(&self) -> Option<Layer> {
         self.draft
     }
 

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
-use trunkline_model::{FileEntry, Layer, Mode, Seq, TreeFetcher, VersionNumber};
+use trunkline_model::{FileEntry, Layer, Mode, Seq, TreeFetcher};
 use trunkline_protocol::ErrorCode;
 
 use crate::busy_poll::BusyPoll;
@@ -368,9 +368,9 @@ pub(crate) async fn check_token_periodically(server: Weak<MountServer>) {
 }
 
 /// Runs until the mount is dropped, or the version that it shows has expired.
-pub(crate) async fn check_expiry_periodically(server: Weak<MountServer>, draft: VersionNumber) {
+pub(crate) async fn check_expiry_periodically(server: Weak<MountServer>, layer: Layer) {
     while let Some(client) = server.upgrade().map(|server| server.source().client.clone()) {
-        let path_count = match client.overlay(Layer::Draft(draft)).await {
+        let path_count = match client.overlay(layer).await {
             Ok(overlay) => overlay.path_count() as u32,
             Err(refusal) if refusal.code == ErrorCode::Expired => {
                 server.upgrade().inspect(|it| it.has_expired.store(true, Ordering::Relaxed));

@@ -5,9 +5,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 use trunkline_git_format::attributes::NeededConversion;
-use trunkline_model::{
-    ChangeId, DraftVersion, InvalidChanges, InvalidPath, RepoPath, Seq, VersionNumber,
-};
+use trunkline_model::{ChangeId, DraftVersion, InvalidChanges, InvalidPath, Layer, RepoPath, Seq};
 use trunkline_protocol::NewChangeset;
 
 use crate::limits::{NEW_FILE_BYTES_MAX, RULES_BYTES_MAX};
@@ -162,8 +160,8 @@ pub enum Error {
     #[error("nothing has changed")]
     NothingChanged,
     /// The working copy shows a draft's version, which is not part of its base or of its stack.
-    #[error("this working copy shows the draft version {0}, and is only for reading and testing")]
-    ShowsDraft(VersionNumber),
+    #[error("this working copy shows the {} {}, and is only for reading and testing", .0.kind(), .0)]
+    ShowsDraft(Layer),
     /// Saving would replace a version that this working copy has never held.
     #[error("{} has saved {}, which is newer than the version of that draft in your stack", .newest.actor.name, .newest.number)]
     SavedElsewhere {

@@ -10,7 +10,7 @@ use gix_ignore::glob::{Pattern, wildmatch};
 pub const IGNORE_FILE: &str = ".gitignore";
 
 /// The patterns of one file, in their order.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct IgnoreRules(Vec<Pattern>);
 
 impl IgnoreRules {

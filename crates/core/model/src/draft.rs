@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::{
-    Change, ChangeId, ChangesDigest, FileEntry, RefName, RepoPath, Revision, Seq, Timestamp,
-    VersionNumber, encode_as,
+    Candidate, Change, ChangeId, ChangesDigest, EjectionCause, EntryState, FileEntry, Guard,
+    RefName, RepoPath, Revision, Seq, Timestamp, VersionNumber, encode_as,
 };
 
 /// The events of all drafts are numbered from 1, with no gaps.
@@ -122,9 +122,18 @@ pub struct DraftChange {
     /// base content, new content or mode is new in this version.
     #[n(2)]
     pub unchanged_since: Option<VersionNumber>,
+    /// If the server made the new file by merging an earlier version's edit, under a policy that lets
+    /// approvals survive that: that version.
+    #[n(3)]
+    pub merged_from: Option<VersionNumber>,
 }
 
 impl DraftChange {
+    /// A change that no earlier approval covers.
+    pub fn new(change: Change, before: Option<FileEntry>) -> Self {
+        DraftChange { change, before, unchanged_since: None, merged_from: None }
+    }
+
     /// Whether both replace the same file by the same file. An approval binds exactly this.
     pub fn is_same_edit(&self, other: &DraftChange) -> bool {
         (self.before, self.change.file) == (other.before, other.change.file)
@@ -231,6 +240,11 @@ pub struct CheckResult {
     #[n(3)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub link: Option<String>,
+    /// The paths on which the result depends, if the runner knows them.
+    #[n(4)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub guard: Option<Guard>,
 }
 
 /// One reporter's newest result of one check on a draft.
@@ -342,6 +356,8 @@ impl DraftEvent {
         let is_own = |actor: &Actor| actor.name == self.actor.name;
         match &self.kind {
             DraftEventKind::Voted { .. } => !reviews.iter().any(|review| is_own(&review.actor)),
+            // Such a result ends with its submit, which no restore brings back.
+            DraftEventKind::Checked(CheckResult { at: Revision::Candidate(_), .. }) => false,
             DraftEventKind::Checked(result) => !checks.iter().any(|it| {
                 is_own(&it.actor) && it.result.name == result.name && it.version >= self.version
             }),
@@ -403,6 +419,10 @@ pub enum DraftEventKind {
         /// Why, for people.
         #[n(0)]
         reason: String,
+        /// Set if the queue has ejected the draft.
+        #[n(1)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        cause: Option<EjectionCause>,
     },
     /// The draft's change id landed.
     #[n(9)]
@@ -432,6 +452,26 @@ pub enum DraftEventKind {
         #[serde(skip)]
         week: u64,
     },
+    /// The draft became an entry of the queue, or its entry changed.
+    #[n(70)]
+    Queued {
+        /// Where the entry stands now.
+        #[n(0)]
+        state: EntryState,
+        /// Orders the entries. It is the number of the event that gave the place.
+        #[n(1)]
+        place: u64,
+    },
+    /// The draft left the queue, and its submit goes on waiting.
+    #[n(71)]
+    Dequeued {
+        /// Why, for people.
+        #[n(0)]
+        reason: String,
+    },
+    /// The queue made a candidate for the draft.
+    #[n(72)]
+    Candidate(#[n(0)] Candidate),
 }
 
 /// The stored form of a renewal is that of a save with one field.

@@ -26,6 +26,7 @@ mod object;
 mod overlay;
 mod patch;
 mod path;
+mod queue;
 mod ref_name;
 mod release;
 mod revision;
@@ -58,9 +59,12 @@ pub use object::{
 pub use overlay::Overlay;
 pub use patch::{ChangedLines, FilePatch};
 pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath, shared_prefix_len};
+pub use queue::{Candidate, Ejection, EjectionCause, EntryState, Guard};
 pub use ref_name::{InvalidRefName, RefName};
 pub use release::{Branch, ReleaseEvent, Tag, TagJson};
-pub use revision::{InvalidRevision, Layer, Revision, RevisionName, VersionNumber};
+pub use revision::{
+    CandidateNumber, InvalidRevision, Layer, Revision, RevisionName, VersionNumber,
+};
 pub use selection::Selection;
 pub use seq::{BranchNumber, Seq};
 pub use similarity::{FileLines, pair_equal_files, pair_similar_files};

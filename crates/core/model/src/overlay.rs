@@ -119,6 +119,7 @@ mod tests {
             change: Change { path: path.parse().unwrap(), file: file(after), copied_from: None },
             before: file(before),
             unchanged_since: None,
+            merged_from: None,
         };
         let overlay = Overlay::new(Seq(1), steps.iter().map(change));
         let mut files = Vec::from_iter(
@@ -149,6 +150,7 @@ mod tests {
             change: Change { path: path.parse().unwrap(), file: file("new"), copied_from: None },
             before: None,
             unchanged_since: None,
+            merged_from: None,
         };
         let overlay = Overlay::new(Seq(1), ["a/b/c", "a/b/d", "a/bb/e/f", "g"].map(change));
         let mut folders = overlay.folders().map(|folder| folder.to_string());

@@ -3,10 +3,11 @@
 use std::fmt;
 use std::str::FromStr;
 
+use minicbor::data::Int;
 use minicbor::{Decode, Encode};
 use serde::{Serialize, Serializer};
 
-use crate::{BranchNumber, RefName, Seq};
+use crate::{BranchNumber, RefName, Seq, encode_as};
 
 /// Numbers the versions of all drafts from 1, in the order in which they were saved. Written `d7`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -50,6 +51,32 @@ impl Serialize for VersionNumber {
     }
 }
 
+/// Numbers the queue's candidates in the order in which they were made. Written `c12`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct CandidateNumber(#[n(0)] pub u64);
+
+impl fmt::Display for CandidateNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("c{}", self.0))
+    }
+}
+
+impl FromStr for CandidateNumber {
+    type Err = InvalidRevision;
+
+    fn from_str(text: &str) -> Result<Self, InvalidRevision> {
+        let number = text.strip_prefix('c').and_then(parse_digits);
+        number.map(CandidateNumber).ok_or_else(|| InvalidRevision::Revision(text.into()))
+    }
+}
+
+impl Serialize for CandidateNumber {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
 /// The standard parser would also take a leading `+`.
 fn parse_digits(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| !text.starts_with('+'))
@@ -69,17 +96,45 @@ pub enum Revision {
     /// A version of a draft, with its parents, laid over this number of the trunk or of a branch. Written `41+d7`.
     #[n(2)]
     Over(#[n(0)] Seq, #[n(1)] VersionNumber),
+    /// A candidate of the merge queue. Written `c12`.
+    #[n(3)]
+    Candidate(#[n(0)] CandidateNumber),
     /// A release branch after this many lands of its own. Written `@2`, behind the branch's name.
     #[n(4)]
     Branch(#[n(0)] BranchNumber, #[n(1)] u32),
 }
 
 /// Changes that are not on the trunk, and that a revision lays over a trunk number. A layer never changes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Encode, Decode)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Layer {
     /// A version of a draft, with its parents.
-    #[n(0)]
-    Draft(#[n(0)] VersionNumber),
+    Draft(VersionNumber),
+    /// A candidate of the merge queue.
+    Candidate(CandidateNumber),
+}
+
+// Working copies and node caches of 0.1.0 have a version's number in the same place. They refuse a
+// negative number, and so never take a candidate for something else.
+encode_as!(
+    Layer,
+    |layer| match *layer {
+        Layer::Draft(version) => Int::from(version.0),
+        Layer::Candidate(number) => Int::try_from(!i128::from(number.0)).expect("CBOR has 65 bits"),
+    },
+    |number: Int| match u64::try_from(number) {
+        Ok(version) => Ok(Layer::Draft(VersionNumber(version))),
+        Err(_) => u64::try_from(!i128::from(number)).map(CandidateNumber).map(Layer::Candidate),
+    }
+);
+
+impl Layer {
+    /// What people call a layer of this kind.
+    pub fn kind(self) -> &'static str {
+        match self {
+            Layer::Draft(_) => "draft version",
+            Layer::Candidate(_) => "candidate",
+        }
+    }
 }
 
 impl fmt::Display for Layer {
@@ -93,6 +148,7 @@ impl From<Layer> for Revision {
     fn from(layer: Layer) -> Self {
         match layer {
             Layer::Draft(version) => Revision::Draft(version),
+            Layer::Candidate(number) => Revision::Candidate(number),
         }
     }
 }
@@ -106,6 +162,15 @@ impl Revision {
         version.map_or(seq.into(), |version| Revision::Over(seq, version))
     }
 
+    /// Like [`Self::new`], for any layer. For a candidate, `seq` must be its base.
+    pub fn with_layer(seq: Seq, layer: Option<Layer>) -> Self {
+        match layer {
+            None => seq.into(),
+            Some(Layer::Draft(version)) => Revision::Over(seq, version),
+            Some(Layer::Candidate(number)) => Revision::Candidate(number),
+        }
+    }
+
     /// The newest land that this revision is known to include. A draft's name does not tell its base.
     pub fn trunk_seq(self) -> Seq {
         self.stated_seq().unwrap_or(Seq::ZERO)
@@ -116,6 +181,7 @@ impl Revision {
         match self {
             Revision::Trunk(_) | Revision::Branch(..) => None,
             Revision::Draft(version) | Revision::Over(_, version) => Some(Layer::Draft(version)),
+            Revision::Candidate(number) => Some(Layer::Candidate(number)),
         }
     }
 
@@ -134,14 +200,14 @@ impl Revision {
         match self {
             Revision::Trunk(seq) | Revision::Over(seq, _) => Some(seq),
             Revision::Branch(branch, lands) => Some(branch.at(lands)),
-            Revision::Draft(_) => None,
+            Revision::Draft(_) | Revision::Candidate(_) => None,
         }
     }
 
     /// The version of a draft that this revision includes.
     pub fn version(self) -> Option<VersionNumber> {
         match self {
-            Revision::Trunk(_) | Revision::Branch(..) => None,
+            Revision::Trunk(_) | Revision::Branch(..) | Revision::Candidate(_) => None,
             Revision::Draft(version) | Revision::Over(_, version) => Some(version),
         }
     }
@@ -160,6 +226,7 @@ impl fmt::Display for Revision {
             Revision::Trunk(seq) => seq.fmt(f),
             Revision::Branch(branch, lands) => branch.at(*lands).fmt(f),
             Revision::Draft(version) => version.fmt(f),
+            Revision::Candidate(number) => number.fmt(f),
             Revision::Over(seq, version) => f.pad(&format!("{seq}+{version}")),
         }
     }
@@ -174,6 +241,7 @@ impl FromStr for Revision {
                 Some(Revision::Over(Seq::on_trunk(parse_digits(seq)?), version.parse().ok()?))
             }
             None if text.starts_with('d') => text.parse().ok().map(Revision::Draft),
+            None if text.starts_with('c') => text.parse().ok().map(Revision::Candidate),
             None => parse_digits(text).map(|seq| Revision::Trunk(Seq::on_trunk(seq))),
         };
         parse().ok_or_else(|| InvalidRevision::Revision(text.into()))

@@ -27,6 +27,11 @@ impl Selection {
         self.0[..not_after].last().is_some_and(|selected| selected.covers(path))
     }
 
+    /// Whether some file could be in both selections.
+    pub fn intersects(&self, other: &Selection) -> bool {
+        other.0.iter().any(|path| self.overlaps(path))
+    }
+
     /// Whether `path` is selected, or is a folder above something that is.
     pub fn overlaps(&self, path: &RepoPath) -> bool {
         let next = self.0.get(self.0.partition_point(|selected| selected <= path));

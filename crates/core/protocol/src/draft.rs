@@ -6,12 +6,12 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
     Actor, ChangeId, ChangesetId, CheckReport, CheckResult, Comment, DraftEvent, DraftState,
-    DraftVersion, EventNumber, RefName, RepoPath, RetryId, Review, Seq, Timestamp, VersionNumber,
-    Vote, encode_as,
+    DraftVersion, Ejection, EventNumber, RefName, RepoPath, RetryId, Review, Revision, Seq,
+    Timestamp, VersionNumber, Vote, encode_as,
 };
 use utoipa::ToSchema;
 
-use crate::{NewChangeset, PackedObject};
+use crate::{EntryStatus, NewChangeset, PackedObject};
 
 /// An id for a request that has not been sent before.
 pub fn new_retry_id() -> RetryId {
@@ -172,7 +172,8 @@ pub struct Draft {
     /// The newest vote of each reviewer. `needs` tells whether the votes still count.
     #[n(5)]
     pub reviews: Vec<Review>,
-    /// The newest result of each check from each reporter, perhaps of an old version.
+    /// The newest result of each check from each reporter, perhaps of an old version. Those on
+    /// candidates of the queue come last.
     #[n(6)]
     pub checks: Vec<CheckReport>,
     /// The comments, oldest thread first.
@@ -196,6 +197,14 @@ pub struct Draft {
     #[n(12)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub approvals_without_ownership: Option<Vec<String>>,
+    /// The draft's entry in the merge queue.
+    #[n(13)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub queue: Option<EntryStatus>,
+    /// Why the queue has ended the last submit, until the next save or submit.
+    #[n(14)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ejected: Option<Ejection>,
     /// The release branch that the draft is for. Its `seq` and each `base` are numbers on that branch.
     #[n(80)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -225,6 +234,9 @@ impl Draft {
 
     /// Whether a check's result holds for the newest version.
     pub fn result_holds(&self, CheckReport { result, version, .. }: &CheckReport) -> bool {
+        if let Revision::Candidate(tested) = result.at {
+            return self.queue.as_ref().is_none_or(|entry| entry.candidate == Some(tested));
+        }
         let newest = self.newest();
         let has_same_files =
             |tested: &DraftVersion| tested.number == *version && tested.digest == newest.digest;
@@ -379,6 +391,8 @@ pub enum NeedKind {
     Rebase,
     /// A draft beneath this one was abandoned or has expired, and must be saved again.
     Reopen,
+    /// The draft must take its turn in the merge queue, which a waiting submit does.
+    Queue,
     /// A need from a newer version of Trunkline. Its message still applies.
     #[serde(other)]
     Unknown,
@@ -389,7 +403,7 @@ encode_as!(
     |kind| (*kind != NeedKind::Unknown).then_some(*kind as u8),
     |number: Option<usize>| {
         use NeedKind::*;
-        let kinds = [Approval, Unblock, Check, SmallerFile, Rebase, Reopen];
+        let kinds = [Approval, Unblock, Check, SmallerFile, Rebase, Reopen, Queue];
         Ok::<_, std::convert::Infallible>(
             number.and_then(|it| kinds.get(it).copied()).unwrap_or(Unknown),
         )

@@ -13,6 +13,7 @@ mod history;
 mod history_name;
 mod land;
 mod popularity;
+mod queue;
 mod read;
 mod receive_buffer;
 mod region;
@@ -42,6 +43,7 @@ pub use land::{Authorship, LandRequest, NewChangeset};
 pub use popularity::{
     CountedJobsCall, PopularFiles, PopularFilesRequest, PopularityRank, ReadReport,
 };
+pub use queue::{EntryStatus, QueuePage, QueueQuery};
 pub use read::{
     FeatureLevels, Freshness, LandsByRequest, LogRequest, Manifest, ManifestRequest, NodeRole,
     ObjectRequester, PackedObject, Status,

@@ -52,7 +52,8 @@ pub(crate) async fn files_replaced(
     changes: &[Change],
 ) -> Result<Vec<Option<FileEntry>>> {
     let misfit = |change: &Change, what: &str| {
-        Error::invalid(format!("{:?} {what} at the change's base", change.path.to_string()))
+        let message = format!("{:?} {what} at the change's base", change.path.to_string());
+        Error { paths: vec![change.path.clone()], ..Error::invalid(message) }
     };
     let before =
         find_all(host, budget, changes, |trees, change| tree.file(trees, &change.path)).await?;
@@ -76,10 +77,8 @@ pub(crate) async fn files_replaced(
     };
     if let Some(at) = find_all(host, budget, &folders, is_file).await?.iter().position(|it| *it) {
         let (file, path) = folders[at];
-        return Err(refusal_error(Refusal::Misfit(
-            path.clone(),
-            Misfit::BeneathFile(as_path(file)),
-        )));
+        let refusal = Refusal::Misfit(path.clone(), Misfit::BeneathFile(as_path(file)));
+        return Err(Error { paths: vec![path.clone()], ..refusal_error(refusal) });
     }
     let entries = find_all(host, budget, &added, |trees, it| tree.find(trees, &it.path)).await?;
     match entries.iter().position(Option::is_some) {

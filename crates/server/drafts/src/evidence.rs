@@ -2,8 +2,10 @@
 //!
 //! An approval binds each file's old content, new content and mode. A result binds the files that
 //! were tested. Nothing here asks what an edit means, or whether a save or a rebase has made it.
+//! The one exception is a file that the server has merged under a policy's `merge`.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_admission::Budget;
 use trunkline_model::{DraftChange, DraftVersion, RepoPath, VersionNumber, Vote};
@@ -12,7 +14,7 @@ use trunkline_protocol::Result;
 use trunkline_state::{DraftRecord, Tables, disk_error, version_changes};
 
 use crate::lineage::Lineage;
-use crate::records::read_existing_version;
+use crate::records::{read_changes, read_existing_version};
 use crate::reviewed::touched_file;
 
 /// A version is compared with this many approved versions, and as many tested ones. Evidence for
@@ -37,6 +39,7 @@ pub(crate) fn carry_approvals(
     for (old, at) in previous.iter().zip(places) {
         if changes[at].is_same_edit(old) {
             changes[at].unchanged_since = old.unchanged_since.or(Some(previous_version));
+            changes[at].merged_from = old.merged_from;
         }
     }
 }
@@ -80,6 +83,44 @@ pub(crate) fn approvable_files(
         }
     }
     Ok(files)
+}
+
+/// The edits from which the server has merged a version's files. This also notes in `files` which
+/// approved versions had those very edits.
+pub(crate) fn merged_edits(
+    tables: &dyn Tables,
+    budget: &Budget,
+    record: &DraftRecord,
+    changes: &[DraftChange],
+    files: &mut [TouchedFile],
+) -> Result<BTreeMap<RepoPath, DraftChange>> {
+    let approvals = record.reviews.iter().filter(|review| review.vote == Vote::Approve);
+    let approved = BTreeSet::from_iter(approvals.map(|review| review.version));
+    let (mut lists, mut edits) = (BTreeMap::new(), BTreeMap::new());
+    let mut edit_in = |number: VersionNumber, path: &RepoPath| -> Result<_> {
+        let list = match lists.entry(number) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unread) => unread.insert(read_changes(
+                tables,
+                budget,
+                &read_existing_version(tables, number)?,
+            )?),
+        };
+        Ok(place_of(list, path).map(|at| list[at].clone()))
+    };
+    for (change, file) in changes.iter().zip(files) {
+        let Some(source) = change.merged_from else { continue };
+        let Some(edit) = edit_in(source, &file.path)? else { continue };
+        let (oldest, mut same) = (edit.unchanged_since.unwrap_or(source), Vec::new());
+        for &number in approved.range(oldest..).rev().take(COMPARED_VERSIONS_MAX) {
+            if edit_in(number, &file.path)?.is_some_and(|other| other.is_same_edit(&edit)) {
+                same.push(number);
+            }
+        }
+        file.merged_from = same.into();
+        edits.insert(file.path.clone(), edit);
+    }
+    Ok(edits)
 }
 
 /// Keeps only the check results that hold for `version`.
@@ -163,6 +204,7 @@ mod tests {
             change: Change::write(path.parse().unwrap(), file(after)),
             before: Some(file(before)),
             unchanged_since: rebase_of,
+            merged_from: None,
         });
         let plain = Changes::new(changes.iter().map(|edit| edit.change.clone()).collect());
         let version = DraftVersion {
@@ -193,7 +235,7 @@ mod tests {
             is_owner: true,
         };
         let at = Revision::Draft(FIRST);
-        let result = CheckResult { name: "test".into(), at, passed: true, link: None };
+        let result = CheckResult { name: "test".into(), at, passed: true, link: None, guard: None };
         let mut tables = MemoryTables::default();
         let entries = [
             Command::RaiseFeatureLevel(FEATURE_LEVEL).encode(),

@@ -15,6 +15,8 @@ use trunkline_protocol::{
 use trunkline_repo::{HeldView, RequestContext};
 use trunkline_state::{DraftCommand, Reply, StateInfo, Tables, Week};
 
+use crate::line::Line;
+use crate::queue_index::QueueIndex;
 use crate::reviewed::ReviewedVersion;
 
 /// Blocking work on the replicated state. The tables are live, and so may change while it runs.
@@ -30,6 +32,9 @@ pub trait Host: TreeSource + Send + Sync {
 
     /// The policies in force, with their version.
     fn policies(&self) -> (Option<u64>, Arc<Policies>);
+
+    /// This replica's index of the merge queue.
+    fn queue_index(&self) -> &QueueIndex;
 
     /// The revocations that the log holds.
     fn logged_revocations(&self) -> Arc<Revocations>;
@@ -118,6 +123,15 @@ impl dyn Host + '_ {
         self.run(budget, Box::new(move |host, tables| drop(sender.send(work(host, tables)))))
             .await?;
         outcome.await.map_err(|_| Error::unavailable("this replica is stopping; try another"))?
+    }
+
+    /// Looks at the merge queue as it is now. This blocks, so call it only within [`Host::run`].
+    pub(crate) fn read_queue<T>(
+        &self,
+        live: &dyn Tables,
+        look: impl FnOnce(&Line) -> T,
+    ) -> Result<T> {
+        self.queue_index().read(live, self.open_count(), look)
     }
 
     pub(crate) async fn reach(

@@ -1,4 +1,4 @@
-//! Drafts, their review, and the gate that judges every land by the policies.
+//! Drafts, their review, the merge queue, and the gate that judges every land by the policies.
 //!
 //! This crate decides what a request about a draft means, and what a change still needs. The rows are
 //! in `trunkline-state`, and the rules of `POLICY` files in `trunkline-policy`. All that needs a log,
@@ -7,16 +7,20 @@
 //! Each kind of request has a file. Every request about a draft first confirms that its host is
 //! current, so its answer covers every record that was acknowledged before, on any node.
 
-mod agenda;
 mod base_tree;
 mod conditions;
 mod contents;
 mod evidence;
 mod host;
+mod line;
 mod lineage;
 mod list;
+mod merge;
 mod policy_gate;
 mod policy_mistakes;
+mod queue;
+mod queue_index;
+mod queue_limits;
 mod read;
 mod rebase;
 mod records;
@@ -34,10 +38,12 @@ pub use conditions::is_one_line;
 pub use host::{Condition, Host, Work};
 pub use list::list;
 pub use policy_gate::{Judgement, PolicyGate};
+pub use queue::{LayerParts, queue};
+pub use queue_index::QueueIndex;
 pub use read::{changes, draft, events, version};
+pub use records::CHANGE_MEMORY_BYTES;
 pub use reviewed::ReviewedVersion;
 pub use save::save;
-pub use stack::{CHANGE_MEMORY_BYTES, ancestry};
 pub use submit::submit;
 pub use update::update;
 pub use voided::voided_events;

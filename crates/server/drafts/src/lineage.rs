@@ -12,8 +12,7 @@ use trunkline_model::{DraftChange, DraftVersion, RepoPath, Seq, VersionNumber};
 use trunkline_protocol::Result;
 use trunkline_state::Tables;
 
-use crate::records::{read_existing_version, read_record};
-use crate::stack::{ancestry, read_changes};
+use crate::records::{ancestry, read_changes, read_existing_version, read_record};
 
 /// What lies beneath an older and a newer version of one draft, oldest first.
 pub(crate) struct Lineage {

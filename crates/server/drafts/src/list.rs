@@ -12,9 +12,10 @@ use trunkline_state::{
 };
 
 use crate::Host;
+use crate::queue::stack_needs;
 use crate::read::names_with;
-use crate::records::{read_existing_version, read_record, state_of};
-use crate::stack::{CHANGE_MEMORY_BYTES, LoadedVersion, Stack, ancestry};
+use crate::records::{CHANGE_MEMORY_BYTES, ancestry, read_existing_version, read_record, state_of};
+use crate::stack::LoadedVersion;
 
 /// How many drafts one page of a list holds at most.
 const PAGE_DRAFTS_MAX: usize = 100;
@@ -44,6 +45,7 @@ pub async fn list(
         let wanted = query.state.unwrap_or(DraftState::Open);
         let stored = if wanted == DraftState::Expired { DraftState::Open } else { wanted };
         let mut search = Search {
+            host,
             live,
             budget: &budget,
             info,
@@ -66,6 +68,7 @@ pub async fn list(
 }
 
 struct Search<'a> {
+    host: &'a dyn Host,
     live: &'a dyn Tables,
     budget: &'a Budget,
     info: StateInfo,
@@ -140,7 +143,7 @@ impl Search<'_> {
     /// Adds what the policy makes of the draft's own votes and results.
     fn add_review(&mut self, summary: &mut DraftSummary, draft: &LoadedVersion) {
         self.work += self.policy_work(draft);
-        let needs = draft.needs(self.policies, Exemptions::default());
+        let needs = draft.needs(self.policies, Exemptions::default(), false);
         summary.approvers = names_with(&draft.standings(self.policies), Standing::Counts);
         let failed = draft.reviewed.record.checks.iter().filter(|report| !report.result.passed);
         let failed = BTreeSet::from_iter(failed.map(|report| &report.result.name));
@@ -178,10 +181,11 @@ impl Search<'_> {
         let _memory = self.budget.try_reserve(change_count as usize * CHANGE_MEMORY_BYTES)?;
         self.work += DRAFT_WORK * beneath.len() as u64
             + CONFLICT_WORK * (change_count + top.reviewed.version.change_count);
-        let stack = Stack::load(self.live, &Budget::unlimited(), &self.info, top)?;
+        let why = top.reviewed.record.entry.as_ref().map(|_| "it is an entry");
+        let (stack, needs) = stack_needs(self.host, self.live, &Budget::unlimited(), top, why)?;
         self.work +=
             stack.drafts.iter().rev().skip(1).map(|draft| self.policy_work(draft)).sum::<u64>();
-        let kinds = stack.needs(self.policies).into_iter().map(|need| need.kind);
+        let kinds = needs.into_iter().map(|need| need.kind);
         Ok(Vec::from_iter(BTreeSet::from_iter(kinds)))
     }
 
@@ -194,7 +198,7 @@ impl Search<'_> {
         for &number in record.events.iter().rev().take(RECENT_EVENTS) {
             self.work += DRAFT_WORK;
             match read_draft_event(self.live, number).map_err(disk_error)?.kind {
-                DraftEventKind::SubmitCancelled { reason } => return Ok(Some(reason)),
+                DraftEventKind::SubmitCancelled { reason, .. } => return Ok(Some(reason)),
                 DraftEventKind::SubmitWaiting | DraftEventKind::Saved => break,
                 _ => {}
             }

@@ -3,33 +3,38 @@
 //! The judgement is made outside the log, from policies that the replica holds in memory. The log
 //! entry names the version of those policies, and the state machine refuses the entry if a policy
 //! that concerns the land has changed since. The replica then judges again.
+//!
+//! A submit under a merge queue must also [prove](Terms::prove) that its very tree was tested.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::counter;
+use tokio::time::timeout;
 use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_model::{
     Actor, BranchNumber, ChangeId, Extensions, FileEntry, Header, Mode, RepoPath, RetryId, Seq,
 };
 use trunkline_policy::{
-    Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies, Policy,
-    TouchedFile, Writer, policy_folder,
+    DraftReview, Evidence, Exemptions, InvalidPolicy, NEEDS_MAX, POLICY_BYTES_MAX, Policies,
+    Policy, TouchedFile, Writer, policy_folder,
 };
 use trunkline_protocol::{
     Caller, Error, ErrorCode, LandRequest, Need, NewChangeset, PackedObject, Result,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, DraftRecord, EntryHeader, PolicyEdit, Proposal, REFUSED_ATTEMPTS_FEATURE_LEVEL,
-    Tables, disk_error, find_change, refusal_error,
+    Command, DraftRecord, EntryHeader, PolicyEdit, Proposal, QUEUE_FEATURE_LEVEL,
+    REFUSED_ATTEMPTS_FEATURE_LEVEL, Tables, disk_error, find_change, refusal_error,
 };
 
 use crate::Host;
 use crate::conditions::validate_conditions;
 use crate::contents::read_blobs;
 use crate::policy_mistakes;
+use crate::queue::terms::Terms;
 use crate::reviewed::{ReviewedVersion, touched_file};
 
 /// A land of up to this many files is judged in less time than a hop to another thread takes.
@@ -42,6 +47,8 @@ const CHANGESET_POLICY_BYTES_MAX: usize = 768 << 10;
 const STACK_POLICY_BYTES_MAX: u64 = 16 << 20;
 /// What a refusal counts against the caller's quota, since it is kept for good.
 const REFUSAL_BYTES: u64 = 1024;
+/// A new cluster reaches its feature level about a second after it starts.
+const FEATURE_LEVEL_WAIT: Duration = Duration::from_secs(3);
 
 /// One changeset of the land.
 enum Subject {
@@ -89,15 +96,17 @@ pub struct PolicyGate {
     token_paths: Vec<RepoPath>,
     override_reason: Option<String>,
     attempt: Option<RetryId>,
+    /// What a submit under a queue has proved.
+    proved: Option<Box<Terms>>,
 }
 
 impl PolicyGate {
     /// Reads the land's own `POLICY` files. `drafts` holds the review of each changeset of a submit,
-    /// and is empty for a direct land.
+    /// and is empty for a direct land. A submit under a queue gets its guards as `unchanged`.
     pub async fn new(
         host: &dyn Host,
         context: &RequestContext,
-        request: &LandRequest,
+        request: &mut LandRequest,
         drafts: Vec<Arc<ReviewedVersion>>,
     ) -> Result<Arc<Self>> {
         let caller = context.caller();
@@ -122,7 +131,15 @@ impl PolicyGate {
             token_paths: caller.grant.paths.clone(),
             override_reason: request.override_reason.clone(),
             attempt: request.retry_id.map(|retry_id| attempt_of(caller, retry_id)),
+            proved: None,
         };
+        if matches!(gate.subjects[..], [Subject::Draft(_), ..])
+            && gate.override_reason.is_none()
+            && let Some(terms) = gate.queue_terms(&host.policies().1)
+        {
+            Box::pin(terms.prove(host, &context.budget, request)).await?;
+            gate.proved = Some(terms);
+        }
         // Boxed, so that the rare case does not enlarge the future of every land.
         if policy_files(&request.stack).next().is_some()
             || policy_mistakes::lookalikes(&request.stack).next().is_some()
@@ -270,9 +287,18 @@ impl PolicyGate {
         if self.override_reason.is_some() { Ok(()) } else { self.check_needs(policies, drafts) }
     }
 
+    fn queue_terms(&self, policies: &Policies) -> Option<Box<Terms>> {
+        let drafts = self.subjects.iter().map(Subject::draft).collect::<Option<Vec<_>>>()?;
+        let exemptions = |draft: &ReviewedVersion| draft.exemptions(&self.lander, self.is_admin);
+        Terms::of(policies, &drafts, exemptions).map(Box::new)
+    }
+
     fn check_needs(&self, policies: &Policies, drafts: &DraftsOfLand) -> Result<()> {
         if policies.is_empty() {
             return Ok(());
+        } else if self.queue_terms(policies) != self.proved {
+            let message = "the queue's policies have changed meanwhile; submit again";
+            return Err(Error::new(ErrorCode::Stale, message));
         }
         let needs = self.subjects.iter().enumerate().flat_map(|(at, subject)| {
             let (evidence, exemptions) = match subject {
@@ -281,7 +307,9 @@ impl PolicyGate {
                     Exemptions { policy_files: self.is_admin, imported_policies: *is_imported },
                 ),
                 Subject::Draft(draft) => {
-                    (Evidence::Draft(draft.review()), draft.exemptions(&self.lander, self.is_admin))
+                    let review =
+                        DraftReview { is_tested_by_queue: self.proved.is_some(), ..draft.review() };
+                    (Evidence::Draft(review), draft.exemptions(&self.lander, self.is_admin))
                 }
             };
             let needs = policies.govern(subject.files(), exemptions).needs(subject.id(), evidence);
@@ -347,6 +375,13 @@ impl PolicyGate {
 }
 
 impl Subject {
+    fn draft(&self) -> Option<&Arc<ReviewedVersion>> {
+        match self {
+            Subject::Direct { .. } => None,
+            Subject::Draft(draft) => Some(draft),
+        }
+    }
+
     fn id(&self) -> &ChangeId {
         match self {
             Subject::Direct { id, .. } => id,
@@ -469,7 +504,22 @@ pub(crate) async fn read_edits(
         policy_mistakes::refuse_misspelt_names(host, live, policies)?;
         Ok(edits)
     };
-    host.compute(&context.budget, parse_all).await
+    let edits = host.compute(&context.budget, parse_all).await?;
+    if edits.iter().flat_map(|parsed| &parsed.policy).any(Policy::has_queue_keys) {
+        reach_queue_level(host).await?;
+    }
+    Ok(edits)
+}
+
+/// A replica of 0.1.0 would take a policy with the queue's keys for a malformed one, and lock its folder.
+async fn reach_queue_level(host: &dyn Host) -> Result<()> {
+    let reached = host.reach(|info| info.feature_level >= QUEUE_FEATURE_LEVEL);
+    timeout(FEATURE_LEVEL_WAIT, reached).await.map(drop).map_err(|_| {
+        Error::unsupported(
+            "a POLICY file may use `queue`, `inputs`, `merge` and `deadline_seconds` only once \
+             every replica runs release 0.2.0; finish the upgrade first",
+        )
+    })
 }
 
 fn malformed(folder: &RepoPath, cause: &impl std::fmt::Display) -> Error {

@@ -13,8 +13,9 @@ use trunkline_state::{
 };
 
 use crate::Host;
+use crate::queue::{entry_status, stack_needs};
 use crate::records::{READ_WAIT_MAX, read_existing_version, read_record, state_of};
-use crate::stack::{LoadedVersion, Stack};
+use crate::stack::LoadedVersion;
 
 /// A page of a file list ends after 1 MiB, and is held both encoded and decoded.
 const CHANGES_PAGE_BYTES_MAX: usize = 3 << 20;
@@ -40,15 +41,17 @@ pub(crate) async fn as_known(
         let versions = versions.collect::<Result<Vec<_>>>()?;
         let newest = versions.last().expect("a draft has a version");
         let (state, mut needs) = (state_of(&record, newest, &info), Vec::new());
-        let mut standings = Vec::new();
+        let (mut standings, queue) = (Vec::new(), entry_status(host, live, &record)?);
         if state == DraftState::Open {
             let top = LoadedVersion::of(live, &budget, record.clone(), newest.clone())?;
             let (_, policies) = host.policies();
             standings = top.standings(&policies);
-            needs = Stack::load(live, &budget, &info, top)?.needs(&policies);
+            let why = queue.as_ref().map(|entry| entry.message.as_str());
+            (_, needs) = stack_needs(host, live, &budget, top, why)?;
         }
         let (threads, events) = read_history(live, &record)?;
-        let DraftRecord { authors, reviews, checks, landed_as: seq, waiting, .. } = record;
+        let checks = record.checks.iter().chain(record.candidate_checks()).cloned().collect();
+        let DraftRecord { authors, reviews, landed_as: seq, waiting, ejection, .. } = record;
         let waiting = waiting.map(|waiting| waiting.actor);
         Ok(Draft {
             branch: branch_name(live, record.branch).map_err(disk_error)?,
@@ -63,6 +66,8 @@ pub(crate) async fn as_known(
             events,
             needs,
             waiting,
+            queue,
+            ejected: ejection.filter(|_| state == DraftState::Open),
             lapsed_approvals: names_with(&standings, Standing::Lapsed),
             approvals_without_ownership: names_with(&standings, Standing::NotAnOwner),
         })

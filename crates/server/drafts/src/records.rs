@@ -5,12 +5,14 @@ use std::time::Duration;
 use metrics::counter;
 use tokio::time::timeout;
 use trunkline_admission::{Budget, QuotaPurpose};
-use trunkline_model::{ChangeId, DraftState, DraftVersion, RetryId, VersionNumber, codec};
+use trunkline_model::{
+    ChangeId, DraftChange, DraftState, DraftVersion, RepoPath, RetryId, VersionNumber, codec,
+};
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Role};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
     DraftCommand, DraftOperation, DraftReceipt, DraftRecord, Outcome, Refusal, StateInfo, Tables,
-    disk_error, read_version, refusal_error, token_id, unexpected,
+    disk_error, read_version, refusal_error, token_id, unexpected, version_changes,
 };
 
 use crate::Host;
@@ -21,6 +23,8 @@ pub(crate) const READ_WAIT_MAX: Duration = Duration::from_secs(1);
 pub(crate) const STACK_DRAFTS_MAX: usize = 100;
 /// Every reader of a draft gets the messages of all its versions.
 pub(crate) const MESSAGE_BYTES_MAX: usize = 64 << 10;
+/// The memory of one change beside its paths: as it was read, as it is judged, and as it lands.
+pub const CHANGE_MEMORY_BYTES: usize = 512;
 /// How often a request starts over because the draft changed, before its caller is told to retry.
 pub(crate) const ATTEMPTS_MAX: usize = 8;
 /// The least that a record counts against the caller's upload quota, since records are kept for good.
@@ -70,8 +74,29 @@ pub(crate) async fn record(
     propose(host, &context.budget, command).await
 }
 
+/// Proposes an operation in the name of a draft's waiting submit, and tells whether it was accepted.
+/// The submitter's token may be the very reason for it, so the server acts without that token.
+pub(crate) async fn act_for_submit(
+    host: &dyn Host,
+    record: &DraftRecord,
+    step: &str,
+    operation: DraftOperation,
+) -> Result<bool> {
+    let Some(submit) = &record.waiting else { return Ok(false) };
+    let command = DraftCommand {
+        is_by_administrator: None,
+        token: None,
+        actor: submit.actor.clone(),
+        time: trunkline_auth::now(),
+        id: record.id.clone(),
+        retry_id: submit.retry_id.step(step),
+        operation,
+    };
+    Ok(propose(host, &Budget::unlimited(), command).await?.is_ok())
+}
+
 /// Returns once this replica has applied the command, so that the caller can read its effect.
-pub(crate) async fn propose(
+async fn propose(
     host: &dyn Host,
     budget: &Budget,
     command: DraftCommand,
@@ -100,6 +125,39 @@ pub(crate) fn read_existing_version(
 ) -> Result<DraftVersion> {
     let unknown = || Error::not_found(format!("there is no version {number}"));
     read_version(tables, number).map_err(disk_error)?.ok_or_else(unknown)
+}
+
+/// Reads a whole file list, and keeps its memory charged for as long as the request lasts.
+pub(crate) fn read_changes(
+    live: &dyn Tables,
+    budget: &Budget,
+    version: &DraftVersion,
+) -> Result<Vec<DraftChange>> {
+    let (mut changes, mut next) = (Vec::new(), Some(RepoPath::root()));
+    while let Some(after) = next {
+        budget.check_cancelled()?;
+        let page = version_changes(live, version, &after).map_err(disk_error)?;
+        let bytes = page.items.iter().map(|DraftChange { change, .. }| {
+            let paths = change.copied_from.iter().chain([&change.path]);
+            CHANGE_MEMORY_BYTES + paths.map(|path| path.as_bytes().len()).sum::<usize>()
+        });
+        budget.keep(budget.try_reserve(bytes.sum())?);
+        changes.extend(page.items);
+        next = page.next;
+    }
+    Ok(changes)
+}
+
+/// A version and its parents, oldest first.
+pub(crate) fn ancestry(live: &dyn Tables, top: Option<VersionNumber>) -> Result<Vec<DraftVersion>> {
+    let (mut versions, mut next) = (Vec::new(), top);
+    while let Some(number) = next {
+        let version = read_existing_version(live, number)?;
+        next = version.parent;
+        versions.push(version);
+    }
+    versions.reverse();
+    Ok(versions)
 }
 
 /// The state of a draft whose newest version is `newest`.

@@ -10,8 +10,8 @@ use trunkline_policy::{Exemptions, Policies};
 use trunkline_protocol::{Caller, Error, ErrorCode, NewReview, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftRecord, Refusal, StateInfo, Tables, Tip, disk_error, read_draft_event,
-    refusal_error,
+    DraftOperation, DraftRecord, Refusal, StateInfo, Tables, Tip, disk_error, read_candidate,
+    read_draft_event, refusal_error,
 };
 
 use crate::Host;
@@ -132,6 +132,20 @@ fn check_thread(live: &dyn Tables, record: &DraftRecord, thread: EventNumber) ->
     Err(Error::invalid(format!("the draft has no thread {thread}; name a thread's first comment")))
 }
 
+fn tested_version(live: &dyn Tables, record: &DraftRecord, at: Revision) -> Result<VersionNumber> {
+    let Revision::Candidate(number) = at else {
+        return own_version(record, at.version().unwrap_or_default());
+    };
+    let candidate = read_candidate(live, number).map_err(disk_error)?;
+    let own = candidate.map(|candidate| candidate.top).filter(|top| record.versions.contains(top));
+    own.ok_or_else(|| {
+        Error::invalid(format!(
+            "{number} is not a candidate of the draft {:?}; report on the draft that the `run` event names",
+            record.id.as_str()
+        ))
+    })
+}
+
 pub(crate) async fn check(
     host: &dyn Host,
     context: &RequestContext,
@@ -153,13 +167,16 @@ pub(crate) async fn check(
     if !link.as_ref().is_none_or(is_web_link) {
         return Err(Error::invalid("a `link` must be an http or https URL of up to 2,048 bytes"));
     }
-    let tested = at.version().ok_or_else(|| {
-        Error::invalid("a check must name a version of the draft, such as `d7` or `41+d7`")
-    })?;
+    let at = *at;
+    if at.version().is_none() && !matches!(at, Revision::Candidate(_)) {
+        return Err(Error::invalid(
+            "a check must name a version of the draft, such as `d7` or `41+d7`, or its candidate",
+        ));
+    }
     let info = host.info();
     update(host, context, id, retry_id, move |live, caller, draft, policies| {
-        check_tested_number(live, &info, &draft.record, result.at)?;
-        let (version, reporter) = (own_version(&draft.record, tested)?, caller.actor().name);
+        check_tested_number(live, &info, &draft.record, at)?;
+        let (version, reporter) = (tested_version(live, &draft.record, at)?, caller.actor().name);
         let required = policies.govern(&draft.files, Exemptions::default()).checks();
         let reporters = required.iter().filter(|(name, _)| *name == result.name).map(|(_, by)| *by);
         let reporters = Vec::from_iter(reporters);

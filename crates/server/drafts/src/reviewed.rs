@@ -19,7 +19,7 @@ pub struct ReviewedVersion {
 impl ReviewedVersion {
     pub(crate) fn review(&self) -> DraftReview<'_> {
         let DraftRecord { authors, reviews, checks, .. } = &self.record;
-        DraftReview { version: &self.version, authors, reviews, checks }
+        DraftReview { version: &self.version, authors, reviews, checks, is_tested_by_queue: false }
     }
 
     /// What a draft for a release branch needs beyond the policies of its folders.

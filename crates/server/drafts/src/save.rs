@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use trunkline_admission::Budget;
 use trunkline_model::{
     Actor, Change, ChangeId, ChangesetId, DraftChange, DraftState, DraftVersion, FileEntry,
-    LandCost, RetryId, Seq, VersionNumber, codec,
+    LandCost, RetryId, Revision, Seq, VersionNumber, codec,
 };
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
@@ -20,12 +20,13 @@ use crate::Host;
 use crate::base_tree::files_replaced_by_stack;
 use crate::evidence::{carry_approvals, drop_lapsed_results};
 use crate::policy_gate::read_edits;
+use crate::queue::refuse_save_of_queued_draft;
 use crate::records::{
-    ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, begin_write, expired, keeps_changing,
-    read_existing_version, record,
+    ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, ancestry, begin_write, expired,
+    keeps_changing, read_changes, read_existing_version, record,
 };
 use crate::reviewed::touched_file;
-use crate::stack::{LoadedVersion, ancestry, read_changes};
+use crate::stack::LoadedVersion;
 
 /// How many checks one save asks CI to run. A submit asks for any others.
 const REQUESTED_CHECKS_MAX: usize = 256;
@@ -33,7 +34,7 @@ const REQUESTED_CHECKS_MAX: usize = 256;
 /// How a version comes to be.
 pub(crate) enum Origin {
     Save,
-    Rebase { merged_authors: Option<Vec<String>> },
+    Rebase { merged_authors: Option<Vec<String>>, for_submit: Option<(ChangeId, RetryId)> },
 }
 
 /// A version that is ready to be compared with its draft's newest version.
@@ -90,7 +91,8 @@ pub async fn save(
     let (actor, first_befores, own_replaced, own_budget) =
         (context.caller().actor(), befores[0].clone(), replaced.clone(), budget.clone());
     // A save that is sure to be refused must stage nothing.
-    let check = move |_: &dyn Host, live: &dyn Tables| {
+    let own_context = context.clone();
+    let check = move |host: &dyn Host, live: &dyn Tables| {
         if keeps_mode.contains(&true) {
             let modes = with_modes_of_draft(live, &own_budget, &stack[0], first_befores)?;
             stack[0].keep_modes(&keeps_mode, &modes)?;
@@ -99,9 +101,10 @@ pub async fn save(
             // The receipt is read last, so that a concurrent copy is not taken for another save.
             let (id, newest) = (&changeset.change_id, newest_of(live, base, &changeset.change_id));
             if DraftReceipt::read(live, id, &actor, retry_id).map_err(disk_error)?.is_none()
-                && let Some((_, newest)) = newest?
+                && let Some((record, newest)) = newest?
                 && newest.digest != changeset.changes.digest()
             {
+                refuse_save_of_queued_draft(host, live, own_context.caller(), &record)?;
                 replaced.check(
                     &newest,
                     &read_existing_version(live, newest.saved_as())?.actor,
@@ -157,10 +160,15 @@ fn validate(host: &dyn Host, context: &RequestContext, stack: &[NewChangeset]) -
     host.validate_stack(stack, &context.caller().grant)
 }
 
-/// Commands take a name such as `d7` for a version, so they could not name a new draft with that id.
+/// Commands take a name such as `d7` or `c12` for a revision, so they could not name a new draft with that id.
 fn refuse_id_like_version(live: &dyn Tables, base: Seq, id: &ChangeId) -> Result<()> {
-    if id.as_str().parse::<VersionNumber>().is_ok() && newest_of(live, base, id)?.is_none() {
-        return Err(Error::invalid(format!("{id} is the name of a version; choose another id")));
+    let kind = match id.as_str().parse() {
+        Ok(Revision::Draft(_)) => "version",
+        Ok(Revision::Candidate(_)) => "candidate",
+        _ => return Ok(()),
+    };
+    if newest_of(live, base, id)?.is_none() {
+        return Err(Error::invalid(format!("{id} is the name of a {kind}; choose another id")));
     }
     Ok(())
 }
@@ -359,7 +367,8 @@ async fn save_one(
     for _ in 0..ATTEMPTS_MAX {
         let (id, actor, budget) =
             (unsaved.changeset.change_id.clone(), context.caller().actor(), context.budget.clone());
-        let find = move |_: &dyn Host, live: &dyn Tables| {
+        let own_context = context.clone();
+        let find = move |host: &dyn Host, live: &dyn Tables| {
             // The receipt is read last, so that a concurrent copy of this request is not taken for
             // somebody else's save.
             let newest = newest_of(live, base, &id);
@@ -369,6 +378,7 @@ async fn save_one(
                 return Ok(Found::Receipt(receipt.version));
             }
             let Some((record, newest)) = newest? else { return Ok(Found::Nothing) };
+            refuse_save_of_queued_draft(host, live, own_context.caller(), &record)?;
             Ok(Found::Newest(LoadedVersion::of(live, &budget, record, newest)?))
         };
         let previous = match host.compute(&context.budget, find).await? {
@@ -388,9 +398,12 @@ async fn save_one(
             check_takeover(caller, previous)?;
             replaces.check(&newest.version, &newest.saved_by, &caller.actor())?;
         }
-        let changes = unsaved.changeset.changes.iter().zip(before).map(|(change, &before)| {
-            DraftChange { change: change.clone(), before, unchanged_since: None }
-        });
+        let changes = unsaved
+            .changeset
+            .changes
+            .iter()
+            .zip(before)
+            .map(|(change, &before)| DraftChange::new(change.clone(), before));
         let changes = changes.collect();
         match unsaved
             .propose(host, context, retry_id, previous.as_ref(), changes, Origin::Save)
@@ -455,9 +468,11 @@ impl Unsaved<'_> {
             carry_approvals(&previous.changes, previous.reviewed.version.number, &mut changes);
         }
         let (id, previous) = (&self.changeset.change_id, previous.map(|it| it.reviewed.clone()));
-        let (rebased, merged_authors) = match origin {
-            Origin::Save => (None, None),
-            Origin::Rebase { merged_authors } => (previous.clone(), merged_authors),
+        let (rebased, merged_authors, for_submit) = match origin {
+            Origin::Save => (None, None, None),
+            Origin::Rebase { merged_authors, for_submit } => {
+                (previous.clone(), merged_authors, for_submit)
+            }
         };
         let version = DraftVersion {
             number: VersionNumber::default(),
@@ -490,10 +505,16 @@ impl Unsaved<'_> {
                 passed.any(|it| policies.includes(by, &it.actor.name))
             };
             let checks = policies.govern(&files, Exemptions::default()).checks();
-            let checks =
-                checks.iter().filter(|check| !has_passed(check)).take(REQUESTED_CHECKS_MAX);
+            // The queue has tested the merged files on a candidate.
+            let checks = checks
+                .iter()
+                .filter(|check| for_submit.is_none() && !has_passed(check))
+                .take(REQUESTED_CHECKS_MAX);
             let checks = checks.map(|(name, _)| name.to_string()).collect();
-            Ok(NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks))
+            let mut new =
+                NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks);
+            new.for_submit = for_submit;
+            Ok(new)
         };
         let new = host.compute(&context.budget, prepare).await?;
         let operation = DraftOperation::Save(Box::new(new));

@@ -1,29 +1,31 @@
 //! A draft together with the drafts beneath it, and what they need in order to land.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trunkline_admission::Budget;
 use trunkline_model::{
-    ChangeId, DraftChange, DraftState, DraftVersion, RepoPath, Review, Seq, VersionNumber, Vote,
+    ChangeId, Changes, DraftChange, DraftState, DraftVersion, RepoPath, Review, Seq, Vote,
 };
-use trunkline_policy::{Evidence, Exemptions, NEEDS_MAX, Policies, Standing, paths_need};
-use trunkline_protocol::{Caller, Need, NeedKind, Result};
+use trunkline_policy::{
+    DraftReview, Evidence, Exemptions, NEEDS_MAX, Policies, Standing, paths_need,
+};
+use trunkline_protocol::{Caller, Need, NeedKind, NewChangeset, Result};
 use trunkline_state::{
     DraftRecord, PathConflict, StateInfo, Tables, disk_error, files_beneath, touched_since,
-    version_changes,
 };
 
-use crate::evidence::{approvable_files, drop_lapsed_results};
-use crate::records::{read_existing_version, read_record, state_of};
+use crate::evidence::{approvable_files, drop_lapsed_results, merged_edits};
+use crate::lineage::is_clean_rebase;
+use crate::records::{ancestry, read_changes, read_existing_version, read_record, state_of};
 use crate::reviewed::ReviewedVersion;
-
-/// The memory of one change beside its paths: as it was read, as it is judged, and as it lands.
-pub const CHANGE_MEMORY_BYTES: usize = 512;
 
 /// One version with its draft's record and its files.
 pub(crate) struct LoadedVersion {
     pub(crate) reviewed: Arc<ReviewedVersion>,
     pub(crate) changes: Vec<DraftChange>,
+    /// For each change that was [merged from](DraftChange::merged_from) another version, the edit there.
+    pub(crate) merged_edits: BTreeMap<RepoPath, DraftChange>,
 }
 
 impl LoadedVersion {
@@ -40,7 +42,8 @@ impl LoadedVersion {
         version: DraftVersion,
     ) -> Result<Self> {
         let changes = read_changes(live, budget, &version)?;
-        let files = approvable_files(live, budget, &record, &version, &changes)?;
+        let mut files = approvable_files(live, budget, &record, &version, &changes)?;
+        let merged_edits = merged_edits(live, budget, &record, &changes, &mut files)?;
         drop_lapsed_results(live, &mut record, &version)?;
         let saved_by = match version.rebase_of {
             Some(saved) => read_existing_version(live, saved)?.actor,
@@ -49,7 +52,15 @@ impl LoadedVersion {
         Ok(LoadedVersion {
             reviewed: Arc::new(ReviewedVersion { record, version, saved_by, files }),
             changes,
+            merged_edits,
         })
+    }
+
+    /// The changeset that lands these changes under the draft's id and message.
+    pub(crate) fn changeset(&self, changes: Changes) -> NewChangeset {
+        let (change_id, message) =
+            (self.reviewed.record.id.clone(), self.reviewed.version.message.clone());
+        NewChangeset { change_id, message, authorship: None, changes, git_commit: None }
     }
 
     pub(crate) fn touches(&self, path: &RepoPath) -> bool {
@@ -76,47 +87,20 @@ impl LoadedVersion {
     }
 
     /// What the policy requires of this draft alone.
-    pub(crate) fn needs(&self, policies: &Policies, exemptions: Exemptions) -> Vec<Need> {
+    pub(crate) fn needs(
+        &self,
+        policies: &Policies,
+        exemptions: Exemptions,
+        is_tested_by_queue: bool,
+    ) -> Vec<Need> {
         let draft = &*self.reviewed;
-        let mut needs = policies
-            .govern(&draft.files, exemptions)
-            .needs(&draft.record.id, Evidence::Draft(draft.review()));
+        let mut needs = policies.govern(&draft.files, exemptions).needs(
+            &draft.record.id,
+            Evidence::Draft(DraftReview { is_tested_by_queue, ..draft.review() }),
+        );
         needs.extend(draft.release_need(policies));
         needs
     }
-}
-
-/// Reads a whole file list, and keeps its memory charged for as long as the request lasts.
-pub(crate) fn read_changes(
-    live: &dyn Tables,
-    budget: &Budget,
-    version: &DraftVersion,
-) -> Result<Vec<DraftChange>> {
-    let (mut changes, mut next) = (Vec::new(), Some(RepoPath::root()));
-    while let Some(after) = next {
-        budget.check_cancelled()?;
-        let page = version_changes(live, version, &after).map_err(disk_error)?;
-        let bytes = page.items.iter().map(|DraftChange { change, .. }| {
-            let paths = change.copied_from.iter().chain([&change.path]);
-            CHANGE_MEMORY_BYTES + paths.map(|path| path.as_bytes().len()).sum::<usize>()
-        });
-        budget.keep(budget.try_reserve(bytes.sum())?);
-        changes.extend(page.items);
-        next = page.next;
-    }
-    Ok(changes)
-}
-
-/// A version and its parents, oldest first.
-pub fn ancestry(live: &dyn Tables, top: Option<VersionNumber>) -> Result<Vec<DraftVersion>> {
-    let (mut versions, mut next) = (Vec::new(), top);
-    while let Some(number) = next {
-        let version = read_existing_version(live, number)?;
-        next = version.parent;
-        versions.push(version);
-    }
-    versions.reverse();
-    Ok(versions)
 }
 
 /// Whether any of the drafts has landed by now.
@@ -158,6 +142,8 @@ pub(crate) struct Stack {
     pub(crate) conflicts: Vec<PathConflict>,
     /// What is wrong with the drafts beneath the top.
     pub(crate) parent_needs: Vec<Need>,
+    /// Whether a clean rebase stands in for a parent. Only a rebase makes such a stack fit together.
+    has_rebased_parent: bool,
 }
 
 impl Stack {
@@ -167,12 +153,37 @@ impl Stack {
         info: &StateInfo,
         top: LoadedVersion,
     ) -> Result<Self> {
-        let mut stack = Self::read(live, budget, info, top)?;
+        Self::load_with(live, budget, info, top, false)
+    }
+
+    /// Lets the clean rebases of the parents stand for them, because the queue rebases a parent
+    /// without the drafts above it.
+    pub(crate) fn follow_rebases(
+        mut self,
+        live: &dyn Tables,
+        budget: &Budget,
+        info: &StateInfo,
+    ) -> Result<Self> {
+        if self.parent_needs.is_empty() {
+            return Ok(self);
+        }
+        let top = self.drafts.pop().expect("a stack holds the draft that was asked for");
+        Self::load_with(live, budget, info, top, true)
+    }
+
+    fn load_with(
+        live: &dyn Tables,
+        budget: &Budget,
+        info: &StateInfo,
+        top: LoadedVersion,
+        follows_rebases: bool,
+    ) -> Result<Self> {
+        let mut stack = Self::read(live, budget, info, top, follows_rebases)?;
         // The state is not a snapshot. A parent that lands after its record was read seems to
         // conflict with its own land. Each further round finds more parents landed, so this ends.
         while !stack.conflicts.is_empty() && stack.has_parent_landed_since(live)? {
             let top = stack.drafts.pop().expect("a stack holds the draft that was asked for");
-            stack = Self::read(live, budget, info, top)?;
+            stack = Self::read(live, budget, info, top, follows_rebases)?;
         }
         Ok(stack)
     }
@@ -186,12 +197,20 @@ impl Stack {
         budget: &Budget,
         info: &StateInfo,
         top: LoadedVersion,
+        follows_rebases: bool,
     ) -> Result<Self> {
         let DraftVersion { draft: top_id, number: top_number, base: written_on, .. } =
             top.reviewed.version.clone();
         let (mut drafts, mut landed, mut parent_needs) = (Vec::new(), Vec::new(), Vec::new());
-        for version in ancestry(live, top.reviewed.version.parent)? {
+        let mut has_rebased_parent = false;
+        for mut version in ancestry(live, top.reviewed.version.parent)? {
             let record = read_record(live, &version.draft)?;
+            if follows_rebases && record.newest() != version.number {
+                let newest = read_existing_version(live, record.newest())?;
+                if is_clean_rebase(live, &newest, version.number)? {
+                    (version, has_rebased_parent) = (newest, true);
+                }
+            }
             let need = |kind, what: String| Need {
                 message: format!("{top_number} needs {what}"),
                 ..paths_need(kind, &top_id, [].into_iter(), "")
@@ -238,7 +257,19 @@ impl Stack {
             }
         }
         let base = landed.into_iter().map(|(seq, _)| seq).fold(written_on, Seq::max);
-        Ok(Stack { drafts, base, conflicts, parent_needs })
+        Ok(Stack { drafts, base, conflicts, parent_needs, has_rebased_parent })
+    }
+
+    pub(crate) fn needs_rebase(&self) -> bool {
+        self.has_rebased_parent || !self.conflicts.is_empty()
+    }
+
+    pub(crate) fn ids(&self) -> Vec<ChangeId> {
+        self.drafts.iter().map(|draft| draft.reviewed.record.id.clone()).collect()
+    }
+
+    pub(crate) fn reviews(&self) -> Vec<&Arc<ReviewedVersion>> {
+        self.drafts.iter().map(|draft| &draft.reviewed).collect()
     }
 
     pub(crate) fn top(&self) -> &ReviewedVersion {
@@ -250,13 +281,16 @@ impl Stack {
         &self,
         policies: &Policies,
         submitter: Option<&Caller>,
+        is_under_queue: bool,
     ) -> Vec<Need> {
+        // A stack enters the queue with results of its own, which lapse when the queue rebases it.
+        let is_entry = is_under_queue && self.top().record.entry.is_some();
         let exemptions = |draft: &ReviewedVersion| {
             let of = |it: &Caller| draft.exemptions(&it.actor(), it.grant.is_full_admin());
             submitter.map(of).unwrap_or_default()
         };
         let needs_of = |draft: &LoadedVersion| {
-            let mut needs = draft.needs(policies, exemptions(&draft.reviewed));
+            let mut needs = draft.needs(policies, exemptions(&draft.reviewed), is_entry);
             // Each draft of a stack is approved and checked by itself, often for the same files.
             for need in needs.iter_mut().filter(|_| self.drafts.len() > 1) {
                 need.message = format!("in {}, {}", draft.reviewed.version.number, need.message);
@@ -264,11 +298,6 @@ impl Stack {
             needs
         };
         self.drafts.iter().flat_map(needs_of).take(NEEDS_MAX).collect()
-    }
-
-    /// All that the stack needs, whoever submits it.
-    pub(crate) fn needs(&self, policies: &Policies) -> Vec<Need> {
-        [self.other_needs(), self.policy_needs(policies, None)].concat()
     }
 
     /// What the stack needs whatever the policy says.
@@ -286,7 +315,9 @@ mod tests {
     use std::cell::Cell;
 
     use bytes::Bytes;
-    use trunkline_model::{Actor, Change, Changes, Header, Mode, RetryId, Timestamp, pack_content};
+    use trunkline_model::{
+        Actor, Change, Header, Mode, RetryId, Timestamp, VersionNumber, pack_content,
+    };
     use trunkline_state::{
         Command, DraftCommand, DraftOperation, ENTRY_BYTES, FEATURE_LEVEL, KeyRange, MemoryTables,
         NewVersion, Proposal, Rows, Table, TokenId,
@@ -340,8 +371,7 @@ mod tests {
             week: 0,
             merged_authors: None,
         };
-        let change =
-            DraftChange { change: changes(name)[0].clone(), before: None, unchanged_since: None };
+        let change = DraftChange::new(changes(name)[0].clone(), None);
         let operation =
             DraftOperation::Save(Box::new(NewVersion::new(None, version, &[change], Vec::new())));
         let (time, retry_id) = (Timestamp(0), RetryId::of(name));

@@ -1,25 +1,28 @@
 //! Lands a draft together with the drafts beneath it.
 
 use trunkline_admission::Workload;
-use trunkline_model::{Actor, ChangeId, Changes, RetryId, Review, Seq, VersionNumber, Vote, codec};
-use trunkline_protocol::{
-    Error, ErrorCode, LandRequest, Need, NewChangeset, Result, SubmitRequest, Submitted,
+use trunkline_model::{
+    Actor, ChangeId, Changes, DraftEventKind, RetryId, Review, Seq, VersionNumber, Vote, codec,
 };
+use trunkline_protocol::{Error, ErrorCode, LandRequest, Need, Result, SubmitRequest, Submitted};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
     DraftOperation, DraftRecord, DraftRoom, LASTING_REFUSALS_FEATURE_LEVEL, Refusal, Tables,
-    WaitingSubmit, disk_error, is_attempt_refused, refusal_error, token_id,
+    WaitingSubmit, disk_error, is_attempt_refused, read_draft_event, refusal_error, token_id,
 };
 
 use crate::Host;
 use crate::conditions::validate_conditions;
 use crate::lineage::is_clean_rebase;
 use crate::policy_gate::{attempt_of, refuse_for_good};
+use crate::queue::terms::Terms;
+use crate::queue::{Admission, QueuedStack};
 use crate::records::{
-    ATTEMPTS_MAX, begin_write, find_receipt, keeps_changing, read_existing_version, read_record,
-    record, refuse_to_displace_submit, require_open,
+    ATTEMPTS_MAX, ancestry, begin_write, find_receipt, keeps_changing, read_existing_version,
+    read_record, record, refuse_to_displace_submit, require_open,
 };
-use crate::stack::{LoadedVersion, Stack, ancestry};
+use crate::reviewed::ReviewedVersion;
+use crate::stack::{LoadedVersion, Stack};
 
 /// A submit of more changes is charged as an upload, like a direct land with a body of that size.
 const SMALL_SUBMIT_CHANGES_MAX: u64 = 4096;
@@ -38,15 +41,10 @@ pub(crate) struct Target {
 
 pub(crate) enum Attempt {
     Landed(Seq),
-    Unmet(Unmet),
-}
-
-/// What a stack still needs.
-pub(crate) struct Unmet {
-    version: VersionNumber,
-    needs: Vec<Need>,
-    /// The drafts whose records decide when the needs are met.
-    pub(crate) drafts: Vec<ChangeId>,
+    /// The stack still has these needs.
+    Unmet(Stack, Vec<Need>),
+    /// The queue decides when the stack lands.
+    Queued(Box<QueuedStack>),
 }
 
 /// Lands a draft with the drafts beneath it, or records that it should land once it may.
@@ -116,21 +114,28 @@ async fn land_or_wait(
     target: &Target,
     wait_retry_id: Option<RetryId>,
 ) -> Result<Submitted> {
-    let (caller, id) = (context.caller(), &target.id);
+    let (caller, id, wait) = (context.caller(), &target.id, wait_retry_id.is_some());
     if let Some(retry_id) = wait_retry_id
         && find_receipt(host, context, id, retry_id).await?.is_some()
     {
         refuse_if_cancelled(host, context, id, retry_id).await?;
     }
     for _ in 0..ATTEMPTS_MAX {
-        let Unmet { version, needs, .. } =
-            match attempt(host, context, target, wait_retry_id.is_some()).await? {
-                Attempt::Landed(seq) => return Ok(Submitted::Landed { seq }),
-                Attempt::Unmet(unmet) => unmet,
-            };
+        let (stack, needs, entry) = match attempt(host, context, target, wait).await? {
+            Attempt::Landed(seq) => return Ok(Submitted::Landed { seq }),
+            Attempt::Unmet(stack, needs) => (stack, needs, None),
+            Attempt::Queued(queued) => match Box::pin(queued.admit(host, context, wait)).await? {
+                Admission::Wait(needs, entry) => (queued.stack, needs, entry),
+                Admission::Land => match land_from_queue(host, context, *queued).await? {
+                    Some(seq) => return Ok(Submitted::Landed { seq }),
+                    None => continue,
+                },
+            },
+        };
         let Some(retry_id) = wait_retry_id else {
             return Err(Error::policy("the draft cannot land yet", needs));
         };
+        let version = stack.top().version.number;
         let submit = WaitingSubmit {
             token: token_id(caller),
             actor: caller.actor(),
@@ -138,7 +143,9 @@ async fn land_or_wait(
             expires: caller.expires,
             retry_id,
         };
-        match record(host, context, id, retry_id, DraftOperation::Wait { version, submit }).await? {
+        match record(host, context, id, retry_id, DraftOperation::Wait { version, submit, entry })
+            .await?
+        {
             // The receipt may be that of an earlier copy of this request.
             Ok(_) => {
                 refuse_if_cancelled(host, context, id, retry_id).await?;
@@ -281,41 +288,67 @@ pub(crate) async fn attempt(
             let planned = plan(host, live, &own_context, &own_target, will_wait);
             // If the draft has landed, even while it was being read, nothing else matters.
             landed_as(live, &own_target, &own_context.caller().actor())?
-                .map_or(planned, |seq| Ok(Plan::Landed(seq)))
+                .map_or(planned, |seq| Ok(Plan::Report(Attempt::Landed(seq))))
         };
         match host.compute(&context.budget, plan).await? {
-            Plan::Landed(seq) => return Ok(Attempt::Landed(seq)),
-            Plan::Unmet(stack, needs) => {
-                request_checks(host, context, &stack, &needs).await?;
-                let drafts = stack.drafts.iter().map(|it| it.reviewed.record.id.clone()).collect();
-                return Ok(Attempt::Unmet(Unmet {
-                    version: stack.top().version.number,
-                    needs,
-                    drafts,
-                }));
-            }
-            Plan::Land(stack, request) => {
-                let drafts = stack.drafts.into_iter().map(|draft| draft.reviewed).collect();
-                match host.land_drafts(context, request, drafts).await {
-                    Ok(seq) => return Ok(Attempt::Landed(seq)),
-                    // A record or a policy has changed, or a draft beneath this one has landed.
-                    Err(error)
-                        if matches!(error.code, ErrorCode::Stale | ErrorCode::Policy)
-                            || is_partly_landed(&error) =>
-                    {
-                        host.confirm().await?;
+            Plan::Report(attempt) => {
+                match &attempt {
+                    Attempt::Landed(_) => {}
+                    Attempt::Unmet(stack, needs) => {
+                        request_checks(host, context, stack, needs).await?
                     }
-                    // A version may have expired, and lost its contents, since the plan was made.
-                    Err(error) if error.code == ErrorCode::Invalid && !was_invalid => {
-                        was_invalid = true;
-                        host.confirm().await?;
+                    Attempt::Queued(queued) => {
+                        request_checks(host, context, &queued.stack, &queued.needs).await?
                     }
-                    Err(error) => return Err(error),
                 }
+                return Ok(attempt);
             }
+            Plan::Land(stack, request) => match land(host, context, &stack, request).await {
+                Ok(Some(seq)) => return Ok(Attempt::Landed(seq)),
+                Ok(None) => {}
+                // A version may have expired, and lost its contents, since the plan was made.
+                Err(error) if error.code == ErrorCode::Invalid && !was_invalid => {
+                    was_invalid = true;
+                    host.confirm().await?;
+                }
+                Err(error) => return Err(error),
+            },
         }
     }
     Err(keeps_changing())
+}
+
+/// The result is `None` if the land must be planned again, because a record, a policy or a guard has
+/// changed, or a draft beneath the top has landed.
+async fn land(
+    host: &dyn Host,
+    context: &RequestContext,
+    stack: &Stack,
+    request: LandRequest,
+) -> Result<Option<Seq>> {
+    let drafts = stack.reviews().into_iter().cloned().collect();
+    match host.land_drafts(context, request, drafts).await {
+        Ok(seq) => Ok(Some(seq)),
+        Err(error)
+            if matches!(error.code, ErrorCode::Stale | ErrorCode::Policy)
+                || is_partly_landed(&error) =>
+        {
+            host.confirm().await.map(|()| None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Like [`land`]. After a conflict too the land is planned again, because the queue may merge it.
+pub(crate) async fn land_from_queue(
+    host: &dyn Host,
+    context: &RequestContext,
+    queued: QueuedStack,
+) -> Result<Option<Seq>> {
+    match land(host, context, &queued.stack, queued.request).await {
+        Err(error) if error.code == ErrorCode::Conflict => host.confirm().await.map(|()| None),
+        outcome => outcome,
+    }
 }
 
 fn is_partly_landed(error: &Error) -> bool {
@@ -323,8 +356,7 @@ fn is_partly_landed(error: &Error) -> bool {
 }
 
 enum Plan {
-    Landed(Seq),
-    Unmet(Stack, Vec<Need>),
+    Report(Attempt),
     Land(Stack, LandRequest),
 }
 
@@ -339,7 +371,9 @@ fn plan(
     let top = LoadedVersion::newest(live, &context.budget, &target.id)?;
     let (record, newest) = (&top.reviewed.record, &top.reviewed.version);
     require_open(record, newest, &info)?;
-    if let Some(version) = target.version.filter(|version| *version != newest.number) {
+    if let Some(version) = target.version.filter(|version| *version != newest.number)
+        && !has_waited_since(live, record, version)?
+    {
         let message = format!(
             "the draft's newest version is {}, and not {version}; look at it, then submit again",
             newest.number
@@ -349,15 +383,21 @@ fn plan(
     if target.waiting.is_some() && target.waiting != record.waiting.as_ref().map(|it| it.retry_id) {
         return Err(Error::new(ErrorCode::Stale, "the submit no longer waits"));
     }
-    let stack = Stack::load(live, &context.budget, &info, top)?;
-    let changesets = stack.drafts.iter().map(|LoadedVersion { reviewed, changes }| {
-        Ok(NewChangeset {
-            change_id: reviewed.record.id.clone(),
-            message: reviewed.version.message.clone(),
-            authorship: None,
-            changes: Changes::new(changes.iter().map(|it| it.change.clone()).collect())?,
-            git_commit: None,
-        })
+    let (caller, (_, policies)) = (context.caller(), host.policies());
+    let terms_of = |stack: &Stack| {
+        let exemptions =
+            |draft: &ReviewedVersion| draft.exemptions(&caller.actor(), grant.is_full_admin());
+        Terms::of(&policies, &stack.reviews(), exemptions)
+    };
+    let mut stack = Stack::load(live, &context.budget, &info, top)?;
+    let mut terms = terms_of(&stack).filter(|_| target.override_reason.is_none());
+    if terms.is_some() && !stack.parent_needs.is_empty() {
+        stack = stack.follow_rebases(live, &context.budget, &info)?;
+        terms = terms_of(&stack);
+    }
+    let changesets = stack.drafts.iter().map(|draft| {
+        let changes = draft.changes.iter().map(|edit| edit.change.clone());
+        Ok(draft.changeset(Changes::new(changes.collect())?))
     });
     let changesets = changesets.collect::<Result<Vec<_>>>()?;
     host.validate_stack(&changesets, grant)?;
@@ -368,9 +408,10 @@ fn plan(
         None if is_any_full(live, &stack, info.feature_level)? => {
             return Err(refusal_error(Refusal::DraftFull));
         }
-        None => stack.policy_needs(&host.policies().1, Some(context.caller())),
+        None => stack.policy_needs(&policies, Some(caller), terms.is_some()),
     };
-    if !stack.conflicts.is_empty()
+    if terms.is_none()
+        && !stack.conflicts.is_empty()
         && stack.parent_needs.is_empty()
         && (will_wait || needs.is_empty())
     {
@@ -379,19 +420,19 @@ fn plan(
         let message = "lands after the draft's base touched the same paths; rebase the draft, then submit again";
         return Err(Error { message: message.into(), ..conflict });
     }
-    needs.splice(..0, stack.other_needs());
+    needs.splice(
+        ..0,
+        if terms.is_some() { stack.parent_needs.clone() } else { stack.other_needs() },
+    );
     if target.version.is_none() && target.waiting.is_none() && (will_wait || needs.is_empty()) {
         require_known_files(live, stack.top().version.number, &context.caller().actor())?;
     }
     if will_wait && !stack.parent_needs.is_empty() {
         return Err(Error::policy("the draft cannot land as it is", needs));
-    } else if !needs.is_empty() {
-        if will_wait {
-            refuse_to_displace_submit(context.caller(), &stack.top().record)?;
-        }
-        return Ok(Plan::Unmet(stack, needs));
+    } else if will_wait && (terms.is_some() || !needs.is_empty()) {
+        refuse_to_displace_submit(caller, &stack.top().record)?;
     }
-    if let Some(retry_id) = target.retry_id
+    if let Some(retry_id) = target.retry_id.filter(|_| needs.is_empty())
         && is_attempt_refused(live, attempt_of(context.caller(), retry_id)).map_err(disk_error)?
     {
         return Err(refusal_error(Refusal::RefusedBefore));
@@ -404,7 +445,33 @@ fn plan(
         retry_id,
         ..Default::default()
     };
-    Ok(Plan::Land(stack, request))
+    Ok(match terms {
+        Some(terms) => {
+            // The conflicts were sought after this head was read. If there are none, the stack is
+            // just as well written on that head.
+            let request = LandRequest { base: request.base.max(info.head), ..request };
+            Plan::Report(Attempt::Queued(Box::new(QueuedStack { stack, terms, needs, request })))
+        }
+        None if needs.is_empty() => Plan::Land(stack, request),
+        None => Plan::Report(Attempt::Unmet(stack, needs)),
+    })
+}
+
+/// Whether a submit of this version still waits, so that only the queue has made the later versions.
+fn has_waited_since(
+    live: &dyn Tables,
+    record: &DraftRecord,
+    version: VersionNumber,
+) -> Result<bool> {
+    for &number in record.events.iter().rev().take_while(|_| record.waiting.is_some()) {
+        let event = read_draft_event(live, number).map_err(disk_error)?;
+        match event.kind {
+            DraftEventKind::SubmitWaiting if event.version == version => return Ok(true),
+            DraftEventKind::SubmitCancelled { .. } | DraftEventKind::Saved => break,
+            _ => {}
+        }
+    }
+    Ok(false)
 }
 
 fn is_any_full(live: &dyn Tables, stack: &Stack, feature_level: u32) -> Result<bool> {

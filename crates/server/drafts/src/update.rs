@@ -23,7 +23,7 @@ pub async fn update(
         let outcome = match action {
             DraftAction::Review(new) => review::review(host, context, &id, retry_id, new).await,
             DraftAction::Check(result) => review::check(host, context, &id, retry_id, result).await,
-            DraftAction::Rebase => rebase::rebase(host, context, &id, retry_id).await,
+            DraftAction::Rebase => rebase::rebase(host, context, &id, retry_id, None).await,
             DraftAction::Abandon => review::abandon(host, context, &id, retry_id).await,
             DraftAction::CancelSubmit => review::cancel_submit(host, context, &id, retry_id).await,
         };

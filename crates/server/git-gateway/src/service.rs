@@ -13,8 +13,8 @@ use trunkline_model::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
     Freshness, GitHeadOffer, LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject,
-    PathRevision, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status,
-    Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
+    PathRevision, QueuePage, QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result,
+    Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 use trunkline_repo::{
     AdminService, DraftService, HeldView, ReadService, RequestContext, WriteService,
@@ -175,6 +175,7 @@ relay_all! { DraftService:
     submit_draft(request: SubmitRequest) -> Submitted => submit_draft;
     draft(id: ChangeId) -> Draft => draft;
     list_drafts(query: DraftQuery) -> DraftPage => list_drafts;
+    queue(query: QueueQuery) -> QueuePage => queue;
     draft_version(number: VersionNumber) -> DraftVersion => draft_version;
     draft_changes(number: VersionNumber, after: RepoPath) -> Page<DraftChange, RepoPath> => draft_changes_page;
     draft_events(from: Option<EventNumber>) -> DraftEvents => draft_events;

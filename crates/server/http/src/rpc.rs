@@ -21,7 +21,8 @@ use trunkline_protocol::wire::{
 use trunkline_protocol::{
     AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, GitHeadOffer,
     LandRequest, LandsByRequest, LogRequest, ManifestRequest, PackedObject, PopularFilesRequest,
-    ReadReport, ReleaseQuery, ReleaseUpdate, Result, SaveRequest, Stream, SubmitRequest,
+    QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result, SaveRequest, Stream,
+    SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -132,6 +133,9 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         })
         .write(RoutePolicy::HISTORY, |node, context, query: DraftQuery| async move {
             node.list_drafts(&context, query).await
+        })
+        .write(RoutePolicy::HISTORY, |node, context, query: QueueQuery| async move {
+            node.queue(&context, query).await
         })
         .write(RoutePolicy::READ, |node, context, call: DraftVersionCall| async move {
             node.draft_version(&context, call.number).await

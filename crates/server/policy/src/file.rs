@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 use trunkline_model::RepoPath;
 
-use crate::limits::{CHECKS_MAX, NAME_BYTES_MAX, NAMES_MAX};
+use crate::limits::{
+    CHECKS_MAX, DEADLINE_SECONDS_DEFAULT, DEADLINE_SECONDS_MAX, NAME_BYTES_MAX, NAMES_MAX,
+};
+use crate::queue_keys::{Inputs, MergePatterns};
 
 /// The folder that `path` governs, if `path` names a `POLICY` file.
 pub fn policy_folder(path: &RepoPath) -> Option<RepoPath> {
@@ -43,12 +46,22 @@ pub struct Policy {
     pub(crate) max_file_bytes: Option<u64>,
     pub(crate) check: BTreeMap<String, Check>,
     pub(crate) groups: BTreeMap<String, BTreeSet<String>>,
+    pub(crate) queue: Option<bool>,
+    pub(crate) inputs: Option<Inputs>,
+    pub(crate) merge: Option<MergePatterns>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Check {
     pub(crate) by: String,
+    deadline_seconds: Option<u32>,
+}
+
+impl Check {
+    pub(crate) fn deadline_seconds(&self) -> u32 {
+        self.deadline_seconds.unwrap_or(DEADLINE_SECONDS_DEFAULT)
+    }
 }
 
 impl Policy {
@@ -57,7 +70,12 @@ impl Policy {
         let policy: Policy = toml::from_str(text).map_err(|cause| {
             let start = cause.span().map_or(0, |span| span.start);
             let line = 1 + text.bytes().take(start).filter(|byte| *byte == b'\n').count();
-            InvalidPolicy(format!("line {line}: {:.300}", cause.message()))
+            // A key that is appended to a file belongs to its last table.
+            let hint = match cause.message().contains("expected `by`") {
+                true => "; keys of the whole policy go above the first `[check.NAME]`",
+                false => "",
+            };
+            InvalidPolicy(format!("line {line}: {:.300}{hint}", cause.message()))
         })?;
         policy.check_form(is_root).map_err(InvalidPolicy)?;
         Ok(policy)
@@ -78,6 +96,14 @@ impl Policy {
     pub fn token_names(&self) -> impl Iterator<Item = &str> {
         let names = self.names().chain(self.groups.values().flatten());
         names.map(String::as_str).filter(|name| !name.starts_with('@'))
+    }
+
+    /// Whether the file has one of the merge queue's keys, which release 0.1.0 cannot parse.
+    pub fn has_queue_keys(&self) -> bool {
+        self.queue.is_some()
+            || self.inputs.is_some()
+            || self.merge.is_some()
+            || self.check.values().any(|check| check.deadline_seconds.is_some())
     }
 
     /// Stands in for a stored file that does not parse. Only an administrator can get past it.
@@ -108,6 +134,10 @@ impl Policy {
         }
         if self.check.len() > CHECKS_MAX {
             return Err(format!("one file may require {CHECKS_MAX} checks"));
+        }
+        let mut deadlines = self.check.values().map(Check::deadline_seconds);
+        if deadlines.any(|seconds| !(1..=DEADLINE_SECONDS_MAX).contains(&seconds)) {
+            return Err(format!("`deadline_seconds` must be from 1 to {DEADLINE_SECONDS_MAX}"));
         }
         let in_groups = self.groups.keys().chain(self.groups.values().flatten());
         if let Some(name) = in_groups.clone().find(|name| name.starts_with('@')) {

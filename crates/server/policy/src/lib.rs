@@ -22,6 +22,8 @@ mod file;
 mod growth;
 mod limits;
 mod needs;
+mod queue;
+mod queue_keys;
 mod release_owners;
 mod rules;
 mod set;
@@ -30,5 +32,6 @@ pub use file::{InvalidPolicy, Policy, is_misnamed_policy, policy_folder, simplif
 pub use growth::{TooManyPolicies, Writer};
 pub use limits::{NEEDS_MAX, POLICY_BYTES_MAX};
 pub use needs::{DraftReview, Evidence, Standing, paths_need};
+pub use queue::DefaultGuards;
 pub use rules::{Exemptions, Governed, TouchedFile};
 pub use set::Policies;

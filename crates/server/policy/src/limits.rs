@@ -40,3 +40,15 @@ pub(crate) const LISTED_MEMBERS_MAX: usize = 32;
 
 /// A need lists at most this many owners, those of the nearest policies first.
 pub(crate) const LISTED_OWNERS_MAX: usize = 128;
+
+/// The length of `inputs`, which is that of a guard.
+pub(crate) const INPUTS_MAX: usize = 1000;
+
+/// The length of `merge`. Each merged file is compared with each pattern.
+pub(crate) const MERGE_PATTERNS_MAX: usize = 64;
+
+/// How long the queue waits for a run of a check, unless the policy says otherwise.
+pub(crate) const DEADLINE_SECONDS_DEFAULT: u32 = 3600;
+
+/// A run that hangs holds up the entries behind it for as long as its deadline.
+pub(crate) const DEADLINE_SECONDS_MAX: u32 = 86_400;

@@ -34,6 +34,9 @@ pub struct DraftReview<'a> {
     pub reviews: &'a [Review],
     /// The newest result of each check from each reporter, if it holds for the version.
     pub checks: &'a [CheckReport],
+    /// Whether the merge queue answers for the checks. A check is then needed only if it has failed
+    /// on the draft itself.
+    pub is_tested_by_queue: bool,
 }
 
 impl DraftReview<'_> {
@@ -131,15 +134,15 @@ impl<'a> Governed<'a> {
             let (Evidence::Direct(_, reviews) | Evidence::Draft(DraftReview { reviews, .. })) =
                 evidence;
             self.blocks(rule, reviews, &mut lacks);
-            let (reviews, checks) = match evidence {
+            let (reviews, draft) = match evidence {
                 Evidence::Direct(lander, _) if self.may_land_directly(rule, &lander.name) => {
                     continue;
                 }
-                Evidence::Direct(..) => (Vec::new(), &[][..]),
-                Evidence::Draft(draft) => (self.approvers(rule, draft), draft.checks),
+                Evidence::Direct(..) => (Vec::new(), None),
+                Evidence::Draft(draft) => (self.approvers(rule, draft), Some(draft)),
             };
             self.lack_of_approvals(rule, &reviews, &mut lacks);
-            self.lack_of_checks(rule, checks, &mut lacks);
+            self.lack_of_checks(rule, draft, &mut lacks);
         }
         lacks.add(Lack::Administrator, self.excess_policy_files.iter().map(|file| &file.path));
         let describe = |(lack, paths)| self.describe(id, evidence, lack, paths);
@@ -162,13 +165,28 @@ impl<'a> Governed<'a> {
             Standing::Author
         } else if own.is_empty() && !rules.is_empty() {
             Standing::NotAnOwner
-        } else if own.iter().flat_map(|rule| rule.files()).any(is_newer)
-            || rules.is_empty() && files.iter().any(is_newer)
+        } else if own.iter().any(|rule| {
+            rule.files().any(|file| {
+                is_newer(file) && !self.merged_from(rule, file).contains(&approval.version)
+            })
+        }) || rules.is_empty() && files.iter().any(is_newer)
         {
             Standing::Lapsed
         } else {
             Standing::Counts
         }
+    }
+
+    /// The versions that somebody has approved who may approve one of the files.
+    pub fn approved_versions(&self, draft: DraftReview<'a>) -> BTreeSet<VersionNumber> {
+        let approvals = self.rules_in_use().flat_map(|rule| self.approvers(rule, draft));
+        approvals.map(|review| review.version).collect()
+    }
+
+    /// The older versions whose approvals have survived the merge of a file.
+    fn merged_from(&self, rule: &Rule<'a>, file: &'a TouchedFile) -> &'a [VersionNumber] {
+        let has_survived = !file.merged_from.is_empty() && self.is_mergeable(rule, &file.path);
+        if has_survived { &file.merged_from } else { &[] }
     }
 
     fn may_approve(&self, rule: &Rule<'a>, reviewer: &Actor) -> bool {
@@ -190,12 +208,15 @@ impl<'a> Governed<'a> {
         if required == 0 {
             return;
         }
-        let mut by_age = BTreeMap::<VersionNumber, Vec<&RepoPath>>::new();
+        let mut by_age = BTreeMap::<_, Vec<&RepoPath>>::new();
         for file in rule.files() {
-            by_age.entry(file.approvable_since).or_default().push(&file.path);
+            let age = (file.approvable_since, self.merged_from(rule, file));
+            by_age.entry(age).or_default().push(&file.path);
         }
-        for (since, paths) in by_age {
-            let covering = approvals.iter().filter(|review| review.version >= since);
+        for ((since, merged_from), paths) in by_age {
+            let covering = approvals
+                .iter()
+                .filter(|review| review.version >= since || merged_from.contains(&review.version));
             let people = BTreeSet::from_iter(covering.clone().map(|review| review.actor.person()));
             let missing = required.saturating_sub(people.len() as u32);
             if missing > 0 {
@@ -207,7 +228,14 @@ impl<'a> Governed<'a> {
         }
     }
 
-    fn lack_of_checks(&self, rule: &Rule<'a>, reports: &[CheckReport], lacks: &mut Lacks<'a>) {
+    fn lack_of_checks(
+        &self,
+        rule: &Rule<'a>,
+        draft: Option<DraftReview<'_>>,
+        lacks: &mut Lacks<'a>,
+    ) {
+        let reports = draft.map_or(&[][..], |draft| draft.checks);
+        let is_tested_by_queue = draft.is_some_and(|draft| draft.is_tested_by_queue);
         let mut seen = BTreeSet::new();
         for (name, by) in self.checks_of(rule).filter(|check| seen.insert(*check)) {
             if lacks.is_full() {
@@ -218,7 +246,7 @@ impl<'a> Governed<'a> {
                 it.result.name == name && self.policies.includes(by, &it.actor.name)
             };
             let newest = reports.iter().filter(counts).max_by_key(|report| report.version);
-            if !newest.is_some_and(|report| report.result.passed) {
+            if !newest.map_or(is_tested_by_queue, |report| report.result.passed) {
                 let lack = Lack::Check { name, by, has_failed: newest.is_some() };
                 lacks.add(lack, rule.files().map(|file| &file.path));
             }

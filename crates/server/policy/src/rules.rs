@@ -17,12 +17,20 @@ pub struct TouchedFile {
     pub size: Option<u64>,
     /// For a draft, the oldest version whose approval still covers this path.
     pub approvable_since: VersionNumber,
+    /// The approved versions with the very edit from which the server has merged this file. Their
+    /// approvals cover the path if a policy lists it under `merge`.
+    pub merged_from: Box<[VersionNumber]>,
 }
 
 impl TouchedFile {
     /// A file of a direct land, which has no versions.
     pub fn new(path: RepoPath, size: Option<u64>) -> Self {
-        TouchedFile { path, size, approvable_since: VersionNumber::default() }
+        TouchedFile {
+            path,
+            size,
+            approvable_since: VersionNumber::default(),
+            merged_from: Box::default(),
+        }
     }
 }
 
@@ -156,13 +164,23 @@ impl<'a> Governed<'a> {
     }
 
     /// A rule's policy, and then each policy above it.
-    fn chain<'s>(&'s self, rule: &'s Rule<'a>) -> impl Iterator<Item = &'a Policy> + Clone + 's {
+    pub(crate) fn chain<'s>(
+        &'s self,
+        rule: &'s Rule<'a>,
+    ) -> impl Iterator<Item = &'a Policy> + Clone + 's {
+        self.chain_of_files(rule).map(PolicyFile::policy)
+    }
+
+    pub(crate) fn chain_of_files<'s>(
+        &'s self,
+        rule: &'s Rule<'a>,
+    ) -> impl Iterator<Item = &'a PolicyFile> + Clone + 's {
         std::iter::successors(Some(rule), |rule| Some(&self.rules[rule.parent?]))
-            .map(|rule| rule.file.policy())
+            .map(|rule| rule.file)
     }
 
     /// The part of the chain up to the first policy with `inherit = false`.
-    fn inherited<'s>(
+    pub(crate) fn inherited<'s>(
         &'s self,
         rule: &'s Rule<'a>,
     ) -> impl Iterator<Item = &'a Policy> + Clone + 's {
@@ -203,16 +221,21 @@ impl<'a> Governed<'a> {
 
     /// The checks that any of the files requires: each check's name, with who may report it.
     pub fn checks(&self) -> BTreeSet<(&'a str, &'a str)> {
+        self.binding_policies().into_iter().flat_map(|file| checks_in(file.policy())).collect()
+    }
+
+    /// The policies whose checks any of the files requires.
+    pub(crate) fn binding_policies(&self) -> Vec<&'a PolicyFile> {
         // Many rules share the policies above them, so each policy is visited only once.
-        let (mut checks, mut is_visited) = (BTreeSet::new(), vec![false; self.rules.len()]);
+        let (mut files, mut is_visited) = (Vec::new(), vec![false; self.rules.len()]);
         for (first, rule) in self.rules.iter().enumerate() {
             let mut next = rule.files().next().map(|_| first);
             while let Some(at) = next.filter(|at| !std::mem::replace(&mut is_visited[*at], true)) {
-                checks.extend(checks_in(self.rules[at].file.policy()));
+                files.push(self.rules[at].file);
                 next = self.rules[at].parent;
             }
         }
-        checks
+        files
     }
 
     /// How many policies bear on the files.

@@ -68,8 +68,13 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
         |name: &&str| Review { actor: actor(name), vote: Vote::Approve, version: version.number };
     let report = |&(name, tested, passed): &(&str, u64, bool)| {
         let version = VersionNumber(tested);
-        let result =
-            CheckResult { name: "test".into(), at: Revision::Draft(version), passed, link: None };
+        let result = CheckResult {
+            name: "test".into(),
+            at: Revision::Draft(version),
+            passed,
+            link: None,
+            guard: None,
+        };
         CheckReport { actor: actor(name), result, version }
     };
     let (reviews, checks) = (
@@ -77,6 +82,7 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
         Vec::from_iter(results.iter().map(report)),
     );
     let review = DraftReview {
+        is_tested_by_queue: false,
         version: &version,
         authors: &["ada".into()],
         reviews: &reviews,

@@ -5,8 +5,8 @@ use trunkline_model::{
     ChangeId, DraftChange, DraftVersion, EventNumber, Page, RepoPath, VersionNumber,
 };
 use trunkline_protocol::{
-    Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Freshness, Result, SaveRequest,
-    SubmitRequest, Submitted, VoidedEvents,
+    Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Freshness, QueuePage, QueueQuery,
+    Result, SaveRequest, SubmitRequest, Submitted, VoidedEvents,
 };
 use trunkline_repo::{DraftService, RequestContext};
 
@@ -49,6 +49,10 @@ impl DraftService for RegionalCache {
 
     async fn list_drafts(&self, context: &RequestContext, query: DraftQuery) -> Result<DraftPage> {
         self.replicas.client_for(context.caller())?.list_drafts(query).await
+    }
+
+    async fn queue(&self, context: &RequestContext, query: QueueQuery) -> Result<QueuePage> {
+        self.replicas.client_for(context.caller())?.queue(query).await
     }
 
     async fn draft_version(

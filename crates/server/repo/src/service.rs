@@ -14,8 +14,9 @@ use trunkline_model::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
     FeedEvent, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ObjectRequester,
-    PackedObject, PathRevision, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations,
-    SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
+    PackedObject, PathRevision, QueuePage, QueueQuery, ReleaseQuery, ReleaseUpdate, Releases,
+    Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
+    VoidedEvents,
 };
 
 use crate::{PieceCache, Popularity, RequestContext};
@@ -232,6 +233,9 @@ pub trait DraftService: Send + Sync + 'static {
 
     /// One page of the drafts that match a query.
     async fn list_drafts(&self, context: &RequestContext, query: DraftQuery) -> Result<DraftPage>;
+
+    /// A page of the merge queue.
+    async fn queue(&self, context: &RequestContext, query: QueueQuery) -> Result<QueuePage>;
 
     /// One version of any draft, without its files.
     async fn draft_version(

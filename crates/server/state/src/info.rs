@@ -50,6 +50,9 @@ pub struct StateInfo {
     /// Set for good if the cluster began with a restore or a loss of data. Programs before feature level 3 did not set it.
     #[n(12)]
     pub was_restored: Option<bool>,
+    /// The totals of the merge queue, once it has had an entry.
+    #[n(27)]
+    pub queue: Option<crate::QueueTotals>,
     /// Counts the changes to the [used quotas](crate::quota_uses), once there has been one.
     #[n(19)]
     pub quotas_version: Option<u64>,
@@ -167,6 +170,7 @@ impl Default for StateInfo {
             drafts: None,
             policy_version: None,
             was_restored: None,
+            queue: None,
             quotas_version: None,
             kept_numbers: None,
             ticks: None,

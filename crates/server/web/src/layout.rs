@@ -34,6 +34,7 @@ const ERROR_PATHS_MAX: usize = 10;
 pub(crate) enum Section {
     Timeline,
     Drafts,
+    Queue,
     Files,
     Releases,
     Cluster,
@@ -63,6 +64,7 @@ pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) 
     let sections = [
         (Section::Timeline, "/", "Timeline"),
         (Section::Drafts, "/drafts", "Drafts"),
+        (Section::Queue, "/queue", "Queue"),
         (Section::Files, "/tree/head", "Files"),
         (Section::Releases, "/branches", "Releases"),
         (Section::Cluster, "/cluster", "Cluster"),
@@ -88,7 +90,7 @@ pub(crate) fn fragment(markup: Markup) -> ApiResult {
 /// The path, its pages (`current` among them), and a way to another revision.
 pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
     let mut tabs = vec![("tree", if is_file { "File" } else { "Folder" })];
-    if place.at.version().is_none() {
+    if place.at.layer().is_none() {
         tabs.push(("log", "History"));
         tabs.extend(is_file.then_some(("blame", "Blame")));
     }

@@ -38,7 +38,7 @@ use trunkline_admission::Workload;
 use trunkline_auth::{KeyError, ListenConfig, TokenCipher};
 use trunkline_http::AuthLayer;
 
-use crate::pages::{change, cluster, drafts, file, history, releases, review, tree};
+use crate::pages::{change, cluster, drafts, file, history, queue, releases, review, tree};
 use crate::session::Sessions;
 use crate::survey::Survey;
 
@@ -82,6 +82,7 @@ fn router(auth: &AuthLayer, web: Arc<Web>) -> Router {
         .route("/blame/{*place}", page(get(file::blame)))
         .route("/raw/{*place}", read(get(file::raw)))
         .route("/image/{*place}", read(get(file::image)))
+        .route("/queue", page(get(queue::queue)))
         .route("/branches", page(get(releases::branches)))
         .route("/tags", page(get(releases::tags)))
         .route("/drafts", page(get(drafts::drafts)))

@@ -154,6 +154,7 @@ pub(super) async fn send(
             update(
                 id,
                 DraftAction::Check(CheckResult {
+                    guard: None,
                     name,
                     at: Revision::Draft(version),
                     passed,

@@ -103,6 +103,7 @@ fn need_name(kind: &NeedKind) -> &'static str {
         NeedKind::SmallerFile => "smaller files",
         NeedKind::Rebase => "a rebase",
         NeedKind::Reopen => "its parent",
+        NeedKind::Queue => "the queue",
         NeedKind::Unknown => "more",
     }
 }

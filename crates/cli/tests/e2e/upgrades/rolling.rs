@@ -133,3 +133,20 @@ fn a_git_gateway_is_added_to_an_old_cluster() {
     );
     assert_eq!(Version::newest().shell(&cluster, &script), "## main...origin/main\ntwo\n");
 }
+
+#[test]
+fn a_policy_may_use_the_queue_only_once_every_replica_can_read_it() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--caches 1");
+    let upgrade = |name| {
+        cluster.stop(name, Signal::TERM);
+        new.start_node(&cluster, name);
+    };
+    let changes = crate::review::changes(&[("POLICY", "queue = true")]);
+    let land = serde_json::json!({"change_id": "queue", "base": 0, "changes": changes});
+    let answer = || cluster.post("replica-1", "/v1/land", &land).json();
+    upgrade("replica-1");
+    wait_until("the policy is refused", || answer()["error"] == "unsupported");
+    ["replica-2", "replica-3"].into_iter().for_each(upgrade);
+    wait_until("the policy lands", || answer()["seq"] == 1);
+}

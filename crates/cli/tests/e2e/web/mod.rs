@@ -2,6 +2,7 @@
 
 mod browser;
 mod in_browser;
+mod queue;
 mod review;
 
 use serde_json::json;

@@ -11,9 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use trunkline_checkout::{
     DormantCheckout, Durability, Error, Ids, Listing, Method, Supplier, Target,
 };
-use trunkline_model::{
-    FileChange, RepoPath, Revision, RevisionName, Selection, Seq, VersionNumber,
-};
+use trunkline_model::{FileChange, Layer, RepoPath, Revision, RevisionName, Selection, Seq};
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Layout, Origin};
 
@@ -29,6 +27,8 @@ use crate::{Failure, Resources, Result};
 pub struct CheckedOut {
     /// The trunk number that it shows, and any draft over that number.
     pub revision: Revision,
+    /// The number at or over which that revision lies.
+    pub base: Seq,
     /// How many files it holds.
     pub files: u64,
     /// What crossed the wire for it, the manifest included.
@@ -100,12 +100,20 @@ impl DaemonClient {
             };
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
             let (origin, files, is_overlay) = session.listing(call)?;
-            let (revision, absent) = (origin.revision(), absent(selection, &files));
+            let (revision, base, absent) =
+                (origin.revision(), origin.base, absent(selection, &files));
             let method = target.fill(&origin, &files, method, is_overlay, &mut session)?;
             let fetched_bytes = session.fetched_bytes;
             // A process that a signal ended now would leave a checkout that it has not reported.
             std::mem::forget(signals);
-            Ok(CheckedOut { revision, files: files.len() as u64, fetched_bytes, method, absent })
+            Ok(CheckedOut {
+                revision,
+                base,
+                files: files.len() as u64,
+                fetched_bytes,
+                method,
+                absent,
+            })
         })
         // A call that failed early may have left its reply unread.
         .inspect_err(|_| self.connection = None)
@@ -113,10 +121,7 @@ impl DaemonClient {
     }
 
     /// The trunk number of a revision, or `None` for the head, and the draft's version over it.
-    pub fn split_revision(
-        &mut self,
-        name: RevisionName,
-    ) -> Result<(Option<Seq>, Option<VersionNumber>)> {
+    pub fn split_revision(&mut self, name: RevisionName) -> Result<(Option<Seq>, Option<Layer>)> {
         Ok(match name {
             RevisionName::Named(name, ..) => {
                 return Err(Failure::local(
@@ -124,11 +129,11 @@ impl DaemonClient {
                     "resolve the name first",
                 ));
             }
-            RevisionName::Head(draft) => (None, draft),
-            RevisionName::Fixed(Revision::Draft(draft)) => {
+            RevisionName::Head(draft) => (None, draft.map(Layer::Draft)),
+            RevisionName::Fixed(at) if let (None, Some(draft)) = (at.stated_seq(), at.layer()) => {
                 (Some(self.call(&GetDraftBase { draft })?.seq), Some(draft))
             }
-            RevisionName::Fixed(revision) => (Some(revision.trunk_seq()), revision.version()),
+            RevisionName::Fixed(revision) => (Some(revision.trunk_seq()), revision.layer()),
         })
     }
 
@@ -210,7 +215,7 @@ fn blame_dead_mount(folder: &Path, failure: Failure) -> Failure {
 
 fn begin(
     at: Option<Seq>,
-    draft: Option<VersionNumber>,
+    draft: Option<Layer>,
     selection: &Selection,
     method: Method,
     resources: Option<Resources>,

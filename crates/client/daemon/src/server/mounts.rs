@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::task::block_in_place;
 use trunkline_checkout::Target;
-use trunkline_model::{Revision, Selection, Seq, VersionNumber, View};
+use trunkline_model::{Layer, Revision, Selection, Seq, View};
 use trunkline_mount::{Error, KeyedMutex, Mount, TreeCache, TrunkSource};
 use trunkline_protocol::Freshness;
 use trunkline_working_copy::Error::{Released, UnlandedWork};
@@ -220,9 +220,9 @@ impl Mounts {
                 }
             }
         };
-        let shown = Revision::new(mount.base(), mount.draft());
+        let shown = Revision::with_layer(mount.base(), mount.draft());
         let is_asked_for = at.is_some() || draft.is_some();
-        if is_asked_for && Revision::new(at.unwrap_or(mount.base()), draft) != shown {
+        if is_asked_for && Revision::with_layer(at.unwrap_or(mount.base()), draft) != shown {
             return Err(Failure::local(
                 format!("{} is a mount of trunk {shown} already", root.display()),
                 "leave out --at to use it, or name a new folder",
@@ -236,7 +236,7 @@ impl Mounts {
         source: TrunkSource,
         root: &Path,
         at: Option<Seq>,
-        draft: Option<VersionNumber>,
+        draft: Option<Layer>,
     ) -> Result<Arc<Mount>> {
         let existed = root.exists();
         let target = block_in_place(|| Target::claim(root))?;
@@ -245,7 +245,7 @@ impl Mounts {
             None => source.client.head(Freshness::Confirmed).await?,
         };
         let (trunk, selection) = (source.client.trunk(), Selection::everything());
-        let view = source.client.view(Revision::new(base, draft)).await?;
+        let view = source.client.view(Revision::with_layer(base, draft)).await?;
         let origin =
             Origin { trunk, base, selection, layout: Layout::Mount, base_id: view.id(), draft };
         block_in_place(|| target.fill_with_state_only(origin))?;

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use tokio::time::timeout;
 use trunkline_client::Client;
 use trunkline_model::{
-    BLOB_BYTES_MAX, ChangesetId, FileChange, FileEntry, Layer, RepoPath, Revision, Selection, Seq,
+    BLOB_BYTES_MAX, ChangesetId, FileChange, FileEntry, RepoPath, Revision, Selection, Seq,
     net_changes,
 };
 use trunkline_protocol::wire::Wire;
@@ -33,7 +33,7 @@ impl Request<'_> {
     }
 
     pub async fn get_draft_base(&mut self, GetDraftBase { draft }: GetDraftBase) -> Result<Head> {
-        Ok(Head { seq: self.remote().await?.client.layer_base(Layer::Draft(draft)).await? })
+        Ok(Head { seq: self.remote().await?.client.layer_base(draft).await? })
     }
 
     pub async fn get_manifest(&mut self, call: GetManifest) -> Result<ManifestPages> {
@@ -92,7 +92,8 @@ impl Request<'_> {
         GetManifest { at, since, selection, at_draft, since_draft }: GetManifest,
     ) -> Result<(ManifestPages, Vec<FileChange>)> {
         let (mut pages, mut items, mut first_ids) = (Vec::new(), Vec::new(), None);
-        let (at, since) = (Revision::new(at, at_draft), Revision::new(since, since_draft));
+        let (at, since) =
+            (Revision::with_layer(at, at_draft), Revision::with_layer(since, since_draft));
         let mut next = Some(RepoPath::root());
         let _listing = self.daemon.quotas.listings.take(self.peer, 1).await?;
         while let Some(after) = next {

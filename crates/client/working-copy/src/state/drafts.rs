@@ -179,6 +179,8 @@ mod tests {
             events: Vec::new(),
             needs: Vec::new(),
             waiting: None,
+            queue: None,
+            ejected: None,
         }
     }
 

@@ -19,8 +19,8 @@ use std::path::{Path, PathBuf};
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, ChangesetId, ContentId, FileChange, FileEntry, RepoPath, Revision, Selection,
-    Seq, TrunkId, VersionNumber, codec, net_changes,
+    Change, ChangeId, ChangesetId, ContentId, FileChange, FileEntry, Layer, RepoPath, Revision,
+    Selection, Seq, TrunkId, codec, net_changes,
 };
 use trunkline_protocol::NewChangeset;
 
@@ -119,7 +119,7 @@ pub struct Origin {
     /// A draft's version that lies over `base`. Such a working copy is for reading and testing: it
     /// has no commits, and its base never moves.
     #[n(5)]
-    pub draft: Option<VersionNumber>,
+    pub draft: Option<Layer>,
 }
 
 /// How the base's files reach the working copy's folder.
@@ -548,7 +548,7 @@ impl Origin {
 
     /// The tree that the working files are compared with.
     pub fn revision(&self) -> Revision {
-        Revision::new(self.base, self.draft)
+        Revision::with_layer(self.base, self.draft)
     }
 
     /// Fails unless `id`, which the trunk has just given for the base's number, is the base's id.

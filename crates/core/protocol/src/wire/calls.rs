@@ -14,8 +14,8 @@ use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, CountedJobsCall, Draft, DraftEvents, DraftPage,
     DraftQuery, DraftUpdate, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest,
     Manifest, ManifestRequest, ObjectRequester, PackedObject, PathRevision, PopularFiles,
-    PopularFilesRequest, ReadReport, ReleaseQuery, ReleaseUpdate, Releases, Result, SaveRequest,
-    Status, SubmitRequest, Submitted, Summary, VoidedEvents,
+    PopularFilesRequest, QueuePage, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Releases,
+    Result, SaveRequest, Status, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 
 /// The most objects that one call may ask for.
@@ -201,6 +201,14 @@ impl Wire for ReadReport {
     }
 }
 
+/// A node of 0.1.0 would drop a result's guard, which may be wider than the default.
+fn version_of_update(update: &DraftUpdate) -> u32 {
+    match &update.action {
+        crate::DraftAction::Check(result) if result.guard.is_some() => 6,
+        _ => crate::VersionRange::SUPPORTED.oldest,
+    }
+}
+
 macro_rules! calls {
     ($($route:literal: $call:ty => $reply:ty $(, up to $bytes_max:expr)? $(, version $version:path)?;)*) => {$(
         impl Call for $call {
@@ -227,7 +235,7 @@ calls! {
     "draft-overlay": DraftOverlayCall => Overlay;
     "draft-save": SaveRequest => Vec<VersionNumber>, up to 256 << 20;
     "draft-submit": SubmitRequest => Submitted;
-    "draft-update": DraftUpdate => Draft, up to 256 << 10;
+    "draft-update": DraftUpdate => Draft, up to 256 << 10, version version_of_update;
     "draft-version": DraftVersionCall => DraftVersion;
     "feed": FeedCall => Frame;
     "find-change": FindChangeCall => Option<Seq>;
@@ -244,6 +252,7 @@ calls! {
     "offer-git-head": GitHeadOffer => Option<Seq>;
     "overlay": OverlayCall => Overlay;
     "popular-files": PopularFilesRequest => PopularFiles;
+    "queue": QueueQuery => QueuePage;
     "release-update": ReleaseUpdate => Releases, up to 256 << 10;
     "releases": ReleaseQuery => Releases;
     "report-reads": ReadReport => (), up to ReadReport::BYTES_MAX;
@@ -281,6 +290,7 @@ as_message! {
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     CountedJobsCall, PopularFilesRequest, PopularFiles,
     AuthorsCall, LandsByRequest,
+    QueuePage, QueueQuery,
     ReleaseQuery, ReleaseUpdate, Releases,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }

@@ -213,6 +213,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         thread: Some(1),
     };
     let result = || CheckResult {
+        guard: None,
         name: "test".into(),
         at: Revision::Over(base, number),
         passed: true,
@@ -239,7 +240,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         DraftEventKind::Run { run: "test".into(), at: Revision::Draft(number) },
         DraftEventKind::Checked(result()),
         DraftEventKind::SubmitWaiting,
-        DraftEventKind::SubmitCancelled { reason: "why".into() },
+        DraftEventKind::SubmitCancelled { reason: "why".into(), cause: None },
         DraftEventKind::Landed { branch: None, seq: base, override_reason: Some("why".into()) },
         DraftEventKind::Abandoned,
     ];
@@ -257,6 +258,8 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     );
     let posted = PostedComment { id: 2, version: number, actor: actor(), time, comment: comment() };
     let draft = Draft {
+        queue: None,
+        ejected: None,
         branch: None,
         lapsed_approvals: None,
         approvals_without_ownership: None,
@@ -320,6 +323,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         change: change.clone(),
         before: change.file,
         unchanged_since: Some(number),
+        merged_from: None,
     }];
     let grant = Grant {
         name: "bot".into(),

@@ -13,8 +13,8 @@ use http::{HeaderMap, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftState, EventNumber, RepoPath, RetryId, RevisionName, Seq,
-    VersionNumber, Vote, codec,
+    ChangeId, CheckResult, Comment, DraftState, EventNumber, Guard, RepoPath, RetryId,
+    RevisionName, Seq, VersionNumber, Vote, codec,
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, NewReview, Result,
@@ -35,6 +35,8 @@ use crate::route_policy::RoutePolicy;
 
 /// The body of any request but a save. A regional cache forwards it in a call of up to 256 KiB.
 const UPDATE_BYTES_MAX: usize = 240 << 10;
+/// The body of a result. Its guard is widened before the result is forwarded.
+const CHECK_BYTES_MAX: usize = 4 << 20;
 
 pub(super) fn routes(app: &Arc<App>) -> Router {
     let protect = |policy, handler: MethodRouter<Arc<App>>| {
@@ -42,13 +44,14 @@ pub(super) fn routes(app: &Arc<App>) -> Router {
     };
     let save_policy = RoutePolicy { body_bytes_max: BODY_BYTES_MAX, ..RoutePolicy::DRAFT };
     let update = RoutePolicy { body_bytes_max: UPDATE_BYTES_MAX, ..RoutePolicy::DRAFT };
+    let report = RoutePolicy { body_bytes_max: CHECK_BYTES_MAX, ..RoutePolicy::DRAFT };
     Router::new()
         .route(
             "/v1/draft/{id}",
             protect(save_policy, put(save)).merge(protect(RoutePolicy::READ, get(show))),
         )
         .route("/v1/draft/{id}/review", protect(update, post(review)))
-        .route("/v1/draft/{id}/check", protect(update, post(check)))
+        .route("/v1/draft/{id}/check", protect(report, post(check)))
         .route("/v1/draft/{id}/rebase", protect(update, post(rebase)))
         .route("/v1/draft/{id}/abandon", protect(update, post(abandon)))
         .route("/v1/draft/{id}/submit", protect(RoutePolicy::LAND, post(submit)))
@@ -262,12 +265,15 @@ pub(super) async fn review(
 struct CheckBody {
     /// The check's name in the policy.
     name: String,
-    /// The revision that was tested, such as `d7` or `41+d7`.
+    /// The revision that was tested, such as `d7`, `41+d7` or the candidate `c12`.
     #[schema(example = "d7")]
     at: String,
     passed: bool,
     /// An http or https URL at which a person can read about the run.
     link: Option<String>,
+    /// For the merge queue: the files and folders, from the root, on which the result depends. The
+    /// default is the folder and the `inputs` of each policy that requires the check.
+    guard: Option<Vec<String>>,
     /// Any text. If the same request is sent again with the same text, it takes effect once.
     retry_id: Option<String>,
 }
@@ -283,9 +289,14 @@ pub(super) async fn check(
     uri: Uri,
     body: Bytes,
 ) -> ApiResult<Json<Draft>> {
-    let CheckBody { name, at, passed, link, retry_id } = parse(&body)?;
+    let read = |body: &[u8]| {
+        let mut body: CheckBody = parse(body)?;
+        Ok((Guard::parse(&body.guard.take().unwrap_or_default())?, body))
+    };
+    let (guard, CheckBody { name, at, passed, link, retry_id, .. }) =
+        parse_body(&repo, body, read).await?;
     let at = repo.resolve(RevisionName::parse_fixed(&at)?).await?;
-    let result = CheckResult { name, at, passed, link };
+    let result = CheckResult { name, at, passed, link, guard };
     update(&app, &repo, &uri, retry_id, DraftAction::Check(result)).await
 }
 

@@ -8,6 +8,7 @@ mod land;
 mod log;
 mod node;
 mod openapi;
+mod queue;
 mod rebase;
 mod releases;
 mod strict_json;
@@ -42,6 +43,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
     let diff = app.protect(RoutePolicy::HISTORY, get(diff::diff));
     let blame = app.protect(RoutePolicy::HISTORY, get(log::blame));
     drafts::routes(app)
+        .route("/v1/queue", app.protect(RoutePolicy::HISTORY, get(queue::queue)))
         .merge(releases::routes(app))
         .route("/v1/log/{revision}", log.clone())
         .route("/v1/log/{revision}/", log.clone())

@@ -9,7 +9,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::{diff, drafts, files, history, land, log, node, releases, to_json, watch};
+use super::{diff, drafts, files, history, land, log, node, queue, releases, to_json, watch};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -19,6 +19,7 @@ use super::{diff, drafts, files, history, land, log, node, releases, to_json, wa
         log::log, log::blame, diff::diff,
         watch::watch, drafts::save, drafts::show, drafts::review, drafts::check, drafts::rebase,
         drafts::abandon, drafts::submit, drafts::cancel_submit, drafts::list, drafts::watch_drafts,
+        queue::queue,
         releases::create_branch, releases::show_branch, releases::close_branch, releases::list_branches,
         releases::create_tag, releases::show_tag, releases::delete_tag, releases::list_tags,
         node::status, node::healthz, node::metrics, document,

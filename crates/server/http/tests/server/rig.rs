@@ -435,6 +435,10 @@ impl DraftService for Node {
         unscripted()
     }
 
+    async fn queue(&self, _: &RequestContext, _: QueueQuery) -> Result<QueuePage> {
+        unscripted()
+    }
+
     async fn voided_events(
         &self,
         _: &RequestContext,

@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use tokio::time::sleep;
 use trunkline_admission::{Budget, QuotaPurpose, Workload};
 use trunkline_consensus::Role;
-use trunkline_drafts::{Condition, Host, ReviewedVersion, Work};
+use trunkline_drafts::{Condition, Host, QueueIndex, ReviewedVersion, Work};
 use trunkline_model::{
     ChangeId, DraftChange, DraftVersion, EventNumber, ObjectId, Page, RepoPath, Seq, TreeId,
     TreeNode, VersionNumber,
@@ -18,8 +18,8 @@ use trunkline_model::{
 use trunkline_policy::Policies;
 use trunkline_protocol::{
     Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Grant, LandRequest,
-    NewChangeset, ObjectRequester, PackedObject, Result, Revocations, SaveRequest, SubmitRequest,
-    Submitted, VoidedEvents,
+    NewChangeset, ObjectRequester, PackedObject, QueuePage, QueueQuery, Result, Revocations,
+    SaveRequest, SubmitRequest, Submitted, VoidedEvents,
 };
 use trunkline_repo::{DraftService, HeldView, RequestContext};
 use trunkline_state::{DraftCommand, Reply, StateInfo, Tables, Week};
@@ -76,6 +76,10 @@ impl DraftService for Replica {
         self.on_one_state(trunkline_drafts::list(self, context, query)).await
     }
 
+    async fn queue(&self, context: &RequestContext, query: QueueQuery) -> Result<QueuePage> {
+        self.on_one_state(trunkline_drafts::queue(self, context, query)).await
+    }
+
     async fn draft_version(
         &self,
         context: &RequestContext,
@@ -118,6 +122,10 @@ impl Host for Replica {
 
     fn policies(&self) -> (Option<u64>, Arc<Policies>) {
         self.state.policies()
+    }
+
+    fn queue_index(&self) -> &QueueIndex {
+        &self.queue_index
     }
 
     fn logged_revocations(&self) -> Arc<Revocations> {

@@ -143,7 +143,7 @@ async fn decide(
     } else if request.keeps_mode.contains(&true) {
         request = Box::pin(super::kept_modes::apply_to_land(replica, budget, request)).await?;
     }
-    let gate = PolicyGate::new(replica, context, &request, drafts).await?;
+    let gate = PolicyGate::new(replica, context, &mut request, drafts).await?;
     if git_files::is_needed(&request.stack) {
         let check = git_files::check(replica, context, &request.stack, &request.objects);
         // The land may be a retry from before the cluster made these checks.

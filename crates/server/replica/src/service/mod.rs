@@ -127,6 +127,7 @@ pub struct ReplicaInner {
     views: views::ViewCache,
     /// A view far from its checkpoint takes much memory, so only one is built at a time.
     far_view_lock: Mutex<()>,
+    queue_index: trunkline_drafts::QueueIndex,
     /// Every lower serial is of a token for an earlier trunk.
     first_serial: u64,
     pub(crate) revocation_lease: trunkline_repo::RevocationLease,
@@ -201,6 +202,7 @@ impl Replica {
             check_queues: check_batches::CheckQueues::default(),
             views: views::cache(),
             far_view_lock: Mutex::default(),
+            queue_index: Default::default(),
             first_serial: Revocations::first_serial(earlier_trunk_count),
             revocation_lease,
             heartbeat: watch::Sender::new(()),

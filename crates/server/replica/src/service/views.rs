@@ -9,10 +9,9 @@ use quick_cache::sync::Cache;
 use trunkline_admission::Budget;
 use trunkline_database::damaged;
 use trunkline_derived::{DerivedData, DerivedTree, Gap, TREE_DISTANCE_MAX};
-use trunkline_drafts::ancestry;
+use trunkline_drafts::LayerParts;
 use trunkline_model::{
-    Change, ChangesetId, Checkpoint, Layer, Overlay, RepoPath, Seq, TreeId, TreeNode,
-    VersionNumber, View,
+    Change, ChangesetId, Checkpoint, Layer, Overlay, RepoPath, Seq, TreeId, TreeNode, View,
 };
 use trunkline_protocol::{Error, ErrorCode, Result};
 use trunkline_repo::{HeldView, SharedBuilds};
@@ -146,29 +145,22 @@ fn changes_between(live: &LiveState, after: Seq, through: Seq) -> io::Result<Vec
     Ok(changes)
 }
 
+/// Combines a draft's version with its parents, or the parts of a candidate.
 pub(super) async fn overlay(replica: &Replica, budget: &Budget, layer: Layer) -> Result<Overlay> {
-    match layer {
-        Layer::Draft(number) => draft_overlay(replica, budget, number).await,
-    }
-}
-
-/// Combines a draft's version with its parents.
-async fn draft_overlay(
-    replica: &Replica,
-    budget: &Budget,
-    number: VersionNumber,
-) -> Result<Overlay> {
     replica.check_ready()?;
-    let read = || replica.compute(budget, move |_, live| ancestry(live, Some(number)));
-    let stack = match read().await {
+    let read = || replica.compute(budget, move |_, live| LayerParts::read(live, layer));
+    let LayerParts { base, versions: stack, merged, week } = match read().await {
         Err(error) if error.code == ErrorCode::NotFound => {
-            // The version may have been saved through another replica a moment ago.
+            // The layer may have been made through another replica a moment ago.
             replica.confirm().await?;
             read().await?
         }
         found => found?,
     };
-    let base = stack.last().expect("a stack includes its top").base;
+    if week.is_some_and(|week| replica.state.info().has_expired(week)) {
+        let message = format!("{layer} has expired, because it was made more than five weeks ago");
+        return Err(Error::new(ErrorCode::Expired, message));
+    }
     let change_count: u64 = stack.iter().map(|version| version.change_count).sum();
     budget.keep(budget.try_reserve(2 * change_count as usize * BYTES_PER_WEIGHT)?);
     let combine = move |replica: &Replica, live: &LiveState| {
@@ -179,7 +171,7 @@ async fn draft_overlay(
                 && version_landed_as(live, version).map_err(disk_error)?.is_none()
             {
                 let message = format!(
-                    "{number} has expired, because it was saved more than five weeks ago; read a \
+                    "{layer} has expired, because it was saved more than five weeks ago; read a \
                      newer version, or save the draft again from a working copy that holds it"
                 );
                 return Err(Error::new(ErrorCode::Expired, message));
@@ -191,6 +183,7 @@ async fn draft_overlay(
                 next = page.next;
             }
         }
+        changes.extend(merged);
         Ok(Overlay::new(base, changes))
     };
     replica.compute(budget, combine).await

@@ -8,6 +8,7 @@ use trunkline_model::{
 };
 
 use super::TokenId;
+use crate::{QueueEntry, QueueStep};
 
 /// Changes the records of one draft.
 #[derive(Debug, Clone, Encode, Decode)]
@@ -30,7 +31,8 @@ pub struct DraftCommand {
     /// What to do.
     #[n(5)]
     pub operation: DraftOperation,
-    /// Set if the token is an administrator's with no path limit. It matters only on a release branch.
+    /// Set if the token is an administrator's with no path limit. It matters only on a release branch,
+    /// and for the save of a queued draft.
     #[n(80)]
     pub is_by_administrator: Option<bool>,
 }
@@ -93,6 +95,9 @@ pub enum DraftOperation {
         /// Who submits.
         #[n(1)]
         submit: WaitingSubmit,
+        /// Enters the queue with this entry. A draft that is an entry already keeps its place.
+        #[n(2)]
+        entry: Option<Box<QueueEntry>>,
     },
     /// Cancels one waiting submit, if it still waits.
     #[n(5)]
@@ -122,6 +127,16 @@ pub enum DraftOperation {
     /// its receipt.
     #[n(8)]
     Refuse,
+    /// Changes a waiting submit's part in the merge queue.
+    #[n(70)]
+    Queue {
+        /// The command is refused unless the draft's record has this revision, and a submit waits.
+        #[n(0)]
+        revision: u64,
+        /// The change.
+        #[n(1)]
+        step: Box<QueueStep>,
+    },
 }
 
 /// A version that has no number yet, with its file list in the form in which it is stored.
@@ -143,6 +158,10 @@ pub struct NewVersion {
     /// Set only in entries of release 0.1.0: how many losses of data it had accepted.
     #[n(5)]
     pub era: Option<u64>,
+    /// Set if the queue rebases for the waiting submit with this draft and retry id. The save is then
+    /// refused unless that submit still waits, and it cancels no submit.
+    #[n(6)]
+    pub for_submit: Option<(ChangeId, RetryId)>,
 }
 
 /// A request to land a draft once it needs nothing more.

@@ -4,15 +4,16 @@ use std::io;
 
 use trunkline_model::{
     Actor, ChangeId, ChangesDigest, CheckReport, DraftEvent, DraftEventKind, DraftState,
-    Extensions, Review, Revision, Timestamp, VersionNumber, Vote, codec,
+    EjectionCause, Extensions, Review, Revision, Timestamp, VersionNumber, Vote, codec,
 };
 
 use super::DraftRecord;
 use super::numbering::next_version;
+use super::queue::QueueEntry;
 use super::room::{DraftRoom, check_room};
 use super::rows::{
-    IndexRow, VersionRow, event_key, page_key, read_draft_event, read_version, receipt_key,
-    record_key, refusal_key, state_key, version_key, waiting_key,
+    IndexRow, VersionRow, entry_key, event_key, page_key, read_draft_event, read_version,
+    receipt_key, record_key, refusal_key, state_key, version_key, waiting_key,
 };
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
@@ -46,8 +47,18 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     if state.get(Table::History, &refusal_key)?.is_some() {
         return Ok(Err(Refusal::DraftChanged));
     }
-    if let Err(refusal) = check(&state.info, existing.as_ref(), &actor, &operation) {
+    if let Err(refusal) =
+        check(&state.info, existing.as_ref(), &actor, is_by_administrator.is_some(), &operation)
+    {
         return Ok(Err(refusal));
+    }
+    if let DraftOperation::Save(new) = &operation
+        && let Some((top, submit)) = &new.for_submit
+        && DraftRecord::read(state, top)?
+            .and_then(|top| top.waiting)
+            .is_none_or(|waiting| waiting.retry_id != *submit)
+    {
+        return Ok(Err(Refusal::DraftChanged));
     }
     let receipt_key = receipt_key(&id, &actor.name, retry_id);
     if let Some(record) = &existing {
@@ -160,7 +171,8 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
             (DraftEventKind::Checked(result), _) => {
                 edit.perform(DraftOperation::Check { version, result, is_required: true })?;
             }
-            (DraftEventKind::Run { run, .. }, _) => {
+            (DraftEventKind::Candidate(candidate), _) => edit.add_candidate(candidate),
+            (DraftEventKind::Run { run, at: Revision::Draft(_) }, _) => {
                 // A check is requested again after a revocation, which a backup does not record.
                 edit.record.requested_checks.retain(|requested| *requested != run);
                 edit.request_checks(vec![run]);
@@ -169,6 +181,9 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
             (
                 kind @ (DraftEventKind::Commented(_)
                 | DraftEventKind::Resolved { .. }
+                | DraftEventKind::Run { .. }
+                | DraftEventKind::Queued { .. }
+                | DraftEventKind::Dequeued { .. }
                 | DraftEventKind::SubmitWaiting
                 | DraftEventKind::SubmitCancelled { .. }),
                 _,
@@ -207,6 +222,10 @@ fn new_record(id: ChangeId) -> DraftRecord {
         landed_version: None,
         bytes_by_person: None,
         endorsements: None,
+        entry: None,
+        candidate_reports: None,
+        ejection: None,
+        landed_from_queue: None,
         branch: None,
         administrators: None,
     }
@@ -235,6 +254,7 @@ fn check(
     info: &StateInfo,
     record: Option<&DraftRecord>,
     actor: &Actor,
+    is_by_administrator: bool,
     operation: &DraftOperation,
 ) -> Result<(), Refusal> {
     let newest = record.map(DraftRecord::newest);
@@ -244,9 +264,17 @@ fn check(
             return Err(Refusal::UploadExpired);
         }
         DraftOperation::Save(new) => {
-            new.previous == newest
+            let entry = record.and_then(|record| record.entry.as_ref());
+            let may_save = entry.is_none_or(|entry| entry.submitter.person() == actor.person())
+                || is_by_administrator
+                || new.for_submit.is_some();
+            may_save
+                && new.previous == newest
                 && (is_open || new.version.rebase_of.is_none())
                 && record.is_none_or(|record| record.branch == new.version.base.branch())
+        }
+        DraftOperation::Queue { revision, .. } => {
+            record.is_some_and(|record| record.revision == *revision && record.waiting.is_some())
         }
         DraftOperation::Wait { submit, .. }
             if is_strict(info)
@@ -267,17 +295,19 @@ pub(super) fn is_same_check(report: &CheckReport, reporter: &Actor, name: &str) 
 }
 
 /// Changes one draft's record, and keeps its events and index rows in step.
-struct Edit<'a, 'b> {
-    state: &'a mut Transaction<'b>,
-    record: DraftRecord,
-    actor: Actor,
+pub(super) struct Edit<'a, 'b> {
+    pub(super) state: &'a mut Transaction<'b>,
+    pub(super) record: DraftRecord,
+    pub(super) actor: Actor,
     /// The actor's token, unless the server acts by itself.
-    token: Option<TokenId>,
+    pub(super) token: Option<TokenId>,
     /// Whether the record keeps the tokens behind approvals and passed checks.
     notes_tokens: bool,
-    time: Timestamp,
+    pub(super) time: Timestamp,
     old_state_key: Option<Vec<u8>>,
     was_waiting: bool,
+    /// When the entry in the queue had last changed, if there was one.
+    entry_changed_at: Option<u64>,
 }
 
 impl<'a, 'b> Edit<'a, 'b> {
@@ -290,7 +320,18 @@ impl<'a, 'b> Edit<'a, 'b> {
         let old_state_key = record.versions.last().map(|newest| state_key(record.state, *newest));
         let was_waiting = record.waiting.is_some();
         let notes_tokens = is_strict(&state.info);
-        Edit { state, record, actor, token: None, notes_tokens, time, old_state_key, was_waiting }
+        let entry_changed_at = record.entry.as_ref().map(|entry| entry.changed_at);
+        Edit {
+            state,
+            record,
+            actor,
+            token: None,
+            notes_tokens,
+            time,
+            old_state_key,
+            was_waiting,
+            entry_changed_at,
+        }
     }
 
     fn perform(&mut self, operation: DraftOperation) -> io::Result<()> {
@@ -312,6 +353,14 @@ impl<'a, 'b> Edit<'a, 'b> {
                 self.record.reviews.push(Review { actor: self.actor.clone(), vote, version });
                 self.note_token(None, vote == Vote::Approve);
                 self.emit(version, DraftEventKind::Voted { vote });
+            }
+            DraftOperation::Check { version, result, is_required }
+                if let Revision::Candidate(number) = result.at =>
+            {
+                if is_required {
+                    self.report_on_candidate(number, version, result.clone());
+                }
+                self.emit(version, DraftEventKind::Checked(result));
             }
             DraftOperation::Check { version, result, .. } => {
                 let checks = &mut self.record.checks;
@@ -338,10 +387,18 @@ impl<'a, 'b> Edit<'a, 'b> {
                 self.emit(version, DraftEventKind::Renewed { week });
                 return Ok(());
             }
-            DraftOperation::Wait { version, submit } => {
+            DraftOperation::Wait { version, submit, entry } => {
+                let submitter = submit.actor.clone();
                 self.record.waiting = Some(submit);
                 self.emit(version, DraftEventKind::SubmitWaiting);
+                if self.record.entry.is_none() {
+                    (self.record.candidate_reports, self.record.ejection) = (None, None);
+                }
+                if let Some(entry) = self.record.entry.clone().or(entry) {
+                    self.set_entry(QueueEntry { submitter, ..*entry });
+                }
             }
+            DraftOperation::Queue { step, .. } => self.take_step(*step),
             DraftOperation::CancelWait { submit, reason } => {
                 if self.record.waiting.as_ref().is_some_and(|waiting| waiting.retry_id == submit) {
                     self.cancel_wait(&reason);
@@ -395,8 +452,11 @@ impl<'a, 'b> Edit<'a, 'b> {
     }
 
     fn save(&mut self, new: NewVersion, number: VersionNumber) {
-        let NewVersion { mut version, pages, page_ends, checks, .. } = new;
-        self.cancel_wait("the draft has a new version");
+        let NewVersion { mut version, pages, page_ends, checks, for_submit, .. } = new;
+        if for_submit.is_none() {
+            self.cancel_wait("the draft has a new version");
+            (self.record.candidate_reports, self.record.ejection) = (None, None);
+        }
         self.state.info.drafts.get_or_insert_default().last_version = number;
         version.number = number;
         let is_rebase = version.rebase_of.is_some();
@@ -420,6 +480,9 @@ impl<'a, 'b> Edit<'a, 'b> {
         self.state.put(Table::History, &version_key(number), &VersionRow { version, page_ends });
         self.emit(number, if is_rebase { DraftEventKind::Rebased } else { DraftEventKind::Saved });
         self.request_checks(checks);
+        if let Some(entry) = self.record.entry.clone() {
+            self.set_entry(*entry);
+        }
     }
 
     fn request_checks(&mut self, names: Vec<String>) {
@@ -433,15 +496,20 @@ impl<'a, 'b> Edit<'a, 'b> {
     }
 
     fn cancel_wait(&mut self, reason: &str) {
+        self.end_submit(reason, None);
+    }
+
+    pub(super) fn end_submit(&mut self, reason: &str, cause: Option<EjectionCause>) {
+        self.record.entry = None;
         if self.record.waiting.take().is_some() {
             self.emit(
                 self.record.newest(),
-                DraftEventKind::SubmitCancelled { reason: reason.into() },
+                DraftEventKind::SubmitCancelled { reason: reason.into(), cause },
             );
         }
     }
 
-    fn emit(&mut self, version: VersionNumber, kind: DraftEventKind) {
+    pub(super) fn emit(&mut self, version: VersionNumber, kind: DraftEventKind) {
         /// An event counts as at least this much, which also bounds the record's list of events.
         const EVENT_BYTES_MIN: usize = 512;
         let totals = self.state.info.drafts.get_or_insert_default();
@@ -463,7 +531,7 @@ impl<'a, 'b> Edit<'a, 'b> {
     }
 
     fn finish(self) -> DraftReceipt {
-        let Edit { state, record, old_state_key, was_waiting, .. } = self;
+        let Edit { state, record, old_state_key, was_waiting, entry_changed_at, .. } = self;
         let (index_row, state_key) =
             (IndexRow(record.id.clone()), state_key(record.state, record.newest()));
         if old_state_key.as_ref() != Some(&state_key) {
@@ -473,6 +541,16 @@ impl<'a, 'b> Edit<'a, 'b> {
         match (was_waiting, record.waiting.is_some()) {
             (false, true) => state.put(Table::History, &waiting_key(&record.id), &index_row),
             (true, false) => state.set(Table::History, &waiting_key(&record.id), None),
+            _ => {}
+        }
+        // A new leader reads these copies, which are far smaller than the records.
+        match &record.entry {
+            Some(entry) if Some(entry.changed_at) != entry_changed_at => {
+                state.put(Table::History, &entry_key(&record.id), entry);
+            }
+            None if entry_changed_at.is_some() => {
+                state.set(Table::History, &entry_key(&record.id), None)
+            }
             _ => {}
         }
         state.put(Table::History, &record_key(&record.id), &record);
@@ -544,6 +622,7 @@ pub(crate) fn mark_landed(state: &mut Transaction<'_>, record: DraftRecord) -> i
     let newest = record.newest();
     record.landed_version = (record.digest == landed.digest).then_some(newest);
     (record.state, record.landed_as, record.waiting) = (DraftState::Landed, Some(seq), None);
+    record.landed_from_queue = record.entry.take().map(|_| true);
     record.revision += 1;
     edit.emit(newest, DraftEventKind::Landed { seq, override_reason, branch });
     edit.finish();

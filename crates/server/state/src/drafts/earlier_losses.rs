@@ -101,6 +101,9 @@ fn doubtful_saves(state: &Transaction<'_>, count: u64) -> io::Result<Vec<DraftEv
             // These can follow from commands that name no version.
             DraftEventKind::Run { .. }
             | DraftEventKind::SubmitCancelled { .. }
+            | DraftEventKind::Queued { .. }
+            | DraftEventKind::Dequeued { .. }
+            | DraftEventKind::Candidate(_)
             | DraftEventKind::Abandoned
             | DraftEventKind::Landed { .. } => {}
         }

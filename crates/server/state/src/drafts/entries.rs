@@ -5,7 +5,7 @@ use trunkline_model::{DraftChange, DraftVersion, VersionNumber, codec};
 use crate::history::paginate;
 use crate::{
     Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation, LASTING_REFUSALS_FEATURE_LEVEL,
-    LandEntries, NewVersion, RENEWAL_FEATURE_LEVEL, staging,
+    LandEntries, NewVersion, QUEUE_FEATURE_LEVEL, RENEWAL_FEATURE_LEVEL, staging,
 };
 
 impl NewVersion {
@@ -19,7 +19,7 @@ impl NewVersion {
         assert_eq!(version.change_count, changes.len() as u64);
         let sizes = changes.iter().map(|change| codec::encoded_len(change) as u64);
         let (pages, page_ends) = paginate(changes, sizes, |it| &it.change.path);
-        NewVersion { previous, version, pages, page_ends, checks, era: None }
+        NewVersion { previous, version, pages, page_ends, checks, era: None, for_submit: None }
     }
 }
 
@@ -28,6 +28,15 @@ impl DraftCommand {
         match &self.operation {
             DraftOperation::Renew { .. } => RENEWAL_FEATURE_LEVEL,
             DraftOperation::Refuse => LASTING_REFUSALS_FEATURE_LEVEL,
+            DraftOperation::Queue { .. } | DraftOperation::Wait { entry: Some(_), .. } => {
+                QUEUE_FEATURE_LEVEL
+            }
+            DraftOperation::Save(new) if new.for_submit.is_some() => QUEUE_FEATURE_LEVEL,
+            DraftOperation::Check { result, .. }
+                if result.guard.is_some() || result.at.version().is_none() =>
+            {
+                QUEUE_FEATURE_LEVEL
+            }
             _ => DRAFTS_FEATURE_LEVEL,
         }
     }

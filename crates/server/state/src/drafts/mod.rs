@@ -11,6 +11,8 @@ mod apply;
 mod earlier_losses;
 mod entries;
 mod numbering;
+pub(crate) mod queue;
+mod queue_steps;
 mod room;
 mod rows;
 
@@ -20,6 +22,6 @@ pub use earlier_losses::{DataLoss, KeptNumbers};
 pub(crate) use numbering::skip_at_next_save;
 pub use room::DraftRoom;
 pub use rows::{
-    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_draft_event, read_version, records_after,
-    version_changes, version_landed_as, waiting_drafts,
+    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_candidate, read_draft_event, read_version,
+    records_after, version_changes, version_landed_as, waiting_drafts,
 };

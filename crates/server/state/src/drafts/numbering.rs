@@ -28,14 +28,22 @@ pub(super) fn next_version(
         return VersionNumber(next);
     }
     (totals.era, totals.must_skip) = (era.max(totals.era), None);
+    VersionNumber(skip_ahead(next, time))
+}
+
+/// A number above all that a forgotten history may have given out from `next` on.
+pub(super) fn skip_ahead(next: u64, time: Timestamp) -> u64 {
     let time_ms = 1000 * time.clamp(Timestamp(0), Timestamp::MAX).0.unsigned_abs();
     match time_ms > next.max(LOST_VERSIONS_MAX) {
-        true => VersionNumber(time_ms),
-        false => VersionNumber(next + LOST_VERSIONS_MAX + time_ms % LOST_VERSIONS_MAX),
+        true => time_ms,
+        false => next + LOST_VERSIONS_MAX + time_ms % LOST_VERSIONS_MAX,
     }
 }
 
-/// Makes the next save skip the numbers that a restore or a loss of data has forgotten.
+/// Makes the next save and the next candidate skip the numbers that a restore or a loss of data has forgotten.
 pub(crate) fn skip_at_next_save(info: &mut StateInfo) {
     info.drafts.get_or_insert_default().must_skip = Some(true);
+    if let Some(queue) = &mut info.queue {
+        queue.has_numbered = false;
+    }
 }

@@ -129,7 +129,10 @@ pub(super) fn check_room(
             (0, own_share, Some(own_bytes_max))
         }
         DraftOperation::RequestChecks { .. } => (0, 2, Some(own_bytes_max)),
-        DraftOperation::CancelWait { .. } | DraftOperation::Abandon | DraftOperation::Refuse => {
+        DraftOperation::CancelWait { .. }
+        | DraftOperation::Queue { .. }
+        | DraftOperation::Abandon
+        | DraftOperation::Refuse => {
             return Ok(());
         }
     };

@@ -5,10 +5,12 @@ use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Actor, BranchNumber, ChangeId, ChangesDigest, CheckReport, DraftChange, DraftEvent, DraftState,
-    DraftVersion, EventNumber, Page, RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
+    Actor, BranchNumber, Candidate, CandidateNumber, ChangeId, ChangesDigest, CheckReport,
+    DraftChange, DraftEvent, DraftEventKind, DraftState, DraftVersion, Ejection, EventNumber, Page,
+    RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
 };
 
+use super::queue::{CandidateReport, QueueEntry};
 use crate::tables::{damaged, decode, read};
 use crate::{DraftReceipt, KeyRange, Table, Tables, TokenId, WaitingSubmit, tokens};
 
@@ -25,6 +27,8 @@ const BY_STATE: u8 = b's';
 const WAITING: u8 = b'w';
 const MOVED: u8 = b'm';
 const REFUSED: u8 = b'x';
+const QUEUED: u8 = b'q';
+const CANDIDATE: u8 = b'c';
 
 fn key(kind: u8, parts: &[&[u8]]) -> Vec<u8> {
     [&[DRAFT_KEY_PREFIX, kind][..], &parts.concat()].concat()
@@ -68,6 +72,15 @@ pub(super) fn state_key(state: DraftState, newest: VersionNumber) -> Vec<u8> {
 
 pub(super) fn waiting_key(id: &ChangeId) -> Vec<u8> {
     key(WAITING, &[id.as_str().as_bytes()])
+}
+
+pub(super) fn entry_key(id: &ChangeId) -> Vec<u8> {
+    key(QUEUED, &[id.as_str().as_bytes()])
+}
+
+/// The row holds the number of the event that holds the candidate.
+pub(super) fn candidate_key(number: CandidateNumber) -> Vec<u8> {
+    key(CANDIDATE, &[&number.0.to_be_bytes()])
 }
 
 impl DraftReceipt {
@@ -143,6 +156,18 @@ pub struct DraftRecord {
     /// the actor's name, and the check's name unless it is an approval.
     #[n(15)]
     pub(super) endorsements: Option<BTreeMap<(String, Option<String>), TokenId>>,
+    /// The waiting submit's entry in the merge queue.
+    #[n(16)]
+    pub entry: Option<Box<QueueEntry>>,
+    /// The last submit's newest result of each required check from each reporter on a candidate.
+    #[n(17)]
+    pub(super) candidate_reports: Option<Vec<CandidateReport>>,
+    /// Why the queue has ended the last submit, until the next save or submit.
+    #[n(18)]
+    pub ejection: Option<Ejection>,
+    /// Set if the draft was an entry of the queue when it landed.
+    #[n(19)]
+    pub landed_from_queue: Option<bool>,
     /// The release branch that the draft is for. Its first save decides that.
     #[n(80)]
     pub branch: Option<BranchNumber>,
@@ -167,6 +192,17 @@ impl DraftRecord {
     /// A revocation would take too long if it had to visit every draft, so each read does this part.
     /// The revision rises, so a submit that was judged before the revocation is refused after it.
     fn drop_revoked_endorsements(&mut self, tables: &dyn Tables) -> io::Result<()> {
+        for result in self.candidate_reports.take().into_iter().flatten() {
+            match result.report.result.passed && tokens::is_revoked(tables, &result.token)? {
+                true => {
+                    // The check must be asked for again.
+                    let name = &result.report.result.name;
+                    self.entry.iter_mut().for_each(|entry| entry.runs.retain(|run| run != name));
+                    self.revision += 1;
+                }
+                false => self.candidate_reports.get_or_insert_default().push(result),
+            }
+        }
         let Some(endorsements) = self.endorsements.as_mut().map(std::mem::take) else {
             return Ok(());
         };
@@ -198,6 +234,11 @@ impl DraftRecord {
         let is_void = |event: &DraftEvent| event.is_void(&self.reviews, &self.checks);
         let events = self.events.iter().map(|number| read_draft_event(tables, *number));
         events.filter(|event| event.as_ref().map_or(true, is_void)).collect()
+    }
+
+    /// The results on candidates that may still count, oldest first.
+    pub fn candidate_checks(&self) -> impl DoubleEndedIterator<Item = &CheckReport> {
+        self.candidate_reports.iter().flatten().map(|result| &result.report)
     }
 
     /// Whether the actor, or the person for whom it acts, is an author.
@@ -320,4 +361,30 @@ pub fn records_after<'a>(
 pub fn waiting_drafts(tables: &dyn Tables) -> io::Result<Vec<ChangeId>> {
     let rows = tables.scan(Table::History, &KeyRange::prefix(&key(WAITING, &[])));
     rows.map(|row| Ok(decode::<IndexRow>(&row?.1)?.0)).collect()
+}
+
+impl QueueEntry {
+    /// The entry whose top draft is `id`.
+    pub fn read(tables: &dyn Tables, id: &ChangeId) -> io::Result<Option<Self>> {
+        read(tables, Table::History, &entry_key(id))
+    }
+
+    /// All entries, in the order of their ids.
+    pub fn all(tables: &dyn Tables) -> impl Iterator<Item = io::Result<Self>> + use<> {
+        tables.scan(Table::History, &KeyRange::prefix(&key(QUEUED, &[]))).map(|row| decode(&row?.1))
+    }
+}
+
+/// The result is `None` for a number that has not been given out.
+pub fn read_candidate(
+    tables: &dyn Tables,
+    number: CandidateNumber,
+) -> io::Result<Option<Candidate>> {
+    let Some(event) = read(tables, Table::History, &candidate_key(number))? else {
+        return Ok(None);
+    };
+    match read_draft_event(tables, event)?.kind {
+        DraftEventKind::Candidate(candidate) => Ok(Some(candidate)),
+        _ => Err(damaged(format!("the candidate {number} is lost"))),
+    }
 }

@@ -150,7 +150,7 @@ fn save(previous: Option<u64>) -> DraftOperation {
         week: 0,
         merged_authors: None,
     };
-    let changes = [DraftChange { change: list[0].clone(), before: None, unchanged_since: None }];
+    let changes = [DraftChange::new(list[0].clone(), None)];
     DraftOperation::Save(Box::new(NewVersion::new(
         previous.map(VersionNumber),
         version,
@@ -418,7 +418,12 @@ fn a_strangers_submit_that_loses_a_race_does_not_replace_the_submit_that_waits()
             expires: Timestamp(0),
             retry_id: RetryId::of(name),
         };
-        act(&mut trunk, name, "wait", DraftOperation::Wait { version: VersionNumber(1), submit })
+        act(
+            &mut trunk,
+            name,
+            "wait",
+            DraftOperation::Wait { version: VersionNumber(1), submit, entry: None },
+        )
     };
     wait("bob").unwrap();
     assert_eq!(wait("mallory"), Err(Refusal::DraftChanged));
@@ -430,7 +435,7 @@ fn a_strangers_submit_that_loses_a_race_does_not_replace_the_submit_that_waits()
 fn a_stranger_cannot_fill_a_draft_with_the_checks_of_their_own_policy() {
     let report = |name: String| {
         let (version, at) = (VersionNumber(2), Revision::Draft(VersionNumber(2)));
-        let result = CheckResult { name, at, passed: true, link: None };
+        let result = CheckResult { name, at, passed: true, link: None, guard: None };
         DraftOperation::Check { version, result, is_required: true }
     };
     let request = |n: u32| DraftOperation::RequestChecks {

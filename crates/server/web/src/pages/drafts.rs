@@ -157,7 +157,7 @@ fn tags(draft: &DraftSummary) -> Markup {
         @if draft.waiting.is_some() { span.tag { "submit waiting" } }
         @if let Some(reason) = &draft.submit_cancelled { span.tag.removed title=(reason) { "submit cancelled" } }
         @for &need in &draft.needs {
-            span.tag.removed[need != NeedKind::Approval && (need != NeedKind::Check || has_failed)] {
+            span.tag.removed[!matches!(need, NeedKind::Approval | NeedKind::Queue) && (need != NeedKind::Check || has_failed)] {
                 (match need {
                     NeedKind::Approval => "needs approval",
                     NeedKind::Unblock => "blocked",
@@ -166,6 +166,7 @@ fn tags(draft: &DraftSummary) -> Markup {
                     NeedKind::SmallerFile => "a file is too large",
                     NeedKind::Rebase => "needs a rebase",
                     NeedKind::Reopen => "a draft beneath is closed",
+                    NeedKind::Queue => "needs the queue",
                     NeedKind::Unknown => "cannot land yet",
                 })
             }

@@ -5,6 +5,7 @@ pub(crate) mod cluster;
 pub(crate) mod drafts;
 pub(crate) mod file;
 pub(crate) mod history;
+pub(crate) mod queue;
 pub(crate) mod releases;
 pub(crate) mod review;
 pub(crate) mod tree;

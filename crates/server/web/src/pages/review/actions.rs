@@ -8,7 +8,9 @@ use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use trunkline_http::{ApiResult, rebase_version};
 use trunkline_model::{Comment, RepoPath, RetryId, VersionNumber, Vote};
-use trunkline_protocol::{DraftAction, DraftUpdate, Error, NewReview, Result, SubmitRequest};
+use trunkline_protocol::{
+    DraftAction, DraftUpdate, Error, NeedKind, NewReview, Result, SubmitRequest,
+};
 use trunkline_repo::Repo;
 
 use super::parse_version;
@@ -71,7 +73,15 @@ pub(crate) async fn act(
         Action::Submit | Action::Wait => {
             let (version, wait) = (Some(version), form.action == Action::Wait);
             let request = SubmitRequest { retry_id, version, wait, ..SubmitRequest::new(id) };
-            repo.drafts().submit_draft(context, request).await?;
+            match repo.drafts().submit_draft(context, request.clone()).await {
+                // The page has offered to land the draft, which under a queue means to enter it.
+                Err(refusal) if needs_only_the_queue(&refusal) => {
+                    repo.drafts()
+                        .submit_draft(context, SubmitRequest { wait: true, ..request })
+                        .await?
+                }
+                outcome => outcome?,
+            };
             return Ok(().into_response());
         }
         Action::Rebase => {
@@ -88,6 +98,10 @@ pub(crate) async fn act(
     };
     repo.drafts().update_draft(context, DraftUpdate { id, retry_id, action }).await?;
     Ok(().into_response())
+}
+
+fn needs_only_the_queue(refusal: &Error) -> bool {
+    refusal.needs.iter().flat_map(|needs| &needs.0).map(|need| need.kind).eq([NeedKind::Queue])
 }
 
 impl Form {

@@ -213,7 +213,14 @@ fn event(event: &DraftEvent) -> Option<Markup> {
         DraftEventKind::SubmitWaiting => {
             html! { "submitted " (version) ", to land when it is ready" }
         }
-        DraftEventKind::SubmitCancelled { reason } => {
+        DraftEventKind::Queued { place, .. } if *place == event.number => {
+            html! { "entered the queue" }
+        }
+        DraftEventKind::Dequeued { reason } => html! { "left the queue: " (text::subject(reason)) },
+        DraftEventKind::SubmitCancelled { reason, cause: Some(_) } => {
+            html! { "was ejected from the queue: " (text::subject(reason)) }
+        }
+        DraftEventKind::SubmitCancelled { reason, .. } => {
             html! { "ended the waiting submit: " (text::subject(reason)) }
         }
         DraftEventKind::Landed { seq, override_reason, .. } => html! {
@@ -224,6 +231,8 @@ fn event(event: &DraftEvent) -> Option<Markup> {
         DraftEventKind::Commented(_)
         | DraftEventKind::Resolved { .. }
         | DraftEventKind::Renewed { .. }
+        | DraftEventKind::Queued { .. }
+        | DraftEventKind::Candidate(_)
         | DraftEventKind::Run { .. } => return None,
     };
     Some(html! { p.event { (actor(&event.actor)) " " (what) " " (time(event.time)) } })

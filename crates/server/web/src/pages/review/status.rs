@@ -43,7 +43,16 @@ pub(super) fn card(review: &Review) -> Markup {
                     }
                 }
                 @for need in &draft.needs {
-                    li.need { (text::subject(&need.message)) }
+                    li.need {
+                        (text::name(need.message.as_bytes()))
+                        @if need.kind == NeedKind::Queue { a.details href="/queue" { "See the queue" } }
+                    }
+                }
+                @if let Some(ejection) = &draft.ejected {
+                    li.ejected.bad {
+                        (text::name(ejection.message.as_bytes()))
+                        @for path in &ejection.paths { " " code { (text::name(path.as_bytes())) } }
+                    }
                 }
             }
             @if review.is_open() && review.is_newest() { (buttons(review)) }
@@ -61,6 +70,8 @@ fn verdict(review: &Review) -> Markup {
             (_, Some(seq), _) => { "Landed as " (layout::number(seq)) "." },
             (DraftState::Abandoned, ..) => "This draft was abandoned. Saving it again reopens it.",
             (DraftState::Expired, ..) => "This draft has expired. Saving it again reopens it.",
+            _ if draft.ejected.is_some() => "The queue has ejected this draft.",
+            (_, _, Some(waiting)) if draft.queue.is_some() => { (actor(waiting)) " has submitted this draft, and it is in the queue." },
             (_, _, Some(waiting)) => { (actor(waiting)) " has submitted this draft. It lands as soon as it needs nothing more." },
             _ => (if draft.needs.is_empty() { "Ready to land." } else { "Not ready to land." }),
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use trunkline_model::ChangeId;
 
 /// How many waiting drafts are judged or landed at once.
-const DRAFTS_AT_ONCE: usize = 16;
+const DRAFTS_AT_ONCE: usize = 32;
 
 /// The person whose submit waits.
 pub(crate) type Submitter = String;
@@ -79,6 +79,11 @@ impl Agenda {
         Some(next)
     }
 
+    /// Takes back the draft that has just been started. It is looked at when it is next noted.
+    pub(crate) fn put_aside(&mut self, id: &ChangeId) {
+        self.finish(id.clone(), Some(self.stacks.get(id).cloned().unwrap_or_default()));
+    }
+
     /// Ends the work on a draft. `stack` is `None` if the work must be repeated, and is empty if the
     /// draft no longer waits.
     pub(crate) fn finish(&mut self, id: ChangeId, stack: Option<Vec<ChangeId>>) {
@@ -104,8 +109,8 @@ impl Agenda {
         for draft in &stack {
             self.dependents.entry(draft.clone()).or_default().insert(id.clone());
         }
-        // An event that came while the stack was being read had no dependent to wake yet.
-        let may_have_missed_event = stack.iter().any(|draft| !old.contains(draft));
+        // An event of a lower draft that came while the stack was being read had no dependent to wake yet.
+        let may_have_missed_event = stack.iter().any(|draft| draft != id && !old.contains(draft));
         if !stack.is_empty() {
             self.stacks.insert(id.clone(), stack);
         }

@@ -1,0 +1,120 @@
+//! What a stack must prove in order to land through the queue, and the proof.
+
+use std::sync::Arc;
+
+use trunkline_admission::Budget;
+use trunkline_model::{CheckReport, CheckResult, Guard};
+use trunkline_policy::{DefaultGuards, Exemptions, Governed, Policies};
+use trunkline_protocol::{Error, ErrorCode, LandRequest, Result};
+
+use super::trees::Comparison;
+use crate::base_tree::with_changes;
+use crate::{Host, ReviewedVersion};
+
+/// The checks that a stack under a queue requires, with the results that may meet them.
+#[derive(PartialEq)]
+pub(crate) struct Terms {
+    pub(super) checks: Vec<RequiredCheck>,
+    /// Covers the stack's files.
+    pub(super) writes: Guard,
+    /// Covers those files, and the guard of each check.
+    pub(super) guard: Guard,
+}
+
+#[derive(PartialEq)]
+pub(super) struct RequiredCheck {
+    pub(super) name: String,
+    /// The guard of each passed result below, with the stack's own files.
+    pub(super) guard: Guard,
+    /// The newest result on a candidate, and then the one on the draft itself. The first whose tree
+    /// is the right one decides.
+    pub(super) results: Vec<CheckResult>,
+    pub(super) deadline_seconds: u32,
+}
+
+impl Terms {
+    /// The result is `None` if no file of the stack lies under a queue, as on a release branch.
+    /// `exemptions` tells what each draft is exempt from.
+    pub(crate) fn of(
+        policies: &Policies,
+        drafts: &[&Arc<ReviewedVersion>],
+        exemptions: impl Fn(&ReviewedVersion) -> Exemptions,
+    ) -> Option<Terms> {
+        let governed = drafts.iter().map(|draft| policies.govern(&draft.files, exemptions(draft)));
+        let governed = Vec::from_iter(governed);
+        let top = &drafts.last()?.record;
+        if top.branch.is_some() || !governed.iter().any(Governed::is_queued) {
+            return None;
+        }
+        let mut defaults = DefaultGuards::new();
+        governed.iter().for_each(|draft| draft.add_default_guards(&mut defaults));
+        let files = drafts.iter().flat_map(|draft| &draft.files);
+        let writes = Guard::from_iter(files.map(|file| file.path.clone()));
+
+        let mut checks = Vec::new();
+        for ((name, by), default) in defaults {
+            let counts = |report: &&CheckReport| {
+                report.result.name == name && policies.includes(&by, &report.actor.name)
+            };
+            let on_candidate = top.candidate_checks().rfind(counts);
+            let on_draft = top.checks.iter().filter(counts).max_by_key(|report| report.version);
+            let reports = on_candidate.into_iter().chain(on_draft);
+            let mut results = Vec::from_iter(reports.map(|report| report.result.clone()));
+            // A run that fails often cannot tell what it would have read.
+            let newest = results.iter().find(|result| result.passed || result.guard.is_some());
+            let sent = newest.and_then(|result| result.guard.clone());
+            results.retain(|result| !result.passed || result.guard == sent);
+            let inputs = sent.map_or_else(|| Vec::from_iter(default), |sent| sent.paths().to_vec());
+            let deadlines = governed.iter().filter_map(|draft| draft.deadline_seconds(&name));
+            checks.push(RequiredCheck {
+                guard: inputs.into_iter().chain(writes.paths().iter().cloned()).collect(),
+                deadline_seconds: deadlines.max().expect("a policy requires the check"),
+                name,
+                results,
+            });
+        }
+        let guards = checks.iter().map(|check| &check.guard).chain([&writes]);
+        let guard = guards.flat_map(|guard| guard.paths()).cloned().collect();
+        Some(Terms { checks, writes, guard })
+    }
+
+    /// Keeps the queue's promise. This compares each tested tree with the request's base and changes,
+    /// and then makes the land rule refuse the land if a later land has touched a guard.
+    pub(crate) async fn prove(
+        &self,
+        host: &dyn Host,
+        budget: &Budget,
+        request: &mut LandRequest,
+    ) -> Result<()> {
+        let base = host.trunk_view(budget, request.base).await?;
+        let changes = request.stack.iter().flat_map(|changeset| changeset.changes.iter());
+        let landed = with_changes(&base, changes);
+        let mut comparison = Comparison::with(host, budget, &landed);
+        for check in &self.checks {
+            if !self.verdict(check, &mut comparison).await?.is_some_and(|result| result.passed) {
+                let name = &check.name;
+                let message =
+                    format!("the check `{name}` has not passed on the tree that would land");
+                return Err(Error::new(ErrorCode::Stale, message));
+            }
+        }
+        request.unchanged.extend_from_slice(self.guard.paths());
+        Ok(())
+    }
+
+    /// The result of a check that holds for the compared tree. A failure holds only if the whole
+    /// guard is the same, so that no entry is ejected for the fault of one that has left.
+    pub(super) async fn verdict<'a>(
+        &self,
+        check: &'a RequiredCheck,
+        comparison: &mut Comparison<'_>,
+    ) -> Result<Option<&'a CheckResult>> {
+        for result in &check.results {
+            let guard = if result.passed { &check.guard } else { &self.guard };
+            if comparison.is_same(result.at, guard).await? {
+                return Ok(Some(result));
+            }
+        }
+        Ok(None)
+    }
+}

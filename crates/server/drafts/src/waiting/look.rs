@@ -1,0 +1,119 @@
+//! One look at one waiting submit: it lands, takes a step in the queue, goes on waiting or is cancelled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trunkline_admission::{Budget, Workload};
+use trunkline_auth::VerifiedToken;
+use trunkline_model::ChangeId;
+use trunkline_protocol::{self as protocol, Caller, Grant, Issuer, Result};
+use trunkline_repo::RequestContext;
+use trunkline_state::{DraftOperation, QueueStep, WaitingSubmit};
+
+use crate::Host;
+use crate::line::Neighbours;
+use crate::queue::{Wake, advance, take_step};
+use crate::records::{act_for_submit, keeps_changing, read_record};
+use crate::submit::{Attempt, Target, attempt, land_from_queue};
+
+/// Damage in the blob store may pass. After this long the submit is cancelled, which tells the submitter.
+const LOST_CONTENT_WAIT: Duration = Duration::from_secs(20);
+/// An entry that cannot take its step for this long gives up its place. Otherwise a submitter who has
+/// used up a quota would hold up everyone behind.
+const STUCK_ENTRY_WAIT: Duration = Duration::from_secs(30);
+
+/// The drafts of the stack, or none if the submit no longer waits, and when to look again.
+type Outcome = (Vec<ChangeId>, Wake);
+
+/// `failing_for` is how long the looks at this submit have ended in retryable errors.
+pub(super) async fn look_at(
+    host: &dyn Host,
+    id: &ChangeId,
+    neighbours: Option<&Neighbours>,
+    failing_for: Duration,
+) -> Result<Outcome> {
+    let (own_id, open_count) = (id.clone(), host.open_count());
+    let record =
+        host.compute(&Budget::unlimited(), move |_, live| read_record(live, &own_id)).await?;
+    let ended = (Vec::new(), Wake::OnEvent);
+    let Some(waiting) = &record.waiting else { return Ok(ended) };
+    let error = match try_to_land(host, id, waiting, neighbours).await {
+        Ok(outcome) => return Ok(outcome.unwrap_or(ended)),
+        Err(error) => error,
+    };
+    let reason = format!("{:.1000}", error.message);
+    if error.is_retryable() && (failing_for < LOST_CONTENT_WAIT || !error.is_lost_content()) {
+        if record.entry.is_some() && failing_for >= STUCK_ENTRY_WAIT {
+            return take_step(host, &record, QueueStep::Leave(reason)).await.map(|()| ended);
+        }
+        return Err(error);
+    } else if host.open_count() != open_count {
+        return Err(protocol::Error::unavailable("the replica has reopened its data"));
+    }
+    let cancel = DraftOperation::CancelWait { submit: waiting.retry_id, reason };
+    act_for_submit(host, &record, "cancel", cancel).await.map(|_| ended)
+}
+
+/// The result is `None` if the draft has landed. An error that is not retryable ends the submit.
+async fn try_to_land(
+    host: &dyn Host,
+    id: &ChangeId,
+    waiting: &WaitingSubmit,
+    neighbours: Option<&Neighbours>,
+) -> Result<Option<Outcome>> {
+    let target = Target {
+        id: id.clone(),
+        version: None,
+        override_reason: None,
+        waiting: Some(waiting.retry_id),
+        retry_id: None,
+    };
+    let token = Arc::new(token_of(waiting));
+    // The stack may be as large as a land can be, and only that pool has room for it.
+    let budget = host.admit(&token.caller, Workload::Upload)?;
+    let (_cancel_on_drop, context) = (budget.cancel_on_drop(), RequestContext { token, budget });
+    if waiting.token.serial < host.first_serial() {
+        let reason = "the submit is from before a loss of data; submit again with a new token";
+        return Err(protocol::Error::unauthenticated(reason));
+    }
+    context.token.check_expiry(trunkline_auth::now())?;
+    context.token.check_revocation(&host.logged_revocations())?;
+    let queued = match attempt(host, &context, &target, true).await? {
+        Attempt::Landed(_) => return Ok(None),
+        Attempt::Unmet(stack, _) => {
+            let record = &stack.top().record;
+            if record.entry.is_some() {
+                let reason = "no policy puts its files under a queue any more".to_owned();
+                take_step(host, record, QueueStep::Leave(reason)).await?;
+            }
+            return Ok(Some((stack.ids(), Wake::OnEvent)));
+        }
+        Attempt::Queued(queued) => queued,
+    };
+    match Box::pin(advance(host, &context, &queued, neighbours)).await? {
+        Wake::Land => {
+            let seq = land_from_queue(host, &context, *queued).await?;
+            seq.map(|_| None).ok_or_else(keeps_changing)
+        }
+        wake => Ok(Some((queued.stack.ids(), wake))),
+    }
+}
+
+/// The submitter's token, as far as it matters now. Its paths were checked when it submitted, and
+/// the files of the stack cannot change while it waits.
+fn token_of(
+    WaitingSubmit { token, actor, is_full_admin, expires, .. }: &WaitingSubmit,
+) -> VerifiedToken {
+    let role = if *is_full_admin { protocol::Role::Admin } else { protocol::Role::Land };
+    let grant = Grant {
+        name: token.name.clone(),
+        role,
+        paths: Vec::new(),
+        acts_for: actor.acts_for.clone(),
+    };
+    let issuer =
+        token.issuer.as_ref().map(|it| Issuer { name: it.name.clone(), serial: it.serial });
+    let caller =
+        Caller { grant, serial: token.serial, issuer, expires: *expires, token: String::new() };
+    caller.into()
+}

@@ -1,0 +1,186 @@
+//! Knows why each waiting submit waits, and so whom to look at when something happens.
+//!
+//! An entry that waits for others is parked behind just one of them. So one land or result wakes a few
+//! entries, however many there are.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use metrics::gauge;
+use trunkline_model::{ChangeId, EntryState, EventNumber, Timestamp};
+
+use super::agenda::Agenda;
+use super::news::News;
+use crate::line::{Line, Neighbours, Place};
+use crate::queue::Wake;
+
+pub(super) struct Schedule {
+    pub(super) agenda: Agenda,
+    pub(super) line: Line,
+    /// For each entry, the entries to look at when it changes or leaves.
+    parked: BTreeMap<Place, BTreeSet<Place>>,
+    /// For each parked entry, the entry behind which it is parked.
+    parked_behind: BTreeMap<Place, Place>,
+    /// The entries whose plans may be obsolete. Later entries wait until these have been looked at,
+    /// because a candidate on an obsolete plan would waste a run.
+    disturbed: BTreeSet<Place>,
+    timers: BTreeSet<(Timestamp, Place)>,
+}
+
+impl Schedule {
+    /// Makes those entries due that can take a step without any news.
+    pub(super) fn new(line: Line) -> Self {
+        let (mut due, mut parked) = (Vec::new(), Vec::new());
+        for entry in line.entries() {
+            let obstacle = match entry.state {
+                EntryState::Testing => continue,
+                EntryState::Blocked | EntryState::Held if line.must_stay_outside(entry) => continue,
+                EntryState::Waiting => line.unplanned_writer(entry),
+                EntryState::Passed => line.waits_for(entry, 1).pop().map(|ahead| ahead.place),
+                _ => None,
+            };
+            match obstacle {
+                Some(ahead) => parked.push((entry.place, ahead)),
+                None => due.push(entry.place),
+            }
+        }
+        let (agenda, parked_at, parked_behind, disturbed, timers) = Default::default();
+        let mut schedule =
+            Schedule { agenda, line, parked: parked_at, parked_behind, disturbed, timers };
+        parked.into_iter().for_each(|(place, ahead)| schedule.park(place, ahead));
+        due.into_iter().for_each(|place| schedule.make_due(place));
+        schedule.report_counts();
+        schedule
+    }
+
+    pub(super) fn note(&mut self, News { drafts, entries, lands }: News) {
+        let has_entry_changed = !entries.is_empty();
+        let mut all = Vec::from_iter(entries.into_iter().map(|change| self.line.apply(change)));
+        all.extend(lands.iter().map(|paths| self.line.concerned_by_land(paths)));
+        for concerned in all {
+            if let Some(place) = concerned.changed {
+                self.wake_those_behind(place);
+                if self.line.at(place).is_none() {
+                    self.unpark(place);
+                    self.disturbed.remove(&place);
+                }
+            }
+            let present =
+                concerned.disturbed.iter().filter(|place| self.line.at(**place).is_some());
+            self.disturbed.extend(present);
+            concerned.disturbed.union(&concerned.outside).for_each(|place| self.make_due(*place));
+        }
+        for (draft, submitter) in drafts {
+            self.agenda.note_event(&draft);
+            if let Some(submitter) = submitter {
+                self.agenda.note_submit(draft, submitter);
+            }
+        }
+        if has_entry_changed {
+            self.report_counts();
+        }
+    }
+
+    pub(super) fn note_time(&mut self, now: Timestamp) {
+        while let Some(place) = self.line.pop_late(now) {
+            self.make_due(place);
+        }
+        while let Some(&(_, place)) = self.timers.first().filter(|(time, _)| *time <= now) {
+            self.timers.pop_first();
+            self.make_due(place);
+        }
+    }
+
+    /// Whether looking at a draft is pointless until other entries have moved.
+    pub(super) fn is_far_back(&self, id: &ChangeId) -> bool {
+        self.line.get(id).is_some_and(|entry| match entry.state {
+            EntryState::Held => self.line.must_stay_outside(entry),
+            EntryState::Waiting => {
+                self.parked_behind.contains_key(&entry.place)
+                    && self.line.unplanned_writer(entry).is_some()
+            }
+            _ => false,
+        })
+    }
+
+    /// The next draft to look at, with what the line says of it. The line has followed the events up
+    /// to `last_event`.
+    pub(super) fn start_next(
+        &mut self,
+        last_event: EventNumber,
+    ) -> Option<(ChangeId, Option<Neighbours>)> {
+        loop {
+            let id = self.agenda.start_next()?;
+            // A row can be newer than the events, and the line may then lack entries ahead of it.
+            let entry = self.line.get(&id).filter(|entry| entry.changed_at <= last_event);
+            let Some(neighbours) = entry.map(|entry| self.line.neighbours(entry)) else {
+                return Some((id, None));
+            };
+            let mut chain = neighbours.chain.iter().flatten().map(|ahead| ahead.place);
+            let Some(ahead) = chain.rfind(|place| self.disturbed.contains(place)) else {
+                self.unpark(neighbours.entry.place);
+                return Some((id, Some(neighbours)));
+            };
+            self.park(neighbours.entry.place, ahead);
+            self.agenda.put_aside(&id);
+        }
+    }
+
+    /// Ends a look at the entry that had this place, which began when the line had followed `last_event`.
+    pub(super) fn finish(&mut self, place: Place, last_event: EventNumber, wake: Wake) {
+        if self.disturbed.remove(&place) {
+            self.wake_those_behind(place);
+        }
+        match wake {
+            _ if self.line.at(place).is_none() => {}
+            Wake::OnEvent | Wake::Land => {}
+            Wake::At(time) => drop(self.timers.insert((time, place))),
+            Wake::After(ahead) => match self.line.at(ahead) {
+                Some(entry) if entry.changed_at <= last_event => self.park(place, ahead),
+                _ => self.make_due(place),
+            },
+            Wake::AfterReplanning(ahead) => {
+                self.finish(place, last_event, Wake::After(ahead));
+                self.make_due(ahead);
+            }
+        }
+    }
+
+    fn make_due(&mut self, place: Place) {
+        if let Some(entry) = self.line.at(place) {
+            self.agenda.note_submit(entry.id.clone(), entry.submitter.person().to_owned());
+        }
+    }
+
+    fn park(&mut self, place: Place, ahead: Place) {
+        self.unpark(place);
+        self.parked_behind.insert(place, ahead);
+        self.parked.entry(ahead).or_default().insert(place);
+    }
+
+    fn unpark(&mut self, place: Place) {
+        let ahead = self.parked_behind.remove(&place);
+        ahead.and_then(|ahead| self.parked.get_mut(&ahead)).map(|behind| behind.remove(&place));
+    }
+
+    fn wake_those_behind(&mut self, place: Place) {
+        for behind in self.parked.remove(&place).unwrap_or_default() {
+            self.parked_behind.remove(&behind);
+            self.make_due(behind);
+        }
+    }
+
+    fn report_counts(&self) {
+        for state in EntryState::ALL {
+            let count = self.line.count(state) as f64;
+            gauge!("trunkline_queue_entries", "state" => state.to_string()).set(count);
+        }
+    }
+}
+
+/// Only the leader reports entries, so that a sum over all replicas is right.
+impl Drop for Schedule {
+    fn drop(&mut self) {
+        self.line = Line::default();
+        self.report_counts();
+    }
+}
