@@ -40,6 +40,7 @@ Bugs with one cause share a file.
 - [A node that was cut off served a token after `token revoke` had returned](read-cut-off-node-serves-a-revoked-token-for-a-minute.md)
 - [A move across an ignore rule lost a tracked file, or landed an ignored one](wc-moved-folder-loses-its-tracked-ignored-files.md)
 - [`revert` destroyed the only copy of new and edited files](wc-revert-deletes-a-new-file-without-a-copy.md)
+- [`--resume` changed times, `--reuse` released too early, and a warning was missing](job-resume-reuse-and-the-warning-about-attributes.md)
 - [Working copies never read `.gitattributes`](wc-attributes-were-never-read.md)
 - [A pulled file had the time and the group of its staging](wc-pulled-files-kept-what-staging-gave-them.md)
 - [`land -m` with nothing to land reported the previous land](wc-land-of-nothing-gives-the-previous-number.md)

@@ -85,11 +85,11 @@ pub fn run(context: &Context, args: Args) -> Result {
     let spinner = trunkline_daemon::without_signals(|| context.ui.progress("Checking out", None));
     let selection = Selection::from(paths);
     let earlier = if reuse { EarlierCheckout::Reuse } else { EarlierCheckout::Refuse };
-    let CheckedOut { revision, base, files, fetched_bytes, method, absent } =
+    let CheckedOut { revision, base, files, fetched_bytes, method, absent, conversions } =
         daemon.check_out(&folder, at, &selection, method, earlier)?;
     drop(spinner);
     let revision = context.named(revision)?.over(base);
-    crate::working_copy::warn_of_unobeyed_attributes(context, &folder, &selection);
+    crate::working_copy::warn_of_unobeyed_attributes(context, conversions);
 
     for path in absent.iter().take(WARNINGS_MAX) {
         let path = path.to_string();

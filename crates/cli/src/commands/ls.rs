@@ -59,8 +59,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
         let (selection, mut next) = (Selection::from(vec![folder]), Some(RepoPath::root()));
         while let Some(after) = next {
             let (since, selection) = (Revision::EMPTY, selection.clone());
-            let page =
-                client.manifest_page(ManifestRequest { at, since, selection, after }).await?;
+            let page = client
+                .manifest_page(ManifestRequest { at, since, selection, after, outer_name: None })
+                .await?;
             for FileChange { path, file } in page.items {
                 let name = path.as_bytes().get(name_start..).unwrap_or_default();
                 file.map(|file| print(name, &PathEntry::File(file))).transpose()?;

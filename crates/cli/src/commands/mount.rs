@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use rustix::io::Errno;
 use serde_json::json;
 use trunkline_model::{Revision, Selection};
-use trunkline_working_copy::Error;
+use trunkline_working_copy::{Error, unobeyed_attributes};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -35,7 +35,7 @@ pub fn run(context: &Context, Args { dir, at }: Args) -> Result {
     is_new.then(|| crate::daemon::apply_umask(&dir)).transpose().map_err(lost_if_io_failed)?;
     // A mount that is only brought back must not wait for the cluster.
     if is_new {
-        warn_of_unobeyed_attributes(context, &dir, &Selection::everything());
+        warn_of_unobeyed_attributes(context, unobeyed_attributes(&dir, &Selection::everything()));
     }
     if is_here {
         context.ui.note("A shell that is in it must `cd \"$PWD\"` to see the files.");

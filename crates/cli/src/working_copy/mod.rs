@@ -51,8 +51,11 @@ pub fn mark_conflicts_reported(paths: &[RepoPath]) {
 }
 
 /// Tells whoever has just made the working copy at `root` that Git would have converted some files.
-pub fn warn_of_unobeyed_attributes(context: &Context, root: &Path, selection: &Selection) {
-    let attributes = Vec::from_iter(trunkline_working_copy::unobeyed_attributes(root, selection));
+pub fn warn_of_unobeyed_attributes(
+    context: &Context,
+    attributes: impl IntoIterator<Item = String>,
+) {
+    let attributes = Vec::from_iter(attributes);
     if !attributes.is_empty() {
         context.ui.note(format_args!(
             "warning: Trunkline converts nothing, so files with these attributes are as Git stores \

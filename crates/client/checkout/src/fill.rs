@@ -1,5 +1,7 @@
 //! Making a claimed folder a working copy.
 
+use std::time::SystemTime;
+
 use trunkline_working_copy::{Origin, Unsynced};
 
 use crate::error::At;
@@ -9,25 +11,26 @@ use crate::{
 };
 
 impl Target {
-    /// Makes the folder a working copy that holds `files`, and says by which method. `has_layers`
-    /// says whether the supplier is making the lower layers of an overlay.
+    /// Makes the folder a working copy that holds `files`, and says by which method. If the supplier
+    /// is making the lower layers of an overlay, `layers_modified` is the time that it gives their files.
     pub fn fill(
         mut self,
         origin: &Origin,
         files: &Listing,
         method: Method,
-        has_layers: bool,
+        layers_modified: Option<SystemTime>,
         supplier: &mut impl Supplier,
     ) -> Result<Method> {
+        let has_layers = layers_modified.is_some();
         // An overlay would hide any file that was kept.
         let wanted = if has_layers { &[] } else { &files[..] };
         let clear = self.reuse_umask.map(|umask| Stamps::clear_all_but(&mut self, wanted, umask));
         let stamps = clear.transpose()?.filter(|_| !has_layers);
         let (root, is_volatile) = (self.root(), method == Method::Volatile);
         let mut filled = None;
-        if has_layers {
+        if let Some(modified) = layers_modified {
             let durability = if is_volatile { Durability::Volatile } else { Durability::Synced };
-            let unsynced = layers::prepare(root, origin, files).at(root)?;
+            let unsynced = layers::prepare(root, origin, files, modified).at(root)?;
             match layers::mount(root, self.lock(), durability, supplier) {
                 Ok(()) => {
                     filled = Some((if is_volatile { method } else { Method::Overlay }, unsynced))

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! ROOT/README                     what to do if you see this
-//! ROOT/.trunkline/layers/origin   what the lower layers were made from
+//! ROOT/.trunkline/layers/origin   what the lower layers were made from, with their files' time
 //! ROOT/.trunkline/layers/upper/   local work, and the working copy's own `.trunkline`
 //! ROOT/.trunkline/layers/work/    overlayfs's
 //! ```
@@ -18,7 +18,7 @@ use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
@@ -54,7 +54,12 @@ pub(crate) fn may_hold_work(root: &Path) -> bool {
 }
 
 /// Makes all that lies beneath the mount. It needs no contents, so it runs while those are fetched.
-pub(crate) fn prepare(root: &Path, origin: &Origin, files: &Listing) -> io::Result<Unsynced> {
+pub(crate) fn prepare(
+    root: &Path,
+    origin: &Origin,
+    files: &Listing,
+    modified: SystemTime,
+) -> io::Result<Unsynced> {
     let (layers, upper) = (root.join(LAYERS), upper(root));
     for folder in [&layers, &upper, &layers.join(WORK)] {
         fs::create_dir(folder)?;
@@ -68,6 +73,7 @@ pub(crate) fn prepare(root: &Path, origin: &Origin, files: &Listing) -> io::Resu
     readme.write_all(README_TEXT.as_bytes())?;
     let mut record = File::create(layers.join(ORIGIN))?;
     record.write_all(&trunkline_model::codec::encode(origin))?;
+    record.set_modified(modified)?;
     let files = files.iter().map(|(path, file)| (path, file));
     let mut unsynced = trunkline_working_copy::create(&upper, origin.clone(), files)?;
     unsynced.0.insert(0, record);
@@ -148,6 +154,12 @@ impl DormantCheckout {
     pub fn umask(&self) -> Result<u32> {
         let layers = self.root.join(LAYERS);
         Ok(!layers.metadata().at(&layers)?.mode() & 0o777)
+    }
+
+    /// The modification time of the files in the lower layers.
+    pub fn modified(&self) -> Result<SystemTime> {
+        let path = self.root.join(LAYERS).join(ORIGIN);
+        path.metadata().and_then(|record| record.modified()).at(&path)
     }
 
     /// The folder that holds the working copy's state and its changed files.

@@ -104,6 +104,7 @@ async fn job(
         since: Seq::ZERO.into(),
         selection,
         after: RepoPath::root(),
+        outer_name: None,
     };
     let (manifest, ()) =
         tokio::try_join!(machine.manifest_page(request), machine.connect_to_owners())?;

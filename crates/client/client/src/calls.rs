@@ -106,7 +106,13 @@ impl Client {
     ) -> Result<Manifest> {
         let (at, since) = (at.into(), since.into());
         let page_after = |after| {
-            self.manifest_page(ManifestRequest { at, since, selection: selection.clone(), after })
+            self.manifest_page(ManifestRequest {
+                at,
+                since,
+                selection: selection.clone(),
+                after,
+                outer_name: None,
+            })
         };
         let mut whole = page_after(RepoPath::root()).await?;
         while let Some(after) = whole.next {

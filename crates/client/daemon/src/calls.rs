@@ -4,6 +4,7 @@
 //! follow the rules for tagged formats in CONTRIBUTING.md, and a call's number is never reused.
 
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -154,6 +155,8 @@ messages! {
         #[n(8)] draft: Option<Layer>,
         /// The umask for the files of an overlay.
         #[n(9)] umask: Option<u32>,
+        /// The modification time for the files of an overlay. The default is the present.
+        #[n(10)] modified: Option<SystemTime>,
     }
     /// The files of a checkout.
     CheckoutListing {
@@ -169,6 +172,8 @@ messages! {
         #[n(4)] fetched_bytes: u64,
         /// The umask that an overlay gets. A command of 0.1.0 expects to get it back.
         #[n(5)] umask: Option<u32>,
+        /// The attributes in and above the checkout that would make Git convert files.
+        #[n(6)] conversions: Option<Vec<String>>,
     }
     /// Waits until the layers of the overlay are ready.
     FetchLayers {}

@@ -21,6 +21,11 @@ pub(crate) const PIECE_BYTES: usize = 128 << 10;
 /// Each has its own connections. A laptop uses one or two.
 pub(crate) const CLUSTERS_MAX: usize = 64;
 
+/// A checkout has this many `.gitattributes` files in memory at once. Each may have 1 MiB.
+pub(crate) const ATTRIBUTE_FILES_AT_ONCE: usize = 32;
+/// More than a warning names.
+pub(crate) const REPORTED_ATTRIBUTES_MAX: usize = 100;
+
 /// While this many checkouts are being reported to the region, further ones are not.
 pub(crate) const REPORTS_AT_ONCE: usize = 4;
 pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -134,6 +134,10 @@ pub struct ManifestRequest {
     /// The last page's `next`, or the root for the first page.
     #[n(3)]
     pub after: RepoPath,
+    /// Also lists the files with this name in the folders above the selected paths, if `since` is
+    /// empty. A node of 0.1.0 ignores it.
+    #[n(9)]
+    pub outer_name: Option<trunkline_model::Name>,
 }
 
 /// The files that differ, in path order. One page is enough for all but the largest checkouts.

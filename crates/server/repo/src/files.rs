@@ -115,9 +115,9 @@ impl Repo {
 
     /// One page of a manifest, encoded.
     pub async fn manifest(&self, request: ManifestRequest) -> Result<Bytes> {
-        let ManifestRequest { at, since, selection, after } = request;
+        let ManifestRequest { at, since, selection, after, outer_name } = request;
         if since == Revision::EMPTY {
-            return self.whole_manifest(self.view(at).await?, selection, after).await;
+            return self.whole_manifest(self.view(at).await?, selection, after, outer_name).await;
         }
         let (new, old) = futures::try_join!(self.view(at), self.view(since))?;
         let (at_id, since_id) = (new.id(), old.id());
@@ -131,6 +131,7 @@ impl Repo {
         view: HeldView,
         selection: Selection,
         after: RepoPath,
+        outer_name: Option<Name>,
     ) -> Result<Bytes> {
         let (repo, selection) = (self.clone(), Arc::new(selection));
         let wanted = selection.clone();
@@ -141,6 +142,7 @@ impl Repo {
             let (limit, add_paths) =
                 (trees.page_limit(MANIFEST_PAGE_FILES), |count| trees.add_paths(count));
             let mut page = PageBuilder::new(limit, &add_paths, pieces, &repo.context().budget);
+            page.outer_name = outer_name.clone();
             view.visit_files(trees, &selection, &after, &mut page)?;
             Ok(page.finish(&view))
         };

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use trunkline_admission::{Budget, Permit};
-use trunkline_model::{FileEntry, FileVisitor, TreeId, View};
+use trunkline_model::{FileEntry, FileVisitor, Name, TreeId, View};
 use trunkline_protocol::wire::{ManifestPiece, ManifestPosition, ManifestWriter};
 
 /// Only a page of unusually long paths reaches this size before it has the most files.
@@ -41,6 +41,7 @@ impl Weighter<PieceKey, Arc<ManifestPiece>> for PieceWeight {
 
 /// One attempt to build a page. If the caller's memory runs out, the page ends early.
 pub(crate) struct PageBuilder<'a> {
+    pub outer_name: Option<Name>,
     writer: ManifestWriter,
     /// Counts paths for the walk, and tells whether the page may go on.
     add_paths: &'a dyn Fn(usize) -> bool,
@@ -62,6 +63,7 @@ impl<'a> PageBuilder<'a> {
         budget: &'a Budget,
     ) -> Self {
         PageBuilder {
+            outer_name: None,
             writer: ManifestWriter::default(),
             add_paths,
             pieces,
@@ -101,6 +103,10 @@ impl FileVisitor for PageBuilder<'_> {
     fn file(&mut self, path: &[u8], file: FileEntry) {
         self.writer.push(path, Some(file));
         self.is_full = !(self.has_room_after(self.writer.position()) && (self.add_paths)(1));
+    }
+
+    fn outer_name(&self) -> Option<Name> {
+        self.outer_name.clone()
     }
 
     fn is_full(&self, missing_nodes: usize) -> bool {
@@ -167,10 +173,22 @@ mod tests {
         selection: &Selection,
         files_max: usize,
     ) -> (Vec<FileChange>, usize) {
+        list_with_outer(nodes, pieces, view, selection, files_max, None)
+    }
+
+    fn list_with_outer(
+        nodes: &Nodes,
+        pieces: &PieceCache,
+        view: &View,
+        selection: &Selection,
+        files_max: usize,
+        outer_name: Option<Name>,
+    ) -> (Vec<FileChange>, usize) {
         let (mut files, mut next, mut held) = (Vec::new(), Some(RepoPath::root()), Nodes::new());
         let budget = Budget::unlimited();
         while let Some(after) = &next {
             let mut page = PageBuilder::new(files_max, &|_| true, Some(pieces), &budget);
+            page.outer_name = outer_name.clone();
             if let Err(missing) = view.visit_files(&held, selection, after, &mut page) {
                 held.extend(missing.0.into_iter().map(|id| (id, nodes[&id].clone())));
                 continue;
@@ -225,6 +243,11 @@ mod tests {
                     let expected = files.iter().filter(|(path, _)| selection.covers(path));
                     let expected = expected.map(|(path, file)| FileChange { path: path.clone(), file: Some(*file) });
                     let listed = list(&nodes, &pieces, &view, &selection, files_max).0;
+                    prop_assert_eq!(listed, Vec::from_iter(expected));
+                    let is_outer = |path: &RepoPath| path.name() == Name::new("a-").ok() && selection.overlaps(&path.parent().unwrap());
+                    let expected = files.iter().filter(|(path, _)| selection.covers(path) || is_outer(path));
+                    let expected = expected.map(|(path, file)| FileChange { path: path.clone(), file: Some(*file) });
+                    let listed = list_with_outer(&nodes, &pieces, &view, &selection, files_max, Name::new("a-").ok()).0;
                     prop_assert_eq!(listed, Vec::from_iter(expected));
                     prop_assert_eq!(count_level_nodes(&nodes, &view, &selection), list(&nodes, &Cache::with_weighter(1, 0, PieceWeight), &view, &selection, usize::MAX).1);
                 }

@@ -60,6 +60,7 @@ fn begin(method: Method) -> BeginCheckout {
         resources: None,
         draft: None,
         umask: None,
+        modified: None,
     }
 }
 

@@ -53,3 +53,24 @@ fn a_new_working_copy_names_the_attributes_that_it_does_not_obey() {
         assert!(said.contains("not as Git checks them out: eol=crlf, filter=cipher\n"), "{said}");
     }
 }
+
+#[test]
+fn a_checkout_names_the_attributes_within_and_above_its_paths() {
+    let cluster = Kind::Plain.in_new_cluster(
+        "mkdir -p team/app/deep team/other; touch team/app/file team/other/file
+        echo '*.x eol=crlf' > .gitattributes; echo '*.x ident' > team/.gitattributes
+        echo '*.x filter=deep' > team/app/deep/.gitattributes
+        echo '*.x filter=other' > team/other/.gitattributes",
+    );
+    for kind in [Kind::Plain, Kind::Overlay].into_iter().filter(|kind| kind.is_possible()) {
+        for (path, named, files) in [
+            ("team/app", "eol=crlf, filter=deep, ident", 2),
+            ("team/app/file", "eol=crlf, ident", 1),
+        ] {
+            let script = format!("{} second {path} 2>&1; trunkline release second", kind.command());
+            let said = cluster.shell(&script).ok();
+            assert!(said.contains(&format!("checks them out: {named}\n")), "{said}");
+            assert!(said.contains(&format!("Checked out {files} file")), "{said}");
+        }
+    }
+}

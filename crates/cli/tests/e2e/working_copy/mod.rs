@@ -27,6 +27,7 @@ mod releasing;
 mod renames;
 mod restacking;
 mod restored;
+mod reusing;
 mod tutorial;
 mod typed_files;
 mod uncommitted;

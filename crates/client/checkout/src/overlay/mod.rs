@@ -16,10 +16,11 @@ mod kernel;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use rustix::process::{getegid, geteuid};
-use trunkline_node_cache::{CachedContents, FileLocation, FileTree, MemoryFile, PinnedFiles};
+use trunkline_node_cache::{
+    CachedContents, FileLocation, FileSettings, FileTree, MemoryFile, PinnedFiles,
+};
 use trunkline_protocol::ErrorCode;
 
 use self::image::{Attributes, ImageFile};
@@ -64,19 +65,25 @@ impl LowerLayers {
         }
     }
 
-    /// Fetches the files that the cache lacks, and makes the layers. The bits of `umask` take
-    /// rights from the group and from others.
-    pub async fn fetch(files: Listing, umask: u32, contents: &CachedContents) -> Result<Self> {
-        let umask = umask & 0o077;
-        let Some(tree) = contents.tree(&files, umask).await? else {
-            return LowerLayers::fetch_image(files, umask, contents).await;
+    /// Fetches the files that the cache lacks, and makes the layers.
+    pub async fn fetch(
+        files: Listing,
+        settings: FileSettings,
+        contents: &CachedContents,
+    ) -> Result<Self> {
+        let Some(tree) = contents.tree(&files, settings).await? else {
+            return LowerLayers::fetch_image(files, settings, contents).await;
         };
         let root = Arc::new(tree.root().try_clone_to_owned().map_err(Error::CannotMount)?);
         let lease = Lease { pins: None, memory_files: Vec::new(), tree: Some(tree) };
         Ok(LowerLayers { root, data: None, lease, held_bytes: 0 })
     }
 
-    async fn fetch_image(files: Listing, umask: u32, contents: &CachedContents) -> Result<Self> {
+    async fn fetch_image(
+        files: Listing,
+        settings: FileSettings,
+        contents: &CachedContents,
+    ) -> Result<Self> {
         let entries: Vec<_> = files.iter().map(|(_, file)| *file).collect();
         let too_many_files = || {
             Error::CannotMount(io::Error::other("the node cache may not open enough files for it"))
@@ -93,7 +100,7 @@ impl LowerLayers {
             // The kernel reads the segments without any check.
             let files = files.clone();
             let mount = move || {
-                pinned.verify_files_on_disk().then(|| LowerLayers::mount(files, umask, pinned))
+                pinned.verify_files_on_disk().then(|| LowerLayers::mount(files, settings, pinned))
             };
             let mounted = tokio::task::spawn_blocking(mount).await;
             if let Some(mounted) = mounted.map_err(|_| unavailable("the node cache is stopping"))? {
@@ -103,7 +110,7 @@ impl LowerLayers {
         Err(unavailable("the node cache keeps finding damaged files; check its disk").into())
     }
 
-    fn mount(files: Listing, umask: u32, mut pinned: PinnedFiles) -> io::Result<Self> {
+    fn mount(files: Listing, settings: FileSettings, mut pinned: PinnedFiles) -> io::Result<Self> {
         let segments: Vec<_> = pinned.segments().collect();
         // The image opens only the segments that its small files lie in, and numbers them anew.
         let (mut device_of, mut devices) = (vec![None; segments.len()], Vec::new());
@@ -132,9 +139,9 @@ impl LowerLayers {
         let attributes = Attributes {
             uid: geteuid().as_raw(),
             gid: getegid().as_raw(),
-            modified: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            modified: settings.modified,
             uuid: rand::random(),
-            umask: umask as u16,
+            umask: settings.umask as u16,
         };
         let image = image::build(&items, devices.len(), attributes).map_err(io::Error::other)?;
         let mut held_bytes = image.len() as u64;

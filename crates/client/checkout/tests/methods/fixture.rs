@@ -7,7 +7,7 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -149,9 +149,9 @@ impl Machine {
             layout: Layout::Checkout,
             base_id: Default::default(),
         };
-        let has_layers = LowerLayers::are_wanted(&files, method);
+        let modified = LowerLayers::are_wanted(&files, method).then(SystemTime::now);
         let mut supplier = self.supplier(files.clone());
-        let fill = move || target.fill(&origin, &files, method, has_layers, &mut supplier);
+        let fill = move || target.fill(&origin, &files, method, modified, &mut supplier);
         tokio::task::spawn_blocking(fill).await.unwrap()
     }
 
@@ -218,13 +218,17 @@ struct InProcess {
     bytes: Cursor<Vec<u8>>,
 }
 
+pub fn settings() -> trunkline_node_cache::FileSettings {
+    trunkline_node_cache::FileSettings::new(0, SystemTime::now())
+}
+
 fn owner() -> Owner {
     Owner { ids: Ids::own(), process: None, is_trusted: true }
 }
 
 impl Supplier for InProcess {
     fn wait_for_layers(&mut self) -> Result<()> {
-        let layers = LowerLayers::fetch(self.files.clone(), 0, &self.contents);
+        let layers = LowerLayers::fetch(self.files.clone(), settings(), &self.contents);
         self.layers = Some(Handle::current().block_on(layers)?);
         Ok(())
     }

@@ -74,7 +74,12 @@ async fn an_overlay_of_one_small_file_holds_its_image_and_the_whole_segment() {
         .checkout(&machine.path("all"), &(0..128).map(file).collect(), Method::Plain)
         .await
         .unwrap();
-    let one = LowerLayers::fetch(machine.list(&Tree::from([file(7)])), 0, &machine.contents).await;
+    let one = LowerLayers::fetch(
+        machine.list(&Tree::from([file(7)])),
+        crate::fixture::settings(),
+        &machine.contents,
+    )
+    .await;
     assert!((128 * 4096 + 1..MIB).contains(&one.unwrap().held_bytes()));
 }
 

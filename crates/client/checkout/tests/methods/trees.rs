@@ -103,13 +103,13 @@ async fn a_job_waits_for_the_memory_of_a_short_job_but_not_of_a_long_one() {
     let files = tree(&[("file", &large)]);
     check_out(&machine, "short", &files).await;
     let (listing, contents) = (machine.list(&files), machine.contents.clone());
-    let mut waiting = std::pin::pin!(contents.tree(&listing, 0));
+    let mut waiting = std::pin::pin!(contents.tree(&listing, crate::fixture::settings()));
     assert!(futures::poll!(&mut waiting).is_pending());
     release_all(&machine, &["short"]);
     let long = waiting.await.unwrap();
     assert!(long.is_some());
 
-    assert!(contents.tree(&listing, 0).await.unwrap().is_none());
+    assert!(contents.tree(&listing, crate::fixture::settings()).await.unwrap().is_none());
     check_out(&machine, "with an image", &files).await;
     assert!(machine.cache.memory_bytes() <= MIB);
 }

@@ -3,6 +3,7 @@
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
+use std::time::SystemTime;
 
 use bytes::{Buf, Bytes};
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
@@ -37,6 +38,8 @@ pub struct CheckedOut {
     pub method: Method,
     /// The selected paths at which that revision has nothing.
     pub absent: Vec<RepoPath>,
+    /// The attributes in and above the checkout that would make Git convert files.
+    pub conversions: Vec<String>,
 }
 
 /// What a checkout does if its folder is a working copy already.
@@ -60,6 +63,7 @@ impl DaemonClient {
         mut method: Method,
         earlier: EarlierCheckout,
     ) -> Result<CheckedOut> {
+        let (at, draft) = self.split_revision(at)?;
         // An overlay's files are handed on by the node cache, so its folder has nothing worth keeping.
         let is_mount = || trunkline_mount::is_mounted(&real_path(folder)).unwrap_or(false);
         if earlier == EarlierCheckout::Reuse
@@ -72,6 +76,9 @@ impl DaemonClient {
                     "run the command from outside that folder, and enter the folder afterwards",
                 ));
             }
+            // A listing of nothing shows whether the cluster serves this token and this revision. The
+            // real one must follow the release, so that the new overlay inherits the old one's files.
+            self.call(&begin(at, draft, &Vec::new().into(), Method::Plain, None))?;
             self.release(folder, true)?;
         }
         // A daemon that is killed while it waits for one of its own FUSE mounts never ends, so it
@@ -84,11 +91,15 @@ impl DaemonClient {
             _ if is_on_fuse => method = Method::Plain,
             _ => {}
         }
-        let (at, draft) = self.split_revision(at)?;
         let (mut offer, umask) = (offer_resources_once(), own_umask());
         self.retrying(|this| {
             let connection = this.connection()?;
-            let call = begin(at, draft, selection, method, offer(), umask);
+            let modified = SystemTime::now();
+            let call = BeginCheckout {
+                umask: Some(umask),
+                modified: Some(modified),
+                ..begin(at, draft, selection, method, offer())
+            };
             connection.send(&call, &[])?;
             // The claim would wait as well, but no signal could end that wait.
             Target::wait_for_others(folder)?;
@@ -102,8 +113,14 @@ impl DaemonClient {
             let (origin, files, is_overlay) = session.listing(call)?;
             let (revision, base, absent) =
                 (origin.revision(), origin.base, absent(selection, &files));
-            let method = target.fill(&origin, &files, method, is_overlay, &mut session)?;
-            let fetched_bytes = session.fetched_bytes;
+            let method = target.fill(
+                &origin,
+                &files,
+                method,
+                is_overlay.then_some(modified),
+                &mut session,
+            )?;
+            let Session { fetched_bytes, conversions, .. } = session;
             // A process that a signal ended now would leave a checkout that it has not reported.
             std::mem::forget(signals);
             Ok(CheckedOut {
@@ -113,6 +130,7 @@ impl DaemonClient {
                 fetched_bytes,
                 method,
                 absent,
+                conversions,
             })
         })
         // A call that failed early may have left its reply unread.
@@ -163,8 +181,11 @@ impl DaemonClient {
             if trunkline_auth::claimed_trunk(token)? != saved.trunk {
                 return refuse("another trunk");
             }
-            let (at, umask) = (Some(saved.base), dormant.umask()?);
-            let call = begin(at, saved.draft, &saved.selection, Method::Overlay, offer(), umask);
+            let call = BeginCheckout {
+                umask: Some(dormant.umask()?),
+                modified: Some(dormant.modified()?),
+                ..begin(Some(saved.base), saved.draft, &saved.selection, Method::Overlay, offer())
+            };
             let connection = this.connection()?;
             connection.send(&call, &[])?;
             let mut session = Session::new(connection, None);
@@ -219,9 +240,16 @@ fn begin(
     selection: &Selection,
     method: Method,
     resources: Option<Resources>,
-    umask: u32,
 ) -> BeginCheckout {
-    BeginCheckout { at, selection: selection.clone(), method, resources, draft, umask: Some(umask) }
+    BeginCheckout {
+        at,
+        selection: selection.clone(),
+        method,
+        resources,
+        draft,
+        umask: None,
+        modified: None,
+    }
 }
 
 /// This process's umask. It can be read only by setting it.
@@ -276,14 +304,15 @@ struct Session<'a> {
     connection: &'a mut Connection,
     interrupt: Option<BorrowedFd<'a>>,
     fetched_bytes: u64,
+    conversions: Vec<String>,
     unread: Bytes,
     has_all_contents: bool,
 }
 
 impl<'a> Session<'a> {
     fn new(connection: &'a mut Connection, interrupt: Option<BorrowedFd<'a>>) -> Self {
-        let (fetched_bytes, unread, has_all_contents) = Default::default();
-        Session { connection, interrupt, fetched_bytes, unread, has_all_contents }
+        let (fetched_bytes, conversions, unread, has_all_contents) = Default::default();
+        Session { connection, interrupt, fetched_bytes, conversions, unread, has_all_contents }
     }
 
     fn receive<C: Call>(&mut self) -> Result<C::Reply> {
@@ -292,9 +321,10 @@ impl<'a> Session<'a> {
 
     /// Waits for the reply to `call`. Also returns whether the daemon is making an overlay.
     fn listing(&mut self, call: BeginCheckout) -> Result<(Origin, Listing, bool)> {
-        let CheckoutListing { trunk, base, manifest, is_overlay, fetched_bytes, .. } =
-            self.receive::<BeginCheckout>()?;
-        self.fetched_bytes = fetched_bytes;
+        let CheckoutListing {
+            trunk, base, manifest, is_overlay, fetched_bytes, conversions, ..
+        } = self.receive::<BeginCheckout>()?;
+        (self.fetched_bytes, self.conversions) = (fetched_bytes, conversions.unwrap_or_default());
         let (manifest, selection) = (manifest.decode()?, call.selection);
         let origin = Origin {
             trunk,

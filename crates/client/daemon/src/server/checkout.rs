@@ -2,6 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use tokio::task::block_in_place;
@@ -10,11 +11,15 @@ use trunkline_checkout::{
     Durability, Ids, Listing, LowerLayers, Method, MountPoint, Overlays, PINNED_BYTES_MAX,
     send_contents, without_kept,
 };
-use trunkline_model::{FileChange, Seq};
+use trunkline_git_format::attributes::ATTRIBUTES_FILE;
+use trunkline_model::{FileChange, Name, Seq};
+use trunkline_node_cache::FileSettings;
 use trunkline_protocol::{Error, Freshness};
 
+use super::attributes::{attribute_files, conversions};
 use super::cluster::Remote;
 use super::quota::Permit;
+use super::reads::Listed;
 use super::session::Request;
 use crate::calls::{
     AttachOverlay, BeginCheckout, CheckoutListing, ContentsPiece, DetachOverlay, Done, FetchLayers,
@@ -39,7 +44,7 @@ enum Layers {
 
 impl Request<'_> {
     pub async fn begin_checkout(&mut self, call: BeginCheckout) -> Result<CheckoutListing> {
-        let BeginCheckout { at, selection, method, draft, umask, .. } = call;
+        let BeginCheckout { at, selection, method, draft, umask, modified, .. } = call;
         let remote = self.remote().await?;
         *self.checkout = None;
         // This runs beside the manifest, so that a cold machine's first fetch finds its connections
@@ -54,7 +59,9 @@ impl Request<'_> {
         };
         let everything =
             GetManifest { at_draft: draft, ..GetManifest::of_trunk(base, Seq::ZERO, selection) };
-        let (manifest, items) = self.list(&remote, everything).await?;
+        let Listed { manifest, items, outer_items } =
+            self.list(&remote, everything, Name::new(ATTRIBUTES_FILE).ok()).await?;
+        let attribute_files = attribute_files(items.iter().chain(&outer_items));
         let present = |change: FileChange| Some((change.path, change.file?));
         let files: Listing = items.into_iter().filter_map(present).collect();
         super::read_report::report_reads(&remote, &files);
@@ -76,13 +83,23 @@ impl Request<'_> {
         // The contents are fetched while the command decodes the listing and writes its state.
         let overlay = permits.map(|permits| {
             let (files, contents) = (files.clone(), remote.contents.clone());
-            let fetch =
-                async move { LowerLayers::fetch(files, umask.unwrap_or(0), &contents).await };
+            let modified = modified.unwrap_or_else(SystemTime::now);
+            let settings = FileSettings::new(umask.unwrap_or(0), modified);
+            let fetch = async move { LowerLayers::fetch(files, settings, &contents).await };
             (Layers::Fetching(AbortOnDropHandle::new(tokio::spawn(fetch))), permits)
         });
+        let conversions = Some(conversions(&attribute_files, &remote.contents).await?);
         let (trunk, fetched_bytes) = (remote.client.trunk(), remote.fetched_bytes());
         let is_overlay = overlay.is_some();
-        let listing = CheckoutListing { trunk, base, manifest, is_overlay, fetched_bytes, umask };
+        let listing = CheckoutListing {
+            trunk,
+            base,
+            manifest,
+            is_overlay,
+            fetched_bytes,
+            umask,
+            conversions,
+        };
         let _memory = std::mem::replace(&mut self.memory, quotas.memory_bytes.permit(self.peer));
         *self.checkout = Some(PendingCheckout { remote, files, overlay, _memory });
         Ok(listing)

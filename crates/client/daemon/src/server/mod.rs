@@ -1,5 +1,6 @@
 //! The daemon's end of the sockets, from start to stop.
 
+mod attributes;
 mod checkout;
 mod cluster;
 mod descriptors;

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use tokio::time::timeout;
 use trunkline_client::Client;
 use trunkline_model::{
-    BLOB_BYTES_MAX, ChangesetId, FileChange, FileEntry, RepoPath, Revision, Selection, Seq,
+    BLOB_BYTES_MAX, ChangesetId, FileChange, FileEntry, Name, RepoPath, Revision, Selection, Seq,
     net_changes,
 };
 use trunkline_protocol::wire::Wire;
@@ -27,6 +27,15 @@ use crate::{Failure, Result};
 /// A read holds its bytes in memory three times: as objects, as a reply, and as the encoded reply.
 const COPIES_OF_A_READ: u64 = 3;
 
+/// A whole manifest.
+pub(super) struct Listed {
+    /// The encoded `items`.
+    pub manifest: ManifestPages,
+    pub items: Vec<FileChange>,
+    /// What [`ManifestRequest::outer_name`] has added.
+    pub outer_items: Vec<FileChange>,
+}
+
 impl Request<'_> {
     pub async fn get_head(&mut self, GetHead { base, freshness }: GetHead) -> Result<Head> {
         Ok(Head { seq: self.remote().await?.client.head_above(base, freshness).await? })
@@ -38,7 +47,7 @@ impl Request<'_> {
 
     pub async fn get_manifest(&mut self, call: GetManifest) -> Result<ManifestPages> {
         let remote = self.remote().await?;
-        Ok(self.list(&remote, call).await?.0)
+        Ok(self.list(&remote, call, None).await?.manifest)
     }
 
     pub async fn get_touched_since(&mut self, call: GetTouchedSince) -> Result<ManifestPages> {
@@ -47,7 +56,9 @@ impl Request<'_> {
             Some(manifest) => ManifestPages { pages: vec![Wire::encode(&manifest)] },
             None => {
                 let selection = Selection::everything();
-                self.list(&remote, GetManifest::of_trunk(at, since, selection)).await?.0
+                self.list(&remote, GetManifest::of_trunk(at, since, selection), None)
+                    .await?
+                    .manifest
             }
         })
     }
@@ -84,23 +95,29 @@ impl Request<'_> {
         self.daemon.clusters.check_token(remote).await.map(|()| reply)
     }
 
-    /// Fetches a whole manifest, and returns both its encoded pages and its items. The caller is
-    /// charged for the memory of each page as it arrives.
+    /// Fetches a whole manifest. The caller is charged for the memory of each page as it arrives.
     pub async fn list(
         &mut self,
         remote: &Remote,
         GetManifest { at, since, selection, at_draft, since_draft }: GetManifest,
-    ) -> Result<(ManifestPages, Vec<FileChange>)> {
+        outer_name: Option<Name>,
+    ) -> Result<Listed> {
         let (mut pages, mut items, mut first_ids) = (Vec::new(), Vec::new(), None);
         let (at, since) =
             (Revision::with_layer(at, at_draft), Revision::with_layer(since, since_draft));
-        let mut next = Some(RepoPath::root());
+        let (mut next, mut outer_items) = (Some(RepoPath::root()), Vec::new());
         let _listing = self.daemon.quotas.listings.take(self.peer, 1).await?;
         while let Some(after) = next {
-            let (asked, selection) = (Instant::now(), selection.clone());
-            let page = remote
+            let asked = Instant::now();
+            let mut page = remote
                 .client
-                .manifest_page(ManifestRequest { at, since, selection, after })
+                .manifest_page(ManifestRequest {
+                    at,
+                    since,
+                    selection: selection.clone(),
+                    after,
+                    outer_name: outer_name.clone(),
+                })
                 .await?;
             self.daemon.clusters.note_accepted(remote, asked);
             let ids = (page.at_id, page.since_id);
@@ -110,11 +127,16 @@ impl Request<'_> {
                 );
             }
             self.memory.grow(listed_bytes(page.items.iter().map(|item| &item.path))).await?;
+            let is_outer = |item: &mut FileChange| {
+                item.path.elements().next_back() == outer_name.as_ref().map(Name::as_bytes)
+                    && !selection.covers(&item.path)
+            };
+            outer_items.extend(page.items.extract_if(.., is_outer));
             pages.push(Wire::encode(&page));
             items.extend(page.items);
             next = page.next;
         }
-        Ok((ManifestPages { pages }, items))
+        Ok(Listed { manifest: ManifestPages { pages }, items, outer_items })
     }
 
     /// Splits the files into batches, and charges the caller for the largest possible batch. The

@@ -49,6 +49,8 @@ pub(super) struct Sources {
     pub moved: Vec<(usize, Arc<TreeFolder>)>,
     /// These are made anew. A folder comes before what lies in it.
     pub missing: Vec<usize>,
+    /// The missing folders, once they have been made.
+    pub folders: Vec<usize>,
 }
 
 /// Oldest first.

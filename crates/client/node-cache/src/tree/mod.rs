@@ -15,7 +15,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -35,6 +35,24 @@ use crate::{CachedContents, MemoryFile, NodeCache};
 
 /// The files of a checkout, in path order.
 pub type Listing = Arc<[(RepoPath, FileEntry)]>;
+
+/// What all files of a checkout have in common.
+#[derive(Debug, Clone, Copy)]
+#[non_exhaustive]
+pub struct FileSettings {
+    /// The rights that the group and others do not get.
+    pub umask: u32,
+    /// The modification time, since 1970.
+    pub modified: Duration,
+}
+
+impl FileSettings {
+    /// The owner keeps all rights, whatever the umask is.
+    pub fn new(umask: u32, modified: SystemTime) -> Self {
+        let modified = modified.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        FileSettings { umask: umask & 0o077, modified }
+    }
+}
 
 /// A folder in the cache's memory that holds exactly one job's files. Dropping this offers the files
 /// to later jobs, so it must outlive every overlay that shows them.
@@ -74,11 +92,11 @@ impl Drop for FileTree {
 }
 
 impl CachedContents {
-    /// Makes a tree of `files`, all with the present time. The bits of `umask` take rights away.
+    /// Makes a tree of `files`.
     /// Gives `None` if the cache's memory, or the caller's share of it, cannot hold the tree.
-    pub async fn tree(&self, files: &Listing, umask: u32) -> Result<Option<FileTree>> {
+    pub async fn tree(&self, files: &Listing, settings: FileSettings) -> Result<Option<FileTree>> {
         let Some(memory) = self.cache.0.memory.clone() else { return Ok(None) };
-        match self.build_tree(memory, files.clone(), umask).await {
+        match self.build_tree(memory, files.clone(), settings).await {
             Ok(tree) => Ok(tree),
             Err(DeliveryError::Contents(error)) => Err(error),
             Err(DeliveryError::Sink(cause)) => {
@@ -92,10 +110,10 @@ impl CachedContents {
         &self,
         memory: Arc<MemoryStore>,
         files: Listing,
-        umask: u32,
+        settings: FileSettings,
     ) -> Result<Option<FileTree>, DeliveryError> {
         let (trunk, listed) = (self.trunk, files.clone());
-        let Some(shape) = compute(move || Shape::of(&listed, trunk, umask)).await else {
+        let Some(shape) = compute(move || Shape::of(&listed, trunk, settings.umask)).await else {
             return Ok(None);
         };
         let Some(charge) = self.cache.charge_in_turn(&memory, shape.bytes, self.payer()).await
@@ -103,7 +121,7 @@ impl CachedContents {
             return Ok(None);
         };
         let (cache, store, listed) = (self.cache.clone(), memory.clone(), files.clone());
-        let begun = compute(move || cache.begin_tree(&store, listed, shape, umask)).await;
+        let begun = compute(move || cache.begin_tree(&store, listed, shape, settings)).await;
         let (writer, shape, sources) = begun.map_err(DeliveryError::Sink)?;
         // Otherwise the most popular files, which seldom leave the trees, would look unused to the bundles.
         self.cache.0.bundles.count_reads(trunk, files.iter().map(|(_, file)| file.content.into()));
@@ -117,6 +135,15 @@ impl CachedContents {
         });
         let moves = move_in(writer.clone(), shape.clone(), sources.moved);
         try_join(self.deliver(&entries, &sink), moves.map_err(DeliveryError::Sink)).await?;
+
+        let (finished, nodes) = (writer.clone(), shape.clone());
+        let stamp_folders = move || {
+            sources
+                .folders
+                .into_iter()
+                .try_for_each(|at| finished.stamp(finished.path_of(&nodes, at)))
+        };
+        compute(stamp_folders).await.map_err(DeliveryError::Sink)?;
 
         let folder = writer.folder.clone();
         let _keep_list = memory.keep_list(&[folder.entry.name]).map_err(DeliveryError::Sink)?;
@@ -133,15 +160,15 @@ impl NodeCache {
         memory: &Arc<MemoryStore>,
         files: Listing,
         shape: Shape,
-        umask: u32,
+        settings: FileSettings,
     ) -> io::Result<(TreeWriter, Shape, Sources)> {
         let mut sources = self.0.idle_trees.lock().take(&shape);
         self.evict_idle_trees();
 
         let (root, entry) = memory.create_folder()?;
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let now = Timespec::try_from(now).map_err(io::Error::other)?;
-        let times = Timestamps { last_access: now, last_modification: now };
+        let FileSettings { umask, modified } = settings;
+        let time = Timespec::try_from(modified).map_err(io::Error::other)?;
+        let times = Timestamps { last_access: time, last_modification: time };
         let writer =
             TreeWriter { folder: Arc::new(TreeFolder { root, entry }), files, umask, times };
         let is_folder = |index: &mut usize| {
@@ -151,6 +178,7 @@ impl NodeCache {
         };
         for index in sources.missing.extract_if(.., is_folder) {
             writer.make_folder(writer.path_of(&shape, index))?;
+            sources.folders.push(index);
         }
         Ok((writer, shape, sources))
     }

@@ -4,12 +4,13 @@
 //! previous checkout. The visitor is therefore offered each folder whose files are determined by its
 //! id alone, and may supply them from a cache.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use super::walk::with_stack_room;
 use super::{TreeItem, TreeNode, Walk};
 use crate::path::{compare, covers, shared_prefix_len};
-use crate::{FileChange, FileEntry, RepoPath, Selection, TreeId};
+use crate::{FileChange, FileEntry, Name, RepoPath, Selection, TreeId};
 
 /// Receives files in path order. See [`View::visit_files`](crate::View::visit_files).
 pub trait FileVisitor {
@@ -18,6 +19,11 @@ pub trait FileVisitor {
 
     /// Receives the next file.
     fn file(&mut self, path: &[u8], file: FileEntry);
+
+    /// The files with this name in the folders above the selected paths are visited too.
+    fn outer_name(&self) -> Option<Name> {
+        None
+    }
 
     /// Whether the visit should end. Each of the `missing_nodes` stands for at least one more file.
     fn is_full(&self, missing_nodes: usize) -> bool;
@@ -39,18 +45,33 @@ pub(crate) fn visit(
     after: &RepoPath,
     visitor: &mut impl FileVisitor,
 ) {
-    let is_wanted = |change: &&FileChange| change.path > *after && selection.covers(&change.path);
-    let overlay = overlay.iter().rev().filter(is_wanted).collect();
+    let outer_name = visitor.outer_name();
+    let is_outer = |path: &RepoPath| {
+        path.elements().next_back() == outer_name.as_ref().map(Name::as_bytes)
+            && path.parent().is_some_and(|folder| selection.overlaps(&folder))
+    };
+    let is_wanted = |FileChange { path, .. }: &&FileChange| {
+        path > after && (selection.covers(path) || is_outer(path))
+    };
+    let overlay = overlay.iter().rev().filter(is_wanted).map(Cow::Borrowed).collect();
     let mut visit = Visit { walk, visitor, overlay, after: after.as_bytes(), path: Vec::new() };
-    let mut finder = PathFinder { root, previous: &[], folders: Vec::new() };
+    let (folders, outer_files) = Default::default();
+    let mut finder = PathFinder { root, previous: &[], folders, outer_name, outer_files };
     for selected in selection.paths() {
         selected.as_bytes().clone_into(&mut visit.path);
         if visit.is_done() {
             return;
         }
-        if !visit.is_behind_cursor()
-            && let Some(item) = finder.find(visit.walk, selected.as_bytes())
-        {
+        if visit.is_behind_cursor() {
+            continue;
+        }
+        let item = finder.find(visit.walk, selected.as_bytes());
+        for outer in finder.outer_files.drain(..) {
+            if outer.path > *after && !selection.covers(&outer.path) {
+                visit.add_unless_changed(outer);
+            }
+        }
+        if let Some(item) = item {
             visit.item(item);
         }
     }
@@ -60,8 +81,8 @@ pub(crate) fn visit(
 struct Visit<'a, 's, V> {
     walk: &'a mut Walk<'s>,
     visitor: &'a mut V,
-    /// The changes that are still to come, in reverse order.
-    overlay: Vec<&'a FileChange>,
+    /// The changes and outer files that are still to come, in reverse order.
+    overlay: Vec<Cow<'a, FileChange>>,
     after: &'a [u8],
     /// The path that is being visited.
     path: Vec<u8>,
@@ -87,6 +108,12 @@ impl<V: FileVisitor> Visit<'_, '_, V> {
                 self.visitor.file(change.path.as_bytes(), file);
             }
             self.overlay.pop();
+        }
+    }
+
+    fn add_unless_changed(&mut self, outer: FileChange) {
+        if let Err(place) = self.overlay.binary_search_by(|change| outer.path.cmp(&change.path)) {
+            self.overlay.insert(place, Cow::Owned(outer));
         }
     }
 
@@ -161,6 +188,9 @@ struct PathFinder<'p> {
     previous: &'p [u8],
     /// The length of each folder's path with its final `/`, and its node if the folder exists.
     folders: Vec<(usize, Option<Arc<TreeNode>>)>,
+    outer_name: Option<Name>,
+    /// The files with that name in the folders that have been entered.
+    outer_files: Vec<FileChange>,
 }
 
 impl<'p> PathFinder<'p> {
@@ -171,7 +201,7 @@ impl<'p> PathFinder<'p> {
         let shared = shared_prefix_len(std::mem::replace(&mut self.previous, path), path);
         while self.folders.pop_if(|(prefix_len, _)| *prefix_len > shared).is_some() {}
         if self.folders.is_empty() {
-            self.folders.push((0, walk.node(self.root?)));
+            self.enter(walk, &[], Some(self.root?));
         }
         loop {
             let (prefix_len, folder) = self.folders.last()?;
@@ -180,7 +210,19 @@ impl<'p> PathFinder<'p> {
                 return walk.child_of_node(folder, rest);
             };
             let child = walk.child_of_node(folder, &rest[..name_len]).and_then(TreeItem::folder);
-            self.folders.push((prefix_len + name_len + 1, child.and_then(|id| walk.node(id))));
+            let prefix = &path[..prefix_len + name_len + 1];
+            self.enter(walk, prefix, child);
         }
+    }
+
+    fn enter(&mut self, walk: &mut Walk<'_>, prefix: &[u8], folder: Option<TreeId>) {
+        let node = folder.and_then(|id| walk.node(id));
+        if let (Some(node), Some(name)) = (&node, &self.outer_name)
+            && let Some(TreeItem::File(file)) = walk.child_of_node(node, name.as_bytes())
+            && let Ok(path) = RepoPath::new([prefix, name.as_bytes()].concat())
+        {
+            self.outer_files.push(FileChange { path, file: Some(file) });
+        }
+        self.folders.push((prefix.len(), node));
     }
 }

@@ -48,7 +48,7 @@ proptest! {
         next in prop::option::of(path()),
     ) {
         let selection = files.keys().cloned().collect();
-        let request = ManifestRequest { at: Seq(9).into(), since: Seq(2).into(), selection, after: RepoPath::root() };
+        let request = ManifestRequest { at: Seq(9).into(), since: Seq(2).into(), selection, after: RepoPath::root(), outer_name: None };
         prop_assert_eq!(round_trip(&request), request);
         let items = files.into_iter().map(|(path, file)| FileChange { path, file }).collect();
         let manifest = Manifest { at_id: ChangesetId([1; 32]), since_id: ChangesetId([2; 32]), items, next };

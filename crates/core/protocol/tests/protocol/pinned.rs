@@ -145,7 +145,10 @@ pub fn samples() -> Vec<Sample> {
         message("LogReply", vec![summary()]),
         message("LogRequest", log()),
         message("Manifest", Manifest { at_id: id, since_id: id, items, next: Some(path()) }),
-        message("ManifestRequest", ManifestRequest { at, since, selection, after: path() }),
+        message(
+            "ManifestRequest",
+            ManifestRequest { at, since, selection, after: path(), outer_name: None },
+        ),
         message(
             "MissingBlobsCall",
             MissingBlobsCall(vec![Chunk { blob: ObjectId([7; 32]), size: 9 }]),

@@ -333,7 +333,13 @@ pub async fn cat(client: &Client, at: u64, name: &str) -> Result<String> {
 /// Checks every path and content id at a number.
 pub async fn assert_tree(client: &Client, at: u64, expected: &BTreeMap<String, String>) {
     let (since, selection, after) = (Seq::ZERO, Selection::everything(), RepoPath::root());
-    let request = ManifestRequest { at: Seq(at).into(), since: since.into(), selection, after };
+    let request = ManifestRequest {
+        at: Seq(at).into(),
+        since: since.into(),
+        selection,
+        after,
+        outer_name: None,
+    };
     let found = settled(async || client.manifest_page(request.clone()).await).await.unwrap();
     let found: BTreeMap<_, _> =
         found.items.into_iter().map(|item| (item.path.to_string(), item.file.unwrap())).collect();
