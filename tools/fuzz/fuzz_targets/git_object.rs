@@ -1,11 +1,12 @@
-//! Whatever a land carries, the commit that is derived from it is sound. Any tree can be compared.
+//! Whatever a land or a tag carries, what is derived from it is sound. Any tree can be compared.
 
 #![no_main]
 
 use trunkline_git_format::GitId;
 use trunkline_git_format::commit::{GitCommit, MissingParents, derive};
+use trunkline_git_format::tag::{self, GitTag};
 use trunkline_git_format::tree::GitTree;
-use trunkline_model::{ChangeId, Extensions, Header, Timestamp};
+use trunkline_model::{ChangeId, Extensions, Header, Seq, Tag, Timestamp};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let text = String::from_utf8_lossy(data);
@@ -23,6 +24,19 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let derived = derive(&header, tree, Some(parent), MissingParents::Allowed);
     let commit = GitCommit::parse(&derived.bytes).unwrap();
     assert_eq!((commit.tree, commit.parents, derived.is_boundary), (tree, vec![parent], false));
+
+    let tag = Tag {
+        name: "v1".parse().unwrap(),
+        at: Seq(1),
+        branch: None,
+        message: GitTag::parse(data).map_or(message.into(), |tag| tag.message().into()),
+        created_by: author.into(),
+        time: Timestamp(1),
+        git_tag: Some(data.to_vec()),
+    };
+    if let Some(derived) = tag::derive(&tag, parent) {
+        assert_eq!(GitTag::parse(&derived).unwrap().commit, parent);
+    }
 
     if let Ok(tree) = GitTree::parse(data.to_vec().into()) {
         let _ = tree.check();

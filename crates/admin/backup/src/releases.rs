@@ -9,7 +9,7 @@ use trunkline_client::Client;
 use trunkline_model::{
     BranchNumber, ContentId, FileEntry, Mode, ReleaseEvent, Seq, codec, pack_content,
 };
-use trunkline_protocol::{ErrorCode, Freshness, ObjectRequester};
+use trunkline_protocol::ObjectRequester;
 use trunkline_state::ReleaseHistoryEntry;
 
 use crate::contents::{Files, ObjectSource, StoreArea, copy, files_of};
@@ -42,13 +42,7 @@ pub(crate) struct ClusterReleases {
 
 impl ClusterReleases {
     pub(crate) async fn read(client: &Client) -> Result<Self, BackupError> {
-        let (events, head) = match client.release_events(0).await {
-            // Release 0.1.0 has no branches.
-            Err(error) if error.code == ErrorCode::Unsupported => {
-                (Vec::new(), client.head(Freshness::Confirmed).await?)
-            }
-            answer => answer?,
-        };
+        let (events, head) = client.all_release_events().await?;
         let (mut needs, mut trunk, mut branch) = (HashMap::new(), Seq::ZERO, BranchNumber(0));
         for (event, count) in events.iter().zip(1..) {
             match event {

@@ -18,7 +18,8 @@ pub use export::{ExportReport, export};
 #[cfg(any(test, feature = "fuzzing"))]
 pub use import::commit::parse_as_everything;
 pub use import::{
-    CopySearch, ImportOptions, ImportReport, ImportWarning, LeftOut, OnWarning, import,
+    CopySearch, ImportOptions, ImportReport, ImportWarning, LeftOut, LeftOutRef, OnWarning,
+    RefsReport, import,
 };
 
 /// Receives the progress of an import or an export. Each call replaces the previous one.

@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::git::progress_bar;
 
-/// Export the trunk's history to Git
+/// Export the history to Git
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -13,7 +13,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum System {
-    /// Write a `git fast-import` stream for `refs/heads/main` to standard output
+    /// Write a `git fast-import` stream of the trunk, the branches and the tags to standard output
     ///
     /// For example: git init -b main copy && trunkline export git | git -C copy fast-import
     Git,

@@ -2,14 +2,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde_json::json;
-use trunkline_git::{CopySearch, ImportOptions, ImportReport, ImportWarning, LeftOut};
+use trunkline_git::{CopySearch, ImportOptions, ImportReport, ImportWarning, LeftOut, RefsReport};
 use trunkline_model::RepoPath;
 
 use crate::context::Context;
 use crate::error::Result;
 use crate::flags::repo_path;
 use crate::git::progress_bar;
-use crate::render::count;
+use crate::render::{count, harmless};
 
 /// An import is faster than the blob store, so the cluster often tells it to retry later.
 const RETRY_DEADLINE: Duration = Duration::from_secs(120);
@@ -29,8 +29,8 @@ enum System {
     /// Renames and copies are recorded as Git detects them, so `log` and `blame` follow them. A
     /// commit of more than about 300,000 files and folders takes several numbers.
     ///
-    /// These are left out: the second parents of merges, other branches, tags, notes, committers,
-    /// time zones and signatures. A merge becomes one change that holds everything it brought in.
+    /// These are left out: the second parents of merges, notes, and the branches and tags that you
+    /// do not ask for. A merge becomes one change that holds everything it brought in.
     /// Submodules stay links to commits, and Git LFS files stay pointer files.
     ///
     /// Run the command again to finish an interrupted import or to bring in new commits. That works
@@ -60,6 +60,15 @@ enum System {
         /// size limit.
         #[arg(long)]
         skip_invalid_files: bool,
+        /// Also bring each branch that matches this shell pattern as a release branch; repeat it for more
+        ///
+        /// A branch starts at the last commit that its first parents share with the trunk. The branches
+        /// of the remote `origin` count too.
+        #[arg(long, value_name = "GLOB", conflicts_with = "prefix")]
+        branches: Vec<String>,
+        /// Also bring the tags. A tag on no imported branch gets the closed branch `tagged/NAME`
+        #[arg(long, conflicts_with = "prefix")]
+        tags: bool,
     },
 }
 
@@ -72,21 +81,29 @@ enum FindCopies {
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let System::Git { path, reference, prefix, find_copies, skip_invalid_files } = args.from;
+    let System::Git { path, reference, prefix, find_copies, skip_invalid_files, branches, tags } =
+        args.from;
     let copy_search = find_copies.map(|files| match files {
         FindCopies::All => CopySearch::AllFiles,
         FindCopies::Changed => CopySearch::ChangedFiles,
     });
     let prefix = prefix.unwrap_or_default();
-    let options = ImportOptions { path, reference, prefix, copy_search, skip_invalid_files };
+    let options =
+        ImportOptions { path, reference, prefix, copy_search, skip_invalid_files, branches, tags };
     let client = context.client()?;
     // This call has the usual short deadline, so a cluster that is down is reported soon.
     client.status().await?;
     let client = client.with_deadline(RETRY_DEADLINE);
     let warn = |warning: &ImportWarning| context.ui.note(warning);
     let bar = progress_bar(&context.ui, "Importing");
-    let report = trunkline_git::import(&client, &options, &bar, &warn).await?;
+    let mut report = trunkline_git::import(&client, &options, &bar, &warn).await?;
     drop(bar);
+    if !options.branches.is_empty() && report.refs.branches == 0 && report.refs.left_out.is_empty()
+    {
+        context.ui.note("warning: no other branch matches --branches");
+    }
+    report.left_out.branches = report.left_out.branches.saturating_sub(report.refs.branches);
+    report.left_out.tags = report.left_out.tags.saturating_sub(report.refs.tags);
 
     let ImportReport { head, commits, split_commits, left_out, .. } = &report;
     let LeftOut { merges, merged_commits, branches, tags, is_shallow, files } = left_out;
@@ -94,20 +111,38 @@ pub async fn run(context: &Context, args: Args) -> Result {
         "second_parents": merges, "merged_commits": merged_commits, "branches": branches,
         "tags": tags, "shallow": is_shallow, "files": files,
     });
-    let json = json!({
+    let mut json = json!({
         "head": head, "commits": commits, "split_commits": split_commits, "left_out": left_out,
         "garbled_commits": report.garbled_commits,
         "warnings": Vec::from_iter(report.warnings.iter().map(ToString::to_string)),
     });
+    if options.tags || !options.branches.is_empty() {
+        let refs = report
+            .refs
+            .left_out
+            .iter()
+            .map(|left| json!({"name": left.name, "reason": left.reason}));
+        (json["branches"], json["tags"]) = (report.refs.branches.into(), report.refs.tags.into());
+        json["left_out"]["refs"] = refs.collect();
+    }
     context.ui.result(&json, describe(&report, &options).join("\n"))
 }
 
 fn describe(report: &ImportReport, options: &ImportOptions) -> Vec<String> {
     let ImportReport { head, commits, split_commits, copy_search, left_out, .. } = report;
-    if *commits == 0 {
+    let has_refs = options.tags || !options.branches.is_empty();
+    if *commits == 0 && !has_refs {
         return vec![format!("Nothing new to import. The head is {head}.")];
     }
     let mut lines = vec![format!("Imported {}. The head is {head}.", count(commits, "commit"))];
+    if has_refs {
+        let RefsReport { branches, tags, .. } = &report.refs;
+        let noun = if *branches == 1 { "branch" } else { "branches" };
+        lines.push(format!(
+            "The cluster has {branches} {noun} and {} of this repository.",
+            count(tags, "tag")
+        ));
+    }
     if *split_commits > 0 {
         let commits = count(split_commits, "very large commit");
         lines.push(format!("Split {commits} over several numbers."));
@@ -140,6 +175,13 @@ fn describe(report: &ImportReport, options: &ImportOptions) -> Vec<String> {
         );
     }
     omitted.extend(left_out.files.iter().map(|path| format!("the invalid file {path:?}")));
+    omitted.extend(
+        report
+            .refs
+            .left_out
+            .iter()
+            .map(|left| harmless(&format!("{}: {}", left.name, left.reason)).into_owned()),
+    );
     if !omitted.is_empty() {
         lines.push("Left out:".to_owned());
         lines.extend(omitted.iter().map(|what| format!("  - {what}")));

@@ -114,7 +114,7 @@ impl<'a> GitCommit<'a> {
 }
 
 /// If `rest` starts with a whole line that has this prefix, takes the line and returns its remainder.
-fn take_line<'a>(rest: &mut &'a [u8], prefix: &[u8]) -> Option<&'a [u8]> {
+pub(crate) fn take_line<'a>(rest: &mut &'a [u8], prefix: &[u8]) -> Option<&'a [u8]> {
     let line = rest.strip_prefix(prefix)?;
     let end = line.iter().position(|byte| *byte == b'\n')?;
     *rest = &line[end + 1..];
@@ -122,7 +122,7 @@ fn take_line<'a>(rest: &mut &'a [u8], prefix: &[u8]) -> Option<&'a [u8]> {
 }
 
 /// Checks `Name <address> SECONDS +HHMM`, and returns the seconds.
-fn time_of_person(line: &[u8]) -> Option<Timestamp> {
+pub(crate) fn time_of_person(line: &[u8]) -> Option<Timestamp> {
     let is_bracket = |byte: &u8| matches!(byte, b'<' | b'>');
     let open = line.iter().position(is_bracket)?;
     let close = open + 1 + line[open + 1..].iter().position(is_bracket)?;

@@ -1,6 +1,6 @@
 //! Git's formats: object ids, commits, trees, packs and the requests of its protocol. No I/O.
 //!
-//! - [`commit`] and [`tree`] decide which Git objects stand for a land. Every Git gateway must come
+//! - [`commit`], [`tag`] and [`tree`] decide which Git objects stand for a land. Every Git gateway must come
 //!   to the same ids, so the bytes that these modules accept and produce can never change. That is
 //!   why they rely on no library's parser.
 //! - [`pack`] writes a pack as a stream, and reads a pushed pack within limits.
@@ -18,6 +18,7 @@ pub mod ignore;
 pub mod pack;
 pub mod packet;
 pub mod request;
+pub mod tag;
 pub mod tree;
 
 pub use id::{Collision, GitId, GitKind, ObjectHasher};

@@ -30,6 +30,8 @@ pub struct ListRefs {
     pub shows_symrefs: bool,
     /// Whether to name that branch even if it has no commit.
     pub shows_unborn: bool,
+    /// Whether to name the commit of each annotated tag.
+    pub shows_peeled: bool,
 }
 
 /// One round of a fetch. Over HTTP, each round repeats all that the server must know.
@@ -45,6 +47,8 @@ pub struct Fetch {
     pub deepen: Option<Deepen>,
     /// The objects that the client wants left out.
     pub filter: Filter,
+    /// Whether the pack should also hold the annotated tags of its commits.
+    pub includes_tags: bool,
     /// Whether the client has finished naming its commits.
     pub is_done: bool,
     /// Whether the server must not send a pack until the client is done.
@@ -141,7 +145,9 @@ impl UploadRequest {
                 ("unborn", _) => list.shows_unborn = true,
                 ("deepen-relative", _) => is_relative = true,
                 ("wait-for-done", _) => fetch.waits_for_done = true,
-                ("peel" | "thin-pack" | "no-progress" | "include-tag" | "ofs-delta", _) => {}
+                ("include-tag", _) => fetch.includes_tags = true,
+                ("peel", _) => list.shows_peeled = true,
+                ("thin-pack" | "no-progress" | "ofs-delta", _) => {}
                 (word, value) => fetch.add(word, value)?,
             }
         }
@@ -162,6 +168,7 @@ fn parse_version_0(packets: &mut PacketReader<'_>) -> Result<Fetch, Malformed> {
         for capability in words {
             client.has_multi_ack |= capability == "multi_ack_detailed";
             client.has_side_band |= capability == "side-band-64k";
+            fetch.includes_tags |= capability == "include-tag";
             is_relative |= capability == "deepen-relative";
         }
     }
@@ -198,7 +205,7 @@ impl Fetch {
                 self.deepen = Some(Deepen::Since(Timestamp(value.parse().map_err(not_a_number)?)));
             }
             "deepen-not" => {
-                return Err("there is no other branch or tag to exclude; use --depth".into());
+                return Err("this server cannot exclude a branch or a tag; use --depth".into());
             }
             "filter" => {
                 let known = "this server knows only the filters blob:none, blob:limit=N and tree:N";
@@ -228,6 +235,8 @@ pub struct Push {
     pub options: Vec<String>,
     /// Whether the report travels in a band, beside messages for the user.
     pub has_side_band: bool,
+    /// Whether all refs must change, or none.
+    pub is_atomic: bool,
     /// The pack, not checked yet.
     pub pack: Bytes,
 }
@@ -264,9 +273,10 @@ impl Push {
                 new: parse_id(new)?,
             });
             push.has_side_band |= capabilities.split(' ').any(|it| it == "side-band-64k");
+            push.is_atomic |= capabilities.split(' ').any(|name| name == "atomic");
             has_options |= capabilities.split(' ').any(|it| it == "push-options");
             if push.updates.len() > PUSH_LINES_MAX {
-                return Err("the push names too many refs; push only one".into());
+                return Err("the push names too many refs; push fewer at a time".into());
             }
         }
         // Some libraries repeat every capability of the server, and then send no list of options.

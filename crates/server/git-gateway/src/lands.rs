@@ -47,7 +47,7 @@ pub(crate) async fn lands_between(
             }
             stream::iter(recent).map(Ok).boxed()
         }
-        None if folder.is_root() => from_feed(&client, after, through),
+        None if folder.is_root() && !through.is_on_branch() => from_feed(&client, after, through),
         None => from_path_history(client.clone(), folder.clone(), after, through),
     };
     let permit = payer.land_readers.clone().acquire_owned().await;

@@ -9,6 +9,7 @@
 //!   that touched its folder, and `derive` turns them into Git objects. A repository that nobody
 //!   uses costs nothing.
 //! - `heads` chooses the commit that a fetch gets, also while the gateway is behind.
+//! - `releases` adds the release branches and the tags, and `line` says where their commits lie.
 //! - `store` keeps the commits, the trees and the ids of the blobs. It holds no file contents, and
 //!   all of it can be deleted.
 //! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
@@ -22,8 +23,10 @@ mod fetch;
 mod heads;
 mod lands;
 mod limits;
+mod line;
 mod lookup;
 mod push;
+mod releases;
 mod repository;
 mod routes;
 mod service;
@@ -68,6 +71,7 @@ pub struct GitGateway {
     /// For each caller, the permits that become [`Payer::land_readers`].
     caller_land_readers: Cache<String, Arc<Semaphore>>,
     store: Arc<Store>,
+    releases: releases::ReleaseCache,
     trunk: TrunkState,
     folders: Cache<RepoPath, Arc<Repository>>,
     trunk_repository: OnceLock<Arc<Repository>>,
@@ -143,6 +147,7 @@ impl GitGateway {
             caller_clients: Cache::new(CALLER_CLIENTS_MAX),
             caller_land_readers: Cache::new(CALLER_CLIENTS_MAX),
             store,
+            releases: Default::default(),
             folders: Cache::new(REPOSITORIES_OPEN_MAX),
             trunk_repository: OnceLock::new(),
             trunk_is_used: Notify::new(),

@@ -91,3 +91,8 @@ pub(crate) const DRAFTS_PER_CHANGE_ID_MAX: u32 = 1000;
 pub(crate) const CONFLICTS_SHOWN_MAX: usize = 100;
 /// Growing memory is charged in steps of this size.
 pub(crate) const MEMORY_STEP_BYTES: usize = 256 << 10;
+
+/// The lists of branches and tags of all repositories together. A list of 50,000 tags takes about 20 MiB.
+pub(crate) const REF_LISTS_BYTES: u64 = 256 << 20;
+/// The memory of one branch or tag in such a list, and also in the answer to one request.
+pub(crate) const LISTED_REF_BYTES: usize = 256;

@@ -33,6 +33,9 @@ impl GitGateway {
             )));
         }
         let Some(commit) = commits.first() else { return Ok(None) };
+        if commit.seq.is_on_branch() {
+            return Ok(Some(commit.seq));
+        }
         self.trunk.check_landed(&payer.client, commit).await.map(|()| Some(commit.seq))
     }
 }

@@ -20,10 +20,11 @@ use crate::limits::{
     BACKGROUND_CHECK_INTERVAL, BACKGROUND_INTERVAL, DERIVE_ALONE_FILE_BYTES, DERIVE_BATCH_BYTES,
     DERIVE_BATCH_LANDS, DERIVE_WAIT, INCOMPLETE_COMMITS_SHOWN_MAX, TURN_WAIT,
 };
+use crate::line::{Line, height};
 use crate::store::{CommitRecord, LeftOut, RepositoryKey, Store};
 use crate::{GitGateway, Payer};
 
-/// The only branch of every repository.
+/// The branch that stands for the trunk in every repository.
 pub(crate) const MAIN_BRANCH: &str = "refs/heads/main";
 
 const LEFT_OUT_ADVICE: &str =
@@ -57,14 +58,14 @@ impl RepositoryName {
 
 /// How far a repository has been derived.
 #[derive(Clone, Default)]
-struct Progress {
+pub(crate) struct Progress {
     /// Every land up to this number has been considered.
-    through: Seq,
+    pub(crate) through: Seq,
     /// The tree at that number. It differs from the tip's tree only inside an unfinished import.
-    tree: Option<GitId>,
-    tip: Option<CommitRecord>,
+    pub(crate) tree: Option<GitId>,
+    pub(crate) tip: Option<CommitRecord>,
     /// The files that the parts of an unfinished import have left out.
-    left_out: Option<LeftOut>,
+    pub(crate) left_out: Option<LeftOut>,
 }
 
 /// An open repository.
@@ -77,6 +78,8 @@ pub(crate) struct Repository {
     progress: watch::Sender<Progress>,
     /// Held by the request that is deriving, so that other requests wait and do not repeat its work.
     turn: tokio::sync::Mutex<()>,
+    /// Like `turn`, for the list of branches and tags.
+    pub(crate) listing_turn: tokio::sync::Mutex<()>,
     /// Held while a land is applied, since a request without the turn may apply the same land.
     applying: parking_lot::Mutex<()>,
     /// A head that a request has waited for in vain, and towards which the background works.
@@ -174,17 +177,30 @@ impl GitGateway {
         let mut lands = lands_between(&self.trunk, payer, &repository.name, after, head).await;
         let mut held_back = None;
         loop {
-            let batch = next_batch(&mut lands, &mut held_back).await?;
+            let batch = self.next_hashed_batch(payer, &mut lands, &mut held_back).await?;
             if batch.is_empty() {
                 repository.progress.send_modify(|it| it.through = it.through.max(head));
                 return Ok(());
             }
-            let changes = batch.iter().flat_map(|land| &land.changes);
-            let files: HashSet<_> = changes.filter_map(|change| change.file).collect();
-            hash_contents(&self.store, payer, files).await?;
             let repository = repository.clone();
             payer.compute(move || batch.iter().try_for_each(|land| repository.apply(land))).await?;
         }
+    }
+
+    /// Like [`next_batch`], and gives the files of those lands their Git ids.
+    pub(crate) async fn next_hashed_batch(
+        &self,
+        payer: &Payer,
+        lands: &mut Stream<Land>,
+        held_back: &mut Option<Land>,
+    ) -> Result<Vec<Land>> {
+        let batch = next_batch(lands, held_back).await?;
+        let changes = batch.iter().flat_map(|land| &land.changes);
+        let files: HashSet<_> = changes.filter_map(|change| change.file).collect();
+        if !files.is_empty() {
+            hash_contents(&self.store, payer, files).await?;
+        }
+        Ok(batch)
     }
 
     /// Lets a repository go on towards a head that a request has stopped waiting for. If too many
@@ -290,6 +306,7 @@ impl Repository {
             store,
             progress: watch::Sender::new(progress),
             turn: Default::default(),
+            listing_turn: Default::default(),
             applying: Default::default(),
             overdue_head: Default::default(),
             recorded_offer: Default::default(),
@@ -348,7 +365,16 @@ impl Repository {
         self.store.commit(self.key, position)
     }
 
-    /// The position of a commit, if the repository has that commit.
+    /// Every position of a commit, in order. So its position on `main` comes first.
+    pub(crate) fn positions(&self, id: GitId) -> Result<Vec<u64>> {
+        Ok(self
+            .position(id)?
+            .into_iter()
+            .chain(self.store.branch_positions(self.key, id)?)
+            .collect())
+    }
+
+    /// The position of a commit, if `main` has that commit.
     pub(crate) fn position(&self, id: GitId) -> Result<Option<u64>> {
         self.store.position(self.key, id)
     }
@@ -379,12 +405,19 @@ impl Repository {
     }
 
     /// Applies the next land, whose contents have been hashed.
-    fn apply(&self, Land { summary, changes, .. }: &Land) -> Result<()> {
+    fn apply(&self, land: &Land) -> Result<()> {
         let _applying = self.applying.lock();
-        let Progress { through, tree, mut tip, mut left_out } = self.progress.borrow().clone();
-        if summary.seq <= through {
-            return Ok(());
+        let progress = self.progress.borrow().clone();
+        if land.summary.seq > progress.through {
+            self.progress.send_replace(self.extend(Line::default(), progress, land)?);
         }
+        Ok(())
+    }
+
+    /// Stores the commit of the next land of `main` or of a branch.
+    pub(crate) fn extend(&self, line: Line, progress: Progress, land: &Land) -> Result<Progress> {
+        let (Progress { tree, mut tip, mut left_out, .. }, Land { summary, changes, .. }) =
+            (progress, land);
         let (tree, tree_count) =
             patch_tree(&self.store, tree, &self.name.folder(), changes, &mut left_out)?;
         let is_trunk = self.name == RepositoryName::Trunk;
@@ -392,10 +425,17 @@ impl Repository {
             let missing = if is_trunk { MissingParents::Allowed } else { MissingParents::Refused };
             let new = commit::derive(&summary.header, tree, tip.as_ref().map(|it| it.id), missing);
             let older_incomplete = tip.as_ref().map_or(0, |parent| parent.newest_incomplete);
-            let (position, boundary, trees, files) = tip.map_or((1, 0, 0, 0), |parent| {
-                (parent.position + 1, parent.boundary, parent.trees_written, parent.files_written)
+            let (new_height, boundary, trees, files) = tip.map_or((1, 0, 0, 0), |parent| {
+                (
+                    height(parent.position) + 1,
+                    parent.boundary,
+                    parent.trees_written,
+                    parent.files_written,
+                )
             });
+            let position = line.position(new_height);
             let record = CommitRecord {
+                fork: summary.seq.branch().map(|_| line.fork),
                 position,
                 seq: summary.seq,
                 land: summary.id,
@@ -413,13 +453,7 @@ impl Repository {
             counter!("trunkline_git_commits_derived_total").increment(1);
             tip = Some(record);
         }
-        self.progress.send_replace(Progress {
-            through: summary.seq,
-            tree: Some(tree),
-            tip,
-            left_out,
-        });
-        Ok(())
+        Ok(Progress { through: summary.seq, tree: Some(tree), tip, left_out })
     }
 }
 

@@ -3,7 +3,7 @@
 //! Nothing here is synced, because everything can be derived again. All rows share one table, so a
 //! power cut can only undo the most recent writes. After any error, the database is discarded.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
@@ -23,12 +23,15 @@ use tokio_util::sync::CancellationToken;
 use trunkline_database::{Database, DiskFolder, Durability, TableOptions};
 use trunkline_git_format::tree::GitTree;
 use trunkline_git_format::{Collision, GitId};
-use trunkline_model::{ChangesetId, FileEntry, Mode, RepoPath, Seq, Timestamp, TrunkId, codec};
+use trunkline_model::{
+    BranchNumber, ChangesetId, FileEntry, Mode, RepoPath, Seq, Timestamp, TrunkId, codec,
+};
 use trunkline_protocol::{Error, Result};
 
 use crate::limits::{
     FETCHED_HEADS_MAX, FOLDER_CHECK_INTERVAL, TREE_PIECE_BYTES, UNSHARED_COMMIT_BYTES_MAX,
 };
+use crate::line::is_on_main;
 
 /// Part of the database folder's name. Raise it to discard databases with another layout.
 const LAYOUT_VERSION: u32 = 3;
@@ -42,6 +45,10 @@ enum Row {
     Commit = b'c',
     /// A commit id and a repository give a position.
     Position = b'i',
+    /// A commit id and a repository give its positions on release branches. A commit can be on several.
+    BranchPositions = b'j',
+    /// A repository and a branch give a [`BranchProgress`].
+    BranchProgress = b'g',
     /// The id of a pushed or imported commit and a repository give the position of its replacement.
     Replaced = b'r',
     /// A repository gives the position of its newest commit.
@@ -72,7 +79,7 @@ pub(crate) type RepositoryKey = [u8; 16];
 /// One commit of a repository.
 #[derive(Debug, Clone, Encode, Decode)]
 pub(crate) struct CommitRecord {
-    /// The commit's place in its repository's line of commits, counted from 1.
+    /// The commit's [place](crate::line) in its repository. On `main`, it counts from 1.
     #[n(0)]
     pub(crate) position: u64,
     #[n(1)]
@@ -102,6 +109,20 @@ pub(crate) struct CommitRecord {
     /// The files that this commit's land wrote, and that Git cannot hold.
     #[n(11)]
     pub(crate) left_out: Option<LeftOut>,
+    /// Of a commit on a release branch: the position at which that branch leaves `main`.
+    #[n(12)]
+    pub(crate) fork: Option<u64>,
+}
+
+/// How far a release branch has been derived.
+#[derive(Clone, Copy, Encode, Decode)]
+pub(crate) struct BranchProgress {
+    /// Every land up to this number has been considered.
+    #[n(0)]
+    pub(crate) through: Seq,
+    /// The position of the branch's newest commit, which may be on `main`, or 0.
+    #[n(1)]
+    pub(crate) tip: u64,
 }
 
 /// Files that a tree leaves out.
@@ -150,8 +171,8 @@ pub(crate) struct Store {
     /// Empty while the disk has no room for a database.
     database: OnceLock<Database>,
     trees: Cache<GitId, Bytes, TreeWeight>,
-    /// Held while a list of fetched commits is read and written back.
-    fetched_lock: Mutex<()>,
+    /// Held while a row with a list is read and written back.
+    list_lock: Mutex<()>,
     restart: CancellationToken,
     /// Unlike `restart`, this is not cancelled when the gateway is merely stopped.
     discarded: CancellationToken,
@@ -212,10 +233,10 @@ impl Store {
             .build()
             .expect("both capacities are given");
         let trees = Cache::with_options(options, TreeWeight, <_>::default(), <_>::default());
-        let (database, fetched_lock, discarded) = Default::default();
+        let (database, list_lock, discarded) = Default::default();
         let folder = data_dir.join("git").join(format!("{trunk}-{LAYOUT_VERSION}"));
         let data_dir = data_dir.to_owned();
-        Store { database, trees, fetched_lock, restart, discarded, data_dir, folder }
+        Store { database, trees, list_lock, restart, discarded, data_dir, folder }
     }
 
     /// Opens this trunk's database, and replaces it if it is damaged. Other databases are deleted.
@@ -350,6 +371,13 @@ impl Store {
             stored.shared_text = Some(self.add_piece(&mut batch, &text)?);
         }
         batch.put(Row::Commit.key(&repository, &commit.position.to_be_bytes()), &stored);
+        if !is_on_main(commit.position) {
+            let _lock = self.list_lock.lock();
+            let mut positions = self.branch_positions(repository, commit.id)?;
+            positions.insert(commit.position);
+            batch.put(Row::BranchPositions.key(&commit.id.0, &repository), &positions);
+            return self.write(batch);
+        }
         batch.put(Row::Position.key(&commit.id.0, &repository), &commit.position);
         batch.put(Row::Tip.key(&repository, b""), &commit.position);
         if let Some(replaced) = replaced {
@@ -386,19 +414,58 @@ impl Store {
         self.get(&Row::Position.key(&id.0, &repository))
     }
 
+    pub(crate) fn branch_positions(
+        &self,
+        repository: RepositoryKey,
+        id: GitId,
+    ) -> Result<BTreeSet<u64>> {
+        Ok(self.get(&Row::BranchPositions.key(&id.0, &repository))?.unwrap_or_default())
+    }
+
+    pub(crate) fn branch_progress(
+        &self,
+        repository: RepositoryKey,
+        branch: BranchNumber,
+    ) -> Result<Option<BranchProgress>> {
+        self.get(&Row::BranchProgress.key(&repository, &branch.0.to_be_bytes()))
+    }
+
+    pub(crate) fn put_branch_progress(
+        &self,
+        repository: RepositoryKey,
+        branch: BranchNumber,
+        progress: BranchProgress,
+    ) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.put(Row::BranchProgress.key(&repository, &branch.0.to_be_bytes()), &progress);
+        self.write(batch)
+    }
+
     /// Some commits of any repository whose ids, or whose original ids, are in this range.
     pub(crate) fn commits_between(&self, first: GitId, last: GitId) -> Result<Vec<CommitRecord>> {
         /// Enough to tell whether the range is ambiguous.
         const ROWS_MAX: usize = 16;
         let mut commits = Vec::new();
-        for kind in [Row::Position, Row::Replaced] {
+        for kind in [Row::Position, Row::Replaced, Row::BranchPositions] {
             let (first, last) = (kind.key(&first.0, b""), kind.key(&last.0, &[0xff; 16]));
             let keys = (Bound::Included(&first[..]), Bound::Included(&last[..]));
             for row in self.database()?.scan(TABLE, keys).take(ROWS_MAX) {
                 let (key, position) = row.map_err(|cause| self.discard(cause))?;
-                let place = key.last_chunk().zip(codec::decode(&position).ok());
+                let position = match kind {
+                    Row::BranchPositions => codec::decode::<Vec<u64>>(&position)
+                        .ok()
+                        .and_then(|all| all.first().copied()),
+                    _ => codec::decode(&position).ok(),
+                };
+                let place = key.last_chunk().zip(position);
                 let (repository, position) = self.required(place)?;
-                commits.push(self.commit(*repository, position)?);
+                let commit = self.commit(*repository, position)?;
+                // A commit of `main` that is also on a branch stands for the trunk's land.
+                if is_on_main(position)
+                    || commits.iter().all(|known: &CommitRecord| known.id != commit.id)
+                {
+                    commits.push(commit);
+                }
             }
         }
         Ok(commits)
@@ -484,7 +551,7 @@ impl Store {
         name: &str,
         id: GitId,
     ) -> Result<()> {
-        let _lock = self.fetched_lock.lock();
+        let _lock = self.list_lock.lock();
         let mut fetched = self.fetched(repository, name)?;
         if fetched.last() == Some(&id) {
             return Ok(());

@@ -90,6 +90,9 @@ impl TrunkState {
 
     /// The lands after `after` and up to `through`, if all of them are recent.
     pub(crate) fn recent_lands(&self, after: Seq, through: Seq) -> Option<Vec<Arc<Landed>>> {
+        if through.is_on_branch() {
+            return None;
+        }
         let recent = self.recent.read();
         let first = after.next().0.checked_sub(recent.lands.front()?.summary.seq.0)? as usize;
         let end = first + through.0.checked_sub(after.0)? as usize;

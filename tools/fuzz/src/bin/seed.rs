@@ -52,6 +52,8 @@ fn seed_git() {
         "git_object",
         format!("tree {id}\nparent {id}\n{people}\ngpgsig a\n b\n\nWhy\n").as_bytes(),
     );
+    let tag = format!("object {id}\ntype commit\ntag v1\ntagger A <a> 1 +0000\n\nWhy\n");
+    seed("git_object", tag.as_bytes());
     seed("git_object", &[&b"100644 a\0"[..], &[1; 20], b"40000 b\0", &[2; 20]].concat());
 
     // A blob, and a delta that copies its 4 bytes and adds one. The delta is written as a blob, and

@@ -2,22 +2,45 @@
 
 use std::io::{self, Write};
 
+use trunkline_git_format::GitId;
 use trunkline_git_format::commit::person;
+use trunkline_git_format::tag::{self, GitTag};
 use trunkline_git_format::tree::EntryKind;
-use trunkline_model::{FileEntry, Header, RepoPath};
+use trunkline_model::{FileEntry, Header, RefName, RepoPath, Tag};
 
 /// Makes Git refuse a stream that was cut short, instead of importing a part of it.
 pub(super) const START: &[u8] = b"feature done\n";
 pub(super) const END: &[u8] = b"done\n";
 
-pub(super) fn commit(out: &mut impl Write, header: &Header) -> io::Result<()> {
+/// Later commands can name the commit by its `mark`.
+pub(super) fn commit(
+    out: &mut impl Write,
+    branch: &str,
+    mark: u64,
+    header: &Header,
+) -> io::Result<()> {
     let (person, seconds) = (person(&header.author), header.time.0.max(0));
     let message = header.message.replace('\0', "");
     writeln!(
         out,
-        "commit refs/heads/main\ncommitter {person} {seconds} +0000\ndata {}\n{message}",
+        "commit refs/heads/{branch}\nmark :{mark}\ncommitter {person} {seconds} +0000\ndata {}\n{message}",
         message.len()
     )
+}
+
+pub(super) fn branch(out: &mut impl Write, name: &RefName, mark: u64) -> io::Result<()> {
+    writeln!(out, "reset refs/heads/{name}\nfrom :{mark}")
+}
+
+pub(super) fn tag(out: &mut impl Write, tag: &Tag, mark: u64) -> io::Result<()> {
+    let name = &tag.name;
+    let Some(annotation) = tag::derive(tag, GitId::ZERO) else {
+        return writeln!(out, "reset refs/tags/{name}\nfrom :{mark}");
+    };
+    let annotation = GitTag::parse(&annotation).map_err(io::Error::other)?;
+    writeln!(out, "tag {name}\nfrom :{mark}")?;
+    out.write_all(annotation.tagger_line())?;
+    writeln!(out, "data {}\n{}", annotation.message().len(), annotation.message())
 }
 
 pub(super) fn delete(out: &mut impl Write, path: &RepoPath) -> io::Result<()> {

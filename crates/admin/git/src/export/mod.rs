@@ -1,15 +1,18 @@
-//! Writes the trunk as a `git fast-import` stream.
+//! Writes the trunk, the release branches and the tags as a `git fast-import` stream.
 
 mod format;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::Write;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future};
 use trunkline_client::Client;
-use trunkline_model::{Change, FileEntry, Header, Mode, ObjectId, RepoPath, Seq, is_git_commit_id};
-use trunkline_protocol::{FeedEvent, Freshness};
+use trunkline_model::{
+    BranchNumber, Change, Changeset, FileEntry, Header, Mode, ObjectId, RefName, ReleaseEvent,
+    RepoPath, Seq, Tag, is_git_commit_id,
+};
+use trunkline_protocol::FeedEvent;
 
 use crate::{GitError, OnProgress, TransferProgress};
 
@@ -27,13 +30,13 @@ pub struct ExportReport {
     pub skipped: BTreeSet<RepoPath>,
 }
 
-/// Writes every land up to the present head as a commit on `refs/heads/main`.
+/// Writes every land up to the present head as a commit on `refs/heads/main`, and then the branches and tags.
 pub async fn export(
     client: &Client,
     out: &mut impl Write,
     on_progress: OnProgress<'_>,
 ) -> Result<ExportReport, GitError> {
-    let head = client.head(Freshness::Confirmed).await?;
+    let (events, head) = client.all_release_events().await?;
     out.write_all(format::START).map_err(GitError::Output)?;
     let progress = TransferProgress { commits: head.0, ..TransferProgress::default() };
     let (commands, skipped) = (Vec::new(), BTreeSet::new());
@@ -44,25 +47,25 @@ pub async fn export(
     });
     for _ in 0..head.0 {
         let landed = lands.try_next().await?.expect("the feed ends only with an error");
-        let mut changes = match &landed.changes {
+        let changes = match &landed.changes {
             Some(changes) => changes.to_vec(),
             None => client.changes(landed.summary.seq).await?,
         };
-        // Git applies the commands in order, so a deletion must come before the file that takes
-        // its place: `a/b` is deleted before `a` is written.
-        changes.sort_by_key(|change| change.file.is_some());
-        batch.push(Command::Commit(landed.summary.header.clone())).await?;
-        for Change { path, file, .. } in changes {
-            batch.push(Command::Change(path, file)).await?;
-        }
+        batch
+            .push_land("main", landed.summary.seq.0, landed.summary.header.clone(), changes)
+            .await?;
     }
+    batch.push_releases(events, head).await?;
     batch.flush().await?;
     batch.out.write_all(format::END).map_err(GitError::Output)?;
     Ok(ExportReport { head, skipped: batch.skipped })
 }
 
 enum Command {
-    Commit(Header),
+    /// With its branch and its mark.
+    Commit(String, u64, Header),
+    Branch(RefName, u64),
+    Tag(Tag, u64),
     Change(RepoPath, Option<FileEntry>),
 }
 
@@ -88,6 +91,65 @@ struct Batch<'a, W> {
 }
 
 impl<W: Write> Batch<'_, W> {
+    async fn push_land(
+        &mut self,
+        branch: &str,
+        mark: u64,
+        header: Header,
+        mut changes: Vec<Change>,
+    ) -> Result<(), GitError> {
+        // Git applies the commands in order, so a deletion must come before the file that takes
+        // its place: `a/b` is deleted before `a` is written.
+        changes.sort_by_key(|change| change.file.is_some());
+        self.push(Command::Commit(branch.into(), mark, header)).await?;
+        for Change { path, file, .. } in changes {
+            self.push(Command::Change(path, file)).await?;
+        }
+        Ok(())
+    }
+
+    /// A land of the trunk has its number as its mark. Trunk 0 has no commit, so nothing there gets a ref.
+    async fn push_releases(
+        &mut self,
+        events: Vec<ReleaseEvent>,
+        head: Seq,
+    ) -> Result<(), GitError> {
+        let (mut names, mut marks, mut tags) = (HashMap::new(), HashMap::new(), BTreeMap::new());
+        for (event, unused_mark) in events.into_iter().zip(head.0 + 1..) {
+            match event {
+                ReleaseEvent::BranchCreated(name, base) => {
+                    let number = BranchNumber(names.len() as u32 + 1);
+                    names.insert(Some(number), name.clone());
+                    marks.insert(number.at(0), base.0);
+                    if base > Seq::ZERO {
+                        self.push(Command::Branch(name, base.0)).await?;
+                    }
+                }
+                ReleaseEvent::Landed(seq, _) => {
+                    let Changeset { header, changes, .. } = self.client.changeset(seq).await?;
+                    marks.insert(seq, unused_mark);
+                    self.progress.commits += 1;
+                    self.push_land(
+                        names[&seq.branch()].as_str(),
+                        unused_mark,
+                        header,
+                        changes.to_vec(),
+                    )
+                    .await?;
+                }
+                ReleaseEvent::BranchClosed(_) => {}
+                ReleaseEvent::TagCreated(tag) => drop(tags.insert(tag.name.clone(), tag)),
+                ReleaseEvent::TagDeleted(name) => drop(tags.remove(&name)),
+            }
+        }
+        for tag in tags.into_values() {
+            if let mark @ 1.. = marks.get(&tag.at).copied().unwrap_or(tag.at.0) {
+                self.push(Command::Tag(tag, mark)).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn push(&mut self, command: Command) -> Result<(), GitError> {
         self.bytes += command.small_file().map_or(0, |file| file.size);
         self.commands.push(command);
@@ -102,8 +164,14 @@ impl<W: Write> Batch<'_, W> {
         self.bytes = 0;
         for command in std::mem::take(&mut self.commands) {
             match command {
-                Command::Commit(header) => {
-                    format::commit(self.out, &header).map_err(GitError::Output)?;
+                Command::Branch(name, mark) => {
+                    format::branch(self.out, &name, mark).map_err(GitError::Output)?
+                }
+                Command::Tag(tag, mark) => {
+                    format::tag(self.out, &tag, mark).map_err(GitError::Output)?
+                }
+                Command::Commit(branch, mark, header) => {
+                    format::commit(self.out, &branch, mark, &header).map_err(GitError::Output)?;
                     self.progress.commits_done += 1;
                 }
                 Command::Change(path, None) => {

@@ -103,10 +103,11 @@ impl<'a> Batcher<'a> {
 
     /// Adds to the report the commits that were split or altered, and the skipped files.
     pub(super) fn finish(self, report: &mut ImportReport) {
-        report.split_commits = self.split_commits;
-        report.garbled_commits = self.garbled_commits;
-        report.warnings = self.warnings;
-        report.left_out.files = self.reader.into_skipped();
+        report.commits += self.progress.commits;
+        report.split_commits += self.split_commits;
+        report.garbled_commits += self.garbled_commits;
+        report.warnings.extend(self.warnings);
+        report.left_out.files.extend(self.reader.into_skipped());
     }
 
     async fn prepare_batch(&mut self) -> Result<(), GitError> {

@@ -6,6 +6,7 @@ pub(crate) mod commit;
 mod fidelity;
 mod packers;
 mod prefixed;
+mod refs;
 mod repository;
 mod resume;
 mod sources;
@@ -22,8 +23,9 @@ use trunkline_model::{ChangeId, ChangesetId, RepoPath, Seq};
 use trunkline_protocol::{AdminReply, AdminRequest, Error, Freshness, LandRequest, LogRequest};
 
 use self::batch::Batcher;
-use self::repository::Repository;
-use self::resume::ChangeIds;
+pub use self::refs::{LeftOutRef, RefsReport};
+use self::repository::{GitId, Repository};
+use self::resume::{ChangeIds, Position};
 pub use self::sources::CopySearch;
 use crate::{GitError, OnProgress};
 
@@ -40,6 +42,10 @@ pub struct ImportOptions {
     pub copy_search: Option<CopySearch>,
     /// Whether to leave out the files that the trunk refuses, instead of stopping at the first.
     pub skip_invalid_files: bool,
+    /// Shell patterns. Each branch that matches one becomes a release branch.
+    pub branches: Vec<String>,
+    /// Whether to bring the tags.
+    pub tags: bool,
 }
 
 /// What an import did.
@@ -59,6 +65,8 @@ pub struct ImportReport {
     pub copy_search: CopySearch,
     /// What the repository holds and the trunk does not.
     pub left_out: LeftOut,
+    /// What has become of the branches and tags that were asked for.
+    pub refs: RefsReport,
 }
 
 /// Something that an import cannot keep as Git has it.
@@ -71,6 +79,14 @@ pub enum ImportWarning {
         commit: String,
         /// What is special about the commit.
         reason: &'static str,
+    },
+    /// A Git gateway builds an annotated tag anew.
+    #[error("The tag {tag} gets a new Git id, because {reason}.")]
+    NewTagId {
+        /// The tag's name.
+        tag: String,
+        /// What is special about the tag.
+        reason: String,
     },
     /// The trunk refuses a file, and the import goes on without it.
     #[error("The invalid file {path:?} of commit {commit} is left out.")]
@@ -159,52 +175,87 @@ pub async fn import(
         true => resume::find_position(client, &ids, &repository, &history, head).await?,
         false => prefixed::find_position(client, &ids, &history, head).await?,
     };
-    let commits = (history.len() - start.commits) as u64;
     let mut report = ImportReport {
         head,
-        commits,
+        commits: 0,
+        refs: RefsReport::default(),
         split_commits: 0,
         garbled_commits: 0,
         warnings: Vec::new(),
         copy_search,
         left_out,
     };
-    if commits == 0 {
-        return Ok(report);
-    }
 
-    let moves_submodules =
-        !options.prefix.is_root() && block_in_place(|| repository.lists_submodules(tip))?;
+    let moves_submodules = start.commits < history.len()
+        && !options.prefix.is_root()
+        && block_in_place(|| repository.lists_submodules(tip))?;
     let submodule_warning = moves_submodules
         .then(|| ImportWarning::SubmodulesInFolder { prefix: options.prefix.clone() })
         .inspect(on_warning);
-    let rules = commit::FileRules {
-        skips_invalid_files: options.skip_invalid_files,
-        // Otherwise the replicas refuse a large file, and tell the user how to raise the limit.
-        file_bytes_max: if options.skip_invalid_files { file_limit(client).await? } else { None },
-        is_resumed: start.commits > 0,
+    let run = Run {
+        client,
+        options,
+        repository: &repository,
+        ids: &ids,
+        listeners: (on_progress, on_warning),
     };
-    let reader = commit::CommitReader::new(&repository, rules)?;
-    let finders = sources::SourceFinders::new(&repository, copy_search)?;
-    let packers = packers::Packers::new(&repository)?;
-    let (mut base, start) = (start.seq, (&ids, start));
-    let listeners = (on_progress, on_warning);
-    let mut batcher = Batcher::new(client, &history, start, reader, finders, packers, listeners);
-    let mut next = batcher.next().await?;
-    let mut previous = None;
-    while let Some(request) = next {
-        let base_id = id_of_base(client, base, previous).await?;
-        previous = request.stack.last().map(|last| last.change_id.clone());
-        // `try_join` would cancel this land if a later commit turned out to be invalid.
-        let landing = land(client, &ids, LandRequest { base, base_id, ..request });
-        let (landed, prepared) = futures::join!(landing, batcher.next());
-        base = landed?;
-        report.head = base;
-        next = prepared?;
+    if start.commits < history.len() {
+        report.head = run.land_history(&history, start, &mut report).await?;
     }
-    batcher.finish(&mut report);
     report.warnings.extend(submodule_warning);
+    if options.tags || !options.branches.is_empty() {
+        refs::import(&run, &history, &mut report).await?;
+    }
     Ok(report)
+}
+
+/// What the trunk and all branches of one import share.
+struct Run<'a> {
+    client: &'a Client,
+    options: &'a ImportOptions,
+    repository: &'a Repository,
+    ids: &'a ChangeIds,
+    listeners: (OnProgress<'a>, OnWarning<'a>),
+}
+
+impl Run<'_> {
+    /// Lands the commits after `start`, on the trunk or on the branch that `start` is on. Gives the last number.
+    async fn land_history(
+        &self,
+        history: &[GitId],
+        start: Position,
+        report: &mut ImportReport,
+    ) -> Result<Seq, GitError> {
+        let &Run { client, options, repository, ids, listeners } = self;
+        let rules = commit::FileRules {
+            skips_invalid_files: options.skip_invalid_files,
+            // Otherwise the replicas refuse a large file, and tell the user how to raise the limit.
+            file_bytes_max: if options.skip_invalid_files {
+                file_limit(client).await?
+            } else {
+                None
+            },
+            is_resumed: start.commits > 0,
+        };
+        let reader = commit::CommitReader::new(repository, rules)?;
+        let finders = sources::SourceFinders::new(repository, report.copy_search)?;
+        let packers = packers::Packers::new(repository)?;
+        let (mut base, start) = (start.seq, (ids, start));
+        let mut batcher = Batcher::new(client, history, start, reader, finders, packers, listeners);
+        let mut next = batcher.next().await?;
+        let mut previous = None;
+        while let Some(request) = next {
+            let base_id = id_of_base(client, base, previous).await?;
+            previous = request.stack.last().map(|last| last.change_id.clone());
+            // `try_join` would cancel this land if a later commit turned out to be invalid.
+            let landing = land(client, ids, LandRequest { base, base_id, ..request });
+            let (landed, prepared) = futures::join!(landing, batcher.next());
+            base = landed?;
+            next = prepared?;
+        }
+        batcher.finish(report);
+        Ok(base)
+    }
 }
 
 /// The size of the largest file that may land.

@@ -1,6 +1,6 @@
 //! Reads a Git repository through Git's own plumbing commands.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsStr;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -73,6 +73,57 @@ impl Repository {
             });
         }
         Ok(String::from_utf8_lossy(&output.stdout).lines().map(|line| GitId(line.into())).collect())
+    }
+
+    /// The commit of each branch that matches a pattern, except the branch that `reference` names. An
+    /// ordinary clone has most branches only as those of `origin`, so they count too.
+    pub(super) fn branches(
+        &self,
+        patterns: &[String],
+        reference: &str,
+    ) -> io::Result<BTreeMap<String, GitId>> {
+        let imported = self.output(&[
+            "rev-parse",
+            "--symbolic-full-name",
+            "--verify",
+            "--end-of-options",
+            reference,
+        ])?;
+        let (mut branches, mut trunk) = (BTreeMap::new(), None);
+        for (flag, folder, remote) in
+            [("--remotes", "refs/remotes/origin/", "origin/"), ("--list", "refs/heads/", "")]
+        {
+            trunk = trunk.or(imported.trim().strip_prefix(folder));
+            for pattern in patterns {
+                let pattern = format!("{remote}{pattern}");
+                let listing = self.output(&[
+                    "branch",
+                    "--list",
+                    flag,
+                    "--no-column",
+                    "--format=%(objectname) %(refname)",
+                    "--",
+                    &pattern,
+                ])?;
+                let refs = listing.lines().filter_map(|line| line.split_once(' '));
+                branches.extend(refs.filter_map(|(id, name)| {
+                    Some((name.strip_prefix(folder)?.to_owned(), GitId(id.into())))
+                }));
+            }
+        }
+        branches.retain(|name, _| name != "HEAD" && Some(name.as_str()) != trunk);
+        Ok(branches)
+    }
+
+    /// The object that each tag names, by the tag's name.
+    pub(super) fn tags(&self) -> io::Result<BTreeMap<String, GitId>> {
+        let listing = self.output(&[
+            "for-each-ref",
+            "--format=%(objectname) %(refname:lstrip=2)",
+            "refs/tags",
+        ])?;
+        let refs = listing.lines().filter_map(|line| line.split_once(' '));
+        Ok(refs.map(|(id, name)| (name.to_owned(), GitId(id.into()))).collect())
     }
 
     /// The number of files in a commit's tree.
@@ -236,6 +287,13 @@ impl ObjectReader {
     ) -> io::Result<T> {
         let (_, size) = self.0.ask_type_and_size(id)?;
         self.read_body(size, consume)
+    }
+
+    /// The type and the bytes of an object that fits in memory.
+    pub(super) fn read_whole(&mut self, id: &GitId) -> io::Result<(String, Vec<u8>)> {
+        let ((kind, size), mut bytes) = (self.0.ask_type_and_size(id)?, Vec::new());
+        self.read_body(size, |object| object.read_to_end(&mut bytes))?;
+        Ok((kind, bytes))
     }
 
     /// Like [`Self::read`], for a file's content. A damaged tree can give a file the id of any

@@ -8,6 +8,7 @@ mod like_upload_pack;
 mod node;
 mod outer_rules;
 mod pushing;
+mod releases;
 mod reused_contents;
 mod review;
 mod traps;

@@ -1,6 +1,6 @@
 //! Works out which commits a fetch sends, and where the client's history ends afterwards.
 //!
-//! A repository's history is a line, so commits are positions, and sets of commits are ranges.
+//! Each commit's history is a [line](crate::line), so commits are positions, and sets of commits are ranges.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,6 +10,7 @@ use trunkline_git_format::request::Deepen;
 use trunkline_model::Timestamp;
 use trunkline_protocol::{Error, Result};
 
+use crate::line::{Line, height, is_on_main};
 use crate::repository::Repository;
 
 /// A set of positions, as sorted ranges that neither overlap nor touch.
@@ -59,9 +60,9 @@ pub(super) struct CommitSelection {
     /// The commits that the client is known to have, with their trees and blobs.
     pub(super) had: Positions,
     /// The commits whose parents the client will lack from now on.
-    pub(super) new_shallows: Vec<GitId>,
+    pub(super) new_shallows: BTreeSet<GitId>,
     /// The commits whose parents the client lacked until now.
-    pub(super) unshallowed: Vec<GitId>,
+    pub(super) unshallowed: BTreeSet<GitId>,
 }
 
 impl CommitSelection {
@@ -73,35 +74,47 @@ impl CommitSelection {
         shallows: BTreeSet<u64>,
         deepen: Option<Deepen>,
     ) -> Result<Self> {
-        // The commits from `newest` back to the first whose parent the repository lacks, or the
+        // The heights from `newest` back to the first commit whose parent the repository lacks, or the
         // first that is in `ends`.
-        let ancestry = |newest: u64, ends: &BTreeSet<u64>| -> Result<Range<u64>> {
-            let end = ends.range(..=newest).next_back().copied().unwrap_or(1);
-            Ok(end.max(repository.commit(newest)?.boundary)..newest + 1)
+        let ancestry = |newest: u64, ends: &BTreeSet<u64>| -> Result<(Line, Range<u64>)> {
+            let commit = repository.commit(newest)?;
+            let line = Line::of(&commit);
+            let end = line.newest_among(ends, height(newest)).unwrap_or(1);
+            Ok((line, end.max(height(commit.boundary))..height(newest) + 1))
+        };
+        let line_of = |position: u64| match is_on_main(position) {
+            true => Ok(Line::default()),
+            false => repository.commit(position).map(|commit| Line::of(&commit)),
         };
 
         // Deepening chooses a range of commits for each start. All but its oldest get their parents.
         let (mut ends, mut with_parents) = (BTreeSet::new(), Vec::new());
-        let mut starts = wants.clone();
-        if let Some(Deepen::Relative(_)) = deepen {
-            let nearest_shallow = |want: &u64| shallows.range(..=want).next_back().copied();
-            starts = wants.iter().filter_map(nearest_shallow).collect();
-        }
-        let mut last_since = 0;
-        for (start, deepen) in starts.into_iter().filter_map(|start| Some((start, deepen?))) {
-            let whole = ancestry(start, &BTreeSet::new())?;
+        let starts = if matches!(deepen, Some(Deepen::Relative(_))) { &shallows } else { wants };
+        let mut measured = BTreeSet::new();
+        for (start, deepen) in starts.iter().filter_map(|start| Some((*start, deepen?))) {
+            let (line, whole) = ancestry(start, &BTreeSet::new())?;
             let oldest = match deepen {
                 Deepen::Depth(depth) => whole.end.saturating_sub(depth),
-                Deepen::Relative(depth) => start.saturating_sub(depth),
-                Deepen::Since(time) => oldest_since(repository, &whole, time, last_since)?,
+                Deepen::Relative(depth) => height(start).saturating_sub(depth),
+                Deepen::Since(time) => {
+                    let walked = line.newest_among(&measured, height(start)).unwrap_or(0);
+                    let oldest = oldest_since(repository, line, &whole, time, walked)?;
+                    measured.extend(oldest.map(|_| start));
+                    // An old branch or tag must not keep the recent ones from being fetched.
+                    oldest.unwrap_or(height(start))
+                }
             };
-            last_since = start;
             if oldest >= whole.start {
-                ends.insert(oldest);
+                ends.insert(line.position(oldest));
             }
             // The first commit has no parent to get, and so it stops being shallow too.
             let is_whole = oldest == 0 && repository.commit(start)?.boundary == 0;
-            with_parents.push(if is_whole { 1 } else { oldest.max(whole.start) + 1 }..whole.end);
+            with_parents.extend(
+                line.positions(if is_whole { 1 } else { oldest.max(whole.start) + 1 }..whole.end),
+            );
+        }
+        if matches!(deepen, Some(Deepen::Since(_))) && measured.is_empty() && !wants.is_empty() {
+            return Err(Error::invalid("no commit is that recent; give an earlier date"));
         }
         let with_parents = Positions::new(with_parents);
         ends.retain(|end| !with_parents.contains(*end));
@@ -110,17 +123,30 @@ impl CommitSelection {
 
         // A client's commit implies its ancestors only as far as the client's history goes.
         let mut had = Vec::from_iter(unshallowed.iter().map(|at| *at..at + 1));
-        for have in haves {
-            had.push(shallows.range(..=have).next_back().copied().unwrap_or(1)..have + 1);
+        for &have in haves {
+            let line = line_of(have)?;
+            had.extend(line.positions(
+                line.newest_among(&shallows, height(have)).unwrap_or(1)..height(have) + 1,
+            ));
         }
         let had = Positions::new(had);
         let all_ends = ends.union(&shallows).copied().collect();
-        let parents = unshallowed.iter().map(|at| at - 1).filter(|parent| *parent > 0);
-        let wanted = wants.iter().copied().chain(parents).map(|at| ancestry(at, &all_ends));
-        let wanted = wanted.collect::<Result<Vec<_>>>()?;
-        let sent = Positions::new(wanted.clone()).without(&had);
+        let mut newest_sent = wants.clone();
+        for &at in unshallowed.iter().filter(|at| height(**at) > 1) {
+            newest_sent.insert(line_of(at)?.position(height(at) - 1));
+        }
+        let wanted = newest_sent
+            .into_iter()
+            .map(|at| ancestry(at, &all_ends))
+            .collect::<Result<Vec<_>>>()?;
+        let ranges = wanted.iter().flat_map(|(line, heights)| line.positions(heights.clone()));
+        let sent = Positions::new(ranges.collect()).without(&had);
 
-        for oldest in wanted.iter().map(|range| range.start).filter(|at| sent.contains(*at)) {
+        for oldest in wanted
+            .iter()
+            .map(|(line, heights)| line.position(heights.start))
+            .filter(|at| sent.contains(*at))
+        {
             if repository.commit(oldest)?.boundary == oldest {
                 ends.insert(oldest);
             }
@@ -135,24 +161,21 @@ impl CommitSelection {
     }
 }
 
-/// The oldest commit of the unbroken run, at the end of `range`, that is not older than `time`. It is
-/// 0 if the run reaches the first commit.
+/// The oldest height of the unbroken run, at the end of `heights`, that is not older than `time`. It is
+/// 0 if the run reaches the first commit, and `None` if even the newest commit is older.
 ///
 /// The run up to `walked` has been measured already. Stopping there bounds the work of many wants.
 fn oldest_since(
     repository: &Repository,
-    range: &Range<u64>,
+    line: Line,
+    heights: &Range<u64>,
     time: Timestamp,
     walked: u64,
-) -> Result<u64> {
-    for position in (range.start.max(walked)..range.end).rev() {
-        match repository.commit(position)?.time < time {
-            true if position + 1 == range.end => {
-                return Err(Error::invalid("no commit is that recent; give an earlier date"));
-            }
-            true => return Ok(position + 1),
-            false => {}
+) -> Result<Option<u64>> {
+    for at in (heights.start.max(walked)..heights.end).rev() {
+        if repository.commit(line.position(at))?.time < time {
+            return Ok(Some(at + 1).filter(|oldest| *oldest < heights.end));
         }
     }
-    Ok(if walked >= range.start { walked } else { 0 })
+    Ok(Some(if walked >= heights.start { walked } else { 0 }))
 }

@@ -7,10 +7,12 @@ mod history;
 mod objects;
 mod send;
 
+use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, future, stream};
+use futures::{StreamExt, future, stream, try_join};
 use trunkline_git_format::GitId;
 use trunkline_git_format::packet::{Band, DELIMITER, FLUSH, put_band, put_bare, put_line};
 use trunkline_git_format::request::{Fetch, ListRefs, Version0};
@@ -19,6 +21,9 @@ use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 use self::history::CommitSelection;
 use self::objects::{PackList, Wants};
 use crate::heads::{GitClient, Lag, LagNotice, OfferedHead};
+use crate::limits::LISTED_REF_BYTES;
+use crate::line::{branch_bits, is_on_main};
+use crate::releases::ReleaseRefs;
 use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
 use crate::store::CommitRecord;
 use crate::{FetchLimits, GitGateway, Payer};
@@ -60,7 +65,7 @@ pub(crate) fn put_refs(out: &mut Vec<u8>, refs: &[(GitId, String)], capabilities
 struct Answer {
     opening: Vec<u8>,
     pack: Option<PackList>,
-    /// The newest commit that the pack was asked for.
+    /// The newest commit of `main` that the pack was asked for.
     newest: Option<CommitRecord>,
 }
 
@@ -81,8 +86,25 @@ impl GitGateway {
         if *name != RepositoryName::Trunk || client == GitClient::Library {
             return Ok(false);
         }
-        let repository = self.open_recent(payer, name, caller).await?;
-        Ok(repository.tip().is_some_and(|tip| tip.boundary > 0))
+        let (repository, catalog) =
+            try_join!(self.open_recent(payer, name, caller), self.catalog(payer))?;
+        Ok(repository.tip().is_some_and(|tip| tip.boundary > 0)
+            || !self.release_refs(payer, &repository, catalog).await?.boundaries.is_empty())
+    }
+
+    /// The head, the branches and the tags for a listing.
+    async fn offer_refs(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        caller: &Caller,
+        notice: LagNotice,
+    ) -> Result<(OfferedHead, Arc<ReleaseRefs>)> {
+        let (head, catalog) =
+            try_join!(self.offer_head(payer, name, caller, notice), self.catalog(payer))?;
+        let refs = self.release_refs(payer, &head.repository, catalog).await?;
+        payer.budget.keep(payer.budget.reserve(refs.by_name.len() * LISTED_REF_BYTES).await?);
+        Ok((head, refs))
     }
 
     /// The refs and capabilities with which a fetch begins in protocol version 0.
@@ -94,17 +116,22 @@ impl GitGateway {
         client: GitClient,
     ) -> Result<Vec<u8>> {
         // This version does not tell which branches the client will look at.
-        let OfferedHead { repository, tip, lag } =
-            self.offer_head(payer, name, caller, LagNotice::InPack).await?;
+        let (OfferedHead { repository, tip, lag }, releases) =
+            self.offer_refs(payer, name, caller, LagNotice::InPack).await?;
         let notices = lag.into_iter().flat_map(|lag| lag.notices(client));
         let names = ["HEAD".into(), MAIN_BRANCH.into()].into_iter().chain(notices);
-        let refs = names.filter_map(|name| Some((tip.as_ref()?.id, name)));
-        let mut out = Vec::new();
-        put_refs(&mut out, &Vec::from_iter(refs), VERSION_0_CAPABILITIES);
-        if let Some(position) = tip.map(|tip| tip.boundary).filter(|position| *position > 0) {
-            let boundary = payer.compute(move || repository.commit(position)).await?;
-            put_bare(&mut out, &format!("shallow {}", boundary.id));
+        let mut refs = Vec::from_iter(names.filter_map(|name| Some((tip.as_ref()?.id, name))));
+        for (name, named) in &releases.by_name {
+            refs.push((named.id, name.to_string()));
+            refs.extend(named.peeled().map(|commit| (commit, format!("{name}^{{}}"))));
         }
+        let mut out = Vec::new();
+        put_refs(&mut out, &refs, VERSION_0_CAPABILITIES);
+        let mut boundaries = releases.boundaries.clone();
+        if let Some(position) = tip.map(|tip| tip.boundary).filter(|position| *position > 0) {
+            boundaries.insert(payer.compute(move || repository.commit(position)).await?.id);
+        }
+        boundaries.iter().for_each(|id| put_bare(&mut out, &format!("shallow {id}")));
         Ok([&out, FLUSH].concat())
     }
 
@@ -121,7 +148,8 @@ impl GitGateway {
         };
         let notice =
             if is_wanted(Lag::BRANCH_PREFIX) { LagNotice::InBranch } else { LagNotice::InPack };
-        let OfferedHead { tip, lag, .. } = self.offer_head(payer, name, caller, notice).await?;
+        let (OfferedHead { tip, lag, .. }, releases) =
+            self.offer_refs(payer, name, caller, notice).await?;
         let mut out = Vec::new();
         let id = tip.as_ref().map_or("unborn".to_owned(), |tip| tip.id.to_string());
         if is_wanted("HEAD") && (tip.is_some() || request.shows_unborn) {
@@ -134,7 +162,13 @@ impl GitGateway {
                 put_line(&mut out, format!("{id} {branch}"));
             }
         }
-        Ok([&out, FLUSH].concat())
+        payer
+            .compute(move || {
+                put_release_refs(&mut out, &releases, request);
+                out.extend(FLUSH);
+                Ok(out)
+            })
+            .await
     }
 
     /// Answers one round of a fetch. `token_name` is recorded with the commit that it fetches.
@@ -146,21 +180,32 @@ impl GitGateway {
         request: Fetch,
     ) -> Result<Stream<Bytes>> {
         let request = Arc::new(request);
-        let attempt = |repository: Arc<Repository>| {
+        let attempt = |repository: Arc<Repository>, refs: Arc<ReleaseRefs>| {
             let (own_payer, request) = (payer.clone(), request.clone());
             let (limits, token_name) = (self.fetch_limits, token_name.to_owned());
-            payer.compute(move || answer(&repository, &own_payer, limits, &token_name, &request))
+            payer.compute(move || {
+                answer(&repository, &refs, &own_payer, limits, &token_name, &request)
+            })
         };
         let repository = self.open(payer, name).await?;
-        let Answer { mut opening, pack, newest } = match attempt(repository.clone()).await {
+        let refs = self.remembered_refs(&repository);
+        let Answer { mut opening, pack, newest } = match attempt(repository.clone(), refs.clone())
+            .await
+        {
             // The client may have learned the id from another gateway, or before this one was wiped.
             Err(error) if error.code == ErrorCode::NotFound => {
-                attempt(self.open_current(payer, name).await?).await?
+                let catalog = self.catalog(payer).await?;
+                let current = self.open_current(payer, name).await?;
+                attempt(current.clone(), self.release_refs(payer, &current, catalog).await?).await?
             }
             answer => answer?,
         };
         let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
-        if let Some(newest) = newest.filter(|_| has_side_band)
+        // A client that asks for an old tag has not mistaken it for the head.
+        let may_be_head = |commit: &CommitRecord| {
+            !refs.commits.contains(&commit.id) || self.listed_heads.contains_key(&commit.id)
+        };
+        if let Some(newest) = newest.filter(|newest| has_side_band && may_be_head(newest))
             && let Some(warning) = self.pack_warning(payer, &repository, &newest).await?
         {
             put_band(&mut opening, Band::Message, warning.as_bytes());
@@ -171,20 +216,42 @@ impl GitGateway {
     }
 }
 
+/// Lists the branches and tags that a client of protocol version 2 asks for.
+fn put_release_refs(out: &mut Vec<u8>, refs: &ReleaseRefs, request: ListRefs) {
+    let mut prefixes =
+        if request.prefixes.is_empty() { vec![String::new()] } else { request.prefixes };
+    prefixes.sort_unstable();
+    prefixes.dedup_by(|longer, kept| longer.starts_with(&**kept));
+    for prefix in &prefixes {
+        let following =
+            refs.by_name.range::<str, _>((Bound::Included(&**prefix), Bound::Unbounded));
+        for (name, named) in following.take_while(|(name, _)| name.starts_with(prefix)) {
+            match named.peeled().filter(|_| request.shows_peeled) {
+                Some(commit) => put_line(out, format!("{} {name} peeled:{commit}", named.id)),
+                None => put_line(out, format!("{} {name}", named.id)),
+            }
+        }
+    }
+}
+
 fn answer(
     repository: &Repository,
+    refs: &ReleaseRefs,
     payer: &Payer,
     limits: FetchLimits,
     token_name: &str,
     request: &Fetch,
 ) -> Result<Answer> {
-    let wants = Wants::find(repository, &request.wants)?;
-    let known = |ids: &[GitId]| -> Result<Vec<(GitId, u64)>> {
-        let found = ids.iter().map(|id| Ok(repository.position(*id)?.map(|at| (*id, at))));
-        found.filter_map(Result::transpose).collect()
-    };
-    let (common, haves): (Vec<GitId>, Vec<u64>) = known(&request.haves)?.into_iter().unzip();
-    let shallows = known(&request.shallows)?.into_iter().map(|(_, position)| position).collect();
+    let wants = Wants::find(repository, refs, &request.wants)?;
+    let (mut common, mut haves, mut shallows) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for &id in &request.haves {
+        let positions = repository.positions(id)?;
+        common.extend(positions.first().map(|_| id));
+        haves.extend(positions);
+    }
+    for &id in &request.shallows {
+        shallows.extend(repository.positions(id)?);
+    }
     let selection =
         CommitSelection::new(repository, &wants.commits, &haves, shallows, request.deepen)?;
 
@@ -192,7 +259,7 @@ fn answer(
     let has_unasked_boundary = request.deepen.is_none() && !selection.new_shallows.is_empty();
     let would_be_ignored = has_unasked_boundary && !common.is_empty();
     // A later round may still name a commit after that boundary.
-    let is_ready = !common.is_empty() && !would_be_ignored;
+    let is_ready = !common.is_empty() && !would_be_ignored && are_enough(&haves, &wants.commits);
     let (mut opening, round) = (Vec::new(), Round { common: &common, is_ready });
     let sends_pack = match request.version_0 {
         Some(client) => negotiate_in_version_0(&mut opening, request, client, round, &selection),
@@ -201,12 +268,15 @@ fn answer(
     if !sends_pack {
         return Ok(Answer { opening, pack: None, newest: None });
     }
-    if would_be_ignored {
+    // Git rejects only the refs behind such a boundary, and says so. An old branch must not stop `main`.
+    let main_boundary = repository.tip().map(|tip| tip.boundary).filter(|position| *position > 0);
+    if let Some(position) = main_boundary.filter(|_| would_be_ignored)
+        && let Some(merge) = selection.new_shallows.get(&repository.commit(position)?.id)
+    {
         return Err(Error::invalid(format!(
-            "this repository lacks the imported merge {}, and the trunk has only that merge's first \
+            "this repository lacks the imported merge {merge}, and the trunk has only that merge's first \
              parent; fetch that commit from the repository that was imported, or pass --depth, \
-             or use the URL that ends in /trunk.git:/.git, where commits have other ids",
-            selection.new_shallows.last().expect("the list is not empty")
+             or use the URL that ends in /trunk.git:/.git, where commits have other ids"
         )));
     }
     // The merge has landed since the version was chosen, or an older gateway has chosen it.
@@ -219,19 +289,25 @@ fn answer(
     if request.wants.is_empty() {
         return Err(Error::invalid("the fetch names no object that it wants"));
     }
-    let pack =
+    let mut pack =
         PackList::new(repository, &payer.budget, limits, &wants, &selection, request.filter)?;
-    let newest = wants.commits.last().map(|position| repository.commit(*position)).transpose()?;
-    if let Some(newest) = &newest {
-        repository.store.record_fetch(repository.key, token_name, newest.id)?;
+    pack.add_tags(refs, &wants, request.includes_tags);
+    let newest_on_main = wants.commits.iter().rfind(|position| is_on_main(**position));
+    let newest = newest_on_main.map(|position| repository.commit(*position)).transpose()?;
+    if let Some(position) = newest_on_main.or(wants.commits.last()) {
+        repository.store.record_fetch(
+            repository.key,
+            token_name,
+            repository.commit(*position)?.id,
+        )?;
     }
     let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
     if has_side_band && has_unasked_boundary {
         put_band(&mut opening, Band::Message, BOUNDARY_NOTE.as_bytes());
     }
     // A shallow clone also lacks the files that were left out before its oldest commit.
-    if let Some(newest) = wants.commits.last().filter(|_| has_side_band) {
-        let known = haves.iter().copied().max().unwrap_or(0);
+    if let Some(newest) = newest_on_main.filter(|_| has_side_band) {
+        let known = haves.iter().copied().filter(|have| is_on_main(*have)).max().unwrap_or(0);
         put_band(
             &mut opening,
             Band::Message,
@@ -247,6 +323,13 @@ fn answer(
     Ok(Answer { opening, pack: Some(pack), newest })
 }
 
+/// Whether later rounds could only name commits that save little. Clients name their newest commits first,
+/// so the first common commit of a branch is as good as any other. A release branch is short.
+fn are_enough(haves: &[u64], wants: &BTreeSet<u64>) -> bool {
+    let branches = BTreeSet::from_iter(haves.iter().copied().map(branch_bits));
+    branches.contains(&0) || wants.iter().all(|want| branches.contains(&branch_bits(*want)))
+}
+
 /// What one round of the negotiation has found.
 #[derive(Clone, Copy)]
 struct Round<'a> {
@@ -257,9 +340,6 @@ struct Round<'a> {
 }
 
 /// Writes all that comes before the pack, and tells whether the pack follows.
-///
-/// History is a line, and clients name their newest commits first. So the first common commit is
-/// as good as any that later rounds would find.
 fn negotiate_in_version_2(
     out: &mut Vec<u8>,
     request: &Fetch,

@@ -5,8 +5,9 @@
 //! sent again although the client has it. Git's own server does the same by default.
 
 use std::collections::hash_map::Entry as Slot;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
+use bytes::Bytes;
 use trunkline_admission::Budget;
 use trunkline_git_format::GitId;
 use trunkline_git_format::request::Filter;
@@ -16,6 +17,8 @@ use trunkline_protocol::{Error, Result};
 
 use super::history::CommitSelection;
 use crate::limits::{LISTED_OBJECT_BYTES, MEMORY_STEP_BYTES};
+use crate::line::{Line, height};
+use crate::releases::{ReleaseRef, ReleaseRefs};
 use crate::repository::Repository;
 use crate::store::Store;
 use crate::{FetchLimits, stand_in};
@@ -24,6 +27,7 @@ use crate::{FetchLimits, stand_in};
 #[derive(Default)]
 pub(super) struct Wants {
     pub(super) commits: BTreeSet<u64>,
+    tags: BTreeSet<GitId>,
     trees: Vec<GitId>,
     blobs: Vec<(GitId, FileEntry)>,
 }
@@ -31,11 +35,13 @@ pub(super) struct Wants {
 impl Wants {
     /// Fails with `not_found` if an object has not been derived. Every token may read everything, so
     /// a tree or a blob need not belong to this repository.
-    pub(super) fn find(repository: &Repository, ids: &[GitId]) -> Result<Self> {
+    pub(super) fn find(repository: &Repository, refs: &ReleaseRefs, ids: &[GitId]) -> Result<Self> {
         let mut wants = Wants::default();
         for &id in BTreeSet::from_iter(ids) {
-            if let Some(position) = repository.position(id)? {
-                wants.commits.insert(position);
+            let tagged = refs.tag_objects.get(&id).map(|(commit, _)| *commit);
+            if let Some(position) = repository.positions(tagged.unwrap_or(id))?.first() {
+                wants.commits.insert(*position);
+                wants.tags.extend(tagged.map(|_| id));
             } else if let Some(file) = repository.store.find_blob(id)? {
                 wants.blobs.push((id, file));
             } else if repository.store.find_tree(id)?.is_some() {
@@ -55,6 +61,9 @@ impl Wants {
 pub(super) struct PackList {
     /// Positions, newest first.
     pub(super) commits: Vec<u64>,
+    commit_ids: HashSet<GitId>,
+    /// The annotated tags.
+    pub(super) tags: Vec<Bytes>,
     /// Each with its size.
     pub(super) trees: Vec<(GitId, u64)>,
     pub(super) blobs: Vec<FileEntry>,
@@ -66,7 +75,23 @@ pub(super) struct PackList {
 
 impl PackList {
     pub(super) fn len(&self) -> usize {
-        self.commits.len() + self.trees.len() + self.blobs.len() + self.crafted.len()
+        self.commits.len()
+            + self.tags.len()
+            + self.trees.len()
+            + self.blobs.len()
+            + self.crafted.len()
+    }
+
+    /// Adds the annotated tags that the client names and, if it asks for that, those of the listed commits.
+    pub(super) fn add_tags(&mut self, refs: &ReleaseRefs, wants: &Wants, follows_commits: bool) {
+        let mut ids = wants.tags.clone();
+        if follows_commits && self.commit_ids.iter().any(|id| refs.commits.contains(id)) {
+            let is_followed = |named: &&ReleaseRef| {
+                named.peeled().is_some_and(|commit| self.commit_ids.contains(&commit))
+            };
+            ids.extend(refs.by_name.values().filter(is_followed).map(|named| named.id));
+        }
+        self.tags = ids.iter().map(|id| refs.tag_objects[id].1.clone()).collect();
     }
 
     /// Lists a pack. Its memory stays charged to `budget` until the request ends.
@@ -98,17 +123,21 @@ impl PackList {
         let mut neighbour =
             newest_had.map(|at| repository.commit(at)).transpose()?.map(|it| it.tree);
         for range in selection.sent.ranges() {
+            let parent =
+                Line::of(&repository.commit(range.start)?).position(height(range.start) - 1);
             // Deepening sends the commits before one that the client has, so it walks backward.
-            let is_backward =
-                !selection.had.contains(range.start - 1) && selection.had.contains(range.end);
-            let edge = if is_backward { range.end } else { range.start - 1 };
-            if selection.had.contains(edge) {
+            let is_backward = !selection.had.contains(parent) && selection.had.contains(range.end);
+            let edge = if is_backward { range.end } else { parent };
+            if selection.had.contains(edge) || !is_backward && selection.sent.contains(edge) {
                 neighbour = Some(repository.commit(edge)?.tree);
             }
             for step in 0..range.end - range.start {
                 let position = if is_backward { range.end - 1 - step } else { range.start + step };
                 let commit = repository.commit(position)?;
-                walk.list.commits.push(position);
+                // One commit can be on several branches.
+                if walk.list.commit_ids.insert(commit.id) {
+                    walk.list.commits.push(position);
+                }
                 walk.count(commit.bytes.len() as u64)?;
                 walk.add_tree(neighbour.replace(commit.tree), commit.tree, 1)?;
             }
@@ -292,7 +321,7 @@ mod tests {
             [("a", Ok(GitId([1; 20]))), ("b.pdf", collision), ("b.pdf", Ok(GitId([2; 20])))];
         let repository = repository_of(folder.path(), &files);
         let fetch = |id, filter| {
-            let wants = Wants::find(&repository, &[id])?;
+            let wants = Wants::find(&repository, &ReleaseRefs::default(), &[id])?;
             let commits =
                 CommitSelection::new(&repository, &wants.commits, &[], BTreeSet::new(), None)?;
             let (budget, limits) = (Budget::unlimited(), FetchLimits::default());

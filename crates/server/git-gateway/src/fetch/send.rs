@@ -75,12 +75,15 @@ impl PackSender {
         let _writer_memory = self.payer.budget.reserve(WRITER_BYTES).await?;
         counter!("trunkline_git_objects_sent_total").increment(list.len() as u64);
         let mut writer = PackWriter::new(list.len() as u32);
-        let PackList { commits, trees, blobs, crafted, .. } = list;
+        let PackList { commits, tags, trees, blobs, crafted, .. } = list;
         for file in crafted {
             writer.add(GitKind::Blob, stand_in::text(file).as_bytes());
         }
 
-        let mut stored = stored_pieces(repository, commits, trees).peekable();
+        let tags = tags
+            .into_iter()
+            .map(|data| Ok(Piece { begins: Some((GitKind::Tag, data.len() as u64)), data }));
+        let mut stored = stored_pieces(repository, commits, trees).chain(tags).peekable();
         let mut has_more = true;
         while has_more {
             let add_some = move |writer: &mut PackWriter| {

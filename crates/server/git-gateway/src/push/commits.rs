@@ -23,6 +23,7 @@ use super::renames::{self, Unpaired};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
+use crate::line::{Line, height};
 use crate::repository::Repository;
 use crate::store::CommitRecord;
 
@@ -104,12 +105,8 @@ impl From<Malformed> for PackError {
     }
 }
 
-pub(super) fn read(
-    repository: &Repository,
-    budget: &Budget,
-    pack: &[u8],
-    update: &RefUpdate,
-) -> Result<Chain> {
+/// The objects of a pack. Their memory stays charged until the request ends.
+pub(super) fn unpack(budget: &Budget, pack: &[u8]) -> Result<PackObjects> {
     let mut memory = Memory { budget, bytes: 0, charged_bytes: 0 };
     let reserve = |bytes| {
         if memory.bytes + bytes > PUSH_UNPACKED_BYTES_MAX {
@@ -125,22 +122,26 @@ pub(super) fn read(
         _ => pack::read(pack, reserve).map_err(|PackError(error)| error)?,
     };
     counter!("trunkline_git_objects_received_total").increment(objects.len() as u64);
+    Ok(objects)
+}
 
-    let (base, new_commits) = find_new_commits(repository, &objects, update)?;
+/// The commits that a push adds to `line`.
+pub(super) fn read(
+    repository: &Repository,
+    line: Line,
+    budget: &Budget,
+    objects: &PackObjects,
+    update: &RefUpdate,
+) -> Result<Chain> {
+    let mut memory = Memory { budget, bytes: 0, charged_bytes: 0 };
+    let (base, new_commits) = find_new_commits(repository, line, &mut memory, objects, update)?;
     let (files, contents, blobs) = Default::default();
     let (cost, compared_bytes) = Default::default();
-    let mut reader = ChangeReader {
-        repository,
-        objects: &objects,
-        memory,
-        files,
-        contents,
-        blobs,
-        cost,
-        compared_bytes,
-    };
+    let mut reader =
+        ChangeReader { repository, objects, memory, files, contents, blobs, cost, compared_bytes };
     let (mut commits, mut parent_tree) = (Vec::new(), base.as_ref().map(|base| base.tree));
-    for (id, raw, commit) in new_commits.into_iter().rev() {
+    for (id, raw) in new_commits.into_iter().rev() {
+        let commit = GitCommit::parse(&raw).expect("the commit was parsed when it was found");
         let changes = reader.changes(parent_tree.replace(commit.tree), commit.tree);
         let in_commit = |error: Error| Error { message: format!("commit {id}: {error}"), ..error };
         let TreeDifference { changes, unpaired, written, rule_files } =
@@ -171,24 +172,35 @@ pub(super) fn read(
     Ok(Chain { base, commits, contents, blobs, files: Arc::new(files) })
 }
 
-type NewCommit<'a> = (GitId, &'a Bytes, GitCommit<'a>);
+type NewCommit = (GitId, Bytes);
 
-/// Walks back from the pushed commit to one that the repository has. The list is newest first.
-fn find_new_commits<'a>(
+/// Walks back from the pushed commit to one that `line` has. The list is newest first.
+fn find_new_commits(
     repository: &Repository,
-    objects: &'a PackObjects,
+    line: Line,
+    memory: &mut Memory<'_>,
+    objects: &PackObjects,
     update: &RefUpdate,
-) -> Result<(Option<CommitRecord>, Vec<NewCommit<'a>>)> {
+) -> Result<(Option<CommitRecord>, Vec<NewCommit>)> {
     let (mut commits, mut next, mut base) = (Vec::new(), Some(update.new), None);
     while let Some(id) = next {
-        if let Some(position) = repository.position(id)? {
-            base = Some(repository.commit(position)?);
+        let positions = repository.positions(id)?;
+        if let Some(position) = positions.iter().find(|at| line.position(height(**at)) == **at) {
+            base = Some(repository.commit(*position)?);
             break;
         }
-        let Some((GitKind::Commit, raw)) = objects.get(&id) else {
-            return Err(Error::invalid(format!(
-                "{id} is not a commit of this repository or of the push; run `git pull --rebase`"
-            )));
+        let raw = &match (objects.get(&id), positions.first()) {
+            (Some((GitKind::Commit, raw)), _) => raw.clone(),
+            // A client does not send a commit that it has fetched from another branch.
+            (_, Some(elsewhere)) => {
+                let raw = repository.commit(*elsewhere)?.bytes;
+                memory.add(raw.len()).map(|()| raw)?
+            }
+            _ => {
+                return Err(Error::invalid(format!(
+                    "{id} is not a commit of this repository or of the push; run `git pull --rebase`"
+                )));
+            }
         };
         let refusal = |reason| Error::invalid(format!("commit {id} cannot land, because {reason}"));
         let commit = GitCommit::parse(raw).map_err(refusal)?;
@@ -203,7 +215,7 @@ fn find_new_commits<'a>(
             return Err(Error::too_large(message));
         }
         next = commit.parents.first().copied();
-        commits.push((id, raw, commit));
+        commits.push((id, raw.clone()));
     }
     // A client sends no old id for a ref that was not advertised. If there is an old id, the pushed
     // commit must descend from it.

@@ -138,7 +138,9 @@ impl PushInProgress<'_> {
         let is_past = |draft: &Draft| draft.seq.is_some_and(|seq| seq <= base);
         if let Some(id) = commit.change_id.as_deref().and_then(as_draft_id) {
             let target = self.target(id).await?;
-            if target.draft.as_ref().is_some_and(|draft| !is_past(draft)) {
+            if target.draft.as_ref().is_some_and(|draft| {
+                !is_past(draft) && draft.newest().base.branch() == base.branch()
+            }) {
                 return Ok(target);
             }
         }
@@ -194,7 +196,11 @@ impl PushInProgress<'_> {
     /// The same for every version of a commit. `occurrence` tells apart the changes that have the
     /// same identity. The formula can never change, or open drafts would lose their commits.
     fn draft_id(&self, identity: &[u8], occurrence: u32) -> ChangeId {
-        let parts = [&self.pusher_key()[..], &occurrence.to_be_bytes(), identity];
+        // A cherry-pick keeps its `Change-Id:` line, and needs a draft of its own on each branch.
+        let branch =
+            self.branch_number().map(|branch| format!("branch {}", branch.0)).unwrap_or_default();
+        let parts =
+            [&self.pusher_key()[..], branch.as_bytes(), &occurrence.to_be_bytes(), identity];
         let id = hex::encode(&blake3::hash(&parts.concat()).as_bytes()[..DRAFT_ID_DIGITS / 2]);
         ChangeId::new(id).expect("it has 20 bytes")
     }

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Staging;
 use trunkline_git_format::GitId;
-use trunkline_model::{ChangeId, ChangesetId, RepoPath, Seq};
+use trunkline_model::{BranchNumber, ChangeId, ChangesetId, RepoPath, Seq};
 use trunkline_protocol::{
-    Caller, Error, ErrorCode, Freshness, LandRequest, PackedObject, Result, Summary,
+    Caller, Error, ErrorCode, LandRequest, LogRequest, PackedObject, Result, Summary,
 };
 
 use super::commits::{Chain, PushedCommit, forced_push};
+use super::releases::PushedBranch;
 use crate::Payer;
 use crate::lands::lands_between;
 use crate::limits::FILE_LISTS_AT_ONCE;
@@ -26,7 +27,7 @@ fn is_about_a_landed_id(error: &Error) -> bool {
 }
 
 /// Git does not tell a server that a push is forced, so every push from an older commit gets this.
-const LATER_COMMITS_STAY: &str = "The trunk has later commits than the one that you built on. \
+const LATER_COMMITS_STAY: &str = "has later commits than the one that you built on. \
     They stay, even if this push was forced.\nRun `git pull --rebase` to get them.\n";
 
 /// A push whose pack has been read.
@@ -36,15 +37,20 @@ pub(super) struct PushInProgress<'a> {
     pub(super) repository: &'a Repository,
     pub(super) caller: &'a Caller,
     pub(super) chain: Chain,
+    /// `None` for a push to the trunk.
+    pub(super) branch: Option<PushedBranch>,
 }
 
 impl PushInProgress<'_> {
     /// Lands the chain with the pusher's token, and gives its last number and the text for the user.
     pub(super) async fn land(&self) -> Result<(Seq, String)> {
         let base = self.chain.base.as_ref().map(|base| base.id);
-        let is_on_tip = self.repository.tip().map(|tip| tip.id) == base;
-        let note = if is_on_tip { "" } else { LATER_COMMITS_STAY };
-        let describe = |seq| (seq, format!("Landed as {seq}.\n{note}"));
+        let is_on_tip = self.tip() == base;
+        let name = self.branch.as_ref().map_or("", |branch| branch.known.name.as_str());
+        let place = if self.branch.is_some() { "branch" } else { "trunk" };
+        let note =
+            if is_on_tip { String::new() } else { format!("The {place} {LATER_COMMITS_STAY}") };
+        let describe = |seq| (seq, format!("Landed as {name}{seq}.\n{note}"));
         if let Some(base) = self.chain.base.as_ref().filter(|_| self.chain.commits.is_empty()) {
             // The pushed commit is on the trunk already. Unless it is the newest commit or the
             // pusher's own, the push asks to take later commits back.
@@ -67,10 +73,21 @@ impl PushInProgress<'_> {
         Err(Error::unavailable("the same commits are being pushed from elsewhere"))
     }
 
+    /// The newest commit of the branch that is pushed to.
+    fn tip(&self) -> Option<GitId> {
+        self.branch
+            .as_ref()
+            .map_or_else(|| self.repository.tip().map(|tip| tip.id), |branch| branch.tip)
+    }
+
+    pub(super) fn branch_number(&self) -> Option<BranchNumber> {
+        self.branch.as_ref().map(|branch| branch.known.number)
+    }
+
     /// A history that starts from nothing may fill an empty repository, or repeat the push that did.
     pub(super) async fn check_related(&self) -> Result<()> {
         let is_related = self.chain.base.is_some()
-            || self.repository.tip().is_none()
+            || self.tip().is_none()
             || self.find(self.chain.commits[0].id).await?.is_some();
         if is_related { Ok(()) } else { Err(forced_push()) }
     }
@@ -78,6 +95,15 @@ impl PushInProgress<'_> {
     /// The land that the chain was written against.
     pub(super) async fn base(&self) -> Result<(Seq, ChangesetId)> {
         let base = self.chain.base.as_ref();
+        if let Some(branch) = &self.branch {
+            let seq = branch.number_of(base)?;
+            let land = self
+                .payer
+                .client
+                .log(LogRequest { from: seq, path: RepoPath::root(), limit: 1 })
+                .await?;
+            return Ok((seq, land.first().map_or(ChangesetId::ROOT, |land| land.id)));
+        }
         // While the folder was empty, a file may have come and gone at its path. Those lands have no
         // commit, so no pull could ever resolve a conflict with them.
         if let Some((tip, through)) = self.repository.empty_through()
@@ -122,7 +148,7 @@ impl PushInProgress<'_> {
     /// The land that an earlier push made of this commit, if any.
     pub(super) async fn find(&self, commit: GitId) -> Result<Option<Summary>> {
         let client = &self.payer.client;
-        let Some(seq) = client.find_change(self.change_id(commit), Freshness::Confirmed).await?
+        let Some(seq) = client.find_change_on(self.branch_number(), self.change_id(commit)).await?
         else {
             return Ok(None);
         };

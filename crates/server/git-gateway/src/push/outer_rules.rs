@@ -67,7 +67,9 @@ impl PushInProgress<'_> {
             return Ok(Vec::new());
         }
         let (client, mut found) = (&self.payer.client, Vec::new());
-        let view = client.view(self.trunk.head()).await?;
+        let view = client
+            .view(self.branch.as_ref().map_or(self.trunk.head(), |branch| branch.known.head))
+            .await?;
         for path in paths {
             let file = resolve(client, |trees| view.file(trees, &path)).await?;
             found.extend(file.filter(is_plain).map(|file| (path, file)));

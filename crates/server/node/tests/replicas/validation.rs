@@ -392,6 +392,8 @@ async fn an_import_does_not_take_a_squatted_change_id_for_its_commit() {
     let squat = old_changeset(&format!("git:{commit}"), Vec::new());
     let cluster = Cluster::create(1, &[(squat, Vec::new())]).await.started().await;
     let options = ImportOptions {
+        branches: Vec::new(),
+        tags: false,
         path: folder.path().into(),
         reference: "HEAD".into(),
         prefix: Default::default(),

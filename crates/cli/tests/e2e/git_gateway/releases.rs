@@ -1,0 +1,118 @@
+//! Release branches and tags with Git alone, and their import and export.
+
+use serde_json::json;
+
+use super::{expect_refusal, small_cluster};
+
+#[test]
+fn git_alone_cuts_a_release_fixes_it_through_review_and_tags_it() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.in_app("git push -q origin main:refs/heads/release/1; save b later; git push -q").ok();
+    expect_refusal(
+        cluster.in_app("save x 1; git push origin HEAD:topic"),
+        "there is no branch topic",
+    );
+    let fix = "git reset -q --hard origin/main; save a fixed; git commit -q --amend -m Fix -m 'Change-Id: I1'
+        git push -q origin HEAD:refs/for/main; git fetch -q; git switch -q release/1
+        git cherry-pick -x main; git push -q origin HEAD:refs/for/release/1";
+    cluster.in_app(fix).ok();
+    assert_eq!(cluster.run("submit d2").ok(), "Landed as release/1@1.\n");
+    assert_eq!(cluster.run("submit d1").ok(), "Landed as 3.\n");
+    expect_refusal(
+        cluster.in_app("git tag early; git push origin early"),
+        "has landed under that id",
+    );
+    let tag = "git tag -d early; git pull -q --rebase; git tag -am Fixed v1.1; git push -q --tags
+        save c more; git tag v1.2; git push -q origin release/1 v1.2";
+    cluster.in_app(tag).ok();
+    assert_eq!(cluster.run("tag list").ok(), "v1.1  release/1@1  Fixed\nv1.2  release/1@2\n");
+    assert_eq!(cluster.head_seq(), 3);
+    expect_refusal(cluster.in_app("git push -f origin HEAD:refs/tags/v1.1"), "a tag never moves");
+    expect_refusal(cluster.in_app("git push origin :refs/heads/release/1"), "cannot be deleted");
+    expect_refusal(
+        cluster.in_app("git push origin origin/main:refs/heads/release"),
+        "clashes with the branch",
+    );
+
+    // The folder's tag keeps its id. The whole trunk has the same tag on its own commit.
+    let build = "git clone -q --branch v1.1 --depth 1 $GIT/trunk.git:/app.git build
+        test $(git -C build rev-parse v1.1) = $(git -C app rev-parse v1.1); cat build/a build/b
+        git clone -q --single-branch --branch release/1 $GIT/trunk.git; cd trunk; git fsck --strict
+        git describe --abbrev=0; git describe --tags; cat app/c other/c";
+    assert_eq!(cluster.shell(build).ok(), "fixed\nb\nv1.1\nv1.2\nmore\nc\n");
+
+    // A commit that the gateway knows from a branch still lands where it is pushed.
+    cluster.in_app("git switch -q main; git reset -q --hard origin/main; git push -q origin main:refs/heads/two
+        save d both; git push -q origin HEAD:two; git fetch -q; git push -q origin HEAD:main").ok();
+    assert_eq!((cluster.head_seq(), cluster.cat("app/d --at two@1")), (4, "both\n".into()));
+    cluster.run("tag delete v1.2").ok();
+    assert_eq!(
+        cluster.shell("git clone -q $GIT/trunk.git:/app.git new; git -C new tag").ok(),
+        "v1.1\n"
+    );
+}
+
+/// Two branches share a commit, one has a merge, one shares nothing, and two tags are on no branch.
+const SOURCE: &str = r#"
+    git init -q -b master source; cd source; clock=1700000000
+    save() { clock=$((clock + 100)); export GIT_COMMITTER_DATE="$clock +0000"; echo $1 > $1; git add -A; git commit -qm $1; }
+    save one; git tag -am First v0; save two
+    git switch -qc release/1; save fix; git tag -am Fixed v1.1; git branch release/1-lts; save more
+    git switch -q release/1-lts; save long
+    git switch -q --detach master; save loose; git tag loose-1; save looser; git tag loose-2
+    git switch -q --orphan release/pages; save page
+    git switch -q master; save three; git branch topic; git tag 42; git tag a-tree 'HEAD^{tree}'; save four
+"#;
+
+#[test]
+fn an_import_keeps_the_ids_of_branches_and_tags_and_names_what_it_leaves_out() {
+    let cluster = small_cluster();
+    cluster.shell(SOURCE).ok();
+    let import =
+        || cluster.shell("trunkline import git source --branches 'release/*' --tags --json").json();
+    let report = import();
+    let left_out = report["left_out"]["refs"].as_array().unwrap().iter().map(|left| &left["name"]);
+    assert_eq!(Vec::from_iter(left_out), ["refs/tags/42", "refs/tags/a-tree"]);
+    assert_eq!(
+        [&report["head"], &report["branches"], &report["tags"]],
+        [&json!(4), &json!(3), &json!(4)]
+    );
+    assert_eq!(import()["commits"], 0);
+    assert_eq!(cluster.get("cache-1", "/v1/branch/tagged%2Floose-2").json()["closed"], true);
+    cluster.shell("cd source; git tag -d 42 a-tree; git branch -D topic; git branch tagged/loose-2 loose-2; git branch -m main").ok();
+
+    let state = "git fsck --strict --no-dangling; git for-each-ref; git rev-list --all | sort; test ! -e .git/shallow || sort .git/shallow";
+    for (clone, later) in [
+        ("", "true"),
+        ("--depth 1 --no-single-branch", "git fetch -q --deepen 1"),
+        ("--depth 2 --branch release/1", "git fetch -q --deepen 1"),
+        ("--depth 1 --no-single-branch", "git fetch -q --unshallow"),
+        ("--shallow-since 1700000150 --branch release/1-lts", "true"),
+        ("--single-branch", "git fetch -q origin release/1:release/1"),
+        ("--depth 1 --branch v1.1", "git fetch -q origin release/1-lts:lts"),
+    ] {
+        for version in [0, 2] {
+            let run = |url| {
+                let clone =
+                    format!("git clone -q -c protocol.version={version} {clone} {url} copy");
+                cluster.shell(&format!("rm -rf copy; {clone}; cd copy; {later}; {state}")).ok()
+            };
+            assert_eq!(
+                run("$GIT/trunk.git"),
+                run("file://$PWD/source"),
+                "{clone}; {later}; {version}"
+            );
+        }
+    }
+
+    let trees = "git for-each-ref --format='%(refname) %(objecttype) %(tree)%(*tree) %(subject)'";
+    let export =
+        format!("git init -q out; cd out; trunkline export git | git fast-import --quiet; {trees}");
+    assert_eq!(cluster.shell(&export).ok(), cluster.shell(&format!("cd source; {trees}")).ok());
+
+    cluster.shell("cd source; git switch -q release/1; git merge -q --no-edit release/1-lts; git switch -q main").ok();
+    assert_eq!(import()["commits"], 1);
+    let merged = "git clone -q $GIT/trunk.git; git -C trunk fsck --strict; git -C trunk rev-parse origin/release/1";
+    assert_eq!(cluster.shell(merged).ok(), cluster.shell("git -C source rev-parse release/1").ok());
+}
