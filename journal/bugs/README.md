@@ -16,6 +16,7 @@ Bugs with one cause share a file.
 - [An accepted loss of data reused numbers under one trunk id](a-loss-reused-numbers-under-one-trunk-id.md)
 - [A cluster of one replica restarted on an older disk, and forgot the lands from an outage of the blob store](log-single-replica-on-an-older-disk-forgets-lands.md)
 - [A blob store that acknowledges before it syncs lost the contents of saved drafts](draft-contents-were-not-retained.md)
+- [On slow disks, two replicas split their votes eleven times in a row](log-votes-split-again-and-again-on-slow-disks.md)
 - [One slow node stalled everybody](read-one-slow-node-stalls-everybody.md)
 - [Writers that reconnected at once displaced each other](read-reconnecting-writers-displace-each-other.md)
 - [Certificates lasted too long for macOS](use-certificates-last-too-long-for-macos.md)

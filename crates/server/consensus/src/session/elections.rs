@@ -88,6 +88,8 @@ struct Follower {
     ticks_until_campaign: u32,
     /// How often this replica has campaigned or changed its vote since it last heard a leader.
     attempts: u32,
+    /// How many of those were changes of its vote. A campaign without a majority changes none.
+    votes: u32,
     last_term_with_leader: u64,
 }
 
@@ -100,6 +102,7 @@ impl Follower {
             silent_ticks: CUT_OFF_AFTER,
             ticks_until_campaign: 0,
             attempts: 0,
+            votes: 0,
             last_term_with_leader: 0,
         };
         follower.back_off(node);
@@ -124,13 +127,14 @@ impl Follower {
                 voters.filter(|id| *id != leader && *id < session.disk.id).count() as u32
             });
             self.silent_ticks = 0;
-            self.attempts = 0;
+            (self.attempts, self.votes) = (0, 0);
             self.ticks_until_campaign = ELECTION_TIMEOUT + 1 + rank * STAGGER;
             return false;
         }
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         self.ticks_until_campaign = self.ticks_until_campaign.saturating_sub(1);
         let is_due = self.ticks_until_campaign == 0 && !has_voted;
+        self.votes = self.votes.saturating_add(has_voted.into());
         if is_due || has_voted {
             self.back_off(node);
         }
@@ -141,7 +145,9 @@ impl Follower {
     /// finish even with slow disks and links.
     fn back_off(&mut self, node: &Node) {
         let shortest = self.tick * (3 + 2 * self.attempts.min(16));
-        let wait = node.random_duration(shortest..shortest * 2);
+        // Votes split again and again while the spread is no longer than the sync of a vote.
+        let spread = if self.votes < 3 { 0 } else { 2 << self.votes.min(6) };
+        let wait = node.random_duration(shortest..shortest * 2 + self.tick * spread);
         self.ticks_until_campaign = wait.div_duration_f64(self.tick) as u32;
         self.attempts = self.attempts.saturating_add(1);
     }
