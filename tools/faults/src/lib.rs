@@ -20,6 +20,7 @@ pub mod check;
 pub mod failover;
 pub mod git;
 pub mod load;
+pub mod lost_region;
 pub mod overload;
 pub mod record;
 pub mod reviews;

@@ -17,7 +17,7 @@ use trunkline_faults::check::check;
 use trunkline_faults::load::{Load, Shape, Share, Shared, audit, restore};
 use trunkline_faults::rig::{Build, Plan, Rig, disk, has_fuse, network};
 use trunkline_faults::suite::Fault;
-use trunkline_faults::{attacks, failover, git, overload, record, reviews, suite};
+use trunkline_faults::{attacks, failover, git, lost_region, overload, record, reviews, suite};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -54,6 +54,13 @@ enum Command {
         plan: Plan,
         #[command(flatten)]
         trials: failover::Trials,
+    },
+    /// Cut off a region with the leader and the first of two blob stores. Needs root and --garage
+    LostRegion {
+        #[command(flatten)]
+        plan: Plan,
+        #[command(flatten)]
+        shape: Shape,
     },
     /// Offer ten times the best rate, from many tokens and from one, and take a region's caches down
     Overload {
@@ -178,6 +185,14 @@ async fn run(command: Command) -> Result<bool> {
         Command::Failover { plan, trials } => {
             on_rig(&plan, Build::Default, async |rig| failover::run(rig, &trials).await.map(show))
                 .await
+        }
+        Command::LostRegion { plan, shape } => {
+            ensure!(plan.garage.is_some(), "both blob stores are Garage; give --garage");
+            let plan = Plan { replicas: 5, far_region: true, ..plan };
+            on_rig(&plan, Build::TwoStores, async |rig| {
+                lost_region::run(rig, &shape, |line| eprintln!("{line}")).await.map(show)
+            })
+            .await
         }
         Command::Overload { plan, setting } => {
             on_rig(&plan, Build::Default, async |rig| overload::run(rig, &setting).await.map(show))

@@ -26,6 +26,9 @@ pub use node::{Node, Role};
 /// How long anything may take to recover, on a busy machine.
 pub(crate) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 
+/// The folders of the first and the second store, each of which has three nodes.
+const GARAGES: [&str; 2] = ["garage", "second-garage"];
+
 /// Which cluster to make.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Plan {
@@ -61,6 +64,8 @@ pub enum Build {
     Cramped,
     /// As shipped, with two Git gateways.
     GitGateways,
+    /// With a second Garage, which the far region's caches read, and replicas that drop contents early.
+    TwoStores,
 }
 
 /// The cluster. Dropping it kills its nodes.
@@ -210,7 +215,8 @@ fn lay_out(
     build: Build,
     is_confined: bool,
 ) -> Result<Vec<Node>> {
-    let stores = if plan.garage.is_some() { 3 } else { 0 };
+    let garages = if build == Build::TwoStores { 2 } else { 1 };
+    let stores = if plan.garage.is_some() { 3 * garages } else { 0 };
     let far_caches = if plan.far_region { 2 } else { 0 };
     let counts = [
         (Role::Replica, plan.replicas + 1),
@@ -229,7 +235,8 @@ fn lay_out(
         let kind = format!("{role:?}").to_lowercase();
         let mut command: Vec<String> = host.prefix().split_whitespace().map(String::from).collect();
         let home = if let (Role::Store, Some(script)) = (role, &plan.garage) {
-            let (script, garage) = (script.display().to_string(), dir.join("garage"));
+            let (garage, n) = (dir.join(GARAGES[(n - 1) / 3]), (n - 1) % 3 + 1);
+            let script = script.display().to_string();
             command.extend(["env".into(), "GARAGE_SECRET=faults".into(), script, "node".into()]);
             command.extend([garage.display().to_string(), n.to_string()]);
             command.extend((1..=3).map(|other| Host(host.0 + other - n).address()));
@@ -267,6 +274,9 @@ fn describe(nodes: &[Node], dir: &Path, build: Build, week_s: Option<u64>) -> Re
         match role {
             Role::Replica => writeln!(text, "[[replicas]]\n{place}\npeer_port = {peer_port}")?,
             Role::Cache => writeln!(text, "[[caches]]\n{place}\nregion = 'one'")?,
+            Role::FarCache if build == Build::TwoStores => {
+                writeln!(text, "[[caches]]\n{place}\nregion = 'two'")?
+            }
             Role::FarCache => {
                 writeln!(text, "[[caches]]\n{place}\nregion = 'two'\nreads_store = false")?
             }
@@ -276,7 +286,7 @@ fn describe(nodes: &[Node], dir: &Path, build: Build, week_s: Option<u64>) -> Re
         if matches!(role, Role::Cache | Role::FarCache) {
             text += match build {
                 Build::Default | Build::GitGateways => "",
-                Build::SmallCaches => "memory_bytes = 67_108_864\n",
+                Build::SmallCaches | Build::TwoStores => "memory_bytes = 67_108_864\n",
                 Build::Cramped => "memory_bytes = 16_777_216\ndisk_bytes = 500_000_000\n",
             };
         }
@@ -286,6 +296,11 @@ fn describe(nodes: &[Node], dir: &Path, build: Build, week_s: Option<u64>) -> Re
         text += "log_keep_count = 500\n";
     }
     text.extend(week_s.map(|week_s| format!("week_s = {week_s}\n")));
+    if build == Build::TwoStores {
+        text += "stored_keep_s = 1\nbacklog_bytes_max = 100_000\n";
+        let second = fs::read_to_string(dir.join(GARAGES[1]).join("store.toml"))?;
+        text += &second.replace("[store.", "[second_store.");
+    }
     let garage = fs::read_to_string(dir.join("garage/store.toml"));
     Ok(text + garage.as_deref().unwrap_or("[store]\nfolder = 'blobs'\n"))
 }
