@@ -54,6 +54,7 @@ section "What holds today", and leave the rest.
 | 159 | [Three costs that grew with history](159-small-costs-of-a-long-history.md) |
 | 180 | [The contents of drafts go through the log](180-drafts-go-through-the-log.md) |
 | 181 | [A second blob store](181-a-second-blob-store.md) |
+| 182 | [Restarting beside dead replicas](182-restarting-beside-dead-replicas.md) |
 
 ## Landing
 

@@ -1,6 +1,8 @@
-# With one replica dead, the restart of a second stops lands although a majority is up (open)
+# With one replica dead, the restart of a second stops lands although a majority is up (open after a crash)
 
-Tier 3. Cases: `log-restart-beside-a-dead-replica-stops-lands`.
+Tier 3. Cases: `log-crash-beside-a-dead-replica-stops-lands`.
+
+**Today.** [A clean restart goes on](../182-restarting-beside-dead-replicas.md), with a ticket that closes both ways below. Its tests are in `clean_stops.rs`. The rest of this page describes release 0.1.0.
 
 **How it showed.** With one replica of three dead and a second restarted, nothing lands until the dead one returns or an operator acts.
 

@@ -46,6 +46,8 @@ pub(crate) enum Fault {
     LostRegion,
     /// A region's hosts reach only each other and their own blob store.
     CutOffRegion,
+    /// A minority is killed, and another replica then stops cleanly.
+    StopBesideDead,
 }
 
 impl Fault {
@@ -72,7 +74,7 @@ impl Fault {
     ];
 
     /// A run with regions always has these among its kinds.
-    const OF_REGIONS: [Self; 2] = [Self::LostRegion, Self::CutOffRegion];
+    const OF_REGIONS: [Self; 3] = [Self::LostRegion, Self::CutOffRegion, Self::StopBesideDead];
 
     /// These stop no replica, so they come on top of the others.
     const ON_TOP: [Self; 5] = [
@@ -141,6 +143,10 @@ pub(crate) fn inject(world: &mut World) -> Result<BTreeMap<Fault, u64>, Violatio
         if strike(world, fault, host, &copies[host]) {
             tracing::info!(?fault, host);
             *counts.entry(fault).or_default() += 1;
+        }
+        if fault == Fault::StopBesideDead && !world.hosts[host].has_forgotten {
+            // Later rollbacks then often bring the ticket back.
+            copies[host] = vec![world.copy_disk(host)];
         }
         if world.random.random_bool(0.5) {
             world.start(host);
@@ -302,6 +308,13 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         Fault::Store(health) => world.set_store(health),
         Fault::LostRegion => world.lose_region(world.region_of(host)),
         Fault::CutOffRegion => world.cut_off_region(world.region_of(host)),
+        Fault::StopBesideDead => {
+            others[..minority].iter().for_each(|other| world.kill(*other));
+            world.set_paused(host, false);
+            if world.status(host).is_some() {
+                world.stop(host);
+            }
+        }
         Fault::BusyThreads => world.delay_threads(host, time_ms / 10),
         Fault::DeletedDerivedData => world.delete_derived(host),
         Fault::AcceptedLoss => unreachable!("only the module `losses` injects it"),

@@ -76,25 +76,30 @@ pub fn run(seed: u64, options: Options) -> Summary {
 
 /// Runs many seeds: the even ones on three replicas, the odd ones on five.
 pub fn sweep(seeds: Range<u64>, threads: usize) -> Summary {
-    run_many(seeds, threads, |options| options)
+    run_many(seeds, threads, |_, options| options)
 }
 
 /// Like [`sweep`], with drafts being reviewed and submitted as well.
 pub fn sweep_with_reviews(seeds: Range<u64>, threads: usize) -> Summary {
-    run_many(seeds, threads, |options| Options { has_reviews: true, ..options })
+    run_many(seeds, threads, |_, options| Options { has_reviews: true, ..options })
 }
 
 /// Like [`sweep`], on a trunk that was founded after losses of data.
 pub fn sweep_with_losses(seeds: Range<u64>, threads: usize) -> Summary {
-    run_many(seeds, threads, |options| Options { has_losses: true, ..options })
+    run_many(seeds, threads, |_, options| Options { has_losses: true, ..options })
 }
 
 /// Like [`sweep`], over three regions with two blob stores. Whole regions fail too.
+/// Half of the seeds also have reviews.
 pub fn sweep_with_regions(seeds: Range<u64>, threads: usize) -> Summary {
-    run_many(seeds, threads, |options| Options { has_regions: true, ..options })
+    run_many(seeds, threads, |seed, options| Options {
+        has_regions: true,
+        has_reviews: seed % 4 >= 2,
+        ..options
+    })
 }
 
-fn run_many(seeds: Range<u64>, threads: usize, adjust: fn(Options) -> Options) -> Summary {
+fn run_many(seeds: Range<u64>, threads: usize, adjust: fn(u64, Options) -> Options) -> Summary {
     let (seeds, total) = (Mutex::new(seeds), Mutex::new(Summary::default()));
     let next_seed = || seeds.lock().next();
     thread::scope(|scope| {
@@ -102,7 +107,7 @@ fn run_many(seeds: Range<u64>, threads: usize, adjust: fn(Options) -> Options) -
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
                     let options = Options::new(if seed % 2 == 0 { 3 } else { 5 });
-                    let summary = run(seed, adjust(options));
+                    let summary = run(seed, adjust(seed, options));
                     total.lock().add(summary);
                 }
             });

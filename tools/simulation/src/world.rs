@@ -277,6 +277,11 @@ impl World {
         Some(self.hosts[host].process.as_ref()?.consensus.status().borrow().clone())
     }
 
+    /// Whether a host's replica has a floor, and takes part in Raft.
+    pub fn has_passed_guard(&self, host: usize) -> bool {
+        self.hosts[host].has_passed_guard()
+    }
+
     /// The members, as a running host sees them.
     pub fn members(&self, host: usize) -> Vec<MemberStatus> {
         self.hosts[host].process.as_ref().map(|p| p.consensus.members()).unwrap_or_default()

@@ -58,6 +58,14 @@ impl Route {
     }
 }
 
+/// What a holder keeps of another replica's ticket. The module `guard::ticket` explains it.
+pub(crate) struct HeldTicket {
+    pub holder: ReplicaId,
+    pub number: u64,
+    pub epoch: crate::peer::Epoch,
+    pub confirmed_to: Option<u64>,
+}
+
 pub(crate) struct Node {
     pub config: Config,
     pub machine: Arc<dyn Machine>,
@@ -68,6 +76,7 @@ pub(crate) struct Node {
     pub has_recorded: AtomicBool,
     /// Whether the only voter is waiting to apply a commit that the witness has failed to note.
     pub is_witness_down: AtomicBool,
+    pub held_ticket: Mutex<Option<HeldTicket>>,
     pub status: watch::Sender<Status>,
     pub route: watch::Sender<Route>,
     /// How far the disk is in an earlier cluster, if it still holds that cluster's state.
@@ -76,6 +85,8 @@ pub(crate) struct Node {
     pub machine_turn: Arc<tokio::sync::Mutex<()>>,
     pub staging: Staging,
     pub stop: CancellationToken,
+    /// Closes the connections to the peers, which a stopping replica still needs.
+    pub has_stopped: CancellationToken,
     stage: RwLock<Stage>,
     /// Addresses of members that neither the seeds nor the disk may name.
     hearsay: Mutex<BTreeSet<String>>,
@@ -90,7 +101,7 @@ impl Node {
         transport: Arc<dyn Transport>,
         witness: Arc<dyn Witness>,
     ) -> Self {
-        let stop = CancellationToken::new();
+        let (stop, has_stopped) = (CancellationToken::new(), CancellationToken::new());
         let status = Status { role: Role::Recovering, leader: None, term: 0, waiting_for: None };
         Self {
             machine,
@@ -98,13 +109,15 @@ impl Node {
             witness,
             has_recorded: AtomicBool::new(false),
             is_witness_down: AtomicBool::new(false),
-            peers: Peers::new(transport, &config.cluster_id, stop.clone()),
+            peers: Peers::new(transport, &config.cluster_id, has_stopped.clone()),
             status: watch::Sender::new(status),
             route: watch::Sender::new(Route::CutOff),
             earlier_disk: Mutex::default(),
+            held_ticket: Mutex::default(),
             machine_turn: Arc::default(),
             staging: Staging::default(),
             stop,
+            has_stopped,
             stage: RwLock::new(Stage::Closed),
             hearsay: Mutex::default(),
             random: Mutex::new(StdRng::seed_from_u64(config.entropy)),

@@ -19,6 +19,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Runs until the replica is stopped, beginning with what came of opening the disk.
 pub(crate) async fn supervise(node: Arc<Node>, opened: io::Result<Option<Disk>>) {
+    let _close_connections = node.has_stopped.clone().drop_guard();
     let mut next = opened.map_err(|error| Fault::from(&error));
     // What this process has promised, and under which id.
     let mut promised: Option<(ReplicaId, Floor)> = None;
@@ -97,6 +98,12 @@ async fn use_disk(node: &Arc<Node>, disk: &Disk, floor: &mut Option<Floor>) -> F
         *floor = Some(session.floor());
     }
     leave_raft(node, Stage::Closed).await;
+    if let Some(floor) = floor.filter(|_| node.stop.is_cancelled()) {
+        let floor = floor.raised_to(disk.log.written_floor());
+        if let Err(cause) = guard::leave_ticket(node, disk, floor).await {
+            tracing::warn!(%cause, "this replica cannot rejoin until another one that is down returns");
+        }
+    }
     disk.log.close();
     writer.await.ok();
     fault
@@ -112,6 +119,8 @@ async fn run_sessions(
         Some(floor) => floor,
         None => guard::find_floor(node, disk).await,
     };
+    *last_floor = Some(floor);
+    disk.log.set_ticket(None).await?;
     // The process remembers all that it promised, so a later session needs no guard.
     loop {
         *last_floor = Some(floor);

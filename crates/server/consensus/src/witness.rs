@@ -1,5 +1,6 @@
 //! A place outside every replica's disk that keeps a record of how far the log has got.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use async_trait::async_trait;
@@ -41,6 +42,15 @@ pub trait Witness: Send + Sync + 'static {
 
     /// The highest position, even if its record cannot be read.
     async fn newest_position(&self) -> io::Result<Option<Position>>;
+
+    /// Durably notes the ticket that a replica leaves when it stops.
+    async fn add_ticket(&self, number: u64) -> io::Result<()>;
+
+    /// Voids every ticket for good, even if it is added again.
+    async fn void_tickets(&self) -> io::Result<()>;
+
+    /// Whether the ticket was added and is not void, and no position has a later term than `term`.
+    async fn is_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool>;
 }
 
 /// A witness for replicas that run in one process, as in a test.
@@ -48,6 +58,8 @@ pub trait Witness: Send + Sync + 'static {
 pub struct MemoryWitness {
     record: Mutex<Option<(Position, Bytes)>>,
     highest: Mutex<Option<Position>>,
+    /// Whether each ticket is valid.
+    tickets: Mutex<BTreeMap<u64, bool>>,
 }
 
 #[async_trait]
@@ -72,5 +84,20 @@ impl Witness for MemoryWitness {
 
     async fn newest_position(&self) -> io::Result<Option<Position>> {
         Ok(*self.highest.lock())
+    }
+
+    async fn add_ticket(&self, number: u64) -> io::Result<()> {
+        self.tickets.lock().entry(number).or_insert(true);
+        Ok(())
+    }
+
+    async fn void_tickets(&self) -> io::Result<()> {
+        self.tickets.lock().values_mut().for_each(|is_valid| *is_valid = false);
+        Ok(())
+    }
+
+    async fn is_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool> {
+        let is_current = self.highest.lock().is_none_or(|position| position.term <= term);
+        Ok(is_current && self.tickets.lock().get(&number) == Some(&true))
     }
 }

@@ -1,6 +1,152 @@
-//! A disk from a clean stop may be an older copy like any other.
+//! A replica that stops cleanly can rejoin a bare majority, but its disk may be an older copy like any other.
+
+use trunkline_simulation::{Image, StoreHealth, Violation, World};
 
 use crate::{Outcome, assert_lands, assert_no_lands, cluster};
+
+/// The second host has stopped with a ticket, which the first holds. The third is dead.
+fn stopped_with_a_ticket() -> Result<(World, [usize; 3], Image), Violation> {
+    let (mut world, hosts @ [_, stopped, dead]) = cluster()?;
+    world.kill(dead);
+    world.stop(stopped);
+    let copy = world.copy_disk(stopped);
+    Ok((world, hosts, copy))
+}
+
+/// The stopped replica runs again. Lands go on without the holder, and without a record of their term.
+/// Then the ticket comes back, and only the holder is there to judge it.
+fn assert_ticket_is_void(
+    mut world: World,
+    [holder, stopped, third]: [usize; 3],
+    copy: Image,
+) -> Outcome {
+    world.cut(&[holder], &[stopped, third]);
+    world.set_store(StoreHealth::Down);
+    world.direct_clients_to(&[stopped, third]);
+    world.run_for_ms(6000);
+    assert_lands(&mut world);
+
+    world.cut_power(third);
+    world.cut_power(stopped);
+    world.replace_disk(stopped, copy);
+    world.heal();
+    world.set_store(StoreHealth::Up);
+    world.direct_clients_to(&[]);
+    world.start(stopped);
+    assert_no_lands(&mut world);
+    assert!(!world.has_passed_guard(stopped));
+    world.start(third);
+    world.finish()
+}
+
+#[test]
+fn two_replicas_of_three_restart_in_turn_again_and_again() -> Outcome {
+    let (mut world, [leader, follower, dead]) = cluster()?;
+    world.kill(dead);
+    for host in [follower, leader, leader, follower] {
+        world.stop(host);
+        world.run_for_ms(3000);
+        world.start(host);
+        world.settle()?;
+        assert_lands(&mut world);
+    }
+    world.start(dead);
+    world.finish()
+}
+
+#[test]
+fn a_ticket_is_void_after_a_survey() -> Outcome {
+    let (mut world, hosts @ [_, stopped, third]) = cluster()?;
+    let without_ticket = world.copy_disk(stopped);
+    world.direct_clients_to(&[stopped]);
+    world.cut(&[third], &[stopped]);
+    world.stop(stopped);
+    world.kill(third);
+    let with_ticket = world.copy_disk(stopped);
+    world.heal();
+    world.run_for_ms(2000);
+    world.replace_disk(stopped, without_ticket);
+    [stopped, third].into_iter().for_each(|host| world.start(host));
+    world.run_until("both have surveyed", |world| {
+        world.has_passed_guard(stopped) && world.has_passed_guard(third)
+    })?;
+    // No election has changed the holder's term, so only the blob store knows.
+    world.cut_power(third);
+    world.replace_disk(stopped, with_ticket);
+    world.start(stopped);
+    assert_no_lands(&mut world);
+    assert!(!world.has_passed_guard(stopped));
+    hosts.into_iter().for_each(|host| world.start(host));
+    world.finish()
+}
+
+#[test]
+fn a_ticket_is_void_after_a_marker() -> Outcome {
+    let (mut world, hosts @ [_, stopped, third]) = cluster()?;
+    let without_ticket = world.copy_disk(stopped);
+    world.cut(&[third], &[stopped]);
+    world.stop(stopped);
+    let with_ticket = world.copy_disk(stopped);
+    world.replace_disk(stopped, without_ticket);
+    world.start(stopped);
+    world.settle()?;
+    world.heal();
+    assert_ticket_is_void(world, hosts, with_ticket)
+}
+
+#[test]
+fn a_ticket_is_void_after_its_use() -> Outcome {
+    let (mut world, hosts @ [_, stopped, _], copy) = stopped_with_a_ticket()?;
+    world.run_for_ms(2000);
+    world.start(stopped);
+    world.run_until("it has used its ticket", |world| world.has_passed_guard(stopped))?;
+    world.replace_disk(stopped, copy);
+    world.start(stopped);
+    assert_no_lands(&mut world);
+    hosts.into_iter().for_each(|host| world.start(host));
+    world.finish()
+}
+
+/// The holder has not heard that a new trunk was founded.
+#[test]
+fn a_ticket_is_void_after_an_accepted_loss() -> Outcome {
+    let (mut world, hosts @ [holder, stopped, third], _) = stopped_with_a_ticket()?;
+    world.cut(&[holder], &[third]);
+    world.start(third);
+    world.run_for_ms(5000);
+    world.direct_clients_to(&[third]);
+    let survivor = world.accept_data_loss_among(&[third]).unwrap();
+    world.forget_clients();
+    world.start(survivor);
+    world.run_until("it leads", |world| world.leader() == Some(survivor))?;
+
+    world.start(stopped);
+    world.run_for_ms(5000);
+    assert!(!world.has_passed_guard(stopped));
+    hosts.into_iter().for_each(|host| world.start_anew(host));
+    world.finish()
+}
+
+/// A leader of that term could have given the replica a marker.
+#[test]
+fn a_ticket_is_void_once_one_holder_is_in_a_later_term() -> Outcome {
+    let (mut world, hosts @ [leader, holder, stopped, fourth, fifth]) = cluster()?;
+    world.cut(&[stopped], &[fourth, fifth]);
+    world.stop(stopped);
+    world.heal();
+    world.set_store(StoreHealth::Down);
+    world.cut(&[leader], &hosts[1..]);
+    world.run_for_ms(3000);
+    [fourth, fifth].into_iter().for_each(|host| world.cut_power(host));
+    world.run_for_ms(2000);
+    world.heal();
+    world.set_store(StoreHealth::Up);
+    world.start(stopped);
+    world.run_for_ms(5000);
+    assert!(!world.has_passed_guard(stopped) && world.has_passed_guard(holder));
+    hosts.into_iter().for_each(|host| world.start(host));
+    world.finish()
+}
 
 /// The paused leader has not heard that a new trunk was founded. With the stopped disk it would have a
 /// majority of the old one.

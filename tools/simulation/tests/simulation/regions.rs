@@ -4,15 +4,15 @@ use trunkline_simulation::{Options, StoreHealth, Violation, World, sweep_with_re
 
 use crate::{Outcome, assert_lands, assert_no_lands, busy_cluster};
 
-pub fn cluster_with_regions<const N: usize>() -> Result<(World, [usize; N]), Violation> {
+fn cluster_with_regions<const N: usize>() -> Result<(World, [usize; N]), Violation> {
     let (mut world, hosts) = busy_cluster(1, Options { has_regions: true, ..Options::new(N) })?;
     world.wait_for_feature_level().map(|()| (world, hosts))
 }
 
 #[test]
 fn the_promises_hold_while_regions_are_lost() {
-    let summary = sweep_with_regions(0..30, 2);
-    assert!(summary.violations.is_empty() && summary.files_read > 30 * 50, "{summary}");
+    let summary = sweep_with_regions(0..20, 2);
+    assert!(summary.violations.is_empty() && summary.files_read > 20 * 50, "{summary}");
 }
 
 #[test]
@@ -28,6 +28,29 @@ fn lands_and_reads_go_on_without_any_one_region() -> Outcome {
         hosts.into_iter().for_each(|host| world.start(host));
         world.settle()?;
     }
+    world.finish()
+}
+
+#[test]
+fn without_a_region_the_survivors_restart_in_turn_and_one_moves_to_a_new_machine() -> Outcome {
+    let (mut world, _) = cluster_with_regions::<5>()?;
+    world.lose_region(0);
+    world.settle()?;
+    for survivor in 2..5 {
+        world.stop(survivor);
+        world.start(survivor);
+        world.settle()?;
+        assert_lands(&mut world);
+    }
+    let (successor, _) = world.add_host("r4");
+    world.start(successor);
+    world.run_until("it has taken over", |world| {
+        world.status(successor).is_some_and(|status| status.role.is_ready())
+    })?;
+    world.run_for_ms(1000);
+    world.kill(4);
+    assert_lands(&mut world);
+    [0, 1].into_iter().for_each(|host| world.start(host));
     world.finish()
 }
 

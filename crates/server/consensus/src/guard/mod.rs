@@ -8,7 +8,7 @@
 //! - follows no leader of a term below the floor's, and votes in no term up to the floor's;
 //! - votes for no log below the floor's, and so does not campaign while its own is.
 //!
-//! It gets a floor in one of two ways, whichever comes first.
+//! It gets a floor in one of three ways, whichever comes first.
 //!
 //! **A marker.** A leader commits a new entry at its request. The replica is silent, so the quorum
 //! does not include it. Whatever it acknowledged before, if that is ever committed, lies before
@@ -18,7 +18,9 @@
 //!
 //! **A survey**, when no leader can commit without it: see `survey`.
 //!
-//! A process that opens its disk again after a failure needs neither, because it remembers its floor
+//! **A ticket** from its own clean stop, when no survey can finish either: see `ticket`.
+//!
+//! A process that opens its disk again after a failure needs none, because it remembers its floor
 //! and all that it has written since.
 //!
 //! An empty or damaged disk takes a new id, which has promised nothing, and needs a marker.
@@ -27,6 +29,7 @@ mod commits;
 mod record;
 mod repair;
 mod survey;
+mod ticket;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,6 +41,7 @@ use futures::stream::FuturesUnordered;
 pub(crate) use record::Record;
 pub(crate) use repair::rewrite_record;
 pub(crate) use survey::{floor_from_survey, report};
+pub(crate) use ticket::{confirm_ticket, hold_ticket, leave_ticket};
 use tokio::time::sleep;
 
 use crate::Role;
@@ -56,7 +60,11 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
     let surveys = async {
         loop {
             match floor_from_survey(node, disk).await {
-                Ok(floor) => return floor,
+                Ok(floor) if node.witness.void_tickets().await.is_ok() => return floor,
+                Ok(_) => report_wait(
+                    node,
+                    "the blob store, whose folder `tickets/` it must list and write",
+                ),
                 Err(awaited) => report_wait(node, &awaited),
             }
             sleep(RETRY_PAUSE).await;
@@ -66,6 +74,7 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
         biased;
         floor = floor_from_marker(node) => floor,
         floor = surveys => floor,
+        floor = ticket::floor_from_ticket(node, disk) => floor,
     }
 }
 

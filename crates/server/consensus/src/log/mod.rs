@@ -24,7 +24,7 @@ use window::{Window, size_of_entry};
 
 use crate::alarm::Alarm;
 use crate::encoding::{Mirrored, decode, encode, mirror};
-use crate::peer::Floor;
+use crate::peer::{Floor, Ticket};
 use crate::types::{Entry, LogId, ReplicaId, StoredMembership, Types, Vote, damaged};
 
 /// The most that one read, and so one append to a peer, carries beyond its first entry.
@@ -51,6 +51,9 @@ pub(crate) struct Header {
     /// Set once the replica has stored a record with the witness. An older version drops it.
     #[n(7)]
     pub has_recorded: Option<bool>,
+    /// Set from a clean stop until the replica has passed the guard again.
+    #[n(8)]
+    pub ticket: Option<Ticket>,
 }
 
 impl Header {
@@ -208,6 +211,20 @@ impl Log {
     pub async fn set_has_recorded(&self) -> io::Result<()> {
         let was_set = self.state.lock().header.has_recorded.replace(true).is_some();
         if was_set { Ok(()) } else { self.flush().await }
+    }
+
+    pub async fn set_ticket(&self, ticket: Option<Ticket>) -> io::Result<()> {
+        let is_set = ticket.is_some();
+        let was_set = std::mem::replace(&mut self.state.lock().header.ticket, ticket).is_some();
+        if is_set || was_set { self.flush().await } else { Ok(()) }
+    }
+
+    /// If so, no other replica can lead in this replica's current term.
+    pub fn has_won_its_term(&self) -> bool {
+        let header = &self.state.lock().header;
+        header
+            .vote
+            .is_some_and(|vote| vote.committed && vote.leader_id.voted_for == header.replica_id)
     }
 
     /// Ends `write_until_closed` after the write in progress.

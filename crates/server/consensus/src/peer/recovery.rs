@@ -51,3 +51,25 @@ impl Report {
         self.id == Some(id) || self.member == *member
     }
 }
+
+/// What a replica leaves on its disk when it stops. The module `guard::ticket` explains it.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct Ticket {
+    /// Drawn at random.
+    #[n(0)]
+    pub number: u64,
+    #[n(1)]
+    pub floor: Floor,
+    /// The holders' addresses.
+    #[n(2)]
+    pub holders: Vec<String>,
+}
+
+/// A term, and the entry that set the membership. A ticket counts only while both stay the same.
+#[derive(Clone, Copy, PartialEq, Encode, Decode)]
+pub(crate) struct Epoch {
+    #[n(0)]
+    pub term: u64,
+    #[cbor(n(1), with = "mirror")]
+    pub membership: Option<LogId>,
+}

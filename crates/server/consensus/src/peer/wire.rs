@@ -19,7 +19,9 @@ use crate::{Digest, Error, Member, Software};
 
 /// The oldest version that a peer may have, and this replica's own. Peers connect if their ranges
 /// overlap. Version 1 had a positional encoding.
-pub(crate) const VERSIONS: RangeInclusive<u32> = 2..=2;
+pub(crate) const VERSIONS: RangeInclusive<u32> = 2..=TICKETS_VERSION;
+/// From this version on, a replica voids the tickets when it passes the guard by a survey.
+pub(crate) const TICKETS_VERSION: u32 = 3;
 
 /// The first frame of a connection. It is answered with a [`Welcome`].
 #[derive(Encode, Decode)]
@@ -97,6 +99,24 @@ pub(crate) enum Request {
     /// How well the replica would lead.
     #[n(6)]
     Fitness,
+    /// From a replica that is stopping. It is answered with [`Response::TicketHeld`].
+    #[n(7)]
+    HoldTicket {
+        #[n(0)]
+        holder: ReplicaId,
+        #[n(1)]
+        number: u64,
+        #[n(2)]
+        epoch: super::recovery::Epoch,
+    },
+    /// From a replica that has started. `run` is drawn at random for each start.
+    #[n(8)]
+    ConfirmTicket {
+        #[n(0)]
+        number: u64,
+        #[n(1)]
+        run: u64,
+    },
 }
 
 #[derive(Encode, Decode)]
@@ -187,6 +207,11 @@ pub(crate) enum Response {
     },
     #[n(13)]
     Fitness(#[n(0)] Fitness),
+    #[n(14)]
+    TicketHeld {
+        #[n(0)]
+        leads: bool,
+    },
 }
 
 /// What a leader wants to know before it hands over to a replica.
@@ -243,6 +268,7 @@ mod tests {
     use super::*;
     use crate::encoding::{decode, encode};
     use crate::log::Header;
+    use crate::peer::{Epoch, Floor, Ticket};
     use crate::state_machine::Meta;
     use crate::types::{Command, Entry, Membership, StoredMembership, log_id};
 
@@ -297,6 +323,7 @@ mod tests {
             hex(SnapshotPart { chunk: Some("c".into()) }),
             hex(Meta { cluster_id: cluster_id(), applied: id(4), membership: stored }),
             hex(Header {
+                ticket: None,
                 cluster_id: cluster_id(),
                 name: name(),
                 replica_id: 3,
@@ -323,5 +350,24 @@ mod tests {
             "876178616103830203f5820204820201820205",
         ];
         assert_eq!(actual, pinned);
+
+        let epoch = Epoch { term: 2, membership: id(0) };
+        let ticket =
+            Ticket { number: 7, floor: Floor { term: 2, log: id(4) }, holders: vec![name()] };
+        let actual = [
+            hex(Numbered::new(1, Request::HoldTicket { holder: 3, number: 7, epoch })),
+            hex(answer(Response::TicketHeld { leads: true })),
+            hex(Numbered::new(1, Request::ConfirmTicket { number: 7, run: 8 })),
+            hex(ticket),
+        ];
+        assert_eq!(
+            actual,
+            [
+                "820182078303078202820200",
+                "82018200820e81f5",
+                "82018208820708",
+                "83078202820204816161"
+            ]
+        );
     }
 }

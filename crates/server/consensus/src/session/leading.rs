@@ -22,7 +22,12 @@ impl Session {
                 self.propose(node, command).await.map(Response::Reply)
             }
             LeaderRequest::ReadIndex => self.read_index().await.map(Response::Position),
-            LeaderRequest::Marker => self.write_marker().await.map(Response::Position),
+            LeaderRequest::Marker => {
+                let marker = self.write_marker().await?;
+                // The replica that asked may be the one that left the ticket.
+                *node.held_ticket.lock() = None;
+                Ok(Response::Position(marker))
+            }
             LeaderRequest::Join { id, member, is_returning } => {
                 self.join(id, member, is_returning == Some(true)).await
             }
