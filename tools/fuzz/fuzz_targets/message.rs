@@ -14,7 +14,7 @@ fn check<T: Wire>(bytes: Bytes) {
     }
 }
 
-const DECODERS: [fn(Bytes); 29] = [
+const DECODERS: &[fn(Bytes)] = &[
     check::<Manifest>,
     check::<ManifestRequest>,
     check::<UploadCall>,

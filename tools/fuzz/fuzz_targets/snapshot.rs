@@ -76,7 +76,7 @@ async fn receive_and_read(rows: &[u8]) -> io::Result<()> {
     let _ = (
         staged_lands(tables),
         BacklogBatch::read(tables, 1),
-        find_change(tables, &ChangeId::new("one").unwrap()),
+        find_change(tables, None, &ChangeId::new("one").unwrap()),
     );
     for record in [1, 2].into_iter().filter_map(|seq| LandRecord::read(tables, Seq(seq)).ok()?) {
         let _ = record.pages(tables).collect::<io::Result<Vec<_>>>();
