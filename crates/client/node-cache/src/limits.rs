@@ -89,13 +89,13 @@ pub(crate) const PREWARM_CAPACITY_PERCENT: u64 = 85;
 pub(crate) const PREWARM_REQUEST_BYTES: u64 = 32 << 20;
 /// The uncompressed bytes that a worker thread unpacks at a time.
 pub(crate) const BATCH_BYTES: u64 = 1 << 20;
-/// A worker thread preloads this many files at a time, or sets their times, which takes a few milliseconds.
+/// A worker thread preloads this many files at a time, moves them or sets their times, which takes a few milliseconds.
 pub(crate) const BATCH_NODES: usize = 2048;
 /// One checkout queues no more batches than this, so that a small job never waits long behind a large one.
 pub(crate) const BATCHES_AT_ONCE: usize = 8;
 /// About what the kernel needs for the inode and the name of a file in memory.
 pub(crate) const INODE_BYTES: u64 = 1024;
-/// A new tree asks each idle tree for every file that it lacks, and each keeps a descriptor.
+/// A new tree is compared with each idle tree, and each keeps a descriptor.
 pub(crate) const IDLE_TREES_MAX: usize = 64;
 /// A checkout stops waiting for memory once no tree has come or gone for this long. The jobs that hold
 /// the memory are then doing more than reading their files, which takes a large job about a second.

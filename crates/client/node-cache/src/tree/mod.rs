@@ -17,7 +17,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::future::try_join;
+use futures::future::{BoxFuture, try_join3};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use rustix::fs::{self, AtFlags, OFlags, Timespec, Timestamps};
 use trunkline_model::{FileEntry, Mode, RepoPath};
@@ -134,16 +134,14 @@ impl CachedContents {
             sink_writer.write(unpacked[file], offset, bytes)
         });
         let moves = move_in(writer.clone(), shape.clone(), sources.moved);
-        try_join(self.deliver(&entries, &sink), moves.map_err(DeliveryError::Sink)).await?;
+        // Removing a tree takes about as long as making one, so the two run side by side.
+        let cache = self.cache.clone();
+        let eviction = compute(move || cache.evict_idle_trees()).map(Ok);
+        try_join3(self.deliver(&entries, &sink), moves.map_err(DeliveryError::Sink), eviction)
+            .await?;
 
-        let (finished, nodes) = (writer.clone(), shape.clone());
-        let stamp_folders = move || {
-            sources
-                .folders
-                .into_iter()
-                .try_for_each(|at| finished.stamp(finished.path_of(&nodes, at)))
-        };
-        compute(stamp_folders).await.map_err(DeliveryError::Sink)?;
+        let stamped = stamp_all(writer.clone(), shape.clone(), sources.folders);
+        stamped.await.map_err(DeliveryError::Sink)?;
 
         let folder = writer.folder.clone();
         let _keep_list = memory.keep_list(&[folder.entry.name]).map_err(DeliveryError::Sink)?;
@@ -163,7 +161,6 @@ impl NodeCache {
         settings: FileSettings,
     ) -> io::Result<(TreeWriter, Shape, Sources)> {
         let mut sources = self.0.idle_trees.lock().take(&shape);
-        self.evict_idle_trees();
 
         let (root, entry) = memory.create_folder()?;
         let FileSettings { umask, modified } = settings;
@@ -171,12 +168,7 @@ impl NodeCache {
         let times = Timestamps { last_access: time, last_modification: time };
         let writer =
             TreeWriter { folder: Arc::new(TreeFolder { root, entry }), files, umask, times };
-        let is_folder = |index: &mut usize| {
-            let node = &shape.nodes[*index];
-            let (path, file) = &writer.files[node.file as usize];
-            path.as_bytes().len() > node.path_length.into() || file.mode == Mode::Gitlink
-        };
-        for index in sources.missing.extract_if(.., is_folder) {
+        for index in sources.missing.extract_if(.., |index| writer.is_folder(&shape, *index)) {
             writer.make_folder(writer.path_of(&shape, index))?;
             sources.folders.push(index);
         }
@@ -191,24 +183,31 @@ async fn move_in(
     shape: Arc<Shape>,
     moved: Vec<(usize, Arc<TreeFolder>)>,
 ) -> io::Result<()> {
-    let stamped = Vec::from_iter(moved.iter().flat_map(|(index, _)| shape.span(*index)));
+    let beneath = Vec::from_iter(moved.iter().flat_map(|(index, _)| shape.span(*index).skip(1)));
     let (target, nodes) = (writer.clone(), shape.clone());
-    // The kernel lets one thread at a time rename between the folders of a file system.
-    let rename_all = move || {
-        moved.into_iter().try_for_each(|(index, source)| {
-            let path = target.path_of(&nodes, index);
-            fs::renameat(&source.root, path, &target.folder.root, path)
-        })
+    in_batches(moved, move |(index, source)| target.take_from(source, &nodes, *index)).await?;
+    stamp_all(writer, shape, beneath).await
+}
+
+async fn stamp_all(
+    writer: Arc<TreeWriter>,
+    shape: Arc<Shape>,
+    nodes: Vec<usize>,
+) -> io::Result<()> {
+    in_batches(nodes, move |index| writer.stamp(writer.path_of(&shape, *index))).await
+}
+
+/// Does `work` for each item, on several worker threads.
+fn in_batches<T: Clone + Send + 'static>(
+    items: Vec<T>,
+    work: impl Fn(&T) -> io::Result<()> + Clone + Send + 'static,
+) -> BoxFuture<'static, io::Result<()>> {
+    let batches = Vec::from_iter(items.chunks(BATCH_NODES).map(<[T]>::to_vec));
+    let start = move |batch: Vec<T>| {
+        let work = work.clone();
+        compute(move || batch.iter().try_for_each(work))
     };
-    compute(rename_all).await?;
-    let stamp = move |batch: Vec<usize>| {
-        let (writer, shape) = (writer.clone(), shape.clone());
-        compute(move || {
-            batch.into_iter().try_for_each(|at| writer.stamp(writer.path_of(&shape, at)))
-        })
-    };
-    let batches = Vec::from_iter(stamped.chunks(BATCH_NODES).map(<[usize]>::to_vec));
-    stream::iter(batches).map(stamp).buffer_unordered(BATCHES_AT_ONCE).try_collect().boxed().await
+    stream::iter(batches).map(start).buffer_unordered(BATCHES_AT_ONCE).try_collect().boxed()
 }
 
 /// Fills a new tree. [`Shape::of`] has checked that no path leads through a file, so no call here
@@ -224,6 +223,23 @@ impl TreeWriter {
     fn path_of(&self, shape: &Shape, index: usize) -> &[u8] {
         let node = &shape.nodes[index];
         &self.files[node.file as usize].0.as_bytes()[..node.path_length.into()]
+    }
+
+    fn is_folder(&self, shape: &Shape, index: usize) -> bool {
+        shape.span(index).len() > 1
+            || self.files[shape.nodes[index].file as usize].1.mode == Mode::Gitlink
+    }
+
+    fn take_from(&self, source: &TreeFolder, shape: &Shape, index: usize) -> io::Result<()> {
+        let (path, root) = (self.path_of(shape, index), &self.folder.root);
+        if self.is_folder(shape, index) {
+            fs::renameat(&source.root, path, root, path)?;
+        } else {
+            // The kernel lets one thread at a time rename between the folders of a file system.
+            fs::linkat(&source.root, path, root, path, AtFlags::empty())?;
+            fs::unlinkat(&source.root, path, AtFlags::empty())?;
+        }
+        self.stamp(path)
     }
 
     /// These are set after a file is made, so that this process's own umask has no effect.

@@ -1,5 +1,6 @@
 //! The folders and files of a tree, each with a key that says which other trees hold the same. It does no I/O.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use trunkline_model::{FileEntry, Mode, RepoPath, TrunkId};
@@ -22,12 +23,16 @@ pub(super) struct Node {
     pub file: u32,
     /// How much of that file's path is this node's path.
     pub path_length: u16,
+    /// Where its name lies in [`Shape::names`].
+    name: Range<u32>,
 }
 
 /// The nodes of a tree. Each folder is followed by all that lies beneath it.
 #[derive(Debug)]
 pub(super) struct Shape {
     pub nodes: Vec<Node>,
+    /// The names of all nodes, back to back.
+    names: Vec<u8>,
     pub bytes: u64,
 }
 
@@ -38,14 +43,16 @@ impl Shape {
         if !is_tree || files.iter().any(|(path, _)| path.is_root()) {
             return None;
         }
-        let mut shape = Shape { nodes: Vec::with_capacity(files.len() * 3 / 2), bytes: 0 };
+        let mut shape =
+            Shape { nodes: Vec::with_capacity(files.len() * 3 / 2), names: Vec::new(), bytes: 0 };
         let (mut open, mut input) = (Vec::new(), Vec::new());
         let mut previous: &[u8] = &[];
         for (index, (path, file)) in files.iter().enumerate() {
             let path = path.as_bytes();
             let shared = previous.iter().zip(path).take_while(|(old, new)| old == new).count();
             shape.close_folders(&mut open, shared, &mut input);
-            let node = |open: &[u32], path_length: usize| Node {
+            let node = |open: &[u32], path_length: usize, names: &mut Vec<u8>| Node {
+                name: append_name(names, &path[..path_length]),
                 key: NodeKey::default(),
                 parent: open.last().copied(),
                 end: 0,
@@ -54,7 +61,7 @@ impl Shape {
                 path_length: path_length as u16,
             };
             for slash in (shared..path.len()).filter(|at| path[*at] == b'/') {
-                shape.nodes.push(node(&open, slash));
+                shape.nodes.push(node(&open, slash, &mut shape.names));
                 open.push(shape.nodes.len() as u32 - 1);
             }
             input.clear();
@@ -64,7 +71,7 @@ impl Shape {
             for part in [&b"f"[..], &trunk.0, &umask, &kind, &size, &content.0, path] {
                 input.extend_from_slice(part);
             }
-            let mut leaf = node(&open, path.len());
+            let mut leaf = node(&open, path.len(), &mut shape.names);
             if file.mode != Mode::Gitlink {
                 leaf.bytes =
                     leaf.bytes.saturating_add(file.size.checked_next_multiple_of(PAGE_BYTES)?);
@@ -74,12 +81,29 @@ impl Shape {
             previous = path;
         }
         shape.close_folders(&mut open, 0, &mut input);
-        Some(shape)
+        u32::try_from(shape.names.len()).is_ok().then_some(shape)
     }
 
     /// The node, and all nodes beneath it.
     pub fn span(&self, index: usize) -> Range<usize> {
         index..self.nodes[index].end as usize
+    }
+
+    pub fn name(&self, index: usize) -> &[u8] {
+        let Range { start, end } = self.nodes[index].name;
+        &self.names[start as usize..end as usize]
+    }
+
+    /// Finds a name among the remaining `entries` of a folder, and drops those that sort before it.
+    pub fn advance_to(&self, name: &[u8], entries: &mut Range<usize>) -> Option<usize> {
+        while entries.start < entries.end {
+            match self.name(entries.start).cmp(name) {
+                Ordering::Less => entries.start = self.span(entries.start).end,
+                Ordering::Equal => return Some(entries.start),
+                Ordering::Greater => break,
+            }
+        }
+        None
     }
 
     /// Finishes the open folders whose paths, with a slash, are longer than `shared_length`.
@@ -108,4 +132,10 @@ impl Shape {
         let total = parent.map_or(&mut self.bytes, |parent| &mut self.nodes[parent as usize].bytes);
         *total = total.saturating_add(bytes);
     }
+}
+
+fn append_name(names: &mut Vec<u8>, path: &[u8]) -> Range<u32> {
+    let start = names.len() as u32;
+    names.extend_from_slice(path.rsplit(|byte| *byte == b'/').next().unwrap_or(path));
+    start..names.len() as u32
 }
