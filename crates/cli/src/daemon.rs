@@ -74,8 +74,8 @@ impl From<Failure> for CommandError {
                     .hint("try again; its log is `node/log` in the cache folder")
             }
             Failure::NoOverlay(_) => CommandError::failed(failure.to_string()).hint(
-                "overlays need Linux 6.16 with EROFS, a node cache that runs as root, and folders on \
-                 a local disk; `--method plain` needs none of that",
+                "overlays need a node cache that runs as root, folders on a local disk, and in a \
+                 container Linux 6.16; `--method plain` needs none of that",
             ),
             Failure::Local { message, hint } => {
                 hint.into_iter().fold(CommandError::failed(message), CommandError::hint)

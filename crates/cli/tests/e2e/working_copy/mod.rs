@@ -16,6 +16,7 @@ mod mount;
 mod moved_folders;
 mod neighbours;
 mod nothing_lost;
+mod old_kernel;
 mod plans;
 mod power;
 mod programs;

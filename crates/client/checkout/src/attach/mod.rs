@@ -21,6 +21,7 @@ mod fuse;
 mod hidden;
 mod idmap;
 mod mount;
+mod old_kernel;
 
 use std::collections::HashMap;
 use std::io;
@@ -36,6 +37,7 @@ use trunkline_node_cache::PinnedFiles;
 pub use self::budget::LookupBudget;
 use self::idmap::IdMaps;
 pub(crate) use self::mount::{has_readable_marks, is_overlay};
+use self::old_kernel::{LayerNamespace, is_old_kernel};
 use crate::overlay::{Lease, path_of};
 use crate::{Error, LowerLayers, Result, background};
 
@@ -76,6 +78,13 @@ pub struct Owner {
     pub is_trusted: bool,
 }
 
+impl Owner {
+    /// Whether this kernel has the calls with which such a job gets an overlay.
+    pub fn can_have_overlay(&self) -> bool {
+        self.is_trusted && self.process.is_none() || !is_old_kernel()
+    }
+}
+
 /// Where and how to attach an overlay. All of it comes from the job.
 pub struct MountPoint {
     /// The checkout's root, with its layer folders prepared.
@@ -90,6 +99,7 @@ pub struct MountPoint {
 #[derive(Default)]
 pub struct Overlays {
     id_maps: IdMaps,
+    layer_namespace: LayerNamespace,
     budget: LookupBudget,
     /// Reports when the kernel frees an overlay, in whichever mount namespace its last copy was.
     /// Unlike a descriptor, a watch does not keep the overlay or a dead container's namespace alive.
@@ -107,8 +117,8 @@ struct Attached {
 impl Overlays {
     /// Preloads the overlays that exceed this budget.
     pub fn with_budget(budget: LookupBudget) -> Self {
-        let (id_maps, unmounts, attached) = Default::default();
-        Overlays { id_maps, budget, unmounts, attached }
+        let (id_maps, layer_namespace, unmounts, attached) = Default::default();
+        Overlays { id_maps, layer_namespace, budget, unmounts, attached }
     }
 
     /// Mounts an overlay of `layers` in the owner's mount namespace. `charge` is dropped once the
@@ -126,7 +136,8 @@ impl Overlays {
         let attach = || {
             mount::refuse_to_uncover(place.root.as_fd(), owner)?;
             let maps = self.id_maps.of(owner, place.inner_ids)?;
-            let overlay = mount::create(&layers, &place, owner, maps.as_ref())?;
+            let overlay =
+                mount::create(&layers, &place, owner, maps.as_ref(), &self.layer_namespace)?;
             if let Some(tree) = &layers.lease.tree
                 && !self.budget.try_take(tree.file_count(), Instant::now())
             {

@@ -1,4 +1,4 @@
-//! The system calls that mount and unmount an overlay. They need `CAP_SYS_ADMIN` and Linux 6.16.
+//! The system calls that mount and unmount an overlay. They need `CAP_SYS_ADMIN`.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -18,6 +18,7 @@ use rustix::thread::{self, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
 
 use super::hidden::find_movable_cover;
 use super::idmap::{JobIdMaps, mapped_copy};
+use super::old_kernel::{LayerNamespace, is_old_kernel};
 use super::{Durability, MountPoint, Owner, flags, fuse};
 use crate::LowerLayers;
 use crate::layout::{LAYERS, UPPER, WORK};
@@ -55,7 +56,15 @@ pub(super) fn create(
     place: &MountPoint,
     owner: &Owner,
     maps: Option<&JobIdMaps>,
+    layer_namespace: &LayerNamespace,
 ) -> io::Result<NewOverlay> {
+    let tree_by_path = layers.lease.tree.as_ref().filter(|_| is_old_kernel());
+    if !owner.can_have_overlay() || is_old_kernel() && tree_by_path.is_none() {
+        return Err(refusal(
+            "before Linux 6.16, the job must be the node cache's own user, outside a \
+             container, and its files must fit the node cache's memory",
+        ));
+    }
     let (mut mount, upper, scaffolding) = in_namespace_of(owner, || {
         require_usable_root(place.root.as_fd(), owner)?;
         let (mut image, mut root) = (layers.root.clone(), Arc::new(place.root.try_clone()?));
@@ -71,12 +80,6 @@ pub(super) fn create(
 
         let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
         fsconfig_set_string(&context, "source", SOURCE)?;
-        fsconfig_set_fd(&context, "lowerdir+", &image)?;
-        if let Some(data) = &layers.data {
-            fsconfig_set_fd(&context, "datadir+", data)?;
-        }
-        fsconfig_set_fd(&context, "upperdir", &upper)?;
-        fsconfig_set_fd(&context, "workdir", &work)?;
         // Folders can be renamed, and all files have one device number. The upper folder holds whole
         // files and no handles into the image, so it stays readable by itself and fits a new image.
         // Without `metacopy`, overlayfs follows no redirect of a file except into the data-only layer.
@@ -88,7 +91,17 @@ pub(super) fn create(
         if place.durability == Durability::Volatile {
             fsconfig_set_flag(&context, "volatile")?;
         }
-        fsconfig_create(&context)?;
+        if let Some(tree) = tree_by_path {
+            layer_namespace.create_overlay(&context, tree, root.as_fd())?;
+        } else {
+            fsconfig_set_fd(&context, "lowerdir+", &image)?;
+            if let Some(data) = &layers.data {
+                fsconfig_set_fd(&context, "datadir+", data)?;
+            }
+            fsconfig_set_fd(&context, "upperdir", &upper)?;
+            fsconfig_set_fd(&context, "workdir", &work)?;
+            fsconfig_create(&context)?;
+        }
 
         // With NOATIME, reading never waits for the disk to take a note of it.
         let mut attributes = MountAttrFlags::MOUNT_ATTR_NOATIME
@@ -147,8 +160,9 @@ pub(super) fn is_in_use(root: &OwnedFd, owner: &Owner) -> io::Result<bool> {
         require_usable_root(root.as_fd(), owner)?;
         let upper = open_layer(root, UPPER, owner)?;
         let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        for key in ["lowerdir+", "upperdir", "workdir"] {
-            fsconfig_set_fd(&context, key, &upper)?;
+        rustix::process::fchdir(&upper)?;
+        for key in ["lowerdir", "upperdir", "workdir"] {
+            fsconfig_set_string(&context, key, ".")?;
         }
         fsconfig_set_string(&context, "index", "on")?;
         Ok(fsconfig_create(&context) == Err(Errno::BUSY))

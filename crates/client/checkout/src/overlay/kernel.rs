@@ -15,9 +15,9 @@ pub(crate) fn path_of(open: &impl AsRawFd) -> PathBuf {
     format!("/proc/self/fd/{}", open.as_raw_fd()).into()
 }
 
-/// Whether this process may mount, and the kernel has EROFS. Mounting can still fail.
+/// Whether this process may mount, and the kernel has overlayfs. Mounting can still fail.
 pub(crate) fn is_allowed() -> bool {
-    fsopen("erofs", FsOpenFlags::FSOPEN_CLOEXEC).is_ok()
+    fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC).is_ok()
 }
 
 /// Writes an image into the empty `file`, and mounts it nowhere. The kernel keeps the file and the

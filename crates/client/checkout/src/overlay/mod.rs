@@ -25,7 +25,7 @@ use trunkline_protocol::ErrorCode;
 
 use self::image::{Attributes, ImageFile};
 pub(crate) use self::kernel::path_of;
-use crate::{Error, Listing, Method, Result};
+use crate::{Error, Listing, Method, Owner, Result};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
 const OVERLAY_FILES_MIN: usize = 256;
@@ -55,12 +55,12 @@ pub(crate) struct Lease {
 
 impl LowerLayers {
     /// Whether a checkout of these files should try an overlay.
-    pub fn are_wanted(files: &Listing, method: Method) -> bool {
+    pub fn are_wanted(files: &Listing, method: Method, owner: &Owner) -> bool {
         match method {
             Method::Plain => false,
             Method::Overlay => true,
             Method::Auto | Method::Volatile => {
-                files.len() >= OVERLAY_FILES_MIN && kernel::is_allowed()
+                files.len() >= OVERLAY_FILES_MIN && kernel::is_allowed() && owner.can_have_overlay()
             }
         }
     }

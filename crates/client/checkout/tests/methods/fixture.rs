@@ -149,7 +149,7 @@ impl Machine {
             layout: Layout::Checkout,
             base_id: Default::default(),
         };
-        let modified = LowerLayers::are_wanted(&files, method).then(SystemTime::now);
+        let modified = LowerLayers::are_wanted(&files, method, &owner()).then(SystemTime::now);
         let mut supplier = self.supplier(files.clone());
         let fill = move || target.fill(&origin, &files, method, modified, &mut supplier);
         tokio::task::spawn_blocking(fill).await.unwrap()

@@ -71,7 +71,7 @@ impl Request<'_> {
             let held = quotas.held_bytes.take(self.peer, total_bytes(&files)).await?;
             Ok::<_, Error>([quotas.overlays.take(self.peer, 1).await?, held])
         };
-        let permits = match LowerLayers::are_wanted(&files, method) {
+        let permits = match LowerLayers::are_wanted(&files, method, &self.peer.owner) {
             false => None,
             true => match take_permits().await {
                 // The method may depend on the job's own size. It must not depend on other jobs, so

@@ -77,6 +77,11 @@ impl FileTree {
     pub fn root(&self) -> BorrowedFd<'_> {
         self.folder.root.as_fd()
     }
+
+    /// The root of the mount that holds all trees.
+    pub fn memory_root(&self) -> BorrowedFd<'_> {
+        self.cache.0.memory.as_ref().expect("a tree is in the memory").root.as_fd()
+    }
 }
 
 impl Drop for FileTree {
