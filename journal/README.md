@@ -52,6 +52,8 @@ section "What holds today", and leave the rest.
 | 156 | [Certificates of two years, which nodes reread](156-certificates.md) |
 | 158 | [Long histories: every tree stays readable, and recovery starts from a checkpoint](158-long-histories.md) |
 | 159 | [Three costs that grew with history](159-small-costs-of-a-long-history.md) |
+| 170 | [Where a busy host's time goes](170-where-a-busy-hosts-time-goes.md) |
+| 171 | [Overlays on kernels before Linux 6.16](171-overlays-on-older-kernels.md) |
 | 180 | [The contents of drafts go through the log](180-drafts-go-through-the-log.md) |
 | 181 | [A second blob store](181-a-second-blob-store.md) |
 | 182 | [Restarting beside dead replicas](182-restarting-beside-dead-replicas.md) |

@@ -66,7 +66,9 @@ impl Machine {
     }
 
     /// Preloads every overlay, as a machine does on which many jobs start.
-    pub fn busy(mut self) -> Self {
+    pub fn busy(mut self, capacity_bytes: u64) -> Self {
+        // On an old kernel, one node cache cannot serve two sets of overlays.
+        self.restart(capacity_bytes);
         self.overlays = Arc::new(Overlays::with_budget(LookupBudget::none()));
         self
     }

@@ -57,7 +57,7 @@ async fn every_method_gives_exactly_the_tree_and_releases_it() {
     for memory_bytes in [0, 1_100_000, 1 << 30] {
         give_exactly_the_tree(Machine::with_memory(0, memory_bytes), awkward_tree()).await;
     }
-    give_exactly_the_tree(Machine::new(0).busy(), awkward_tree()).await;
+    give_exactly_the_tree(Machine::new(0).busy(1 << 30), awkward_tree()).await;
 }
 
 async fn give_exactly_the_tree(machine: Machine, tree: Tree) {
@@ -172,7 +172,7 @@ async fn an_overlay_outlives_its_cache_and_comes_back_with_its_work() {
     let capacity_bytes = 1 << 30;
     for (machine, method) in [
         (Machine::new(capacity_bytes), Method::Overlay),
-        (Machine::new(capacity_bytes).busy(), Method::Volatile),
+        (Machine::new(capacity_bytes).busy(1 << 30), Method::Volatile),
         (Machine::with_memory(capacity_bytes, 0), Method::Overlay),
     ] {
         outlive_the_cache(&machine, &awkward_tree(), method).await;

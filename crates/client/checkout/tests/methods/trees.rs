@@ -63,7 +63,7 @@ async fn a_job_inherits_folders_and_files_of_several_jobs_with_new_times_and_wit
 #[tokio::test]
 async fn files_have_one_link_and_a_still_ctime_while_other_jobs_come_and_go() {
     let Some(machine) = machine_with_overlays(1 << 30, 64 * MIB).await else { return };
-    let (machine, files) = (machine.busy(), tree(&[("a/x", "1"), ("y", "2")]));
+    let (machine, files) = (machine.busy(1 << 30), tree(&[("a/x", "1"), ("y", "2")]));
     check_out(&machine, "one", &files).await;
     let before = links_and_ctime(&machine.path("one/a/x"));
     assert_eq!(before.0, 1);
