@@ -17,7 +17,7 @@ use crate::contents::{ObjectSource, StoreArea, copy, files_of};
 use crate::draft_copier::DraftCopier;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::HistoryWriter;
-use crate::index::{FORMAT, Index, Segment, is_save_due};
+use crate::index::{FORMAT_WITHOUT_RELEASES, Index, Segment, is_save_due};
 use crate::releases::{ClusterReleases, files_in};
 use crate::{BackupError, OnProgress, ProgressCounter, format_1, voided};
 
@@ -118,7 +118,7 @@ impl Backup {
             self.store.put_all(objects).await?;
             // An index with a land but without its event would show the landed draft as open.
             while drafts.add_batch(&mut self.index.drafts, drafts_end, tip.seq).await? {}
-            let segment = Segment { through: tip, changesets, format: FORMAT };
+            let segment = Segment { through: tip, changesets, format: FORMAT_WITHOUT_RELEASES };
             self.index.segments.push(segment);
             if tip.seq < head {
                 self.add_releases(client, &releases, releases.admitted_count(), &on_object).await?;

@@ -19,12 +19,14 @@ use crate::drafts::{DraftIndex, hash_of};
 use crate::releases::ReleaseSegment;
 use crate::{Backup, BackupError, format_1};
 
-/// The format that this program writes. It also reads every earlier one. Format 2 numbered the fields
+/// The newest format that this program writes. It also reads every earlier one. Format 2 numbered the fields
 /// of changesets, 3 added drafts, 4 added renewals of versions and voided votes, and 5 added branches and tags.
 ///
 /// Unknown fields in the index and in changesets are skipped, so only a change that older programs
 /// must not ignore needs a new number.
 pub(crate) const FORMAT: u32 = 5;
+/// A backup keeps this format until it has a branch or a tag, so that 0.1.0 can restore it.
+pub(crate) const FORMAT_WITHOUT_RELEASES: u32 = 4;
 
 /// The checksum is the first field of the JSON text, and covers all the bytes after that field.
 const CHECKSUM_OPENING: &str = r#"{"checksum":""#;
@@ -226,7 +228,7 @@ impl Index {
         let drafts = DraftIndex { week: self.position().week, ..self.drafts.clone() };
         let segments = self.segments.clone();
         let fields = IndexFields {
-            format: FORMAT,
+            format: if self.releases.is_empty() { FORMAT_WITHOUT_RELEASES } else { FORMAT },
             segments,
             drafts: Some(drafts),
             releases: self.releases.clone(),
