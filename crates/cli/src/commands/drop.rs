@@ -12,7 +12,6 @@ pub fn run(context: &Context, _args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
     let mut working_copy = current.open_settled()?;
     let commit = working_copy.drop_commit()?;
-    current.note_displaced(working_copy.just_displaced());
     let text = format!("Dropped {}. The files are as they were.", commit_line(&commit));
     context.ui.result(&commit_json(&commit), text)
 }

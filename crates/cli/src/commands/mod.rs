@@ -28,6 +28,7 @@ mod land;
 mod log;
 mod ls;
 mod mount;
+mod op;
 mod paths;
 mod prefetch;
 mod prewarm;
@@ -40,12 +41,15 @@ mod revert;
 mod review;
 mod root;
 mod serve;
+mod shelve;
 mod show;
 mod status;
 mod submit;
 mod tag;
 mod token;
 mod track;
+mod undo;
+mod unshelve;
 mod up;
 mod verify;
 mod watch;
@@ -67,6 +71,10 @@ pub enum Command {
     Diff(diff::Args),
     Commit(commit::Args),
     Drop(drop::Args),
+    Undo(undo::Args),
+    Op(op::Args),
+    Shelve(shelve::Args),
+    Unshelve(unshelve::Args),
     Revert(revert::Args),
     Pull(pull::Args),
     Resolve(resolve::Args),
@@ -144,6 +152,10 @@ impl Command {
             Command::Down(args) => down::run(context, args),
             Command::Draft(args) => draft::run(context, args),
             Command::Drop(args) => drop::run(context, args),
+            Command::Undo(args) => undo::run(context, args),
+            Command::Op(args) => op::run(context, args),
+            Command::Shelve(args) => shelve::run(context, args),
+            Command::Unshelve(args) => unshelve::run(context, args),
             Command::Export(args) => context.block_on(export::run(context, args)),
             Command::GitHook(args) => git_hook::run(context, args),
             Command::GitUrl(args) => git_url::run(context, args),

@@ -27,8 +27,8 @@ pub use editor::ask_for_message;
 pub use host::NodeHost;
 pub use paths::{locate, select};
 pub use report::{
-    commit_json, commit_line, conflicts, doubtful_move_hints, doubtful_move_line, path_text,
-    paths_json, print_patch, stopped_at, take_command,
+    command_text, commit_json, commit_line, conflicts, doubtful_move_hints, doubtful_move_line,
+    path_text, paths_json, print_patch, stopped_at, take_command,
 };
 
 /// The root of the working copy that holds the current folder, even if that is a mount that has died.

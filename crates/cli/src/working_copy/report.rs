@@ -7,7 +7,9 @@ use console::{Style, style};
 use serde_json::{Value, json};
 use trunkline_model::{ChangeId, Layer, RepoPath};
 use trunkline_protocol::{ErrorCode, NewChangeset};
-use trunkline_working_copy::{DoubtfulMove, Error, NeededConversion, UnfinishedPull, short_id};
+use trunkline_working_copy::{
+    Command, DoubtfulMove, Error, NeededConversion, UnfinishedPull, short_id,
+};
 
 use crate::error::{CommandError, Result};
 use crate::render::{count, harmless};
@@ -201,34 +203,27 @@ impl From<Error> for CommandError {
                     "edit them until no `<<<<<<<` or `>>>>>>>` line is left, or pass --keep-markers",
                 );
             }
-            Error::UnclearRenames { files, gone, is_obstructed } => {
+            Error::UnclearRenames { files, gone } => {
                 let gone = Vec::from_iter(gone.iter().map(path_text)).join(", ");
-                let refusal = listing(message, files)
-                    .hint(format!("these conflicted files are gone: {gone}"));
-                if is_obstructed {
-                    return refusal.hint(
-                        "a new folder has the name of such a file, or a new file has the name of \
-                         its folder; move that out of the working copy, run `trunkline pull \
-                         --continue` again, and bring it back with `mv -i` when the pull has finished",
-                    );
-                }
-                // Moving a tracked file back would overwrite what the pull has written there since.
-                return refusal
+                return listing(message, files)
+                    .hint(format!("these conflicted files are gone: {gone}"))
+                    .hint("confirm a deletion with `trunkline resolve PATH`")
                     .hint(
-                        "give a conflicted file its old name back, or restore a deleted one with \
-                         `trunkline revert PATH`; run `trunkline pull --continue`, and rename or \
-                         delete the file when the pull has finished",
-                    )
-                    .hint("if the trunk has no such file either, `revert` confirms its deletion")
-                    .hint(
-                        "if that is not enough, keep those of these that are new files outside \
-                         the working copy until then",
-                    )
-                    .hint(
-                        "the pull may bring later edits to these paths, so rename with `mv -i`, \
-                         and merge by hand if a file is already there",
+                        "or give the file its old name back, run `trunkline pull --continue`, and \
+                         rename it afterwards",
                     );
             }
+            Error::NoSuchOperation(_) | Error::NothingToUndo => {
+                "`trunkline op log` lists the operations"
+            }
+            Error::UndoOfLand(Some(seq)) => {
+                let hint = format!("`trunkline backout {seq}` makes a commit that reverses it");
+                return CommandError::failed(message).hint(hint);
+            }
+            Error::UndoOfLand(None) => "run `trunkline land` to find out whether it has landed",
+            Error::NoSuchShelf(_) => "`trunkline shelve --list` lists the shelves",
+            Error::ShelfExists(_) => "choose another name, as in `trunkline shelve NAME`",
+            Error::WorkInTheWay => "put them away first with `trunkline shelve NAME`",
             Error::IgnoredInTheWay(paths) => {
                 return naming(message, &paths).hint("move them elsewhere, and try again");
             }
@@ -361,11 +356,35 @@ impl From<Error> for CommandError {
             Error::Io { .. }
             | Error::BeyondHead { .. }
             | Error::NothingChanged
-            | Error::NotSparse
-            | Error::LinkChanged(_) => {
+            | Error::NotSparse => {
                 return CommandError::failed(message);
             }
         };
         CommandError::failed(message).hint(hint)
     }
+}
+
+/// Names what made an operation.
+pub fn command_text(command: Command) -> String {
+    let text = match command {
+        Command::Start => "start of the log",
+        Command::Commit => "commit",
+        Command::Amend => "commit --amend",
+        Command::Drop => "drop",
+        Command::Revert => "revert",
+        Command::Resolve => "resolve",
+        Command::Pull => "pull",
+        Command::Backout => "backout",
+        Command::Landed(seq) => return format!("land as {seq}"),
+        Command::Shelve => "shelve",
+        Command::Unshelve => "unshelve",
+        Command::Undo(number) => return format!("undo of {number}"),
+        Command::Restore(number) => return format!("undo --to {number}"),
+        Command::LateEdits => "merge of edits that were made meanwhile",
+        Command::Track => "track",
+        Command::Paths => "paths",
+        Command::Take => "draft take",
+        Command::Repair => "repair",
+    };
+    text.to_owned()
 }

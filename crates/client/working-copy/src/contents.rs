@@ -237,19 +237,20 @@ impl<'a> ContentStore<'a> {
         move_to_displaced(disk, base, commit, path, &staged[0])
     }
 
-    /// Removes all local contents. The folder is renamed first, so that a kill cannot leave a chunk
-    /// list without its chunks.
-    pub(crate) fn clear(&self) {
-        let doomed = self.folder().with_extension("old");
-        // Failures are ignored, because what is left behind only takes up space.
-        let _ = fs::remove_dir_all(&doomed);
-        if let Ok(entries) = fs::rename(self.folder(), &doomed).and_then(|()| fs::read_dir(&doomed))
-        {
-            // Removing a file may wait for the disk, and a large land leaves tens of thousands.
-            let paths = Vec::from_iter(entries.flatten().map(|entry| entry.path()));
-            let _ = parallel::map(&paths, 64, |path| fs::remove_file(path).at(path));
-            let _ = fs::remove_dir_all(&doomed);
+    /// Removes every local content but these. After a kill it must run again before anything is stored,
+    /// because it may have left a chunk list without its chunks.
+    pub(crate) fn keep_only(&self, files: impl IntoIterator<Item = FileEntry>) -> Result<()> {
+        let mut kept = HashSet::new();
+        for file in files {
+            kept.extend(self.objects_of(&file)?.into_iter().map(|id| self.path(id)));
         }
+        let folder = self.folder();
+        fs::create_dir_all(folder).at(folder)?;
+        let all = fs::read_dir(folder).at(folder)?.flatten().map(|entry| entry.path());
+        let doomed = Vec::from_iter(all.filter(|path| !kept.contains(path)));
+        // Removing a file may wait for the disk, and a large land leaves tens of thousands.
+        parallel::map(&doomed, 64, |path| fs::remove_file(path).at(path))?;
+        sync_path(folder)
     }
 
     pub(crate) fn is_local(&self, file: &FileEntry) -> bool {
@@ -271,8 +272,7 @@ impl<'a> ContentStore<'a> {
         self.packed(id)?.unpack().map_err(|_| Error::Damaged(display_path(&self.path(id))))
     }
 
-    /// Where the local contents are, until [`Self::clear`] removes all that is there.
-    pub(crate) fn folder(&self) -> &PathBuf {
+    fn folder(&self) -> &PathBuf {
         self.folder.as_ref().expect("only a working copy's contents are local")
     }
 
@@ -314,14 +314,7 @@ pub(crate) fn displaced_folder(disk: &Disk, base: Seq) -> PathBuf {
     disk.state_folder().join(format!("displaced/{base}"))
 }
 
-/// A part of the name of a folder of displaced files, if `pull --abort` made it.
-pub(crate) const ABORTED: &str = "aborted";
-/// A part of the name of a folder of displaced files, if `drop` made it.
-pub(crate) const DROPPED: &str = "dropped";
-/// A part of the name of a folder of displaced files, if their commit landed with other content.
-pub(crate) const REPLACED: &str = "replaced";
-/// The name of a folder of displaced files that a program wrote to just as a plan replaced them, and of
-/// versions that a plan could not merge with a newer edit.
+/// The name of a folder of displaced files that a program wrote to just as they were replaced.
 pub(crate) const OVERWRITTEN: &str = "overwritten";
 
 /// The folders of displaced files that hold the only copy of some work, and that are not empty.
@@ -336,8 +329,9 @@ pub(crate) fn sole_copy_folders(disk: &Disk) -> Result<Vec<PathBuf>> {
     for base in list(&disk.state_folder().join("displaced"))? {
         for folder in list(&base)? {
             let name = folder.file_name().unwrap_or_default().to_string_lossy();
-            let is_sole =
-                [ABORTED, DROPPED, REPLACED, OVERWRITTEN].iter().any(|it| name.contains(it));
+            // Only release 0.1.0 made the second kind.
+            let kinds = ["aborted", "dropped", "replaced", OVERWRITTEN];
+            let is_sole = kinds.iter().any(|kind| name.contains(kind));
             if is_sole && !list(&folder)?.is_empty() {
                 folders.push(folder);
             }

@@ -129,6 +129,24 @@ pub enum Error {
     /// The node cache that served the mount has ended since the command began.
     #[error("the mount went away while this command was at work in it")]
     MountLost,
+    /// The log does not have this operation, or no longer has it.
+    #[error("there is no operation {0}")]
+    NoSuchOperation(u64),
+    /// The log has no command that has not been undone.
+    #[error("there is nothing to undo")]
+    NothingToUndo,
+    /// The last command is a land, with this number if that is known.
+    #[error("the last command was a land, which `undo` cannot take back")]
+    UndoOfLand(Option<Seq>),
+    /// No shelf has this name.
+    #[error("there is no shelf {0:?}")]
+    NoSuchShelf(String),
+    /// A shelf has this name already.
+    #[error("there is a shelf {0:?} already")]
+    ShelfExists(String),
+    /// Unshelving would mix two tasks.
+    #[error("this working copy has commits or changes of its own")]
+    WorkInTheWay,
     /// There is no pull to continue or abort.
     #[error("no pull is waiting for conflicts to be resolved")]
     NoUnfinishedPull,
@@ -147,8 +165,6 @@ pub enum Error {
         files: Vec<RepoPath>,
         /// The conflicted files that are gone.
         gone: Vec<RepoPath>,
-        /// Whether new files lie above or beneath one of those, so that restoring it would delete them.
-        is_obstructed: bool,
     },
     /// The operation would destroy or mix up local work on these paths.
     #[error("these files have local changes")]
@@ -179,9 +195,6 @@ pub enum Error {
     /// Every local commit has lost its changes.
     #[error("the local commits change nothing")]
     OnlyEmptyCommits,
-    /// A submodule link cannot be merged.
-    #[error("the submodule link {0} has been changed again since")]
-    LinkChanged(RepoPath),
     /// A local commit and the trunk have changed a submodule link in different ways.
     #[error("one of your commits and the trunk have both changed the submodule link {0}")]
     LinkConflict(RepoPath),

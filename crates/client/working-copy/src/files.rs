@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{FileChange, FileEntry, Mode, RepoPath};
+use trunkline_model::{FileChange, FileEntry, Mode, Name, RepoPath};
 
 use crate::error::Result;
 use crate::limits::TEXT_BYTES_MAX;
@@ -74,12 +74,6 @@ impl FileList {
         changes.into_iter().map(edit).filter(|edit| edit.old != edit.new).collect()
     }
 
-    /// Whether this tree has a file above or beneath `path`, so that `path` cannot be a file.
-    pub(crate) fn obstructs(&self, path: &RepoPath) -> bool {
-        let mut above = path.parents();
-        self.has_folder(path) || above.any(|folder| self.get(&folder).is_some())
-    }
-
     pub(crate) fn get(&self, path: &RepoPath) -> Option<FileEntry> {
         let at = self.0.binary_search_by(|(known, _)| known.cmp(path));
         at.ok().map(|at| self.0[at].1)
@@ -108,4 +102,27 @@ pub(crate) fn can_be_text(file: &FileEntry) -> bool {
 
 pub(crate) fn is_text(bytes: &[u8]) -> bool {
     !bytes.contains(&0)
+}
+
+/// The first of `path~local`, `path~local2` and so on that is free.
+pub(crate) fn aside_name(
+    path: &RepoPath,
+    is_free: impl Fn(&RepoPath) -> Result<bool>,
+) -> Result<RepoPath> {
+    let (folder, name) = path.parent().zip(path.name()).expect("the root is never in the way");
+    // A name holds 255 bytes, and the suffix needs room.
+    let stem = &name.as_bytes()[..name.as_bytes().len().min(230)];
+    for attempt in 1.. {
+        let suffix = if attempt == 1 { "~local".to_owned() } else { format!("~local{attempt}") };
+        let aside = folder.join(&Name::new([stem, suffix.as_bytes()].concat())?)?;
+        if is_free(&aside)? {
+            return Ok(aside);
+        }
+    }
+    unreachable!("a folder holds finitely many names")
+}
+
+/// Whether `path` may be, or lie beneath, a name that [`aside_name`] gives.
+pub(crate) fn is_aside_name(path: &RepoPath) -> bool {
+    path.as_bytes().array_windows().any(|window| window == b"~local")
 }

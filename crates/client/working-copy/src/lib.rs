@@ -6,21 +6,23 @@
 //! checkouts and mounts. It uses ordinary file operations, and reaches the trunk and the mount only
 //! through a [`WorkingCopyHost`].
 //!
-//! A command may be killed at any point. It therefore records what it is about to do in the state
-//! file, in one atomic write, and the next command finishes the work.
+//! A command snapshots the working files, computes the next value of the user's work, and appends both
+//! to the operation log in one atomic step. Only then are files changed, and only those whose versions
+//! the log or the trunk holds. So a command may be killed at any point, and can be undone.
 //!
 //! Each module imports only from the rows below its own:
 //!
 //! | Modules | Job |
 //! |---|---|
 //! | `working_copy` | The commands: commit, land, save and take drafts, pull, resolve and release |
-//! | `rebase` | Replays commits on a new base |
-//! | `scan`, `merge`, `renames`, `patch` | Compare the working files with a tree, and files with each other |
+//! | `disk_move` | Moves the working files from one tree to another |
+//! | `scan`, `merge`, `renames`, `lineage`, `patch` | Compare the working files with a tree, and files with each other |
 //! | `moves` | Finds the moves that cross an ignore rule, and those of submodule links |
-//! | `staging` | The new files of a plan, and the record of which steps were made |
-//! | `checked_files`, `reverted` | The files that a release may remove; those that `revert` has taken away |
+//! | `staging` | The new files of a move, and the record of which steps were made |
+//! | `checked_files` | The files that a release may remove |
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
-//! | `state` | What is stored under `.trunkline`, and its format |
+//! | `state` | The operation log and the rest of `.trunkline`, with the formats of earlier releases |
+//! | `work` | Commits, edits and conflicts as plain values, and their replay on a base |
 //! | `contents`, `lock` | File contents that have not landed; the lock that each command holds |
 //! | `disk`, `host`, `mount_table` | The local file system, and everything outside the working copy |
 //! | `files`, `parallel`, `error`, `limits` | Plain data and helpers |
@@ -28,12 +30,14 @@
 mod checked_files;
 mod contents;
 mod disk;
+mod disk_move;
 mod error;
 mod files;
 mod hash_cache;
 mod host;
 mod ignores;
 mod limits;
+mod lineage;
 mod lock;
 mod mapped_writes;
 mod merge;
@@ -41,12 +45,11 @@ mod mount_table;
 mod moves;
 mod parallel;
 mod patch;
-mod rebase;
 mod renames;
-mod reverted;
 mod scan;
 mod staging;
 mod state;
+mod work;
 mod working_copy;
 
 pub use checked_files::CheckedFiles;
@@ -60,16 +63,16 @@ pub use lock::{FileTime, RELEASED_MARKER, WorkingCopyLock, checked_at, is_releas
 pub use mapped_writes::show_after_a_sync as mapped_writes_show;
 pub use mount_table::{Mounted, mounts_within, parse_mount_table};
 pub use patch::{patch, rename_patch};
-pub use rebase::short_id;
 pub use renames::{recorded_renames, renames_in_commit, stored_renames};
 pub use state::{
-    LandConditions, LandStatus, Layout, MOUNT_UPPER, Origin, Unsynced, create, has_signpost,
-    origin, signpost,
+    Command, LandConditions, LandStatus, Layout, LogEntry, MOUNT_UPPER, Origin, Unsynced, create,
+    has_signpost, origin, signpost,
 };
 pub use trunkline_git_format::attributes::NeededConversion;
+pub use work::short_id;
 pub use working_copy::{
     ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
-    PowerCutRecovery, PullOutcome, RevertOutcome, SaveOptions, SaveOutcome, WorkingCopy,
-    WorkingCopyStatus, boot_id, find_root, has_unlanded_work, mark_as_overlay,
-    mark_conflicts_reported, mark_unsynced, mark_untrusted, reattach, unobeyed_attributes,
+    PowerCutRecovery, PullOutcome, SaveOptions, SaveOutcome, WorkingCopy, WorkingCopyStatus,
+    boot_id, find_root, has_unlanded_work, mark_as_overlay, mark_conflicts_reported, mark_unsynced,
+    mark_untrusted, reattach, unobeyed_attributes,
 };

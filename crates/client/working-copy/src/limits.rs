@@ -22,3 +22,16 @@ pub(crate) const LOCK_WAIT_MAX: Duration = Duration::from_secs(60);
 /// A command gives up on a file that changes under this many attempts to read or replace it, since
 /// some program must be writing it all the time.
 pub(crate) const FILE_ATTEMPTS_MAX: usize = 5;
+
+/// `undo` reaches back at least half this far, which covers a holiday of two weeks.
+pub(crate) const OPERATION_AGE_MAX: Duration = Duration::from_secs(30 * 86_400);
+
+/// The room for operations and the versions that they keep: about twenty of the largest new files.
+pub(crate) const OPERATION_BYTES_MAX: u64 = 2 << 30;
+
+/// Every command rewrites the list of operations, which then takes about 20 kB.
+pub(crate) const OPERATION_COUNT_MAX: usize = 1000;
+
+/// This many operations are kept whatever their size and age, so the last command can always be
+/// undone, even if it had to merge late edits at every attempt.
+pub(crate) const OPERATION_COUNT_MIN: usize = FILE_ATTEMPTS_MAX + 2;

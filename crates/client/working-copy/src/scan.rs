@@ -52,7 +52,7 @@ pub(crate) fn compare(
     let scan = Scan {
         disk,
         tree: &base.with(state.stack_changes()),
-        force_tracked: &state.force_tracked,
+        force_tracked: &state.force_tracked(),
         ignores,
         folders_left: Vec::new(),
         files: Vec::new(),
@@ -60,7 +60,7 @@ pub(crate) fn compare(
         gitlinks: BTreeSet::new(),
         is_nested: BTreeMap::new(),
     };
-    let mount = host.filter(|_| state.origin.layout == Layout::Mount);
+    let mount = host.filter(|_| state.head.origin.layout == Layout::Mount);
     scan.run(roots, Rechunker::new(disk, contents), mount)
 }
 

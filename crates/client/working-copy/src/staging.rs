@@ -1,12 +1,12 @@
-//! The folder `.trunkline/staged`, which holds a plan's new files and records which steps were made.
+//! The folder `.trunkline/staged-N`, which holds a move's new files and records which steps were made.
 //!
-//! Each step has a *slot* there. Before the plan is saved, the slot gets the step's new file, or stays
+//! Each step has a *slot* there. Before the move is saved, the slot gets the step's new file, or stays
 //! empty for a deletion. The step is made by one atomic rename, which swaps the slot with the working
 //! file. So the slot shows whether the step was made, whatever the user has done to the file since. It
-//! also keeps the replaced file until the plan ends, in case a program has just written to that file.
+//! also keeps the replaced file until the move ends, in case a program has just written to that file.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -14,17 +14,16 @@ use std::path::{Path, PathBuf};
 use trunkline_model::{FileEntry, Mode, ObjectId, codec, identify_content};
 
 use crate::contents::ContentStore;
-use crate::disk::{Disk, sync_path};
+use crate::disk::{Disk, SyncMethod, slot_folder, sync_path};
 use crate::error::{Result, WithPath};
 use crate::files::FileEdit;
 use crate::hash_cache::Rechunker;
 use crate::parallel;
 
-const FOLDER: &str = "staged";
 /// An empty slot means that a step was made, unless somebody has emptied the folder. This file shows
 /// that nobody has.
 const INTACT_MARKER: &str = "intact";
-/// Takes the place of that file once every step has been made, so that the slots can be emptied.
+/// Release 0.1.0 put this in place of that file once every step had been made.
 const ALL_MADE_MARKER: &str = "all-made";
 
 /// What a step's slot holds.
@@ -46,11 +45,12 @@ impl Slot {
     }
 }
 
-/// The slots of the one plan that a working copy has at a time.
+/// The slots of one operation's move.
 #[derive(Clone, Copy)]
 pub(crate) struct Staging<'a> {
     pub(crate) disk: &'a Disk,
     pub(crate) contents: &'a ContentStore<'a>,
+    pub(crate) operation: u64,
 }
 
 impl Staging<'_> {
@@ -61,7 +61,7 @@ impl Staging<'_> {
         self.folder().join(ObjectId::from(name).to_string())
     }
 
-    /// Durably gives these steps their slots. The saved plan must not have any of these steps yet.
+    /// Durably gives these steps their slots. The saved move must not have any of these steps yet.
     pub(crate) fn fill(self, steps: &[&FileEdit]) -> Result<()> {
         let folder = self.folder();
         self.contents.prepare(self.disk)?;
@@ -92,23 +92,10 @@ impl Staging<'_> {
         Ok(Some(old))
     }
 
-    /// Whether the slots are as the plan has left them.
+    /// Whether the slots are as the move has left them.
     pub(crate) fn is_intact(self) -> Result<bool> {
-        self.folder().join(INTACT_MARKER).try_exists().at(self.folder())
-    }
-
-    /// Records that every step has been made. This needs no room on the disk.
-    pub(crate) fn mark_all_made(self) -> Result<()> {
-        let folder = self.folder();
-        match fs::rename(folder.join(INTACT_MARKER), folder.join(ALL_MADE_MARKER)) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
-            other => other.at(&folder),
-        }
-    }
-
-    /// Whether [`Self::mark_all_made`] has been called for the plan.
-    pub(crate) fn are_all_made(self) -> Result<bool> {
-        self.folder().join(ALL_MADE_MARKER).try_exists().at(self.folder())
+        let has = |marker| self.folder().join(marker).try_exists().at(self.folder());
+        Ok(has(INTACT_MARKER)? || has(ALL_MADE_MARKER)?)
     }
 
     /// What the slot of each step holds.
@@ -132,6 +119,20 @@ impl Staging<'_> {
         Ok(slots)
     }
 
+    /// Durably copies the new file of a step that has not been made into the local contents.
+    pub(crate) fn store_new_file(self, step: &FileEdit) -> Result<()> {
+        let (slot, method) = (self.slot(step), SyncMethod::EachFile);
+        let store =
+            |bytes: &mut dyn Read| self.contents.store(self.disk, bytes, Mode::File, method);
+        self.contents.prepare(self.disk)?;
+        match slot.read_link() {
+            Ok(target) => store(&mut target.as_os_str().as_bytes()),
+            Err(_) => File::open(&slot).and_then(|mut file| store(&mut file)),
+        }
+        .at(&slot)?;
+        self.contents.sync(self.disk, method)
+    }
+
     /// Empties the slots of these steps.
     pub(crate) fn empty(self, steps: &[&FileEdit]) -> Result<()> {
         let remove = |slot: PathBuf| match fs::remove_file(&slot) {
@@ -141,7 +142,7 @@ impl Staging<'_> {
         parallel::map(steps, 64, |step| remove(self.slot(step))).map(drop)
     }
 
-    /// Removes all slots. No saved plan may need them.
+    /// Removes all slots. No saved move may need them.
     pub(crate) fn clear(self) -> Result<()> {
         match fs::remove_dir_all(self.folder()) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
@@ -150,7 +151,7 @@ impl Staging<'_> {
     }
 
     fn folder(self) -> PathBuf {
-        self.disk.state_folder().join(FOLDER)
+        slot_folder(&self.disk.state_folder(), self.operation)
     }
 }
 

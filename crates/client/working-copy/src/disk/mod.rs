@@ -629,3 +629,8 @@ pub(crate) fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
 pub(crate) fn sync_path(path: &Path) -> Result<()> {
     trunkline_durable::sync(path).at(path)
 }
+
+/// Holds the slots of an operation's move.
+pub(crate) fn slot_folder(state_folder: &Path, operation: u64) -> PathBuf {
+    state_folder.join(format!("staged-{operation}"))
+}

@@ -227,11 +227,18 @@ mod tests {
     use super::*;
     use crate::disk::STATE_FOLDER;
     use crate::files::FileEdit;
-    use crate::state::{Layout, Origin, State, create};
+    use crate::state::{Command, Layout, Operation, Origin, State, create};
 
     fn edits(state: &State, folder: &Path, changes: &[FileChange]) -> Result<Vec<FileEdit>> {
         let paths = Vec::from_iter(changes.iter().map(|change| &change.path));
-        Ok(state.base.find(folder, &paths)?.edits_by(changes.to_vec()))
+        Ok(state.head.base.find(folder, &paths)?.edits_by(changes.to_vec()))
+    }
+
+    fn save_changing_base(state: &mut State, folder: &Path, changes: Vec<FileChange>) {
+        let (before, after) = (state.view.clone(), state.view.clone());
+        let operation = Operation { before, after, base_edits: None, asides: Vec::new() };
+        state.begin_log(folder).unwrap();
+        state.append(folder, Command::Pull, operation, changes).unwrap();
     }
 
     fn whole_tree() -> Origin {
@@ -253,7 +260,7 @@ mod tests {
         let (path, file) = ("a".parse().unwrap(), pack_content(b"text", Mode::File).0);
         create(root.path(), whole_tree(), [(&path, &file)]).unwrap();
         let folder = root.path().join(STATE_FOLDER);
-        let load = || State::load(&folder)?.base.load(&folder);
+        let load = || State::load(&folder)?.head.base.load(&folder);
         for name in ["state", "base-0"].map(|name| folder.join(name)) {
             let right = fs::read(&name).unwrap();
             for at in 0..right.len() {
@@ -290,11 +297,11 @@ mod tests {
             }
             let mut state = State::load(&folder).unwrap();
             assert_eq!(edits(&state, &folder, &changes).unwrap(), expected);
-            state.save_changing_base(&folder, changes).unwrap();
-            let base = State::load(&folder).unwrap().base.load(&folder).unwrap();
+            save_changing_base(&mut state, &folder, changes);
+            let base = State::load(&folder).unwrap().head.base.load(&folder).unwrap();
             assert_eq!(base.under(&RepoPath::root()), Vec::from_iter(model.clone()));
         }
-        let newest = State::load(&folder).unwrap().base.lists.pop().unwrap();
+        let newest = State::load(&folder).unwrap().head.base.lists.pop().unwrap();
         assert!((1..6).contains(&newest.generation));
     }
 
@@ -318,7 +325,7 @@ mod tests {
                 FileList::from_sorted(Vec::from_iter(model.clone())).edits_by(changes.clone());
             assert_eq!(edits(&state, &folder, &changes).unwrap(), expected);
 
-            let list = list_path(&folder, state.base.lists[0].generation);
+            let list = list_path(&folder, state.head.base.lists[0].generation);
             let right = fs::read(&list).unwrap();
             let mut damaged = right.clone();
             damaged[file::MAGIC.len()..]
@@ -333,12 +340,12 @@ mod tests {
                 model.remove(&path);
                 model.extend(new.map(|new| (path, new)));
             }
-            state.save_changing_base(&folder, changes).unwrap();
-            let base = state.base.load(&folder).unwrap();
+            save_changing_base(&mut state, &folder, changes);
+            let base = state.head.base.load(&folder).unwrap();
             assert_eq!(base.under(&RepoPath::root()), Vec::from_iter(model.clone()));
-            // The other two files are the state and its `.gitignore`.
-            assert_eq!(fs::read_dir(&folder).unwrap().count(), 2 + state.base.lists.len());
-            list_counts.push(state.base.lists.len());
+            // The other entries are the state, its `.gitignore` and the operations.
+            assert_eq!(fs::read_dir(&folder).unwrap().count(), 3 + state.head.base.lists.len());
+            list_counts.push(state.head.base.lists.len());
         }
         assert!(list_counts.windows(2).any(|it| it == [2, 1]), "{list_counts:?}");
     }

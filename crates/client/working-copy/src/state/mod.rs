@@ -8,10 +8,12 @@
 mod base;
 mod drafts;
 pub(crate) mod file;
+mod operation_log;
 mod signpost;
 mod version_6;
+mod version_7;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -19,72 +21,35 @@ use std::path::{Path, PathBuf};
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, ChangesetId, ContentId, FileChange, FileEntry, Layer, RepoPath, Revision,
-    Selection, Seq, TrunkId, codec, net_changes,
+    ChangesetId, FileChange, FileEntry, Layer, RepoPath, Revision, Selection, Seq, TrunkId, codec,
+    net_changes,
 };
 use trunkline_protocol::NewChangeset;
 
 use self::base::BaseFiles;
-use crate::disk::{STATE_FOLDER, sync_path};
+use self::version_7::StoredState;
+use crate::disk::{STATE_FOLDER, slot_folder};
 use crate::error::{Error, Result, WithPath, display_path};
-use crate::files::{FileEdit, Rename};
 use crate::host::WorkingCopyHost;
 use crate::lock::is_released;
+use crate::work;
 
 pub(crate) use self::drafts::SavedDraft;
+pub use self::operation_log::{Command, LogEntry};
+pub(crate) use self::operation_log::{DiskMove, Head, MountMove, Operation, SentLand, Shelf, View};
 pub use self::signpost::{MOUNT_UPPER, has_signpost, signpost};
 
 const STATE_FILE: &str = "state";
 
-#[derive(Debug, Clone, Encode, Decode)]
+/// The head and the newest operation's result, as a command holds them in memory.
+#[derive(Debug, Clone)]
 pub(crate) struct State {
-    #[n(0)]
-    pub(crate) origin: Origin,
-    /// The base's files, in a checkout. A mount lists none.
-    #[n(1)]
-    pub(crate) base: BaseFiles,
-    /// The local commits, oldest first. Their contents are stored locally, or have landed before.
-    #[n(2)]
+    pub(crate) head: Head,
+    pub(crate) view: View,
+    /// The commits of the view, without the edits that conflict or wait.
     pub(crate) stack: Vec<NewChangeset>,
-    #[n(3)]
-    pub(crate) land_status: LandStatus,
-    /// What must still be done to the working files to bring them in line with this state.
-    #[n(4)]
-    pub(crate) plan: Option<Plan>,
-    #[n(5)]
-    pub(crate) conflicts: Vec<Conflict>,
-    /// Files that count as changes even if a rule ignores them. A merge, a backout or a dropped
-    /// commit can leave a tracked file out of the tip, and a rule must not hide the file then.
-    #[n(6)]
-    pub(crate) force_tracked: BTreeSet<RepoPath>,
-    /// Contents that may be committed although they hold conflict markers.
-    #[n(7)]
-    pub(crate) allowed_markers: Vec<ContentId>,
-    /// New files that counted as changes when a pull brought other ignore rules.
-    #[n(8)]
-    pub(crate) newly_ignored: BTreeSet<RepoPath>,
-    /// Set from the start of a pull until its last conflict has been resolved.
-    #[n(9)]
-    pub(crate) before_pull: Option<BeforePull>,
-    /// Set while a pull is stopped at the newest commit of `stack`.
-    #[n(10)]
-    pub(crate) rebase: Option<Rebase>,
-    /// The commits of the stack that have been sent as drafts. It is `None` rather than empty.
-    #[n(11)]
-    pub(crate) drafts: Option<BTreeMap<ChangeId, SavedDraft>>,
-    /// Set only while a land with conditions is unanswered, so that it is sent again with them.
-    #[n(12)]
-    pub(crate) land_conditions: Option<LandConditions>,
-    /// Files that stay hidden although a command has removed the rule that ignored them. While that
-    /// command is under way, this also holds folders. It is `None` rather than empty.
-    #[n(13)]
-    pub(crate) formerly_ignored: Option<BTreeSet<RepoPath>>,
-    /// Set while a land is unanswered, so that a refusal of its next copy also holds for the first.
-    #[n(20)]
-    pub(crate) land_retry_id: Option<trunkline_model::RetryId>,
-    /// Set while a mount shows a new trunk's head, and its work has yet to be replayed from this land.
-    #[n(21)]
-    pub(crate) lost_base_id: Option<ChangesetId>,
+    /// The first operation of a converted state, until it has been stored.
+    unsaved: Option<(Command, Operation)>,
 }
 
 /// What a land asks of the trunk, beside its commits.
@@ -139,7 +104,7 @@ pub enum LandStatus {
     /// No land is under way.
     #[n(0)]
     Idle,
-    /// The stack may have been sent, and no answer has come. The stack must not change.
+    /// Commits may have been sent, and no answer has come.
     #[n(1)]
     Unanswered,
     /// The stack has landed with this last number, and the base has yet to move past it.
@@ -148,140 +113,6 @@ pub enum LandStatus {
     /// The base has moved past the land, and nothing has been committed or pulled since.
     #[n(3)]
     Finished(#[n(0)] Seq),
-}
-
-/// Changes to the working files that are recorded before they are made.
-#[derive(Debug, Clone, Encode, Decode)]
-pub(crate) struct Plan {
-    /// What each file is expected to hold, and what it should hold, in path order.
-    #[n(0)]
-    pub(crate) steps: Vec<FileEdit>,
-    /// Comes before the steps.
-    #[n(1)]
-    pub(crate) mount_move: Option<MountMove>,
-    /// Where the steps' new files come from, for conflict markers.
-    #[n(2)]
-    pub(crate) label: String,
-    /// Files and folders that return from their second path to their first, after the steps.
-    #[n(3)]
-    pub(crate) move_back: Vec<Rename>,
-    /// Set if the steps have slots (see `staging`). Older versions saved plans without them.
-    #[n(4)]
-    pub(crate) is_staged: Option<bool>,
-    /// Set if the steps take the waiting commits and the uncommitted edits out of the working files,
-    /// because a pull has stopped at an earlier commit.
-    #[n(5)]
-    pub(crate) sets_work_aside: Option<bool>,
-    /// The number of the folder in `reverted` that gets the files which the steps replace.
-    #[n(6)]
-    pub(crate) revert_number: Option<u64>,
-}
-
-/// The move of a mount to the state's base. The mount changes its untouched files itself.
-#[derive(Debug, Clone, Encode, Decode)]
-pub(crate) struct MountMove {
-    #[n(0)]
-    pub(crate) from: Origin,
-    #[n(1)]
-    pub(crate) changes: Vec<FileChange>,
-}
-
-/// A merge that the user must finish.
-#[derive(Debug, Clone, Encode, Decode)]
-pub(crate) struct Conflict {
-    #[n(0)]
-    pub(crate) path: RepoPath,
-    /// The local commit that the resolution belongs in.
-    #[n(1)]
-    pub(crate) commit: Option<ChangeId>,
-    #[n(2)]
-    pub(crate) open_while: OpenWhile,
-    /// The file that the merge left at the path.
-    #[n(3)]
-    pub(crate) merged_file: Option<FileEntry>,
-}
-
-/// The condition under which a conflict counts as unresolved.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
-pub(crate) enum OpenWhile {
-    #[n(0)]
-    HasMarkers,
-    /// The path still holds this file.
-    #[n(1)]
-    Unchanged(#[n(0)] Option<FileEntry>),
-    /// Something is still at the path, to which it was moved out of the trunk's way.
-    #[n(2)]
-    Exists,
-    /// The conflict is resolved, whatever the file holds.
-    #[n(3)]
-    Never,
-    /// The conflict has no markers, and the user may not know of it. So it is open, whatever the
-    /// file holds. It becomes `Unchanged` once a command has reported it.
-    #[n(4)]
-    Unreported,
-}
-
-/// What `pull --abort` goes back to.
-#[derive(Debug, Clone, Encode, Decode)]
-pub(crate) struct BeforePull {
-    #[n(0)]
-    pub(crate) origin: Origin,
-    #[n(1)]
-    pub(crate) stack: Vec<NewChangeset>,
-    #[n(2)]
-    pub(crate) force_tracked: BTreeSet<RepoPath>,
-    /// The uncommitted files that the pull or its resolutions may replace. Their contents are stored.
-    #[n(3)]
-    pub(crate) uncommitted: Vec<FileChange>,
-    /// What was found in the way of the trunk's files, and where it was moved.
-    #[n(4)]
-    pub(crate) moved_aside: Vec<Rename>,
-    #[n(5)]
-    pub(crate) drafts: Option<BTreeMap<ChangeId, SavedDraft>>,
-    #[n(6)]
-    pub(crate) formerly_ignored: Option<BTreeSet<RepoPath>>,
-}
-
-/// A rebase that is under way. The `rebase` module explains its two trees.
-#[derive(Debug, Clone, Encode, Decode)]
-pub(crate) struct Rebase {
-    /// The base that the commits were written against.
-    #[n(0)]
-    pub(crate) old_base: Seq,
-    /// Holds every path of the local work, and the trunk's changes at, above or beneath those paths.
-    #[n(1)]
-    pub(crate) paths: BTreeMap<RepoPath, RebasedPath>,
-    /// The commits that have yet to be replayed, oldest first, as they were written.
-    #[n(2)]
-    pub(crate) waiting: Vec<NewChangeset>,
-    /// Uncommitted edits that were taken out of the working files when the rebase stopped.
-    #[n(3)]
-    pub(crate) set_aside: Vec<Change>,
-    /// How the trunk has changed files since it got them from a land that a waiting commit may still
-    /// repeat. It is `None` rather than empty.
-    #[n(4)]
-    pub(crate) since_lands: Option<Vec<(ChangeId, FileEdit)>>,
-    /// The new files that stayed uncommitted when the previous stop was resolved. It is `None` rather
-    /// than empty.
-    #[n(5)]
-    pub(crate) older_files: Option<Vec<FileChange>>,
-    /// Set if the commits move onto newer versions of the drafts beneath them, and not onto lands.
-    #[n(6)]
-    pub(crate) is_restack: Option<bool>,
-}
-
-#[derive(Debug, Clone, Default, Encode, Decode)]
-pub(crate) struct RebasedPath {
-    #[n(0)]
-    pub(crate) original: Option<FileEntry>,
-    #[n(1)]
-    pub(crate) rebased: Option<FileEntry>,
-    /// Where the original tree's file is in the rebased tree, if it is at another path.
-    #[n(2)]
-    pub(crate) moved_to: Option<RepoPath>,
-    /// The trunk's path for this file, if a local commit has renamed the file.
-    #[n(3)]
-    pub(crate) trunk_path: Option<RepoPath>,
 }
 
 /// The files and folders that must be synced before a new working copy can survive a power cut.
@@ -310,7 +141,7 @@ pub fn create<'a>(
     };
     let (base, list) = BaseFiles::of(files);
     let list = write(base.first_list(&folder).expect("a new base has its first list"), list)?;
-    let state = write(folder.join(STATE_FILE), file::encode(&State::new(origin, base)))?;
+    let state = write(folder.join(STATE_FILE), file::encode(&StoredState::new(origin, base)))?;
     Ok(Unsynced(vec![list, state, File::open(&folder)?, File::open(root)?]))
 }
 
@@ -370,123 +201,71 @@ fn read_state_file<T>(
 }
 
 impl State {
-    fn new(origin: Origin, base: BaseFiles) -> Self {
-        State {
-            origin,
-            base,
-            stack: Vec::new(),
-            land_status: LandStatus::Idle,
-            plan: None,
-            conflicts: Vec::new(),
-            force_tracked: BTreeSet::new(),
-            allowed_markers: Vec::new(),
-            newly_ignored: BTreeSet::new(),
-            before_pull: None,
-            rebase: None,
-            drafts: None,
-            land_conditions: None,
-            land_retry_id: None,
-            lost_base_id: None,
-            formerly_ignored: None,
-        }
-    }
-
     pub(crate) fn load(folder: &Path) -> Result<Self> {
-        read_state_file(folder, file::decode_losslessly, |body| version_6::read_state(body, folder))
-    }
-
-    /// Replaces the state on disk, atomically and durably.
-    pub(crate) fn save(&self, folder: &Path) -> Result<()> {
-        self.assert_invariants();
-        if let Some(list) = self.base.first_list(folder)
-            && self.origin.layout == Layout::Checkout
-        {
-            // `create` did not sync this list, and the state is useless without it.
-            sync_path(&list)?;
+        enum Stored {
+            Head(Box<Head>),
+            Older(Box<StoredState>),
         }
-        let (path, next) = (folder.join(STATE_FILE), folder.join("state.new"));
-        trunkline_durable::replace(&path, &next, &file::encode(self)).at(&next)
+        let older = |state| Stored::Older(Box::new(state));
+        let current = |body: &[u8]| {
+            let head = file::decode_losslessly::<Box<Head>>(body);
+            let head = head.filter(|head| !head.log.is_empty()).map(Stored::Head);
+            head.or_else(|| file::decode_losslessly(body).map(older))
+        };
+        let version_6 = |body: &[u8]| version_6::read_state(body, folder).map(older);
+        let (view, head, unsaved) = match read_state_file(folder, current, version_6)? {
+            Stored::Head(head) => (head.read(folder, head.newest())?.after, *head, None),
+            Stored::Older(state) => {
+                let (head, command, operation) = state.convert();
+                (operation.after.clone(), head, Some((command, operation)))
+            }
+        };
+        // Joining another trunk changes the origin without an operation.
+        let view = View { origin: head.origin.clone(), ..view };
+        Ok(State { stack: view.work.changesets()?, head, view, unsaved })
     }
 
-    /// Applies `changes` to the base, and saves the state.
-    pub(crate) fn save_changing_base(
+    /// Writes the first operation of a converted state, so that further ones can follow it.
+    pub(crate) fn begin_log(&mut self, folder: &Path) -> Result<()> {
+        let Some((command, operation)) = self.unsaved.take() else { return Ok(()) };
+        self.head.append(folder, command, &operation, 0)?;
+        match fs::rename(folder.join("staged"), slot_folder(folder, self.head.newest())) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+            other => other.at(folder),
+        }
+    }
+
+    /// Replaces the head on disk, atomically and durably.
+    pub(crate) fn save(&mut self, folder: &Path) -> Result<()> {
+        self.begin_log(folder)?;
+        self.head.save(folder)
+    }
+
+    /// Makes `operation` take effect. The base's list changes by `base_changes`.
+    pub(crate) fn append(
         &mut self,
         folder: &Path,
-        changes: Vec<FileChange>,
+        command: Command,
+        operation: Operation,
+        base_changes: Vec<FileChange>,
     ) -> Result<()> {
-        let has_new_list = self.base.change(folder, changes)?;
-        self.save(folder)?;
-        if has_new_list { self.base.remove_unused_lists(folder) } else { Ok(()) }
-    }
-
-    /// Runs before every save, so that a bug ends the command instead of replacing a good state.
-    fn assert_invariants(&self) {
-        let commits = self.stack.iter().chain(self.waiting_commits());
-        let ids = BTreeSet::from_iter(commits.clone().map(|commit| &commit.change_id));
-        assert_eq!(ids.len(), commits.count(), "each commit has its own change id");
+        let stack = operation.after.work.changesets()?;
+        let ids = BTreeSet::from_iter(stack.iter().map(|commit| &commit.change_id));
+        assert_eq!(ids.len(), stack.len(), "each commit has its own change id");
         assert!(
-            self.origin.draft.is_none() || ids.is_empty(),
+            operation.after.origin.draft.is_none() || ids.is_empty(),
             "no commit builds on a draft's files"
         );
-        if self.is_landing() {
-            assert!(self.commits_to_land().next().is_some(), "a land has a commit to land");
-            assert!(self.before_pull.is_none(), "a land starts only after a pull has finished");
-        }
-        if self.rebase.is_some() {
-            assert!(self.before_pull.is_some(), "a stopped pull can be aborted");
-            assert!(!self.stack.is_empty(), "a pull stops at a commit");
-        }
-        if let Some(Plan { steps, mount_move, .. }) = &self.plan {
-            assert!(steps.is_sorted_by(|one, next| one.path < next.path), "a path has one step");
-            assert!(mount_move.is_none() || self.origin.layout == Layout::Mount);
-        }
-    }
-
-    /// Whether a land has been started, and the base has not yet moved past it.
-    pub(crate) fn is_landing(&self) -> bool {
-        matches!(self.land_status, LandStatus::Unanswered | LandStatus::Acknowledged(_))
-    }
-
-    /// A pull is finished once its files are written and no conflict is left.
-    pub(crate) fn forget_finished_pull(&mut self) {
-        if self.plan.is_none() && self.conflicts.is_empty() && self.rebase.is_none() {
-            self.before_pull = None;
-            if let Some(drafts) = &mut self.drafts {
-                drafts.retain(|id, _| self.stack.iter().any(|commit| commit.change_id == *id));
-            }
-            self.drafts.take_if(|drafts| drafts.is_empty());
-        }
-    }
-
-    /// The commits that a stopped pull has yet to replay.
-    pub(crate) fn waiting_commits(&self) -> &[NewChangeset] {
-        self.rebase.as_ref().map_or(&[], |rebase| &rebase.waiting)
-    }
-
-    /// Whether a stopped pull has yet to replay a commit or an uncommitted edit of `path`.
-    pub(crate) fn has_waiting_work_at(&self, path: &RepoPath) -> bool {
-        let has_path =
-            |changes: &[Change]| changes.binary_search_by(|it| it.path.cmp(path)).is_ok();
-        self.waiting_commits().iter().any(|commit| has_path(&commit.changes))
-            || self.rebase.as_ref().is_some_and(|rebase| has_path(&rebase.set_aside))
-    }
-
-    /// Records `file`, whose content is stored, as the uncommitted version of `path` from before a
-    /// stopped pull. The pull replays that version last, and an abort restores it.
-    pub(crate) fn set_aside(&mut self, path: &RepoPath, file: Option<FileEntry>) {
-        let (Some(rebase), Some(before)) = (&mut self.rebase, &mut self.before_pull) else {
-            unreachable!("only a stopped pull sets edits aside");
-        };
-        let edits = &mut rebase.set_aside;
-        match edits.binary_search_by(|edit| edit.path.cmp(path)) {
-            Ok(at) => {
-                edits[at].file = file;
-                edits[at].copied_from.take_if(|_| file.is_none());
-            }
-            Err(at) => edits.insert(at, Change { path: path.clone(), file, copied_from: None }),
-        }
-        before.uncommitted.retain(|edit| edit.path != *path);
-        before.uncommitted.push(FileChange { path: path.clone(), file });
+        let known = HashSet::<_>::from_iter(self.view.files());
+        let files = operation.before.files().chain(operation.after.files());
+        let fresh = HashSet::<_>::from_iter(files.filter(|file| !known.contains(file)));
+        self.head.append(folder, command, &operation, fresh.iter().map(|file| file.size).sum())?;
+        self.head.expire();
+        self.head.origin = operation.after.origin.clone();
+        let has_new_list = self.head.base.change(folder, base_changes)?;
+        self.head.save(folder)?;
+        (self.view, self.stack) = (operation.after, stack);
+        if has_new_list { self.head.base.remove_unused_lists(folder) } else { Ok(()) }
     }
 
     /// How the tip differs from the base: the newest change to each path that the stack touches.
@@ -494,10 +273,18 @@ impl State {
         net_changes(self.stack.iter().flat_map(|commit| commit.changes.iter()))
     }
 
-    /// `paths`, and the paths that the stack touches.
+    /// `paths`, and the paths of the work.
     pub(crate) fn with_stack_paths(&self, paths: &Selection) -> Selection {
-        let committed = self.stack_changes().into_iter().map(|change| change.path);
-        paths.paths().iter().cloned().chain(committed).collect()
+        let work = &self.view.work;
+        let beneath_edits = work.layers().take(work.stack.len() + work.held.len());
+        paths.paths().iter().chain(beneath_edits.flat_map(work::Layer::keys)).cloned().collect()
+    }
+
+    /// The files outside the tip that count as changes even if a rule ignores them.
+    pub(crate) fn force_tracked(&self) -> BTreeSet<RepoPath> {
+        let conflicts = self.view.work.conflicts().into_iter();
+        let conflicted = conflicts.filter(|(_, edit)| edit.new.is_some()).map(|(path, _)| path);
+        conflicted.chain(&self.view.tracked).cloned().collect()
     }
 
     /// A commit that has lost all its changes stays in the stack, to be amended, but never lands.
@@ -505,38 +292,15 @@ impl State {
         self.stack.iter().filter(|commit| !commit.changes.is_empty())
     }
 
+    /// Whether some work exists only in the log's newest view, and not as an edit in the files.
     pub(crate) fn has_unlanded_commits(&self) -> bool {
-        let has_landed = matches!(self.land_status, LandStatus::Acknowledged(_));
-        self.before_pull.is_some() || self.commits_to_land().next().is_some() && !has_landed
-    }
-
-    /// The place in the stack of the commit that the resolution of `path` belongs in.
-    pub(crate) fn commit_waiting_for(&self, path: &RepoPath) -> Option<usize> {
-        let id = self.conflicts.iter().find(|it| it.path == *path)?.commit.as_ref()?;
-        self.stack.iter().position(|commit| commit.change_id == *id)
-    }
-
-    pub(crate) fn conflict_at(&mut self, path: &RepoPath) -> Option<&mut Conflict> {
-        self.conflicts.iter_mut().find(|conflict| conflict.path == *path)
-    }
-
-    pub(crate) fn note_conflict(
-        &mut self,
-        path: &RepoPath,
-        open_while: OpenWhile,
-        merged_file: Option<FileEntry>,
-    ) {
-        match self.conflict_at(path) {
-            Some(conflict) => {
-                (conflict.open_while, conflict.merged_file) = (open_while, merged_file)
-            }
-            None => self.conflicts.push(Conflict {
-                path: path.clone(),
-                commit: None,
-                open_while,
-                merged_file,
-            }),
-        }
+        let landed = match (self.head.land_status, &self.head.sent) {
+            (LandStatus::Acknowledged(_), Some(sent)) => &sent.stack[..],
+            _ => &[],
+        };
+        self.commits_to_land().any(|commit| !landed.contains(commit))
+            || !self.view.work.is_settled()
+            || !self.view.shelves.is_empty()
     }
 }
 
@@ -570,16 +334,5 @@ impl Origin {
     /// Fails if the trunk has another land under the base's number.
     pub(crate) fn confirm_base(&self, host: &dyn WorkingCopyHost) -> Result<()> {
         self.fetch_base(host, &Vec::new().into()).map(drop)
-    }
-}
-
-impl Plan {
-    pub(crate) fn new(steps: Vec<FileEdit>, label: String) -> Self {
-        let (mount_move, move_back, is_staged, sets_work_aside, revert_number) = Default::default();
-        Plan { steps, mount_move, label, move_back, is_staged, sets_work_aside, revert_number }
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.steps.is_empty() && self.mount_move.is_none() && self.move_back.is_empty()
     }
 }

@@ -14,7 +14,8 @@ use trunkline_model::{
 use trunkline_protocol::NewChangeset;
 
 use super::base::{BaseFiles, list_path};
-use super::{Conflict, LandStatus, Layout, MountMove, OpenWhile, Origin, Plan, State, file};
+use super::version_7::{Conflict, OpenWhile, Plan, StoredState};
+use super::{LandStatus, Layout, MountMove, Origin, file};
 use crate::files::{FileEdit, FileList};
 
 pub(super) const VERSION: u8 = 6;
@@ -25,7 +26,7 @@ pub(super) fn read_origin(body: &[u8]) -> Option<Origin> {
 }
 
 /// The state whose body is `body`, with the base's files from the lists in `folder`.
-pub(super) fn read_state(body: &[u8], folder: &Path) -> Option<State> {
+pub(super) fn read_state(body: &[u8], folder: &Path) -> Option<StoredState> {
     let reader = &mut Reader(body);
     let origin = reader.origin()?;
     // A list has a generation, a count, and the offset, length and checksum of its index.
@@ -39,14 +40,14 @@ pub(super) fn read_state(body: &[u8], folder: &Path) -> Option<State> {
     changes.extend(reader.list(Reader::file_change)?);
     let generation = generations.last().copied().unwrap_or_default();
     let base = BaseFiles::unlisted(&FileList::default().with(changes), generation);
-    Some(State {
+    Some(StoredState {
         stack: reader.list(Reader::commit)?,
         land_status: reader.land_status()?,
         plan: reader.option(Reader::plan)?,
         conflicts: reader.list(Reader::conflict)?,
         force_tracked: reader.list(Reader::path)?.into_iter().collect(),
         allowed_markers: reader.list(|it| it.id().map(ContentId))?,
-        ..State::new(origin, base)
+        ..StoredState::new(origin, base)
     })
 }
 
@@ -141,7 +142,7 @@ impl<'b> Reader<'b> {
         let mount_move = self.option(|it| {
             Some(MountMove { from: it.origin()?, changes: it.list(Self::file_change)? })
         })?;
-        Some(Plan { mount_move, ..Plan::new(steps, "trunk".to_owned()) })
+        Some(Plan { steps, mount_move, ..Plan::default() })
     }
 
     fn conflict(&mut self) -> Option<Conflict> {

@@ -92,7 +92,7 @@ impl WorkingCopy<'_> {
     /// For a command that commits and then needs the trunk anyway: lets its commit be checked in full,
     /// since a file is easier to put right before it is committed.
     pub(super) fn prefetch_attributes(&self) {
-        let selection = &self.state.origin.selection;
+        let selection = &self.state.head.origin.selection;
         let above = folders_above(selection.paths().iter());
         let paths = above.iter().filter_map(attributes_path).filter(|path| !selection.covers(path));
         // The check before the stack is sent reports a failure.
@@ -113,19 +113,20 @@ impl WorkingCopy<'_> {
     }
 
     /// Notes that these contents come from a land or a draft, so that they are in their stored form
-    /// whatever their attributes ask for. The note lasts as long as the local contents.
+    /// whatever their attributes ask for.
     pub(super) fn note_taken_from_cluster(
         &self,
         files: impl Iterator<Item = FileEntry>,
     ) -> Result<()> {
         let mut taken = self.taken_from_cluster();
+        let needed = BTreeSet::from_iter(self.state.view.files().map(|file| file.content));
+        taken.retain(|content| needed.contains(content));
         taken.extend(files.map(|file| file.content));
-        self.contents.prepare(&self.disk)?;
-        write_durably(&self.contents.folder().join(TAKEN_FILE), &encode(&taken))
+        write_durably(&self.disk.state_folder().join(TAKEN_FILE), &encode(&taken))
     }
 
     fn taken_from_cluster(&self) -> BTreeSet<ContentId> {
-        read_cache(&self.contents.folder().join(TAKEN_FILE)).unwrap_or_default()
+        read_cache(&self.disk.state_folder().join(TAKEN_FILE)).unwrap_or_default()
     }
 
     /// The conversions at the paths of the changes `own`, which follow the changes `below`. Paths that
@@ -216,7 +217,7 @@ impl WorkingCopy<'_> {
             BTreeMap::from_iter(changes.map(|change| (change.path.clone(), change.file)));
         let unchanged = wanted.into_iter().filter(|path| !files.contains_key(path));
         let (inside, outside): (BTreeSet<_>, _) =
-            unchanged.partition(|path| self.state.origin.selection.covers(path));
+            unchanged.partition(|path| self.state.head.origin.selection.covers(path));
         let base = self.base_at(&inside)?;
         files.extend(inside.into_iter().map(|path| (path.clone(), base.get(&path))));
 
@@ -240,7 +241,7 @@ impl WorkingCopy<'_> {
 
     /// Prefers the working file, because the node cache may no longer have a checkout's contents.
     fn read_committed(&self, path: &RepoPath, file: &FileEntry) -> Result<Vec<u8>> {
-        if self.state.origin.layout == Layout::Checkout
+        if self.state.head.origin.layout == Layout::Checkout
             && let Ok(bytes) = self.disk.read(path, file.mode)
             && identify_content(&bytes[..], file.mode).is_ok_and(|found| found == *file)
         {
@@ -250,6 +251,6 @@ impl WorkingCopy<'_> {
     }
 
     fn outer_files(&self) -> OuterFiles<'_> {
-        OuterFiles::new(&self.disk, &self.state.origin, Some(self.host))
+        OuterFiles::new(&self.disk, &self.state.head.origin, Some(self.host))
     }
 }

@@ -14,9 +14,10 @@ use super::WorkingCopy;
 use crate::disk::folders_above;
 use crate::error::{Error, Result};
 use crate::files::FileList;
-use crate::rebase::later_names;
+use crate::lineage::later_names;
 use crate::renames::stored_renames;
-use crate::state::{BeforePull, LandStatus, Plan, Rebase, SavedDraft};
+use crate::state::{Command, SavedDraft, View};
+use crate::work::{Commit, Edit, Renames, Work};
 
 /// How to save the stack as drafts.
 #[derive(Debug, Clone, Copy, Default)]
@@ -53,7 +54,7 @@ impl WorkingCopy<'_> {
     /// In a working copy of a draft's version, the draft's changes belong to no commit. A land would
     /// leave them out where the user has not edited, and bring them along where the user has.
     pub(super) fn refuse_if_showing_draft(&self) -> Result<()> {
-        self.state.origin.draft.map_or(Ok(()), |version| Err(Error::ShowsDraft(version)))
+        self.state.head.origin.draft.map_or(Ok(()), |version| Err(Error::ShowsDraft(version)))
     }
 
     /// How a commit relates to its draft, if the commit has been saved as one.
@@ -66,7 +67,7 @@ impl WorkingCopy<'_> {
     }
 
     pub(super) fn draft_record(&self, id: &ChangeId) -> Option<&SavedDraft> {
-        self.state.drafts.as_ref()?.get(id)
+        self.state.head.drafts.get(id)
     }
 
     fn was_sent(&self, commit: &NewChangeset) -> bool {
@@ -95,15 +96,16 @@ impl WorkingCopy<'_> {
             });
         }
         self.refuse_unconverted_commits()?;
-        let objects =
-            self.with_objects(&self.local_objects()?, |objects| self.host.stage_drafts(objects))?;
+        let objects = self.with_objects(&self.local_objects(&stack)?, |objects| {
+            self.host.stage_drafts(objects)
+        })?;
 
         // If the answer is lost, the next command must be able to recognise these versions as its own.
         for commit in &stack {
             self.draft_entry(&commit.change_id).unanswered = Some(commit.changes.clone());
         }
         self.save()?;
-        let (base, base_id) = (self.state.origin.base, Some(self.state.origin.base_id));
+        let (base, base_id) = (self.state.head.origin.base, Some(self.state.head.origin.base_id));
         let versions = self.host.save_drafts(SaveRequest {
             retry_id: new_retry_id(),
             base,
@@ -148,20 +150,21 @@ impl WorkingCopy<'_> {
         if options.is_committed_only || !amends && options.message.is_none() {
             return Ok((0, self.edits(&everything)?.len()));
         }
-        let edits = self.committable_edits(&everything)?;
-        match options.message {
-            Some(message) if !amends => self.commit_edits(message, edits).map(|_| (0, 0)),
-            _ if edits.is_empty() => Ok((0, 0)),
-            _ => self.amend(None, &everything).map(|_| (edits.len(), 0)),
+        match (options.message, self.edits(&everything)?.len()) {
+            (Some(message), _) if !amends => {
+                self.commit_edits(message, &everything).map(|_| (0, 0))
+            }
+            (_, 0) => Ok((0, 0)),
+            (_, count) => self.amend(None, &everything).map(|_| (count, 0)),
         }
     }
 
     fn draft_entry(&mut self, id: &ChangeId) -> &mut SavedDraft {
-        self.state.drafts.get_or_insert_default().entry(id.clone()).or_default()
+        self.state.head.drafts.entry(id.clone()).or_default()
     }
 
     fn record_versions(&mut self, drafts: &[(NewChangeset, VersionNumber)]) {
-        let base = self.state.origin.base;
+        let base = self.state.head.origin.base;
         for (commit, number) in drafts {
             self.draft_entry(&commit.change_id).record(*number, commit.clone(), base);
         }
@@ -203,7 +206,7 @@ impl WorkingCopy<'_> {
         if !self.was_sent(commit) {
             return Ok(None);
         }
-        let (draft, base) = (self.host.draft(&commit.change_id)?, self.state.origin.base);
+        let (draft, base) = (self.host.draft(&commit.change_id)?, self.state.head.origin.base);
         let record = self.draft_entry(&commit.change_id);
         let before = record.clone();
         record.forget_lost_versions(draft.as_ref(), base);
@@ -216,21 +219,24 @@ impl WorkingCopy<'_> {
         Ok(draft)
     }
 
-    /// Keeps the commits that were saved, and that a pull has `replayed` without conflict, counting as
-    /// saved. Call this before the replayed commits replace the stack.
-    pub(super) fn follow_replay_of_saved_commits(&mut self, replayed: &[NewChangeset]) {
+    /// Keeps the commits that were saved, and that a pull has replayed without conflict, counting as
+    /// saved. Call this before the `replayed` view takes effect.
+    pub(super) fn follow_replay_of_saved_commits(&mut self, replayed: &View) -> Result<()> {
         // A commit above an unsaved one may hold that commit's edits in a file that both touch.
         let is_saved = |commit: &&NewChangeset| {
             self.draft_record(&commit.change_id).is_some_and(|it| it.has_files_of(commit))
         };
         let saved = self.state.commits_to_land().take_while(is_saved);
         let saved_ids = BTreeSet::from_iter(saved.map(|commit| commit.change_id.clone()));
-        let base = Some(self.state.origin.base);
-        for commit in replayed.iter().filter(|commit| saved_ids.contains(&commit.change_id)) {
+        let is_clean = |commit: &&Commit| commit.edits.values().all(Edit::is_plain);
+        let clean = replayed.work.stack.iter().take_while(is_clean);
+        for commit in clean.filter(|commit| saved_ids.contains(&commit.change_id)) {
             if let Some(saved) = &mut self.draft_entry(&commit.change_id).saved {
-                (saved.commit.changes, saved.base) = (commit.changes.clone(), base);
+                saved.commit.changes = commit.to_changeset()?.changes;
+                saved.base = Some(replayed.origin.base);
             }
         }
+        Ok(())
     }
 
     /// Makes a stack of drafts the working copy's stack, and moves to its `base`. Commits that are
@@ -248,8 +254,8 @@ impl WorkingCopy<'_> {
             self.replace_stack(&[])?;
             self.finish_resolving()?;
         }
-        if base != self.state.origin.base {
-            self.move_base(base)?;
+        if base != self.state.head.origin.base {
+            self.move_base(Command::Take, base, &BTreeMap::new())?;
             self.finish_resolving()?;
         }
         let changes = || drafts.iter().flat_map(|(commit, _)| commit.changes.iter());
@@ -262,7 +268,7 @@ impl WorkingCopy<'_> {
     }
 
     /// Replays `drafts` on the stack, as a pull replays commits. They were written on the version
-    /// `parent`, whose base is `parent_base`. A conflict stops the replay as it stops a pull.
+    /// `parent`, whose base is `parent_base`. Fails afterwards if a commit has conflicts.
     pub fn restack_drafts(
         &mut self,
         (parent, parent_base): (VersionNumber, Seq),
@@ -275,52 +281,35 @@ impl WorkingCopy<'_> {
         let old_files =
             self.host.manifest_between(Revision::Draft(parent), Revision::EMPTY, &paths)?;
         let old_files = FileList::of_manifest(old_files.items);
-        // The merges may come after a stop, when the old version has expired.
+        // A waiting edit is merged later, when the old version may have expired.
         let ancestors = changes().filter_map(|change| old_files.get(&change.path));
         let files = || changes().filter_map(|change| change.file);
         self.contents.copy_from_cluster(&self.disk, files().chain(ancestors))?;
         self.note_taken_from_cluster(files())?;
 
-        let waiting = drafts.iter().map(|(commit, _)| commit.clone()).collect();
-        let mut rebase = Rebase::new(self.state.origin.base, &[], waiting, &old_files);
-        rebase.is_restack = Some(true);
-        // The stack may now have a file above or beneath one of the drafts' files.
-        for change in self.state.stack_changes() {
-            rebase.include(&change.path, old_files.get(&change.path), change.file);
-        }
-        self.follow_changes_beneath(&mut rebase, (parent, parent_base), &old_files)?;
-        self.state.before_pull = Some(BeforePull {
-            origin: self.state.origin.clone(),
-            stack: self.state.stack.clone(),
-            force_tracked: self.state.force_tracked.clone(),
-            uncommitted: Vec::new(),
-            moved_aside: Vec::new(),
-            drafts: self.state.drafts.clone(),
-            formerly_ignored: self.state.formerly_ignored.clone(),
-        });
+        let mut moving = work_of(drafts);
+        moving.anchor(&old_files);
+        moving.rename(&self.follow_changes_beneath(&paths, (parent, parent_base), &old_files)?);
+        let mut transaction = self.begin()?;
+        transaction.after.work.stack.extend(moving.stack);
+        self.replay(&mut transaction, Renames::new())?;
         for (commit, number) in drafts {
             self.draft_entry(&commit.change_id).record(*number, commit.clone(), parent_base);
         }
-        self.resume_rebase(rebase)?;
-        let conflicts = self.conflicts_just_met()?;
-        if conflicts.is_empty() {
-            return Ok(());
-        }
-        Err(Error::Unresolved(conflicts, self.unfinished_pull().map(Box::new)))
+        self.finish(Command::Take, transaction)?;
+        self.finish_resolving().map(drop)
     }
 
-    /// Tells a restack where the tip has files in the way of its drafts' files, and which of their
-    /// `old_files` have another name there than in the version `parent`.
+    /// The names that the tip has for those `old_files` of the version `parent` that it lacks. A checkout
+    /// grows to include those names, and the tip's files that are in the way of the `own` paths.
     fn follow_changes_beneath(
         &mut self,
-        rebase: &mut Rebase,
+        own: &Selection,
         (parent, parent_base): (VersionNumber, Seq),
         old_files: &FileList,
-    ) -> Result<()> {
-        let changes = rebase.waiting.iter().flat_map(|commit| commit.changes.iter());
-        let own = BTreeSet::from_iter(changes.map(|change| change.path.clone()));
-        let (tip, base) = (self.tip(&own.iter().cloned().collect())?, self.state.origin.base);
-        let absent = || own.iter().filter(|path| tip.get(path).is_none());
+    ) -> Result<Renames> {
+        let (tip, base) = (self.tip(own)?, self.origin().base);
+        let absent = || own.paths().iter().filter(|path| tip.get(path).is_none());
         let gone = || absent().filter(|path| old_files.get(path).is_some());
         let mut names = later_names(self.host, gone(), (parent_base, base), &self.state.stack)?;
         // No record leads from one version of a lower draft to the next, so their contents decide.
@@ -342,19 +331,9 @@ impl WorkingCopy<'_> {
         self.finish_resolving()?;
         let older =
             self.host.manifest_between(Revision::Draft(parent), Revision::EMPTY, &others)?;
-        let older = FileList::of_manifest(older.items);
-        let paths = Selection::from_iter(own.iter().chain(others.paths()).cloned());
-        let tip = self.tip(&paths)?;
-        for (path, file) in paths.paths().iter().flat_map(|path| tip.under(path)) {
-            rebase.include(path, old_files.get(path).or(older.get(path)), Some(*file));
-        }
-        let mut taken = own.clone();
-        for (from, to) in names {
-            if older.get(&to).is_none() && tip.get(&to).is_some() && taken.insert(to.clone()) {
-                rebase.paths.entry(from).or_default().moved_to = Some(to);
-            }
-        }
-        Ok(())
+        let (older, tip) = (FileList::of_manifest(older.items), self.tip(&others)?);
+        names.retain(|_, to| older.get(to).is_none() && tip.get(to).is_some());
+        Ok(names)
     }
 
     fn refuse_unsaved_work(&mut self) -> Result<()> {
@@ -375,22 +354,25 @@ impl WorkingCopy<'_> {
         }
     }
 
-    /// Replaces the stack on the same base, and changes the files from the old tip to the new one.
+    /// Replaces the stack on the same base.
     fn replace_stack(&mut self, drafts: &[(NewChangeset, VersionNumber)]) -> Result<()> {
-        let old = self.state.stack_changes();
-        self.state.stack = drafts.iter().map(|(commit, _)| commit.clone()).collect();
-        let new = self.state.stack_changes();
-        let paths = BTreeSet::from_iter(old.iter().chain(&new).map(|change| change.path.clone()));
-        let base = self.base_at(&paths)?;
-        let mut wanted =
-            BTreeMap::from_iter(paths.into_iter().map(|path| (path.clone(), base.get(&path))));
-        wanted.extend(new.into_iter().map(|change| (change.path, change.file)));
-        let steps = base
-            .with(old)
-            .edits_by(wanted.into_iter().map(|(path, file)| FileChange { path, file }));
-        (self.state.drafts, self.state.land_status) = (None, LandStatus::Idle);
+        let (mut transaction, mut taken) = (self.begin()?, work_of(drafts));
+        taken.anchor(&self.bases(&transaction, &taken.paths())?.new);
+        transaction.after.work.stack = taken.stack;
+        if !transaction.after.work.edits.is_empty() {
+            self.replay(&mut transaction, Renames::new())?;
+        }
+        for (commit, _) in drafts {
+            self.state.head.drafts.remove(&commit.change_id);
+        }
         self.record_versions(drafts);
-        let label = drafts.last().map_or("the base".to_owned(), |(_, version)| version.to_string());
-        self.apply(Plan::new(steps, label))
+        self.finish(Command::Take, transaction)
+    }
+}
+
+fn work_of(drafts: &[(NewChangeset, VersionNumber)]) -> Work {
+    Work {
+        stack: drafts.iter().map(|(commit, _)| Commit::of_changeset(commit)).collect(),
+        ..Work::default()
     }
 }

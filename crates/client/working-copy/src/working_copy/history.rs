@@ -7,7 +7,7 @@ use trunkline_protocol::NewChangeset;
 
 use super::WorkingCopy;
 use crate::error::Result;
-use crate::files::FileEdit;
+use crate::files::{FileEdit, FileList};
 use crate::patch::kept_lines;
 
 /// The part of a path's history that has not landed.
@@ -44,7 +44,7 @@ pub enum LineSource {
 }
 
 impl WorkingCopy<'_> {
-    /// The commits that the working files show, oldest first. A stopped pull has yet to replay others.
+    /// The commits that the working files show, oldest first.
     pub fn applied_commits(&self) -> &[NewChangeset] {
         &self.state.stack
     }
@@ -119,7 +119,8 @@ impl WorkingCopy<'_> {
     /// Whether the tree after the first `commit_count` commits has a file or folder at `path`.
     fn has_path(&self, commit_count: usize, path: &RepoPath) -> Result<bool> {
         let below = self.state.stack[..commit_count].iter().flat_map(|it| it.changes.iter());
-        let tree = self.base(&vec![path.clone()].into())?.with(net_changes(below));
+        let base = self.base(&vec![path.clone()].into())?;
+        let tree = FileList::clone(&base).with(net_changes(below));
         Ok(!tree.under(path).is_empty())
     }
 }

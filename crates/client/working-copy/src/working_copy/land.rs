@@ -1,20 +1,21 @@
 //! Landing the stack exactly once, wherever the command is killed.
 //!
-//! A commit's change id is saved when the commit is made, and [`LandStatus::Unanswered`] is saved before
-//! the request leaves. In that status the stack and the base cannot change. So the next command sends
-//! the same request again, and the trunk answers with the same number. Asking whether the id has landed
-//! would not be enough, because the answer may be "no" while the first request is still on its way.
+//! The request is saved before it leaves. The next command that needs the trunk sends the same request
+//! again, and the trunk answers with the same number. Asking whether the id has landed would not be enough,
+//! because the answer may be "no" while the first request is still on its way. Local commands go on
+//! meanwhile, and what they add to a commit that has landed stays as a new commit (see `landed`).
 
 use std::collections::HashSet;
 
 use trunkline_model::{Object, ObjectId, RepoPath, Selection, Seq};
-use trunkline_protocol::{ErrorCode, Freshness, LandRequest, PackedObject};
+use trunkline_protocol::{ErrorCode, Freshness, LandRequest, NewChangeset, PackedObject};
 
 use super::WorkingCopy;
+use super::landed::{Land, outcomes_of};
 use crate::error::{Error, Result};
 use crate::parallel;
 use crate::state::file::{encode, read_cache};
-use crate::state::{LandConditions, LandStatus};
+use crate::state::{Command, LandConditions, LandStatus, SentLand};
 
 const SENT_MESSAGES: &str = "sent-messages";
 
@@ -43,17 +44,17 @@ impl WorkingCopy<'_> {
         conditions: LandConditions,
     ) -> Result<LandOutcome> {
         self.refuse_if_showing_draft()?;
-        let unsettled_count = self.state.commits_to_land().count();
+        let unsettled_count = self.state.head.sent.as_ref().map_or(0, |sent| sent.stack.len());
         let settled = self.settle_land()?;
         self.finish_resolving()?;
         if let Some(message) = message {
             self.prefetch_attributes();
-            self.commit_edits(message, self.committable_edits(&Selection::everything())?)?;
+            self.commit_edits(message, &Selection::everything())?;
         }
         if self.state.stack.is_empty() {
             // A caller that was killed before it saw the number must get that number when it asks
             // again.
-            let LandStatus::Finished(seq) = self.state.land_status else {
+            let LandStatus::Finished(seq) = self.state.head.land_status else {
                 return Err(if message.is_some() {
                     Error::NothingChanged
                 } else {
@@ -75,9 +76,9 @@ impl WorkingCopy<'_> {
             return Err(Error::OnlyEmptyCommits);
         }
 
-        // An unanswered land freezes the stack. If the trunk cannot be reached at all, it is better
-        // to find out before that, so that local work can go on.
-        self.host.head(self.state.origin.base, Freshness::Known)?;
+        // An unanswered land cannot be undone. If the trunk cannot be reached at all, it is better to
+        // find out before that.
+        self.host.head(self.state.head.origin.base, Freshness::Known)?;
         // The same goes for a cluster that cannot judge this land until its upgrade is finished.
         let mut changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
         if !conditions.unchanged.is_empty() || changes.any(|it| it.path.is_policy_file()) {
@@ -87,7 +88,7 @@ impl WorkingCopy<'_> {
         self.save_amended_drafts()?;
         self.note_sent_messages(message);
         let seq = self.upload_and_send(&conditions)?;
-        let base_move = self.move_base(seq).map(|pulled| pulled.unresolved);
+        let base_move = self.move_past_land(seq);
         Ok(LandOutcome { seq, commit_count, base_move })
     }
 
@@ -108,7 +109,8 @@ impl WorkingCopy<'_> {
     /// Fails unless the trunk can judge policies and `unchanged` paths. A trunk never loses that
     /// ability, so it is asked only until it has said yes.
     fn require_policies(&self) -> Result<()> {
-        let (record, trunk) = (self.disk.state_folder().join("policies"), self.state.origin.trunk);
+        let (record, trunk) =
+            (self.disk.state_folder().join("policies"), self.state.head.origin.trunk);
         if read_cache(&record) != Some(trunk) {
             self.host.require_policies()?;
             // Without the record, the next land merely asks again.
@@ -122,19 +124,25 @@ impl WorkingCopy<'_> {
     fn upload_and_send(&mut self, conditions: &LandConditions) -> Result<Seq> {
         let mut is_first_attempt = true;
         loop {
-            let ids = self.local_objects()?;
+            let ids = self.local_objects(&self.state.stack)?;
             let inline_objects = self.stage(&ids)?;
             let may_retry = is_first_attempt && inline_objects.len() < ids.len();
-            self.state.land_status = LandStatus::Unanswered;
-            self.state.land_retry_id = Some(trunkline_protocol::new_retry_id());
-            self.state.land_conditions =
-                Some(conditions.clone()).filter(|it| *it != LandConditions::default());
+            self.state.head.land_status = LandStatus::Unanswered;
+            self.state.begin_log(&self.disk.state_folder())?;
+            self.state.head.sent = Some(SentLand {
+                base: self.origin().base,
+                base_id: self.origin().base_id,
+                stack: self.state.commits_to_land().cloned().collect(),
+                conditions: conditions.clone(),
+                retry_id: Some(trunkline_protocol::new_retry_id()),
+                operation: self.state.head.newest(),
+            });
             self.save()?;
             match self.send(inline_objects) {
                 Err(Error::Trunk(refusal))
                     if may_retry
                         && refusal.code == ErrorCode::Invalid
-                        && self.state.land_status == LandStatus::Idle => {}
+                        && self.state.head.land_status == LandStatus::Idle => {}
                 sent => return sent,
             }
             is_first_attempt = false;
@@ -145,21 +153,22 @@ impl WorkingCopy<'_> {
     /// Fails with [`Error::ResentLandRefused`] if a land with `unchanged` paths is refused, so that
     /// the caller does not land the stack without that condition.
     pub fn settle_land(&mut self) -> Result<Option<Seq>> {
-        let seq = match self.state.land_status {
+        let seq = match self.state.head.land_status {
             LandStatus::Idle | LandStatus::Finished(_) => return Ok(None),
             // The land may have been lost since it was acknowledged, and its number given to
             // another land.
             LandStatus::Acknowledged(_) => {
                 let found = self.find_stack()?;
-                self.state.land_status = found.map_or(LandStatus::Idle, LandStatus::Acknowledged);
-                let Some(seq) = found else { return self.save().map(|()| None) };
+                self.note_answer(found)?;
+                let Some(seq) = found else { return Ok(None) };
                 seq
             }
             LandStatus::Unanswered => {
-                let conditions = self.state.land_conditions.as_ref();
-                let is_conditional = conditions.is_some_and(|it| !it.unchanged.is_empty());
-                match self.send(self.stage(&self.local_objects()?)?) {
-                    Err(Error::Trunk(refusal)) if self.state.land_status == LandStatus::Idle => {
+                let is_conditional = !self.sent().conditions.unchanged.is_empty();
+                match self.send(self.stage(&self.local_objects(&self.sent().stack)?)?) {
+                    Err(Error::Trunk(refusal))
+                        if self.state.head.land_status == LandStatus::Idle =>
+                    {
                         let refused = Error::ResentLandRefused(refusal);
                         return if is_conditional { Err(refused) } else { Ok(None) };
                     }
@@ -167,16 +176,37 @@ impl WorkingCopy<'_> {
                 }
             }
         };
-        self.move_base(seq)?;
-        Ok(Some(seq))
+        self.move_past_land(seq).map(|_| Some(seq))
+    }
+
+    /// Moves the base to the land that was sent, and gives the files that did not merge with other lands.
+    fn move_past_land(&mut self, seq: Seq) -> Result<Vec<RepoPath>> {
+        let land_of = |commit: &NewChangeset| {
+            let files = outcomes_of(&commit.changes);
+            (
+                commit.change_id.clone(),
+                Land { landed: files.clone(), saved: files, is_draft: false },
+            )
+        };
+        let landed = self.sent().stack.iter().map(land_of).collect();
+        Ok(self.move_base(Command::Landed(seq), seq, &landed)?.unresolved)
+    }
+
+    fn sent(&self) -> &SentLand {
+        self.state.head.sent.as_ref().expect("a land is under way")
+    }
+
+    /// Records the outcome of the land that was sent.
+    fn note_answer(&mut self, seq: Option<Seq>) -> Result<()> {
+        self.state.head.land_status = seq.map_or(LandStatus::Idle, LandStatus::Acknowledged);
+        self.state.head.sent.take_if(|_| seq.is_none());
+        self.save()
     }
 
     /// Sends the stack, and records the answer if one comes.
     fn send(&mut self, objects: Vec<PackedObject>) -> Result<Seq> {
-        let (base, base_id) = (self.state.origin.base, Some(self.state.origin.base_id));
-        let stack = self.state.commits_to_land().cloned().collect();
-        let LandConditions { unchanged, override_reason } =
-            self.state.land_conditions.clone().unwrap_or_default();
+        let SentLand { base, base_id, stack, conditions, retry_id, .. } = self.sent().clone();
+        let (LandConditions { unchanged, override_reason }, base_id) = (conditions, Some(base_id));
         let request = LandRequest {
             base,
             base_id,
@@ -184,7 +214,7 @@ impl WorkingCopy<'_> {
             objects,
             unchanged,
             override_reason,
-            retry_id: self.state.land_retry_id,
+            retry_id,
             keeps_mode: Vec::new(),
         };
         let answer = match self.host.land(request.clone()) {
@@ -205,18 +235,15 @@ impl WorkingCopy<'_> {
             }
             Err(unanswered) => return Err(unanswered),
         };
-        self.state.land_status =
-            verdict.as_ref().map_or(LandStatus::Idle, |seq| LandStatus::Acknowledged(*seq));
-        (self.state.land_conditions, self.state.land_retry_id) = (None, None);
-        self.save()?;
+        self.note_answer(verdict.as_ref().ok().copied())?;
         Ok(verdict?)
     }
 
     /// Like [`Self::stage`], also for the contents that have landed before, such as that of a renamed file.
     fn stage_all_contents(&self) -> Result<Vec<PackedObject>> {
-        let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
+        let changes = self.sent().stack.iter().flat_map(|commit| commit.changes.iter());
         self.contents.copy_from_cluster(&self.disk, changes.filter_map(|change| change.file))?;
-        self.stage(&self.local_objects()?)
+        self.stage(&self.local_objects(&self.sent().stack)?)
     }
 
     /// Finds out whether a refusal is final. A refusal by the log holds for every copy of the
@@ -235,11 +262,11 @@ impl WorkingCopy<'_> {
     /// The number that the stack has landed as. A commit keeps its change id when it is amended, so the
     /// lands must have the commits' files too.
     fn find_stack(&self) -> Result<Option<Seq>> {
-        let commits = Vec::from_iter(self.state.commits_to_land());
+        let commits = &self.sent().stack;
         let last = commits.last().ok_or(Error::NoCommit)?;
         let Some(seq) = self.host.find_change(&last.change_id)? else { return Ok(None) };
-        let mut after_base = (self.state.origin.base.0 + 1..=seq.0).map(Seq);
-        for commit in commits.into_iter().rev() {
+        let mut after_base = (self.sent().base.0 + 1..=seq.0).map(Seq);
+        for commit in commits.iter().rev() {
             match after_base.next_back() {
                 Some(land) if self.host.changes(land)?[..] == commit.changes[..] => {}
                 _ => return Ok(None),
@@ -249,8 +276,8 @@ impl WorkingCopy<'_> {
     }
 
     /// The objects of the stack's contents that have not landed.
-    pub(super) fn local_objects(&self) -> Result<Vec<ObjectId>> {
-        let changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
+    pub(super) fn local_objects(&self, stack: &[NewChangeset]) -> Result<Vec<ObjectId>> {
+        let changes = stack.iter().flat_map(|commit| commit.changes.iter());
         let (mut files, mut seen) =
             (Vec::from_iter(changes.filter_map(|it| it.file)), HashSet::new());
         files.retain(|file| seen.insert(file.content));

@@ -5,41 +5,36 @@
 //!
 //! A mount lists nothing, and cannot even be served without a base. So it first moves to the head,
 //! which gives it the right version of every file without local work. Its work is then replayed. The
-//! ancestors of committed files were recorded. Any other file conflicts if the trunk's differs.
+//! commits name their ancestors. Any other file conflicts if the trunk's differs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use trunkline_model::{
-    ChangesetId, FileChange, FileEntry, Mode, RepoPath, Selection, Seq, TrunkId,
-};
+use trunkline_model::{FileChange, Mode, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::Freshness;
 
+use super::transaction::Transaction;
 use super::{PullOutcome, WorkingCopy};
 use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::WorkingCopyHost;
-use crate::state::file::{encode, read_cache};
-use crate::state::{LandStatus, Layout, Origin, State};
+use crate::state::{Command, LandStatus, Origin, State};
+use crate::work::{ConflictCause, Renames};
 
 /// The name of the folder of displaced files that holds the lost base's versions.
 const LOST_BASE: &str = "lost-base";
-/// Holds the id of a mount's base, and its [`Ancestors`].
-const ANCESTORS_FILE: &str = "ancestors";
-
-/// The base's file, or its absence, at each of some paths.
-type Ancestors = BTreeMap<RepoPath, Option<FileEntry>>;
 
 impl State {
-    /// Finishing or aborting a pull needs the old base, and a draft's files exist only on that base.
+    /// Finishing a move needs the old base, and a draft's files exist only on that base.
     pub(super) fn can_leave_lost_base(&self) -> bool {
-        self.before_pull.is_none() && self.plan.is_none() && self.origin.draft.is_none()
+        self.head.pending.is_none() && self.head.origin.draft.is_none()
     }
 
     /// A land on top of the lost base is lost too, so its commits have yet to land.
     fn forget_what_was_lost(&mut self, host: &dyn WorkingCopyHost, head: Seq) -> Result<()> {
-        (self.land_status, self.land_conditions) = (LandStatus::Idle, None);
-        for (id, record) in self.drafts.iter_mut().flatten() {
+        (self.head.land_status, self.head.sent, self.head.has_lost_base) =
+            (LandStatus::Idle, None, true);
+        for (id, record) in &mut self.head.drafts {
             record.forget_lost_versions(host.draft(id)?.as_ref(), head);
         }
         Ok(())
@@ -56,8 +51,7 @@ pub(super) fn move_mount_to_head(
     let base = host.head(Seq::ZERO, Freshness::Confirmed)?;
     let base_id = host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id;
     state.forget_what_was_lost(host, base)?;
-    state.lost_base_id = Some(state.origin.base_id);
-    state.origin = Origin { trunk, base, base_id, ..state.origin.clone() };
+    state.head.origin = Origin { trunk, base, base_id, ..state.head.origin.clone() };
     state.save(&disk.state_folder())
 }
 
@@ -65,62 +59,29 @@ impl WorkingCopy<'_> {
     /// Finishes what [`move_mount_to_head`] has begun, if it has. Until then the local work would
     /// overwrite the trunk's files unseen, so this comes before anything else.
     pub(super) fn replay_mount_from_lost_base(&mut self) -> Result<()> {
-        let Some(base_id) = self.state.lost_base_id.take() else { return Ok(()) };
-        let edits = self.edits(&Selection::everything())?;
-        let committed = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
-        let work = committed.map(|change| (&change.path, change.file));
-        let mut first_versions = BTreeMap::new();
-        for (path, file) in work.chain(edits.iter().map(|edit| (&edit.path, edit.new))) {
-            first_versions.entry(path.clone()).or_insert(file);
+        if !self.state.head.has_lost_base {
+            return Ok(());
         }
-        let head = self.base(&first_versions.keys().cloned().collect())?;
-        let mut recorded = self.recorded_ancestors(base_id);
-        // An empty ancestor merges with nothing, but lets a deletion count as a change.
-        let (empty, mut ancestors) = (self.merger().store(b"", Mode::File)?, Vec::new());
-        for (path, first) in &first_versions {
-            let theirs = head.get(path);
-            let is_usable = |old: &_| *old == theirs || self.contents.prefetch(*old).is_ok();
-            let unknown = theirs.and(first.is_none().then_some(empty));
-            let file = recorded.remove(path).filter(is_usable).unwrap_or(unknown);
-            ancestors.push(FileChange { path: path.clone(), file });
-        }
-        let ancestors = FileList::of_manifest(ancestors);
-        let changes = differences(&ancestors, &head).into_iter();
-        let changes = changes.map(|path| FileChange { file: head.get(&path), path });
-        let (from, changes) = (Origin { base_id, ..self.state.origin.clone() }, changes.collect());
-        self.change_base_from(from, Some(ancestors), changes, None)
-    }
-
-    /// Records what a mount's base has at some paths of its commits, for the case that the base is
-    /// lost. Without the record there are only more conflicts, so it is not synced.
-    pub(super) fn record_ancestors(&self, files: impl Iterator<Item = FileChange>) {
-        if self.state.origin.layout == Layout::Mount {
-            let base_id = self.state.origin.base_id;
-            let mut ancestors = self.recorded_ancestors(base_id);
-            ancestors.extend(files.map(|change| (change.path, change.file)));
-            let path = self.disk.state_folder().join(ANCESTORS_FILE);
-            let _ = std::fs::write(path, encode(&(base_id, ancestors)));
-        }
-    }
-
-    /// Records the ancestors of all commits, after a mount's base has moved.
-    pub(super) fn record_ancestors_of_stack(&self) {
-        if self.state.origin.layout == Layout::Mount && !self.state.stack.is_empty() {
-            let changes = self.state.stack_changes();
-            let paths = BTreeSet::from_iter(changes.into_iter().map(|change| change.path));
-            if let Ok(base) = self.base_at(&paths) {
-                let with_file = |path| FileChange { file: base.get(&path), path };
-                self.record_ancestors(paths.into_iter().map(with_file));
+        let (mut transaction, mut seen) = (self.begin()?, BTreeSet::new());
+        let view = &mut transaction.after;
+        let known_count = view.work.stack.len() + view.work.held.len();
+        for (index, layer) in view.work.layers_mut().enumerate() {
+            let is_known = index < known_count && !view.lacks_old_files;
+            for (path, edit) in layer {
+                // The snapshot has compared this file with the head, which the user has never seen.
+                if seen.insert(path.clone()) && !is_known {
+                    edit.old = None;
+                    if edit.new.is_none() {
+                        *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
+                    }
+                }
             }
         }
-    }
-
-    fn recorded_ancestors(&self, base_id: ChangesetId) -> Ancestors {
-        match read_cache::<(ChangesetId, Ancestors)>(&self.disk.state_folder().join(ANCESTORS_FILE))
-        {
-            Some((id, ancestors)) if id == base_id => ancestors,
-            _ => Ancestors::new(),
-        }
+        (view.lacks_old_files, view.pull_start) = (false, None);
+        self.replay_with(&mut transaction, Renames::new(), |merger| {
+            merger.without_needing_the_trunk()
+        })?;
+        self.finish(Command::Repair, transaction)
     }
 
     /// Makes this checkout one of `trunk`, and replays its work on the head. This pull cannot be aborted.
@@ -128,13 +89,13 @@ impl WorkingCopy<'_> {
     /// The base's versions may be the last copies of lost lands. So each one that the pull replaces
     /// is first copied to the `displaced` folder.
     pub fn pull_from_lost_base(&mut self, trunk: TrunkId) -> Result<PullOutcome> {
-        let lost_seq = self.state.origin.base;
+        let lost_seq = self.state.head.origin.base;
         let is_movable = self.state.can_leave_lost_base();
         let Some(old_base) = self.listed_base()?.filter(|_| is_movable) else {
             return Err(Error::BaseNotOnTrunk(lost_seq, self.displaced()));
         };
         let seq = self.host.head(Seq::ZERO, Freshness::Confirmed)?;
-        let manifest = self.host.manifest(seq, Seq::ZERO, &self.state.origin.selection)?;
+        let manifest = self.host.manifest(seq, Seq::ZERO, &self.state.head.origin.selection)?;
         let new_base = FileList::of_manifest(manifest.items);
         let paths = differences(&old_base, &new_base);
 
@@ -142,20 +103,25 @@ impl WorkingCopy<'_> {
         let committed = self.state.stack_changes().into_iter().map(|change| change.path);
         let worked_on = BTreeSet::from_iter(committed.chain(edited));
         self.keep_lost_versions(paths.difference(&worked_on), &old_base)?;
-        self.forget_lost_ancestors(paths.intersection(&worked_on), &old_base)?;
         self.store_moved_files()?;
 
         self.state.forget_what_was_lost(self.host, seq)?;
-        // The number says that no land lies between the two bases, so no history is asked for. The id
-        // stays the lost one, so that no abort can put the old commits on this base without a merge.
-        let from = Origin { trunk, base: seq, ..self.state.origin.clone() };
-        self.state.origin = Origin { base_id: manifest.at_id, ..from.clone() };
         let file_count = paths.len();
         let changes = paths.into_iter().map(|path| FileChange { file: new_base.get(&path), path });
-        self.change_base(from, changes.collect(), None)?;
-        self.forget_files_that_stayed_unignored()?;
-        let unresolved = self.conflicts_just_met()?;
-        Ok(PullOutcome { seq, file_count, unresolved, ..PullOutcome::default() })
+        let mut transaction = Transaction { base_changes: changes.collect(), ..self.begin()? };
+        transaction.after.origin =
+            Origin { trunk, base: seq, base_id: manifest.at_id, ..self.origin().clone() };
+        (transaction.changes_outer_rules, transaction.after.pull_start) = (true, None);
+        self.replay_with(&mut transaction, Renames::new(), |merger| {
+            merger.without_needing_the_trunk()
+        })?;
+        self.finish(Command::Repair, transaction)?;
+        Ok(PullOutcome {
+            seq,
+            file_count,
+            unresolved: self.unresolved()?,
+            ..PullOutcome::default()
+        })
     }
 
     /// A commit holds no copy of a file that it has only moved, and the trunk may have lost that file.
@@ -178,22 +144,6 @@ impl WorkingCopy<'_> {
             new.map_or(Ok(()), |file| self.copy_displaced(LOST_BASE, &path, file))?;
         }
         Ok(())
-    }
-
-    /// Without its ancestor a file counts as added on both sides, which the user must resolve.
-    fn forget_lost_ancestors<'p>(
-        &mut self,
-        paths: impl Iterator<Item = &'p RepoPath>,
-        base: &FileList,
-    ) -> Result<()> {
-        let mut lost = Vec::new();
-        for path in paths {
-            match self.contents.prefetch(base.get(path)) {
-                Err(Error::Trunk(_)) => lost.push(FileChange { path: path.clone(), file: None }),
-                fetched => fetched?,
-            }
-        }
-        self.state.save_changing_base(&self.disk.state_folder(), lost)
     }
 }
 

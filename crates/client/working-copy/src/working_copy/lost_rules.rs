@@ -2,7 +2,7 @@
 //!
 //! New files are committed without being named, and ignored files are often secrets. So only the user's
 //! own edit of a rule, or `track`, may make such a file count. Before a command changes any rules, it
-//! notes what they hide, in the same write of the state as its plan. Afterwards it forgets whatever the
+//! notes what they hide, in the same write of the head as its operation. Afterwards it forgets whatever the
 //! new rules hide too.
 
 use std::collections::BTreeSet;
@@ -11,56 +11,54 @@ use trunkline_model::{RepoPath, Selection, Seq};
 use trunkline_protocol::Manifest;
 
 use super::WorkingCopy;
+use super::transaction::Transaction;
 use crate::disk::DiskEntry;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::files::moved_with;
-use crate::ignores::{Ignores, OuterFiles, is_rules_path};
-use crate::state::Origin;
+use crate::ignores::{Ignores, OuterFiles};
+use crate::state::Command;
 
 impl WorkingCopy<'_> {
     /// The files that have lost their ignore rule. They do not land, and `release` keeps them, until
     /// the user has tracked or removed them.
     pub fn formerly_ignored(&self) -> Result<Vec<RepoPath>> {
         let mut files = self.hidden_without_rule()?;
-        files.retain(|path| !self.state.force_tracked.contains(path));
+        files.retain(|path| !self.state.view.tracked.contains(path));
         Ok(files.into_iter().collect())
     }
 
-    /// Notes the files that are hidden by the rules among `changing`, in memory. `origin` is the one that
-    /// the working files still belong to.
-    pub(super) fn note_files_at_risk_of_losing_their_rule<'p>(
+    /// Notes what the rules hide and what they let count, before the transaction changes them.
+    pub(super) fn note_change_of_rules(
         &mut self,
-        origin: &Origin,
-        changing: impl Iterator<Item = &'p RepoPath>,
+        command: Command,
+        transaction: &Transaction,
     ) -> Result<()> {
-        let folders = changing.filter(|path| is_rules_path(path)).filter_map(RepoPath::parent);
-        self.note_ignored_files(origin, &folders.collect())
+        // A file that the transaction's work has is meant to count.
+        let counted = transaction.after.work.written_paths();
+        self.keep_hidden_beside(transaction.ignored.clone(), &counted)?;
+        if command != Command::Revert {
+            let uncommitted = transaction.after.work.uncommitted().flatten();
+            let added = uncommitted.filter(|(_, edit)| edit.old.is_none());
+            self.state.head.newly_ignored.extend(added.map(|(path, _)| path.clone()));
+        }
+        Ok(())
     }
 
-    /// Like [`Self::note_files_at_risk_of_losing_their_rule`], for all rules within these folders.
-    pub(super) fn note_ignored_files(
-        &mut self,
-        origin: &Origin,
-        folders: &Selection,
-    ) -> Result<()> {
-        if folders.paths().is_empty() {
-            return Ok(());
-        }
-        let ignores = Ignores::new(&self.disk, origin, Some(self.host));
-        let ignores = ignores.hiding(self.state.formerly_ignored.as_ref());
-        let ignored = match self.differences_where(&self.host.touched()?, folders, ignores) {
-            // Such rules hide nothing, and the user must be able to replace them.
-            Err(Error::RulesTooLarge(_)) => return Ok(()),
-            found => found?.ignored,
-        };
+    /// Notes these ignored files and folders, in memory.
+    pub(super) fn keep_hidden(&mut self, ignored: Vec<RepoPath>) -> Result<()> {
+        self.keep_hidden_beside(ignored, &self.state.view.work.written_paths())
+    }
+
+    fn keep_hidden_beside(&mut self, ignored: Vec<RepoPath>, work: &Selection) -> Result<()> {
         // A file that counted as new before a pull hid it may count again.
-        let uncommitted = self.state.before_pull.iter().flat_map(|it| &it.uncommitted);
-        let counted = uncommitted.map(|it| &it.path).chain(&self.state.newly_ignored);
+        let counted = work.paths().iter().chain(&self.state.head.newly_ignored);
         let counted = Selection::from_iter(counted.cloned());
         let (mixed, mut hidden): (Vec<_>, Vec<_>) =
             ignored.into_iter().partition(|path| counted.overlaps(path));
-        hidden.extend(self.files_within(mixed, None)?.into_iter().filter(|it| !counted.covers(it)));
-        self.keep_hidden(hidden);
+        hidden.extend(
+            self.files_within(mixed, None)?.into_iter().filter(|path| !counted.covers(path)),
+        );
+        self.state.head.formerly_ignored.extend(hidden);
         Ok(())
     }
 
@@ -75,60 +73,47 @@ impl WorkingCopy<'_> {
         // If the folder cannot be read now, it is hidden as a whole.
         let hidden = find().unwrap_or_else(|_| vec![aside.clone()]);
         // Other files may have had these names before.
-        self.state.formerly_ignored.iter_mut().for_each(|it| it.retain(|it| !aside.covers(it)));
-        self.keep_hidden(hidden);
+        self.state.head.formerly_ignored.retain(|path| !aside.covers(path));
+        self.state.head.formerly_ignored.extend(hidden);
     }
 
-    /// Notes these files and folders, in memory.
-    pub(super) fn keep_hidden(&mut self, paths: Vec<RepoPath>) {
-        if !paths.is_empty() {
-            self.state.formerly_ignored.get_or_insert_default().extend(paths);
-        }
-    }
-
-    /// Forgets the noted files that the new rules hide too, and replaces the other folders by their
-    /// files. A later file in such a folder thus obeys the rules.
-    pub(super) fn forget_files_that_kept_a_rule(&mut self) -> Result<()> {
+    /// Forgets the noted files for which the new rules change nothing, and replaces the other folders by
+    /// their files. A later file in such a folder thus obeys the rules.
+    pub(super) fn forget_files_that_kept_their_rule(&mut self) {
         // If the folders cannot be read now, they stay hidden as a whole.
-        let Ok(mut files) = self.hidden_without_rule() else { return Ok(()) };
-        // A file that a stopped pull has set aside comes back, and must still be hidden then.
-        let noted = Selection::from_iter(self.state.formerly_ignored.iter().flatten().cloned());
-        let set_aside = self.state.rebase.iter().flat_map(|rebase| &rebase.set_aside);
-        let returning = set_aside.filter(|it| it.file.is_some() && noted.covers(&it.path));
-        files.extend(returning.map(|edit| edit.path.clone()));
-        let files = Some(files).filter(|files| !files.is_empty());
-        if files == self.state.formerly_ignored {
-            return Ok(());
+        if let Ok(files) = self.hidden_without_rule() {
+            self.state.head.formerly_ignored = files;
         }
-        self.state.formerly_ignored = files;
-        self.save()
+        if let Ok(files) = self.newly_ignored()
+            && self.state.view.work.is_settled()
+        {
+            self.state.head.newly_ignored = files.into_iter().collect();
+        }
     }
 
     /// What has changed in a checkout's paths between its base and `to`. The same request shows whether
     /// any of the ignore rules outside those paths have changed.
-    pub(super) fn selected_changes(&mut self, to: Seq) -> Result<Manifest> {
-        let origin = self.state.origin.clone();
+    pub(super) fn selected_changes(&self, to: Seq) -> Result<(Manifest, bool)> {
+        let origin = self.state.head.origin.clone();
         let (selection, mut outer_paths) = (&origin.selection, self.ignores().outer_paths());
         let asked = selection.paths().iter().chain(&outer_paths).cloned().collect();
         let mut manifest = self.host.manifest(to, origin.base, &asked)?;
         origin.check_base(manifest.since_id)?;
-        self.note_files_at_risk_of_being_ignored(&manifest.items)?;
         let changed = manifest.items.extract_if(.., |change| !selection.covers(&change.path));
         let changed = BTreeSet::from_iter(changed.map(|change| change.path));
         if !changed.is_empty() {
             // Without the old rules, nothing would be known to be at risk.
             OuterFiles::new(&self.disk, &origin, Some(self.host)).fetch(outer_paths.clone())?;
-            self.note_files_at_risk_of_losing_their_rule(&origin, changed.iter())?;
         }
         outer_paths.retain(|path| !changed.contains(path));
         OuterFiles::new(&self.disk, &origin, None).share_with(manifest.at_id, &outer_paths);
-        Ok(manifest)
+        Ok((manifest, !changed.is_empty()))
     }
 
     /// The files among the noted paths that neither a rule hides nor the tip has.
     fn hidden_without_rule(&self) -> Result<BTreeSet<RepoPath>> {
-        let noted = Vec::from_iter(self.state.formerly_ignored.iter().flatten().cloned());
-        let mut rules = Ignores::new(&self.disk, &self.state.origin, Some(self.host));
+        let noted = Vec::from_iter(self.state.head.formerly_ignored.iter().cloned());
+        let mut rules = Ignores::new(&self.disk, &self.state.head.origin, Some(self.host));
         let mut files = self.files_within(noted, Some(&mut rules))?;
         if !files.is_empty() {
             let tip = self.base_at(&files)?.with(self.state.stack_changes());

@@ -3,24 +3,29 @@
 //! Each submodule adds one group of commands to [`WorkingCopy`].
 
 mod attributes;
+mod backout;
 mod commit;
 mod conflicts;
 mod drafts;
 mod history;
 mod land;
 mod landed;
+mod late_edits;
 mod lost_base;
 mod lost_rules;
+mod merging;
 mod overlay_copy;
-mod plan;
 mod power_cut;
 mod pull;
-mod repeats;
+mod storing;
 mod tracking;
+mod transaction;
+mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use trunkline_model::{FileEntry, GIT_FOLDER, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::{Freshness, NewChangeset};
@@ -34,14 +39,12 @@ use crate::ignores::Ignores;
 use crate::lock::WorkingCopyLock;
 use crate::merge::Merger;
 use crate::moves::MoveSearch;
-use crate::rebase::short_id;
 use crate::scan::{Differences, compare};
-use crate::staging::Staging;
-use crate::state::{LandStatus, Layout, Origin, Plan, State, hide_from_git};
+use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
+use crate::work::short_id;
 use crate::{checked_files, renames};
 
 pub use self::attributes::unobeyed_attributes;
-pub use self::commit::RevertOutcome;
 pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision};
@@ -56,12 +59,12 @@ pub struct WorkingCopy<'a> {
     disk: Disk,
     contents: ContentStore<'a>,
     state: State,
+    /// A checkout's base, once it has been read.
+    listed: OnceLock<Arc<FileList>>,
     lock: WorkingCopyLock,
     recovered: PowerCutRecovery,
     /// The missing files that became conflicts when the working copy was opened.
     maybe_not_copied: Vec<RepoPath>,
-    /// Whether the working copy was opened although its saved plan could not be finished.
-    is_plan_blocked: bool,
     /// The folder to which this command has copied versions that left a commit.
     just_displaced: Option<PathBuf>,
     /// The new files that this command has committed.
@@ -101,13 +104,15 @@ pub fn find_root(start: &Path) -> Result<&Path> {
 pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
     let disk = Disk::open(root)?;
     let state = State::load(&disk.state_folder())?;
-    if state.has_unlanded_commits() || state.plan.is_some() || state.origin.layout == Layout::Mount
+    if state.has_unlanded_commits()
+        || state.head.pending.is_some()
+        || state.head.origin.layout == Layout::Mount
     {
         return Ok(true);
     }
-    let base = state.base.load(&disk.state_folder())?;
+    let base = state.head.base.load(&disk.state_folder())?;
     let roots = state.with_stack_paths(&touched.roots(&disk, &base)?);
-    let ignores = Ignores::new(&disk, &state.origin, None);
+    let ignores = Ignores::new(&disk, &state.head.origin, None);
     Ok(!compare(&state, &disk, base, &roots, ignores, None)?.is_empty())
 }
 
@@ -120,13 +125,12 @@ pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
 /// [`WorkingCopy::pull_from_lost_base`].
 pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Result<()> {
     let (_lock, disk, mut state) = lock_and_load(root)?;
-    let base = state.origin.base;
+    let base = state.head.origin.base;
     let has_base = host.head(Seq::ZERO, Freshness::Confirmed)? >= base
-        && host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id == state.origin.base_id;
+        && host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id == state.head.origin.base_id;
     if !has_base {
         let contents = ContentStore::of(host, &disk);
-        let stack = state.before_pull.as_ref().map_or(&state.stack, |before| &before.stack);
-        for commit in stack {
+        for commit in &state.stack {
             for change in commit.changes.iter() {
                 let Some(file) = change.file.filter(|file| contents.is_local(file)) else {
                     continue;
@@ -134,19 +138,15 @@ pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Resu
                 contents.copy_displaced(&disk, base, &short_id(commit), &change.path, file)?;
             }
         }
-        if state.origin.layout == Layout::Mount && state.can_leave_lost_base() {
+        if state.head.origin.layout == Layout::Mount && state.can_leave_lost_base() {
             return lost_base::move_mount_to_head(&mut state, &disk, trunk, host);
         }
         let copies = Some(displaced_folder(&disk, base)).filter(|folder| folder.exists());
         return Err(Error::BaseNotOnTrunk(base, copies.as_deref().map(display_path)));
     }
-    state.origin.trunk = trunk;
-    if let Some(before) = &mut state.before_pull {
-        before.origin.trunk = trunk;
-    }
+    state.head.origin.trunk = trunk;
     // The backup may lack versions of drafts, and `status` does not ask the cluster.
-    let before_pull = state.before_pull.iter_mut().flat_map(|before| &mut before.drafts);
-    for (id, record) in state.drafts.iter_mut().chain(before_pull).flatten() {
+    for (id, record) in &mut state.head.drafts {
         record.forget_lost_versions(host.draft(id)?.as_ref(), base);
     }
     state.save(&disk.state_folder())
@@ -179,7 +179,7 @@ impl<'a> WorkingCopy<'a> {
         host: &'a dyn WorkingCopyHost,
     ) -> Result<(Self, Option<Error>)> {
         let (lock, disk, state) = lock_and_load(root)?;
-        if state.origin.layout == Layout::Mount && !disk.is_live_fuse_mount() {
+        if state.head.origin.layout == Layout::Mount && !disk.is_live_fuse_mount() {
             return Err(Error::MountLost);
         }
         overlay_copy::refuse_upper_folder(&disk, &state)?;
@@ -193,17 +193,19 @@ impl<'a> WorkingCopy<'a> {
             disk,
             contents,
             state,
+            listed: OnceLock::new(),
             lock,
             recovered,
             maybe_not_copied: Vec::new(),
-            is_plan_blocked: false,
             just_displaced: None,
             just_added: Vec::new(),
             just_followed: BTreeMap::new(),
         };
-        if let Err(error) = working_copy.resume_plan() {
-            return working_copy.leave_plan_unfinished(error);
+        working_copy.remove_expired()?;
+        if let Err(error) = working_copy.resume_moving() {
+            return working_copy.leave_move_unfinished(error);
         }
+        working_copy.anchor()?;
         working_copy.replay_mount_from_lost_base()?;
         working_copy.recovered = working_copy.recover_from_power_cut()?;
         if may_be_upper_folder {
@@ -212,30 +214,17 @@ impl<'a> WorkingCopy<'a> {
         Ok((working_copy, None))
     }
 
-    fn leave_plan_unfinished(mut self, error: Error) -> Result<(Self, Option<Error>)> {
+    fn leave_move_unfinished(mut self, error: Error) -> Result<(Self, Option<Error>)> {
         let is_obstacle = match &error {
             Error::Trunk(cause) => cause.is_retryable(),
             other => matches!(other, Error::PlanBlocked(_)),
         };
-        match State::load(&self.disk.state_folder()) {
-            Ok(saved) if is_obstacle => {
-                (self.state, self.is_plan_blocked) = (saved, true);
-                // A pull without conflicts waits only for its files, and not for the user.
-                if self.state.conflicts.is_empty() && self.state.rebase.is_none() {
-                    self.state.before_pull = None;
-                }
-                match self.can_be_read_beside_plan() {
-                    Ok(true) => Ok((self, Some(error))),
-                    _ => Err(error),
-                }
-            }
-            _ => Err(error),
+        let Ok(saved) = State::load(&self.disk.state_folder()) else { return Err(error) };
+        (self.state, self.listed) = (saved, OnceLock::new());
+        match is_obstacle && self.can_be_read_beside_move().unwrap_or(false) {
+            true => Ok((self, Some(error))),
+            false => Err(error),
         }
-    }
-
-    /// The saved plan, if the working copy was opened although that plan could not be finished.
-    fn blocked_plan(&self) -> Option<&Plan> {
-        self.state.plan.as_ref().filter(|_| self.is_plan_blocked)
     }
 
     /// The missing files that have just become conflicts, because this folder may be a copy of only
@@ -251,17 +240,17 @@ impl<'a> WorkingCopy<'a> {
 
     /// What the working copy is a copy of.
     pub fn origin(&self) -> &Origin {
-        &self.state.origin
+        &self.state.head.origin
     }
 
-    /// The local commits, oldest first, including those that a stopped pull has yet to replay.
+    /// The local commits, oldest first, without the edits that conflict or wait.
     pub fn stack(&self) -> Vec<&NewChangeset> {
-        self.state.stack.iter().chain(self.state.waiting_commits()).collect()
+        self.state.stack.iter().collect()
     }
 
     /// How far the last land has come.
     pub fn land_status(&self) -> LandStatus {
-        self.state.land_status
+        self.state.head.land_status
     }
 
     /// What has not been committed among the selected files, and all conflicts.
@@ -269,9 +258,12 @@ impl<'a> WorkingCopy<'a> {
         let found = self.differences(selection)?;
         let doubtful_moves = self.doubtful_moves(&found)?;
         let Differences { edits, filled_links, nested, lacks_rules, .. } = found;
-        let (unresolved, awaited) = (self.open_conflicts()?, self.resolutions_among(&edits).edits);
-        let awaited = awaited.into_iter().map(|edit| edit.path);
-        let resolutions = awaited.filter(|path| !unresolved.contains_key(path)).collect();
+        let unresolved = self.open_conflicts()?;
+        let committed = self.state.view.work.stack.iter().flat_map(|commit| &commit.edits);
+        let awaited = committed.filter(|(_, edit)| edit.is_open_conflict()).map(|(path, _)| path);
+        let is_resolved =
+            |path: &&RepoPath| selection.covers(path) && !unresolved.contains_key(*path);
+        let resolutions = Vec::from_iter(BTreeSet::from_iter(awaited.filter(is_resolved).cloned()));
         Ok(WorkingCopyStatus {
             edits,
             unresolved,
@@ -293,7 +285,7 @@ impl<'a> WorkingCopy<'a> {
         };
         let mut moves = search.doubtful_moves()?;
         // The user has already asked for such a new file.
-        moves.retain(|moved| !self.state.force_tracked.contains(moved.changed_path()));
+        moves.retain(|moved| !self.state.view.tracked.contains(moved.changed_path()));
         Ok(moves)
     }
 
@@ -326,7 +318,7 @@ impl<'a> WorkingCopy<'a> {
                 && old.is_none()
                 && selection.covers(path)
                 && selection.paths().binary_search(path).is_err()
-                && !self.state.force_tracked.contains(path)
+                && !self.state.view.tracked.contains(path)
         };
         found
             .edits
@@ -340,8 +332,8 @@ impl<'a> WorkingCopy<'a> {
     }
 
     fn ignores(&self) -> Ignores<'_> {
-        Ignores::new(&self.disk, &self.state.origin, Some(self.host))
-            .hiding(self.state.formerly_ignored.as_ref())
+        Ignores::new(&self.disk, &self.state.head.origin, Some(self.host))
+            .hiding(Some(&self.state.head.formerly_ignored))
     }
 
     fn differences_where(
@@ -351,17 +343,18 @@ impl<'a> WorkingCopy<'a> {
         ignores: Ignores<'_>,
     ) -> Result<Differences> {
         let listed = self.listed_base()?;
-        let roots = touched.roots(&self.disk, listed.as_ref().unwrap_or(&FileList::default()))?;
+        let roots = touched.roots(&self.disk, listed.as_deref().unwrap_or(&FileList::default()))?;
         let roots = self.state.with_stack_paths(&roots);
         // These roots are not cut down to the selection, because a selected path may lie inside a
         // submodule link, and the scan must see the link.
         let near = roots.paths().iter().filter(|root| selection.overlaps(root));
         let base = listed.map_or_else(|| self.base(&near.cloned().collect()), Ok)?;
         let roots = intersect(&roots, selection);
+        let base = Arc::unwrap_or_clone(base);
         let found = compare(&self.state, &self.disk, base, &roots, ignores, Some(&self.contents));
         let mut found = self.lock.check_not_released().and(found)?;
-        if let Some(plan) = self.blocked_plan() {
-            found.edits = edits_beside_plan(found.edits, &plan.steps);
+        if let Some(planned) = &self.state.head.pending {
+            found.edits = edits_beside_move(found.edits, &planned.steps);
         }
         Ok(found)
     }
@@ -404,8 +397,9 @@ impl<'a> WorkingCopy<'a> {
         if !absent.is_empty() {
             let (base, stack) = (self.base(&absent.clone().into())?, self.state.stack_changes());
             let is_committed = |path: &RepoPath| stack.iter().any(|it| path.covers(&it.path));
-            let is_conflict =
-                |path: &RepoPath| self.state.conflicts.iter().any(|it| path.covers(&it.path));
+            let is_conflict = |path: &RepoPath| {
+                self.state.view.work.conflicts().into_keys().any(|inner| path.covers(inner))
+            };
             absent.retain(|path| {
                 base.under(path).is_empty() && !is_committed(path) && !is_conflict(path)
             });
@@ -420,27 +414,21 @@ impl<'a> WorkingCopy<'a> {
     }
 
     /// The base's files: at least those that are selected.
-    fn base(&self, selection: &Selection) -> Result<FileList> {
+    fn base(&self, selection: &Selection) -> Result<Arc<FileList>> {
         match self.listed_base()? {
             Some(all) => Ok(all),
-            None if selection.paths().is_empty() => Ok(FileList::default()),
-            None => {
-                let shown = FileList::of_manifest(self.host.mounted_files(selection)?);
-                Ok(match self.blocked_plan() {
-                    Some(plan) => shown.with(plan::base_changes_with_steps(plan)),
-                    None => shown,
-                })
-            }
+            None if selection.paths().is_empty() => Ok(Arc::default()),
+            None => Ok(Arc::new(FileList::of_manifest(self.host.mounted_files(selection)?))),
         }
     }
 
     /// The base's files: at least those at exactly these paths.
     fn base_at(&self, paths: &BTreeSet<RepoPath>) -> Result<FileList> {
-        match self.state.origin.layout {
+        match self.state.head.origin.layout {
             Layout::Checkout => {
-                self.state.base.find(&self.disk.state_folder(), &Vec::from_iter(paths))
+                self.state.head.base.find(&self.disk.state_folder(), &Vec::from_iter(paths))
             }
-            Layout::Mount => self.base(&paths.iter().cloned().collect()),
+            Layout::Mount => self.base(&paths.iter().cloned().collect()).map(Arc::unwrap_or_clone),
         }
     }
 
@@ -448,19 +436,18 @@ impl<'a> WorkingCopy<'a> {
         Merger { disk: &self.disk, contents: &self.contents }
     }
 
-    fn staging(&self) -> Staging<'_> {
-        Staging { disk: &self.disk, contents: &self.contents }
-    }
-
     /// The tip's files: at least those that are selected.
     fn tip(&self, selection: &Selection) -> Result<FileList> {
-        Ok(self.base(selection)?.with(self.state.stack_changes()))
+        Ok(Arc::unwrap_or_clone(self.base(selection)?).with(self.state.stack_changes()))
     }
 
     /// All the base's files, if the state lists them.
-    fn listed_base(&self) -> Result<Option<FileList>> {
-        let is_listed = self.state.origin.layout == Layout::Checkout;
-        is_listed.then(|| self.state.base.load(&self.disk.state_folder())).transpose()
+    fn listed_base(&self) -> Result<Option<Arc<FileList>>> {
+        if self.origin().layout == Layout::Checkout && self.listed.get().is_none() {
+            let listed = self.state.head.base.load(&self.disk.state_folder())?;
+            self.listed.get_or_init(|| Arc::new(listed));
+        }
+        Ok(self.listed.get().cloned())
     }
 
     /// The renames among uncommitted edits, as a commit of them would record them.
@@ -479,22 +466,20 @@ impl<'a> WorkingCopy<'a> {
         renames::as_pairs(renames::find_if_readable(edits, &self.contents, &read, can_read))
     }
 
-    fn save(&self) -> Result<()> {
+    fn save(&mut self) -> Result<()> {
         self.state.save(&self.disk.state_folder())
     }
 
     /// The folder of the versions that left a commit at the present base, or in moving to it, if
     /// there are any.
     pub fn displaced(&self) -> Option<PathBuf> {
-        Some(displaced_folder(&self.disk, self.state.origin.base))
+        Some(displaced_folder(&self.disk, self.state.head.origin.base))
             .filter(|folder| folder.exists())
             .map(|it| display_path(&it))
     }
 
-    /// The folders, at any base, that hold what `pull --abort` or `drop` took out of the files and the
-    /// commits, what a land of other content replaced, or what a program wrote to a file just as it was replaced.
-    ///
-    /// Unlike a version that met a conflict, that work has gone into nothing that could land.
+    /// The folders, at any base, of the displaced files that exist nowhere else. Such a file holds what a
+    /// program wrote just as it was replaced, or work that release 0.1.0 set aside.
     pub fn sole_copies(&self) -> Result<Vec<PathBuf>> {
         Ok(sole_copy_folders(&self.disk)?.iter().map(|it| display_path(it)).collect())
     }
@@ -505,8 +490,8 @@ impl<'a> WorkingCopy<'a> {
         path: &RepoPath,
         file: FileEntry,
     ) -> Result<()> {
-        self.just_displaced = Some(displaced_folder(&self.disk, self.state.origin.base));
-        self.contents.copy_displaced(&self.disk, self.state.origin.base, commit, path, file)
+        self.just_displaced = Some(displaced_folder(&self.disk, self.state.head.origin.base));
+        self.contents.copy_displaced(&self.disk, self.state.head.origin.base, commit, path, file)
     }
 
     /// The folder to which this command has copied versions that left a commit, if it has copied
@@ -532,7 +517,7 @@ impl<'a> WorkingCopy<'a> {
     fn list_files(&self) -> Result<()> {
         let base = self.listed_base()?.unwrap_or_default();
         let roots = self.host.touched()?.roots(&self.disk, &base)?;
-        checked_files::record(&self.disk, &roots, self.state.origin.layout).map_err(|error| {
+        checked_files::record(&self.disk, &roots, self.state.head.origin.layout).map_err(|error| {
             match error {
                 Error::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
                     Error::NoRoomToRelease
@@ -594,7 +579,7 @@ impl<'a> WorkingCopy<'a> {
 }
 
 /// Leaves out the files that differ from the tip only because their steps have not been made.
-fn edits_beside_plan(edits: Vec<FileEdit>, steps: &[FileEdit]) -> Vec<FileEdit> {
+fn edits_beside_move(edits: Vec<FileEdit>, steps: &[FileEdit]) -> Vec<FileEdit> {
     let is_waiting = |edit: &FileEdit| {
         let step = steps.binary_search_by(|step| step.path.cmp(&edit.path)).map(|at| &steps[at]);
         step.is_ok_and(|step| (step.old, step.new) == (edit.new, edit.old))

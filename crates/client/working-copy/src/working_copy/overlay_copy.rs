@@ -6,7 +6,6 @@
 //! So each kind of checkout has a marker. Older versions wrote none, and a file that is missing from
 //! a checkout without a marker counts as deleted only once the user has confirmed that.
 
-use std::collections::HashSet;
 use std::path::Path;
 use std::{fs, io};
 
@@ -17,7 +16,7 @@ use super::WorkingCopy;
 use super::power_cut::is_marked_unsynced;
 use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{Error, Result, display_path};
-use crate::state::{Conflict, Layout, OpenWhile, State};
+use crate::state::{Layout, State};
 
 const UPPER_FOLDER: &str = ".trunkline/layers/upper";
 /// An empty file in the state folder.
@@ -52,7 +51,7 @@ pub(super) fn refuse_upper_folder(disk: &Disk, state: &State) -> Result<()> {
         return Ok(());
     }
     // A copy of the mounted checkout has the marker too. If it lacks no file, it is a plain checkout.
-    let tip = state.base.load(&disk.state_folder())?.with(state.stack_changes());
+    let tip = state.head.base.load(&disk.state_folder())?.with(state.stack_changes());
     for (path, _) in tip.under(&Default::default()) {
         if disk.stat(path)?.is_none() {
             return Err(match attributes.is_empty() {
@@ -71,7 +70,7 @@ pub(super) fn refuse_upper_folder(disk: &Disk, state: &State) -> Result<()> {
 
 /// Whether a missing file may never have been in the folder. Call this after [`refuse_upper_folder`].
 pub(super) fn may_be_upper_folder(disk: &Disk, state: &State) -> bool {
-    state.origin.layout == Layout::Checkout
+    state.head.origin.layout == Layout::Checkout
         && !disk.is_mounted_overlay()
         && !disk.state_folder().join(PLAIN_MARKER).exists()
         && !is_marked_unsynced(disk)
@@ -86,19 +85,17 @@ impl WorkingCopy<'_> {
     /// Makes a conflict of each tracked file that is missing, and gives those files.
     pub(super) fn question_missing_files(&mut self) -> Result<Vec<RepoPath>> {
         let tip = self.tip(&Selection::everything())?;
-        let known = HashSet::<_>::from_iter(self.state.conflicts.iter().map(|it| &it.path));
+        let known = self.state.view.work.conflicts();
         let mut missing = Vec::new();
-        for (path, _) in tip.under(&RepoPath::root()).iter().filter(|it| !known.contains(&it.0)) {
+        for (path, _) in tip.under(&RepoPath::root()).iter().filter(|it| !known.contains_key(&it.0))
+        {
             missing.extend(self.disk.stat(path)?.is_none().then(|| path.clone()));
         }
-        self.state.conflicts.extend(missing.iter().map(|path| Conflict {
-            path: path.clone(),
-            commit: None,
-            open_while: OpenWhile::Unchanged(None),
-            merged_file: None,
-        }));
+        let question = |working_copy: &mut Self| {
+            working_copy.finish_questioning(working_copy.begin()?, &missing)
+        };
         // A read-only folder can still be looked at.
-        if missing.is_empty() || self.save().is_ok() {
+        if missing.is_empty() || question(self).is_ok() {
             mark_as_plain(&self.disk);
         }
         Ok(missing)

@@ -4,8 +4,8 @@
 //! were written. The first command in a later boot looks at the files that differ from the tip. A file
 //! that is torn, and has not been modified since the checkout, is written again. A difference that the
 //! user may have made, such as a missing file, becomes a conflict, and lands only if they resolve it.
-//! So does an edit that may have been made to a torn file. A plan is saved only after the checkout has
-//! been synced, so no plan meets a torn file.
+//! So does an edit that may have been made to a torn file. A move is saved only after the checkout has
+//! been synced, so no move meets a torn file.
 //!
 //! A volatile overlay ignores every `fsync`, including ours. It may have lost the files of a pull while
 //! keeping the state, so there every file is checked. An old version that shows through from the lower
@@ -20,12 +20,14 @@ use trunkline_model::{Mode, RepoPath, Selection, identify_content};
 
 use super::WorkingCopy;
 use super::overlay_copy::mark_as_plain;
+use super::transaction::Transaction;
 use crate::disk::{Disk, DiskEntry, STATE_FOLDER, Stat, sync_path};
 use crate::error::{Result, WithPath};
 use crate::files::FileEdit;
 use crate::hash_cache;
 use crate::host::ChangedPaths;
-use crate::state::{OpenWhile, Plan};
+use crate::state::Command;
+use crate::work::Renames;
 
 /// The marker is a symlink to the boot id. A short target is stored in the inode, so a power cut
 /// cannot keep the name and lose the target.
@@ -90,47 +92,62 @@ impl WorkingCopy<'_> {
         let written = mark.symlink_metadata().and_then(|it| it.modified()).at(&mark)?;
         let written_ns = written.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i128;
         hash_cache::forget(&self.disk);
-        let edits = self.edits(&Selection::everything())?;
-        let mut repairs = if is_untrusted { self.lost_steps(&edits)? } else { Vec::new() };
-        recovered.repaired.extend(repairs.iter().map(|step| step.path.clone()));
-        for edit in edits {
-            if self.state.conflict_at(&edit.path).is_some() {
-                continue;
-            }
+        let everything = Selection::everything();
+        let mut found = self.differences(&everything)?;
+        let edits = found.edits.clone();
+        if is_untrusted {
+            // A file may differ although the overlay's upper folder does not have it. An ordinary scan
+            // would never look at that file.
+            found = self.differences_where(&ChangedPaths::Anywhere, &everything, self.ignores())?;
+            let is_unseen =
+                |path: &&RepoPath| edits.binary_search_by(|edit| edit.path.cmp(path)).is_err();
+            recovered
+                .repaired
+                .extend(found.edits.iter().map(|edit| &edit.path).filter(is_unseen).cloned());
+        }
+        let conflicts = self.state.view.work.conflicts();
+        for edit in edits.into_iter().filter(|edit| !conflicts.contains_key(&edit.path)) {
             match self.disk.stat(&edit.path)?.filter(|_| !is_untrusted) {
                 Some(DiskEntry::File(stat)) if !self.may_be_torn(&edit, stat, written_ns)? => {}
                 Some(DiskEntry::File(stat))
                     if edit.old.is_some_and(|old| stat.size <= old.size)
                         && stat.ctime_ns <= written_ns =>
                 {
-                    recovered.repaired.push(edit.path.clone());
-                    repairs.push(edit.reversed());
+                    recovered.repaired.push(edit.path);
                 }
-                _ => {
-                    self.state.note_conflict(&edit.path, OpenWhile::Unchanged(edit.new), edit.new);
-                    recovered.uncertain.push(edit.path);
-                }
+                _ => recovered.uncertain.push(edit.path),
             }
         }
-        self.apply(Plan::new(repairs, "repaired after a power cut".to_owned()))?;
+        if !recovered.repaired.is_empty() || !recovered.uncertain.is_empty() {
+            let mut transaction = self.begin_with(found, &recovered.uncertain.clone().into())?;
+            for path in &recovered.repaired {
+                transaction.after.work.edits.remove(path);
+            }
+            self.finish_questioning(transaction, &recovered.uncertain)?;
+        }
         self.remove_mark().map(|()| recovered)
+    }
+
+    /// Finishes a repair, and makes conflicts of the files at `paths`, which the user is about to be told of.
+    pub(super) fn finish_questioning(
+        &mut self,
+        mut transaction: Transaction,
+        paths: &[RepoPath],
+    ) -> Result<()> {
+        let base = self.bases(&transaction, paths)?.new;
+        transaction.after.work.dispute(&base, paths);
+        self.replay(&mut transaction, Renames::new())?;
+        self.finish(Command::Repair, transaction)?;
+        for path in paths {
+            self.state.head.reported.insert(path.clone(), self.disk.file(path)?);
+        }
+        self.save()
     }
 
     /// Whether even synced writes may have been lost, and the files have yet to be examined.
     pub(super) fn is_untrusted(&self) -> bool {
         fs::read_link(self.disk.state_folder().join(MARK))
             .is_ok_and(|it| it == Path::new(UNTRUSTED))
-    }
-
-    /// Repairs for the files that differ although the overlay's upper folder does not have them. An
-    /// ordinary scan would never look at those files.
-    fn lost_steps(&self, seen: &[FileEdit]) -> Result<Vec<FileEdit>> {
-        let everything = Selection::everything();
-        let all =
-            self.differences_where(&ChangedPaths::Anywhere, &everything, self.ignores())?.edits;
-        let is_unseen =
-            |edit: &FileEdit| seen.binary_search_by(|it| it.path.cmp(&edit.path)).is_err();
-        Ok(all.into_iter().filter(is_unseen).map(FileEdit::reversed).collect())
     }
 
     /// Syncs a checkout that is being worked in and removes its marker, so that its user is asked

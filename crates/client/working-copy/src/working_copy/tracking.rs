@@ -4,13 +4,14 @@
 //! changes despite a rule, until they are committed or gone. It also lists new files that a pulled rule
 //! has begun to hide, so that `release` does not remove them.
 
-use trunkline_model::{FileChange, RepoPath, Selection};
+use trunkline_model::{RepoPath, Selection};
 
 use super::WorkingCopy;
+use super::transaction::{Bases, Transaction};
 use crate::disk::DiskEntry;
 use crate::error::Result;
-use crate::files::FileEdit;
-use crate::ignores::is_rules_path;
+use crate::state::Command;
+use crate::work::Work;
 
 impl WorkingCopy<'_> {
     /// Makes the selected files count as changes although they are ignored, and names those that
@@ -19,7 +20,7 @@ impl WorkingCopy<'_> {
         let (mut left, mut files) = (selection.paths().to_vec(), Vec::new());
         let tip = self.tip(selection)?;
         while let Some(path) = left.pop() {
-            if tip.get(&path).is_some() || self.state.force_tracked.contains(&path) {
+            if tip.get(&path).is_some() || self.state.view.tracked.contains(&path) {
                 continue;
             }
             if let Some(folder) = self.disk.folder(&path)? {
@@ -31,17 +32,19 @@ impl WorkingCopy<'_> {
             }
         }
         files.sort_unstable();
-        let force_tracked = self.force_track_ignored(files.iter())?;
-        self.save().map(|()| force_tracked)
+        let (hidden, mut transaction) = (self.possibly_ignored_among(files.iter())?, self.begin()?);
+        transaction.after.tracked.extend(hidden.iter().cloned());
+        self.finish(Command::Track, transaction).map(|()| hidden)
     }
 
     /// Lets the rules hide the selected files again, unless the tip has them, and names them.
     pub fn untrack(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
         let mut paths = self.newly_ignored()?;
         paths.retain(|path| selection.covers(path));
-        self.state.newly_ignored.retain(|path| !selection.covers(path));
-        paths.extend(self.state.force_tracked.extract_if(.., |path| selection.covers(path)));
-        self.save().map(|()| paths)
+        self.state.head.newly_ignored.retain(|path| !selection.covers(path));
+        let mut transaction = self.begin()?;
+        paths.extend(transaction.after.tracked.extract_if(.., |path| selection.covers(path)));
+        self.finish(Command::Track, transaction).map(|()| paths)
     }
 
     /// Whether a folder at `path` is ignored and holds no tracked file, so that nothing in it can
@@ -51,17 +54,46 @@ impl WorkingCopy<'_> {
         Ok(is_ignored && self.tip(&vec![path.clone()].into())?.under(path).is_empty())
     }
 
-    /// Force-tracks those of these files that a rule hides, and names them. If some rules cannot be
-    /// fetched, all are force-tracked.
-    pub(super) fn force_track_ignored<'p>(
-        &mut self,
+    /// Those of these files that a rule hides, or all if some rules cannot be fetched.
+    fn possibly_ignored_among<'p>(
+        &self,
         paths: impl Iterator<Item = &'p RepoPath>,
     ) -> Result<Vec<RepoPath>> {
         let paths = Vec::from_iter(paths);
         let (ignored, lacks_rules) = self.ignored_among(paths.iter().copied())?;
-        let hidden = if lacks_rules { paths.into_iter().cloned().collect() } else { ignored };
-        self.state.force_tracked.extend(hidden.iter().cloned());
-        Ok(hidden)
+        Ok(if lacks_rules { paths.into_iter().cloned().collect() } else { ignored })
+    }
+
+    /// Keeps tracking the files that the transaction takes out of the tip and leaves on disk. Stops
+    /// tracking those that are committed or gone, so that a new file at such a path obeys the rules.
+    pub(super) fn keep_tracked(
+        &self,
+        command: Command,
+        transaction: &mut Transaction,
+        bases: &Bases,
+    ) -> Result<()> {
+        let Transaction { before, after, .. } = transaction;
+        let (old_tip, conflicts) =
+            (before.work.tree_after(&bases.old, before.work.stack.len()), before.work.conflicts());
+        let new_tip = after.work.tree_after(&bases.new, after.work.stack.len());
+        let uncommitted = after.work.uncommitted().flatten().filter(|(_, edit)| edit.new.is_some());
+        let is_leaving = |path: &&RepoPath| {
+            new_tip.get(path).is_none()
+                && (old_tip.get(path).is_some() || conflicts.contains_key(path))
+        };
+        let leaving = uncommitted.map(|(path, _)| path).filter(is_leaving);
+        // A file that was committed by mistake must obey the rule that the user adds after `drop`.
+        let tracked = match bases.edits.is_empty() {
+            true => self.possibly_ignored_among(leaving)?,
+            false => leaving.cloned().collect(),
+        };
+        after.tracked.extend(tracked);
+        if command != Command::Track {
+            let uncommitted = after.all_work().flat_map(Work::uncommitted).flatten();
+            let present = uncommitted.filter(|(_, edit)| edit.new.is_some()).map(|(path, _)| path);
+            after.tracked = present.filter(|path| after.tracked.contains(path)).cloned().collect();
+        }
+        Ok(())
     }
 
     /// Those of these files that a rule hides, and whether some rules could not be fetched.
@@ -77,28 +109,11 @@ impl WorkingCopy<'_> {
         Ok((ignored, ignores.lacks_rules()))
     }
 
-    /// Stops force-tracking files that have been committed or are gone. A new file at the same path
-    /// must obey the rules again.
-    pub(super) fn prune_force_tracked(&mut self, committed: &[FileEdit]) {
-        let is_committed = |path: &_| committed.binary_search_by(|it| it.path.cmp(path)).is_ok();
-        self.state.force_tracked.retain(|path| !is_committed(path));
-        self.forget_gone_force_tracked(&Selection::everything());
-    }
-
-    /// Stops force-tracking the selected files that are gone, and says whether there were any.
-    pub(super) fn forget_gone_force_tracked(&mut self, selection: &Selection) -> bool {
-        let has_gone =
-            |path: &_| matches!(self.disk.stat(path), Ok(None | Some(DiskEntry::Folder)));
-        let gone =
-            self.state.force_tracked.extract_if(.., |it| selection.covers(it) && has_gone(it));
-        gone.count() > 0
-    }
-
     /// New files that counted as changes until a pull brought a rule that ignores them. They do not
     /// land, but `release` keeps them until the user has tracked, untracked or removed them.
     pub fn newly_ignored(&self) -> Result<Vec<RepoPath>> {
         let mut present = Vec::new();
-        for path in self.state.newly_ignored.iter().cloned() {
+        for path in self.state.head.newly_ignored.iter().cloned() {
             if let Some(DiskEntry::File(_)) = self.disk.stat(&path)? {
                 present.push(path);
             }
@@ -107,30 +122,7 @@ impl WorkingCopy<'_> {
             return Ok(present);
         }
         let tip = self.tip(&present.clone().into())?;
-        present.retain(|path| tip.get(path).is_none() && !self.state.force_tracked.contains(path));
+        present.retain(|path| tip.get(path).is_none() && !self.state.view.tracked.contains(path));
         Ok(self.ignored_among(present.iter())?.0)
-    }
-
-    /// Of the files that were at risk, keeps only those on the list that the new rules hide.
-    pub(super) fn forget_files_that_stayed_unignored(&mut self) -> Result<()> {
-        if self.state.rebase.is_some() || self.state.newly_ignored.is_empty() {
-            return Ok(());
-        }
-        self.state.newly_ignored = self.newly_ignored()?.into_iter().collect();
-        self.save()
-    }
-
-    /// Lists the new files if `incoming` changes any ignore rules. Call this while the old rules
-    /// still apply.
-    pub(super) fn note_files_at_risk_of_being_ignored(
-        &mut self,
-        incoming: &[FileChange],
-    ) -> Result<()> {
-        if !incoming.iter().any(|change| is_rules_path(&change.path)) {
-            return Ok(());
-        }
-        let added = self.edits(&Selection::everything())?.into_iter().filter(|it| it.old.is_none());
-        self.state.newly_ignored.extend(added.map(|edit| edit.path));
-        Ok(())
     }
 }

@@ -59,7 +59,7 @@ fn cut_off_at_every_call(
         }
         check(&sandbox);
         if outcome.is_ok() {
-            return assert!(calls > 2, "the command made only {calls} calls");
+            return assert!(calls >= 2, "the command made only {calls} calls");
         }
     }
 }

@@ -11,3 +11,4 @@ mod resolutions;
 mod reverting;
 mod sandbox;
 mod trunk;
+mod undoing;

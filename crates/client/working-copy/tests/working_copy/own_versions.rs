@@ -8,23 +8,21 @@ use trunkline_working_copy::Error;
 use crate::sandbox::{Sandbox, numbers};
 
 #[test]
-fn a_set_aside_edit_is_kept_if_it_cannot_be_merged_with_an_edit_during_the_stop() {
+fn an_uncommitted_version_that_a_resolution_replaces_stays_in_the_log() {
     let sandbox = Sandbox::new(&[("list", "old\n"), ("logo", "\0old")]);
     sandbox.trunk.land_texts(&[("list", Some("theirs\n"), None), ("logo", Some("\0new"), None)]);
     sandbox.write("list", "ours\n");
     sandbox.commit("Edit");
     sandbox.write("logo", "\0before the pull");
-    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 2);
 
     sandbox.write("logo", "\0during the stop");
     sandbox.resolve_all();
-    assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
-    sandbox.resolve_all();
     sandbox.open().continue_pull().unwrap();
     assert_eq!(sandbox.texts()["logo"], "\0during the stop");
-    let copies = sandbox.open().sole_copies().unwrap();
-    let texts = copies.iter().map(|folder| fs::read_to_string(folder.join("logo")).unwrap());
-    assert_eq!(Vec::from_iter(texts), ["\0before the pull"]);
+    let pull = sandbox.open().operations()[2].number;
+    sandbox.open().restore(pull).unwrap();
+    assert_eq!(sandbox.texts()["logo"], "\0before the pull");
 }
 
 /// A commit has a file of its own at the new name, so the commits do not follow the rename.
@@ -39,9 +37,7 @@ fn an_edit_stays_with_its_commit_if_that_does_not_follow_a_rename() {
     sandbox.replace("old", "9", "uncommitted");
     let edited = sandbox.texts()["old"].clone();
 
-    sandbox.open().pull().unwrap();
-    sandbox.resolve_all();
-    assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 2);
     sandbox.resolve_all();
     sandbox.open().continue_pull().unwrap();
     assert_eq!(sandbox.texts()["old"], edited);
@@ -67,10 +63,10 @@ fn stopped_beside_an_ignored_file(rules: &str) -> Sandbox {
 }
 
 #[test]
-fn an_ignored_file_in_the_way_of_waiting_commits_comes_back_and_stays_hidden() {
+fn an_ignored_file_at_a_path_of_replayed_commits_stays_and_is_hidden() {
     for rules in ["secret\nmore\n", ""] {
         let sandbox = stopped_beside_an_ignored_file(rules);
-        assert!(!sandbox.path("secret").exists(), "the file is set aside");
+        assert_eq!(sandbox.texts()["secret"], "password\n");
         sandbox.open().abort_pull().unwrap();
         assert_eq!(sandbox.texts()["secret"], "password\n");
         assert_eq!(sandbox.open().edits(&Selection::everything()).unwrap().len(), 0);
@@ -98,7 +94,8 @@ fn a_tracked_file_that_a_backout_moves_aside_is_not_hidden_by_a_rule() {
     assert!(matches!(sandbox.open().back_out(Seq(2), "Undo"), Err(Error::Unresolved(..))));
     let edits = sandbox.open().edits(&Selection::everything()).unwrap();
     let paths = Vec::from_iter(edits.iter().map(|edit| edit.path.to_string()));
-    assert_eq!(paths, [".gitignore", "out/x", "out/x/tracked", "out/x~local/tracked"]);
+    assert_eq!(paths, [".gitignore", "out/x~local"]);
+    assert_eq!(sandbox.texts()["out/x/tracked"], "work\n");
 }
 
 #[test]
@@ -142,7 +139,7 @@ fn a_folder_at_the_old_name_of_a_renamed_file_is_set_aside_with_that_rename() {
     let unresolved = sandbox.open().pull().unwrap().unresolved;
     sandbox.open().abort_pull().unwrap();
     assert_eq!(sandbox.texts(), before);
-    assert_eq!(unresolved, ["list".parse().unwrap()]);
+    assert_eq!(unresolved, ["list", "new~local"].map(|path| path.parse().unwrap()));
 }
 
 #[test]
@@ -160,7 +157,6 @@ fn an_abort_leaves_no_copy_of_an_uncommitted_file_that_was_moved_aside() {
 
     sandbox.open().pull().unwrap();
     sandbox.resolve_all();
-    assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
     sandbox.open().abort_pull().unwrap();
     assert_eq!(sandbox.texts(), before);
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -16,7 +15,7 @@ use crate::sandbox::{Sandbox, Texts, numbers};
 const PATHS: [&str; 7] = ["a", "b", "c", "a/x", "b/x", "b/y", "d/x/y"];
 
 /// Makes a few random edits. Every new line is a word that starts with `author` and is used only once.
-fn edit_at_random(sandbox: &Sandbox, random: &mut StdRng, author: &str) {
+pub fn edit_at_random(sandbox: &Sandbox, random: &mut StdRng, author: &str) {
     for index in 0..random.random_range(1..4) {
         let (word, free) = (format!("{author}-{index}\n"), PATHS.choose(random).unwrap());
         let make_room = || fs::create_dir_all(sandbox.path(free).parent().unwrap());
@@ -39,7 +38,7 @@ fn edit_at_random(sandbox: &Sandbox, random: &mut StdRng, author: &str) {
     }
 }
 
-fn words_by(author: &str, texts: &Texts) -> BTreeSet<String> {
+pub fn words_by(author: &str, texts: &Texts) -> BTreeSet<String> {
     let words = texts.values().flat_map(|text| text.lines());
     words.filter(|word| word.starts_with(author)).map(str::to_owned).collect()
 }
@@ -140,13 +139,14 @@ fn every_commit_lands_its_own_lines_and_every_abort_goes_back() {
     assert!(stop_counts.contains(&0) && stop_counts.contains(&3), "{stop_counts:?}");
 }
 
-/// The words of all files at or below `path`, except those in the state's own object store.
-fn words_below(path: &Path) -> BTreeSet<String> {
-    match fs::read_dir(path) {
-        Ok(_) if path.ends_with("objects") => BTreeSet::new(),
-        Ok(entries) => entries.flat_map(|entry| words_below(&entry.unwrap().path())).collect(),
-        Err(_) => fs::read_to_string(path).unwrap_or_default().lines().map(str::to_owned).collect(),
+/// The words that `undo --to` can bring back.
+fn words_in_the_log(sandbox: &Sandbox, author: &str) -> BTreeSet<String> {
+    let (mut words, operations) = (BTreeSet::new(), sandbox.open().operations().to_vec());
+    for operation in operations {
+        sandbox.open().restore(operation.number).unwrap();
+        words.extend(words_by(author, &sandbox.texts()));
     }
+    words
 }
 
 /// Adds a line to any file at each stop of a pull, and sometimes amends the stopped commit with it.
@@ -178,9 +178,9 @@ fn work_during_a_pull(seed: u64) -> bool {
             _ => allow_conflicts(sandbox.open().continue_pull()),
         }
     }
-    // After an abort, a word may be left only in a displaced copy.
+    // After an abort, a word may be left only in the operation log.
     let kept = match is_aborted {
-        true => words_below(sandbox.root()),
+        true => words_in_the_log(&sandbox, "typed"),
         false => words_by("typed", &sandbox.texts()),
     };
     assert!(kept.is_superset(&typed), "seed {seed}: {:?} is lost", &typed - &kept);
@@ -241,4 +241,17 @@ fn a_file_is_moved_aside_inside_a_folder_that_replaced_a_file() {
     sandbox.open().pull().unwrap();
     let expected = [("a/b", "theirs\n"), ("a/b~local/c", "ours\n")];
     assert_eq!(sandbox.texts(), expected.map(|(path, text)| (path.into(), text.into())).into());
+}
+
+#[test]
+fn a_deleted_file_that_the_trunk_has_renamed_shows_markers_under_its_new_name() {
+    let sandbox = Sandbox::new(&[("old", "text\n")]);
+    fs::remove_file(sandbox.path("old")).unwrap();
+    sandbox.commit("Delete");
+    sandbox.trunk.land_texts(&[("new", Some("text\n"), Some("old")), ("old", None, None)]);
+    assert_eq!(sandbox.open().pull().unwrap().unresolved, ["new".parse().unwrap()]);
+    assert!(sandbox.texts()["new"].contains("=======\ntext\n"));
+    fs::remove_file(sandbox.path("new")).unwrap();
+    let seq = sandbox.open().land(None).unwrap().seq;
+    assert_eq!(sandbox.trunk.texts_at(seq), Texts::new());
 }

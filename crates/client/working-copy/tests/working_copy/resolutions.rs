@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use trunkline_model::Selection;
-use trunkline_working_copy::Error;
+use trunkline_model::{Selection, Seq};
+use trunkline_working_copy::{Error, MarkerPolicy};
 
-use crate::sandbox::{Sandbox, numbers};
+use crate::sandbox::{Sandbox, numbers, select};
 
 /// A commit and the trunk have changed one line of `list`, and the pull has stopped there.
 fn stopped_after(later_work: impl FnOnce(&Sandbox)) -> Sandbox {
@@ -58,22 +58,25 @@ fn continue_under_the_old_name(sandbox: &Sandbox, new_name: &str) {
 }
 
 #[test]
-fn a_conflicted_file_that_is_reverted_and_then_renamed_stays_in_its_commit() {
+fn a_conflicted_file_that_is_reverted_and_then_renamed_is_not_committed_as_deleted() {
     let sandbox = stopped_after(|_| {});
     sandbox.open().revert(&Selection::everything()).unwrap();
     rename(&sandbox, "list", "moved");
     sandbox.open().continue_pull().unwrap();
-    assert_eq!(uncommitted(&sandbox), [""; 0]);
+    assert_eq!(uncommitted(&sandbox), ["list", "moved"]);
+    assert!(sandbox.open().stack()[0].changes.is_empty());
 }
 
 #[test]
-fn a_conflicted_file_may_be_renamed_to_a_path_whose_edit_is_set_aside() {
+fn a_conflicted_file_that_is_renamed_to_a_path_whose_edit_waits_is_not_committed_as_deleted() {
     let sandbox = stopped_after(|sandbox| rename(sandbox, "list", "moved"));
-    sandbox.resolve_all();
+    sandbox.remove_markers();
     rename(&sandbox, "list", "moved");
-    assert!(matches!(sandbox.open().continue_pull(), Ok(()) | Err(Error::Unresolved(..))));
-    let edits = sandbox.open().edits(&Selection::everything()).unwrap();
-    assert!(edits.iter().all(|edit| edit.old.is_some()), "the commit lacks the file: {edits:?}");
+    assert_unclear(&sandbox, &["moved"]);
+    rename(&sandbox, "moved", "list");
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["list", "moved"]);
+    assert!(sandbox.open().stack()[0].changes[0].file.is_some(), "the commit lacks the file");
 }
 
 #[test]
@@ -158,7 +161,7 @@ fn a_backup_of_a_file_from_before_a_pull_stays_uncommitted() {
 fn a_conflicted_file_that_is_moved_over_a_similar_file_is_not_committed_as_deleted() {
     let attempt = format!("an older attempt\n{}", numbers(1));
     let sandbox = stopped_after(|sandbox| sandbox.write("moved", &attempt));
-    sandbox.resolve_all();
+    sandbox.remove_markers();
     rename(&sandbox, "list", "moved");
     continue_under_the_old_name(&sandbox, "moved");
 }
@@ -190,16 +193,16 @@ fn a_conflicted_file_that_is_renamed_with_only_one_short_side_is_not_committed_a
 #[test]
 fn a_conflicted_file_that_is_renamed_among_many_new_files_is_not_committed_as_deleted() {
     let sandbox = stopped_after(|_| {});
-    sandbox.resolve_all();
+    sandbox.remove_markers();
     rename(&sandbox, "list", "moved");
     (0..250).for_each(|number| sandbox.write(&format!("logs/{number}"), "started\n"));
-    assert_unclear(&sandbox, &["moved"]);
+    assert!(matches!(sandbox.open().continue_pull(), Err(Error::UnclearRenames { .. })));
 }
 
 #[test]
 fn a_copy_of_a_renamed_conflicted_file_is_not_taken_for_its_new_name() {
     let sandbox = stopped_after(|_| {});
-    sandbox.resolve_all();
+    sandbox.remove_markers();
     sandbox.write("copy", &sandbox.texts()["list"]);
     sandbox.replace("list", "9", "nine");
     rename(&sandbox, "list", "moved");
@@ -218,17 +221,29 @@ fn a_file_from_before_a_pull_stays_uncommitted_although_a_folder_takes_its_name(
 }
 
 #[test]
-fn a_conflicted_file_may_be_deleted_or_renamed_beside_an_unrelated_file() {
-    for is_renamed in [false, true] {
-        let sandbox = stopped_after(|sandbox| sandbox.write("notes", "private\n"));
-        sandbox.resolve_all();
-        match is_renamed {
-            true => rename(&sandbox, "list", "moved"),
-            false => fs::remove_file(sandbox.path("list")).unwrap(),
-        }
-        sandbox.open().continue_pull().unwrap();
-        assert_eq!(uncommitted(&sandbox), ["notes"]);
+fn a_conflicted_file_is_deleted_beside_an_unrelated_file_only_by_name() {
+    let sandbox = stopped_after(|sandbox| sandbox.write("notes", "private\n"));
+    fs::remove_file(sandbox.path("list")).unwrap();
+    sandbox.resolve_all();
+    assert_unclear(&sandbox, &["notes"]);
+    sandbox.open().resolve(&select("list"), MarkerPolicy::Refuse).unwrap();
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(uncommitted(&sandbox), ["notes"]);
+}
+
+#[test]
+fn a_conflicted_file_that_is_only_moved_goes_into_its_commit_under_the_new_name() {
+    let sandbox = Sandbox::new(&[("other", "text\n")]);
+    sandbox.trunk.land_texts(&[("name/inner", Some("theirs\n"), None)]);
+    for text in ["first\n", "second\n"] {
+        sandbox.write("name", text);
+        sandbox.commit(text);
     }
+    sandbox.open().pull().unwrap();
+    rename(&sandbox, "name~local", "ours");
+    sandbox.open().land(None).unwrap();
+    let landed = [3, 4].map(|seq| sandbox.trunk.texts_at(Seq(seq))["ours"].clone());
+    assert_eq!(landed, ["first\n", "second\n"]);
 }
 
 #[test]
@@ -240,18 +255,17 @@ fn a_conflicted_file_that_is_moved_over_a_file_from_an_earlier_stop_is_not_commi
     sandbox.write("list", &format!("both\n{}", numbers(1)));
     sandbox.write("moved", "scratch\n");
     assert!(matches!(sandbox.open().continue_pull(), Err(Error::Unresolved(..))));
-    sandbox.resolve_all();
+    sandbox.remove_markers();
     rename(&sandbox, "list", "moved");
     assert_unclear(&sandbox, &["moved"]);
 }
 
 #[test]
-fn a_conflicted_file_may_be_renamed_over_an_unrelated_file() {
+fn a_conflicted_file_that_is_moved_over_an_unrelated_file_is_not_committed_as_deleted() {
     let sandbox = stopped_after(|sandbox| sandbox.write("moved", "scratch\n"));
-    sandbox.resolve_all();
+    sandbox.remove_markers();
     rename(&sandbox, "list", "moved");
-    sandbox.open().continue_pull().unwrap();
-    assert_eq!(uncommitted(&sandbox), [""; 0]);
+    continue_under_the_old_name(&sandbox, "moved");
 }
 
 #[test]
@@ -276,10 +290,13 @@ fn a_conflicted_file_that_is_resolved_as_deleted_obeys_the_rules_again() {
 
 #[test]
 fn a_file_made_during_a_stop_is_noted_if_a_waiting_commit_hides_it() {
-    let sandbox = stopped_after(|sandbox| {
-        sandbox.write(".gitignore", "notes\n");
+    let sandbox = Sandbox::new(&[(".gitignore", "old\n")]);
+    sandbox.trunk.land_texts(&[(".gitignore", Some("theirs\n"), None)]);
+    for rules in ["ours\n", "notes\nours\n"] {
+        sandbox.write(".gitignore", rules);
         sandbox.commit("Ignore");
-    });
+    }
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
     sandbox.write("notes", "dear\n");
     sandbox.write("other", "stays listed\n");
     sandbox.resolve_all();

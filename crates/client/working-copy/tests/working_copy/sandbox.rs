@@ -93,13 +93,18 @@ impl Sandbox {
         texts
     }
 
-    /// Resolves every conflict by keeping both sides, or else the file as it is.
-    pub fn resolve_all(&self) {
+    /// Keeps both sides of every conflict that has markers.
+    pub fn remove_markers(&self) {
         for (path, text) in self.texts() {
             let lines =
                 text.split_inclusive('\n').filter(|line| !line.starts_with(['<', '=', '>']));
             self.write(&path, &String::from_iter(lines));
         }
+    }
+
+    /// Resolves every conflict by keeping both sides, or else the file as it is.
+    pub fn resolve_all(&self) {
+        self.remove_markers();
         self.open().resolve(&Selection::everything(), MarkerPolicy::Refuse).unwrap();
     }
 }

@@ -15,7 +15,10 @@ use trunkline_protocol::{
 use trunkline_working_copy::{ChangedPaths, Result, WorkingCopyHost};
 
 #[derive(Default)]
-pub struct MemoryTrunk(Mutex<History>);
+pub struct MemoryTrunk(Mutex<History>, Mutex<Option<Interruption>>);
+
+/// What happens after a command has reported progress this many more times.
+type Interruption = (usize, Box<dyn FnOnce() + Send>);
 
 #[derive(Default)]
 pub struct History {
@@ -33,6 +36,15 @@ pub struct History {
 impl MemoryTrunk {
     pub fn history(&self) -> MutexGuard<'_, History> {
         self.0.lock().unwrap()
+    }
+
+    /// Runs `action` in the middle of a command, when that has begun `count` items of its tasks.
+    pub fn interrupt_after(&self, count: usize, action: impl FnOnce() + Send + 'static) {
+        *self.1.lock().unwrap() = Some((count, Box::new(action)));
+    }
+
+    pub fn cancel_interruption(&self) {
+        *self.1.lock().unwrap() = None;
     }
 
     /// Lands changes as a colleague would. Each is a path, its new text, and its old path.
@@ -286,5 +298,10 @@ impl WorkingCopyHost for MemoryTrunk {
         unreachable!("only a mount is asked this")
     }
 
-    fn progress(&self, _: &'static str, _: usize) {}
+    fn progress(&self, _: &'static str, _: usize) {
+        let is_due =
+            |(left, _): &mut Interruption| std::mem::replace(left, left.saturating_sub(1)) == 0;
+        let due = self.1.lock().unwrap().take_if(is_due);
+        due.into_iter().for_each(|(_, action)| action());
+    }
 }

@@ -1,0 +1,39 @@
+use serde_json::json;
+use trunkline_model::Selection;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::working_copy::{CurrentWorkingCopy, command_text};
+
+/// Take back the last command that changed this working copy
+///
+/// The base, the commits and the files go back to what that command found, and the edits that you have
+/// made since are kept. Run it again to go further back. A land cannot be undone; see `trunkline backout`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Go back to exactly what this operation of `trunkline op log` found, without your edits since
+    #[arg(long, value_name = "N")]
+    to: Option<u64>,
+}
+
+pub fn run(context: &Context, args: Args) -> Result {
+    let current = CurrentWorkingCopy::here(context)?;
+    let mut working_copy = current.open()?;
+    let (number, text) = match args.to {
+        Some(number) => {
+            working_copy.restore(number)?;
+            (number, format!("Went back to before operation {number}."))
+        }
+        None => {
+            let undone = working_copy.undo()?;
+            (
+                undone.number,
+                format!("Undid operation {}, {}.", undone.number, command_text(undone.command)),
+            )
+        }
+    };
+    current.note_hidden_files(&working_copy)?;
+    let unresolved = working_copy.status(&Selection::everything())?.unresolved;
+    current.note_paths("These files have conflicts:", &Vec::from_iter(unresolved.into_keys()))?;
+    context.ui.result(&json!({"operation": number, "seq": working_copy.origin().base}), text)
+}

@@ -1,0 +1,331 @@
+//! Replaying work on a base. This always reaches the last layer, because a conflict is only a value.
+//!
+//! Each edit is merged with whatever the layers beneath it now hold. An edit that is already in
+//! place merges to itself, so every command may change a layer or the base, and then replay it all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trunkline_model::{FileEntry, RepoPath};
+
+use super::{Conflict, ConflictCause, Edit, FailedMerge, Layer, Tree, Work};
+use crate::error::Result;
+use crate::files::{FileList, aside_name, moved_with};
+use crate::merge::{Merged, Versions};
+
+/// The new name of each file that has been renamed, by its old name.
+pub(crate) type Renames = BTreeMap<RepoPath, RepoPath>;
+
+/// Merges file contents. `label` names our side in conflict markers.
+pub(crate) trait FileMerge {
+    fn merge(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged>;
+
+    /// Makes one conflict of the whole file, which only one side has.
+    fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged>;
+}
+
+struct Replay<'a> {
+    merger: &'a dyn FileMerge,
+    /// The base with the layers so far.
+    tree: Tree<'a>,
+    /// The paths of the conflicts and of the waiting edits so far.
+    blocked: BTreeSet<RepoPath>,
+    /// The names that no file may be moved aside to.
+    taken: BTreeSet<RepoPath>,
+    renamed_by_trunk: Renames,
+    moved_aside: Renames,
+    /// Names the present layer in conflict markers.
+    label: String,
+}
+
+impl Work {
+    /// The same work on `base`, in which the trunk has renamed some files.
+    pub(crate) fn replayed(
+        mut self,
+        base: &FileList,
+        mut renamed_by_trunk: Renames,
+        merger: &dyn FileMerge,
+    ) -> Result<Work> {
+        let mut taken = self.paths();
+        // If local work uses the new name too, the two files meet there in an ordinary merge.
+        renamed_by_trunk.retain(|_, to| !overlaps(&taken, to) && taken.insert(to.clone()));
+        let mut replay = Replay {
+            merger,
+            tree: Tree::of(base),
+            blocked: BTreeSet::new(),
+            taken,
+            renamed_by_trunk,
+            moved_aside: Renames::new(),
+            label: String::new(),
+        };
+        let total = self.stack.len();
+        let labels = Vec::from_iter(self.stack.iter().zip(1..).map(|(commit, number)| {
+            format!("commit {number} of {total}: {}", super::subject(&commit.message))
+        }));
+        let mut labels = labels.into_iter();
+        for layer in self.layers_mut() {
+            replay.label = labels.next().unwrap_or_else(|| "not committed".to_owned());
+            *layer = replay.replay_layer(std::mem::take(layer))?;
+        }
+        self.gather_uncommitted();
+        Ok(self)
+    }
+
+    /// Makes one layer of the uncommitted edits if all are plain, and otherwise holds them back.
+    fn gather_uncommitted(&mut self) {
+        if self.uncommitted().flat_map(Layer::values).all(Edit::is_plain) {
+            let newest = std::mem::take(&mut self.edits);
+            for layer in std::mem::take(&mut self.held).into_iter().chain([newest]) {
+                super::rewrite::fold(&mut self.edits, layer);
+            }
+        } else if !self.edits.values().all(Edit::is_plain) {
+            self.held.push(std::mem::take(&mut self.edits));
+        }
+        self.held.retain(|layer| !layer.is_empty());
+    }
+}
+
+impl Replay<'_> {
+    fn replay_layer(&mut self, layer: Layer) -> Result<Layer> {
+        let deleted =
+            layer.iter().filter(|(_, edit)| edit.new.is_none() && edit.conflict.is_none());
+        let opposed = deleted.filter_map(|(path, _)| self.renamed_by_trunk.get(path).cloned());
+        let opposed = BTreeSet::from_iter(opposed);
+        let mut left = self.follow_names(layer);
+        let (mut replayed, mut sources) = (Layer::new(), rename_sources(&left));
+        for edit in left.values_mut() {
+            let is_lost = |source: &mut RepoPath| {
+                self.tree.get(source).is_none() && !overlaps(&self.blocked, source)
+            };
+            edit.copied_from.take_if(is_lost);
+        }
+
+        // Deletions go first, because they may clear the way for the layer's other files.
+        let renamed = BTreeSet::from_iter(sources.iter().flat_map(|(to, from)| [to, from]));
+        let is_deletion =
+            |path: &RepoPath, edit: &mut Edit| edit.new.is_none() && !renamed.contains(path);
+        let mut deletions = Layer::from_iter(left.extract_if(.., is_deletion));
+        self.hold_back(&mut deletions, &sources, &mut replayed);
+        let mut aside_names = Renames::new();
+        for (path, edit) in deletions {
+            let edit = match self.tree.get(&path) {
+                Some(theirs) if opposed.contains(&path) => {
+                    self.oppose(&path, None, Some(theirs))?
+                }
+                theirs => self.merge_edit(&path, edit.old, theirs, edit)?,
+            };
+            self.place(path, edit, &mut aside_names, &mut replayed)?;
+        }
+        self.hold_back(&mut left, &sources, &mut replayed);
+        sources.retain(|to, _| left.contains_key(to));
+
+        let mut merged = Vec::new();
+        for (to, from) in sources {
+            let mut take = |path| left.remove(path).expect("a rename has two edits");
+            let (source, target) = (take(&from), take(&to));
+            let (source, target) = self.merge_rename((&from, source), (&to, target))?;
+            self.place(from, source, &mut aside_names, &mut replayed)?;
+            merged.push((to, target));
+        }
+        for (path, edit) in left {
+            let edit = self.merge_edit(&path, edit.old, self.tree.get(&path), edit)?;
+            merged.push((path, edit));
+        }
+        for (path, edit) in merged {
+            self.place(path, edit, &mut aside_names, &mut replayed)?;
+        }
+        Ok(replayed)
+    }
+
+    /// Gives each edit the name that its file has now. A file is followed until it is deleted.
+    fn follow_names(&mut self, layer: Layer) -> Layer {
+        // Nothing tells which of two new names is meant, so our rename meets a deleted file.
+        for source in rename_sources(&layer).values() {
+            self.renamed_by_trunk.remove(source);
+        }
+        let name_now = |path: &RepoPath| {
+            let mut name = self.renamed_by_trunk.get(path).unwrap_or(path);
+            while let Some(aside) = self.moved_aside.get(name) {
+                name = aside;
+            }
+            name.clone()
+        };
+        let (mut followed, mut deleted) = (Layer::new(), Vec::new());
+        for (path, mut edit) in layer {
+            if edit.new.is_none() && edit.conflict.is_none() {
+                deleted.push(path.clone());
+                if self.renamed_by_trunk.contains_key(&path) {
+                    edit = edit.disputed(ConflictCause::Unconfirmed);
+                }
+            }
+            edit.copied_from = edit.copied_from.as_ref().map(name_now);
+            followed.insert(name_now(&path), edit);
+        }
+        for path in deleted {
+            self.renamed_by_trunk.remove(&path);
+            self.moved_aside.remove(&path);
+        }
+        followed
+    }
+
+    /// Moves the edits that must wait from `edits` to `replayed`. A rename waits as a whole, so it
+    /// may make further edits wait.
+    fn hold_back(&mut self, edits: &mut Layer, sources: &Renames, replayed: &mut Layer) {
+        loop {
+            let is_blocked = |path: &RepoPath, _: &mut Edit| overlaps(&self.blocked, path);
+            let waiting = Vec::from_iter(edits.extract_if(.., is_blocked));
+            if waiting.is_empty() {
+                return;
+            }
+            for (path, edit) in waiting {
+                self.blocked.insert(path.clone());
+                replayed.insert(path, Edit { is_waiting: true, ..edit });
+            }
+            for (to, from) in sources {
+                if replayed.contains_key(to) || replayed.contains_key(from) {
+                    self.blocked.extend([to.clone(), from.clone()]);
+                }
+            }
+        }
+    }
+
+    /// Merges the two halves of a rename, so that the other side's edits move to our new name.
+    fn merge_rename(
+        &self,
+        (from, source): (&RepoPath, Edit),
+        (to, target): (&RepoPath, Edit),
+    ) -> Result<(Edit, Edit)> {
+        let (at_old_name, at_new_name) = (self.tree.get(from), self.tree.get(to));
+        let target = match (at_old_name, at_new_name) {
+            (Some(_), None) => self.merge_edit(to, source.old, at_old_name, target)?,
+            // Both sides have moved the file to the same name.
+            (None, Some(_)) => self.merge_edit(to, source.old, at_new_name, target)?,
+            (None, None) if target.new.is_none() => target,
+            (None, None) => self.oppose(to, target.new, None)?,
+            // Another file has our new name, so the halves are merged separately.
+            (Some(_), Some(_)) => {
+                let target = Edit { copied_from: None, ..target };
+                let target = self.merge_edit(to, None, at_new_name, target)?;
+                return Ok((self.merge_edit(from, source.old, at_old_name, source)?, target));
+            }
+        };
+        Ok((Edit::default(), target))
+    }
+
+    /// The conflict of a file that one side has renamed and the other has deleted.
+    fn oppose(
+        &self,
+        path: &RepoPath,
+        ours: Option<FileEntry>,
+        theirs: Option<FileEntry>,
+    ) -> Result<Edit> {
+        let versions = Versions { ancestor: None, ours, theirs };
+        let (new, cause) = shown_conflict(self.merger.oppose(path, versions, &self.label)?, ours);
+        // Merging our deletion afresh would resolve the conflict unseen.
+        let failed_merge = ours.map(|_| FailedMerge { ancestor: None, ours, shown: new });
+        let conflict = Some(Box::new(Conflict { cause, theirs, failed_merge }));
+        Ok(Edit { conflict, ..Edit::between(theirs, new) })
+    }
+
+    /// Merges an edit of `ancestor` with `theirs`.
+    fn merge_edit(
+        &self,
+        path: &RepoPath,
+        ancestor: Option<FileEntry>,
+        theirs: Option<FileEntry>,
+        edit: Edit,
+    ) -> Result<Edit> {
+        let (ancestor, ours, lasting_cause) = match edit.conflict.as_deref() {
+            None => (ancestor, edit.new, None),
+            Some(conflict) if conflict.theirs == theirs => return Ok(edit),
+            Some(Conflict { failed_merge: Some(merge), .. }) if merge.shown == edit.new => {
+                (merge.ancestor, merge.ours, None)
+            }
+            // The user has begun to resolve the conflict, or no merge can judge it.
+            Some(conflict) => (conflict.theirs, edit.new, Some(conflict.cause)),
+        };
+        let merged = self.merger.merge(path, Versions { ancestor, ours, theirs }, &self.label)?;
+        let (new, cause) = match merged {
+            Merged::Clean(new) => (new, lasting_cause),
+            unclean => {
+                let (new, cause) = shown_conflict(unclean, ours);
+                (new, Some(cause))
+            }
+        };
+        let failed_merge =
+            lasting_cause.is_none().then_some(FailedMerge { ancestor, ours, shown: new });
+        let conflict = cause.map(|cause| Box::new(Conflict { cause, theirs, failed_merge }));
+        Ok(Edit { new, conflict, ..edit })
+    }
+
+    /// Applies a merged edit to the tree. A file that has no room there moves aside, along with the
+    /// layer's other files that meet the same obstacle.
+    fn place(
+        &mut self,
+        mut path: RepoPath,
+        mut edit: Edit,
+        aside_names: &mut Renames,
+        replayed: &mut Layer,
+    ) -> Result<()> {
+        if let Some(obstacle) = edit.new.and_then(|_| self.tree.obstacle(&path)) {
+            if !aside_names.contains_key(&obstacle) {
+                let is_free = |name: &RepoPath| {
+                    let mut taken_beneath = self.taken.range(name..).take(1);
+                    Ok(!self.tree.occupies(name) && !taken_beneath.any(|used| name.covers(used)))
+                };
+                let name = aside_name(&obstacle, is_free)?;
+                self.taken.insert(name.clone());
+                aside_names.insert(obstacle.clone(), name);
+            }
+            let aside = moved_with(&path, &obstacle, &aside_names[&obstacle])?;
+            self.moved_aside.insert(std::mem::replace(&mut path, aside.clone()), aside);
+            let merge = edit.conflict.as_ref().and_then(|conflict| conflict.failed_merge);
+            let is_plain_copy =
+                merge.filter(|merge| merge.shown == edit.new && edit.copied_from.is_none());
+            edit.new = is_plain_copy.and_then(|merge| merge.ours).or(edit.new);
+            let theirs = edit.copied_from.as_ref().and_then(|source| replayed.get(source)?.old);
+            let conflict =
+                Conflict { cause: ConflictCause::MovedAside, theirs, failed_merge: None };
+            edit.conflict = Some(Box::new(conflict));
+        }
+        (edit.old, edit.is_waiting) = (self.tree.get(&path), false);
+        edit.copied_from.take_if(|_| edit.new.is_none() && edit.conflict.is_none());
+        if edit.conflict.is_some() {
+            self.blocked.insert(path.clone());
+        } else if edit.old == edit.new {
+            return Ok(());
+        }
+        self.tree.set(path.clone(), edit.new);
+        replayed.insert(path, edit);
+        Ok(())
+    }
+}
+
+/// What the working file holds after a merge has failed, and why.
+pub(super) fn shown_conflict(
+    merged: Merged,
+    ours: Option<FileEntry>,
+) -> (Option<FileEntry>, ConflictCause) {
+    match merged {
+        Merged::Markers(file) => (Some(file), ConflictCause::Markers),
+        Merged::Clean(_) | Merged::Impossible => (ours, ConflictCause::Unconfirmed),
+    }
+}
+
+/// The old name of each file that the layer renames, by its new name. Further copies of one deleted
+/// file are no renames.
+pub(crate) fn rename_sources(layer: &Layer) -> Renames {
+    let mut used = BTreeSet::new();
+    let source_of = |(to, edit): (&RepoPath, &Edit)| {
+        let from = edit.copied_from.as_ref().filter(|_| edit.old.is_none())?;
+        let source =
+            layer.get(from).filter(|source| source.old.is_some() && source.new.is_none())?;
+        (source.conflict.is_none() && used.insert(from.clone())).then(|| (to.clone(), from.clone()))
+    };
+    layer.iter().filter_map(source_of).collect()
+}
+
+/// Whether one of `paths` is at, above or beneath `path`.
+fn overlaps(paths: &BTreeSet<RepoPath>, path: &RepoPath) -> bool {
+    paths.range(path..).next().is_some_and(|next| path.covers(next))
+        || !paths.is_empty() && path.parents().any(|folder| paths.contains(&folder))
+}

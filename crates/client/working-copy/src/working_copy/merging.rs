@@ -1,0 +1,125 @@
+//! How a replay merges the files of one working copy: by their attributes, with labelled markers.
+
+use trunkline_git_format::attributes::MergeDriver;
+use trunkline_model::{FileChange, RepoPath, Seq};
+use trunkline_protocol::PathRevision;
+
+use super::WorkingCopy;
+use super::transaction::Transaction;
+use crate::error::{Error, Result};
+use crate::merge::{Labels, Merged, Versions};
+use crate::work::{FileMerge, subject};
+
+/// A marker names at most this many lands.
+const LABEL_LANDS_MAX: usize = 4;
+
+pub(super) struct WorkMerger<'a> {
+    working_copy: &'a WorkingCopy<'a>,
+    /// The changes of a base that is not saved yet.
+    incoming: &'a [FileChange],
+    old_base: Seq,
+    new_base: Seq,
+    /// Whether a version that cannot be fetched makes a conflict, and not a failure.
+    is_lenient: bool,
+}
+
+impl WorkingCopy<'_> {
+    pub(super) fn work_merger<'m>(&'m self, transaction: &'m Transaction) -> WorkMerger<'m> {
+        WorkMerger {
+            working_copy: self,
+            incoming: &transaction.base_changes,
+            old_base: transaction.before.origin.base,
+            new_base: transaction.after.origin.base,
+            is_lenient: false,
+        }
+    }
+}
+
+impl FileMerge for WorkMerger<'_> {
+    fn merge(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
+        let merger = self.working_copy.merger();
+        let merge = |versions| {
+            merger.merge_with(versions, || self.driver(path), || self.labels(path, label))
+        };
+        let merged = match merge(versions) {
+            // Without its ancestor, the file counts as added on both sides.
+            Err(Error::Trunk(_)) if self.is_lenient => {
+                match merge(Versions { ancestor: None, ..versions }) {
+                    Ok(Merged::Clean(_)) | Err(Error::Trunk(_)) => Merged::Impossible,
+                    other => other?,
+                }
+            }
+            other => other?,
+        };
+        // A merge drops the edits that both sides have made. That is right if they have landed, but on
+        // the way back to an older base it would lose them.
+        if let Merged::Clean(file) = merged
+            && self.new_base < self.old_base
+        {
+            let forward =
+                Versions { ancestor: versions.theirs, ours: file, theirs: versions.ancestor };
+            if let Merged::Clean(restored) = merger.merge(forward, Labels::default)?
+                && restored != versions.ours
+            {
+                return Err(Error::LostGoingBack(path.clone(), self.new_base));
+            }
+        }
+        Ok(merged)
+    }
+
+    fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
+        let labels = || match versions.theirs {
+            Some(_) => self.labels(path, label),
+            None => [label.to_owned(), format!("deleted or renamed in trunk {}", self.new_base)],
+        };
+        self.working_copy.merger().oppose(
+            versions.ours,
+            versions.theirs,
+            self.driver(path)?,
+            labels,
+        )
+    }
+}
+
+impl WorkMerger<'_> {
+    /// For a replay that must succeed although the trunk is unreachable, or lacks the old base.
+    pub(super) fn without_needing_the_trunk(self) -> Self {
+        WorkMerger { is_lenient: true, old_base: self.new_base, ..self }
+    }
+
+    /// For work that was written against another base than the transaction's first.
+    pub(super) fn for_work_written_on(self, old_base: Seq) -> Self {
+        WorkMerger { old_base, ..self }
+    }
+
+    fn driver(&self, path: &RepoPath) -> Result<MergeDriver> {
+        match self.working_copy.merge_driver(path, self.incoming) {
+            Err(_) if self.is_lenient => Ok(MergeDriver::Manual),
+            other => other,
+        }
+    }
+
+    /// Names the lands that changed the file. A merge does not fail for want of a label.
+    fn labels(&self, path: &RepoPath, ours: &str) -> Labels {
+        if self.old_base == self.new_base {
+            return [ours.to_owned(), format!("trunk {} and the commits beneath", self.new_base)];
+        }
+        let history =
+            self.working_copy.host.history(path, self.new_base, LABEL_LANDS_MAX as u32 + 1);
+        let history = history.unwrap_or_default();
+        let Some(PathRevision { summary: newest, .. }) = history.first() else {
+            return [ours.to_owned(), format!("trunk {}", self.new_base)];
+        };
+        let (author, message) = (&newest.header.author, &newest.header.message);
+        let mut theirs = format!("land {} by {author}: {}", newest.seq, subject(message));
+        let earlier = history[1..].iter().map(|revision| revision.summary.seq);
+        for (index, seq) in earlier.filter(|seq| *seq > self.old_base).enumerate() {
+            theirs += &match index + 1 {
+                1 => format!("; also land {seq}"),
+                LABEL_LANDS_MAX => " and earlier lands".to_owned(),
+                _ => format!(", {seq}"),
+            };
+        }
+        [ours.to_owned(), theirs]
+    }
+}

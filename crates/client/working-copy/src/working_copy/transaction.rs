@@ -1,0 +1,360 @@
+//! The one way in which a command changes anything: snapshot, compute, append, move the files.
+//!
+//! [`WorkingCopy::begin`] stores the working files. The command then changes a plain value.
+//! [`WorkingCopy::finish`] appends both values to the log, and plans steps from the first to the second.
+//! Every file that a step replaces is therefore in the log or on the trunk, and the move leaves alone
+//! whatever else it finds (see `late_edits`).
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+
+use rustix::io::Errno;
+use trunkline_model::{FileChange, FileEntry, Mode, RepoPath, Selection};
+
+use super::WorkingCopy;
+use super::merging::WorkMerger;
+use crate::disk::{DiskEntry, folders_above};
+use crate::disk_move::refuse_inside_other_working_copies;
+use crate::error::{Error, Result, WithPath};
+use crate::files::{FileEdit, FileList, is_aside_name};
+use crate::ignores::is_rules_path;
+use crate::limits::NEW_FILE_BYTES_MAX;
+use crate::scan::Differences;
+use crate::state::{Command, DiskMove, LandStatus, Layout, MountMove, Operation, View};
+use crate::work::{Edit, Layer, Renames, Tree, Work, layer_of};
+
+/// Most file systems give a file its room in blocks of this size.
+const BLOCK_BYTES: u64 = 4096;
+
+/// An operation that a command is working out. Dropping it changes nothing.
+pub(super) struct Transaction {
+    pub(super) before: View,
+    pub(super) after: View,
+    /// Every file that differs between the two bases, as it is in the second.
+    pub(super) base_changes: Vec<FileChange>,
+    /// The untracked files and folders that the snapshot has left out because they are ignored.
+    pub(super) ignored: Vec<RepoPath>,
+    /// Set if ignore rules change that are not among the working files.
+    pub(super) changes_outer_rules: bool,
+    /// The parts of the move that do not follow from the views.
+    pub(super) disk_move: DiskMove,
+}
+
+/// The two bases of a transaction. A mount's have only the files near its work.
+pub(super) struct Bases {
+    pub(super) old: Arc<FileList>,
+    pub(super) new: Arc<FileList>,
+    /// The edits between them.
+    pub(super) edits: Vec<FileEdit>,
+}
+
+impl Transaction {
+    pub(super) fn on(view: View) -> Self {
+        let (base_changes, ignored, changes_outer_rules, disk_move) = Default::default();
+        let (before, after) = (view.clone(), view);
+        Transaction { before, after, base_changes, ignored, changes_outer_rules, disk_move }
+    }
+}
+
+/// The new files among `edits` that are more likely core dumps or build output than work.
+pub(super) fn large_new_files(edits: &[FileEdit]) -> impl Iterator<Item = &FileEdit> {
+    let moved = HashSet::<_>::from_iter(edits.iter().filter_map(|edit| Some(edit.old?.content)));
+    let is_large =
+        move |file: FileEntry| file.size > NEW_FILE_BYTES_MAX && !moved.contains(&file.content);
+    edits.iter().filter(move |edit| edit.old.is_none() && edit.new.is_some_and(&is_large))
+}
+
+impl WorkingCopy<'_> {
+    /// Takes a snapshot.
+    pub(super) fn begin(&self) -> Result<Transaction> {
+        self.begin_with(self.differences(&Selection::everything())?, &Vec::new().into())
+    }
+
+    /// Takes a snapshot of what a scan of everything has `found`. A new file that is very large, or that
+    /// may be an ignored one, is left out unless it is `wanted`. No step can then touch that file.
+    pub(super) fn begin_with(&self, found: Differences, wanted: &Selection) -> Result<Transaction> {
+        let Differences { edits, ignored, lacks_rules, .. } = found;
+        let (mut view, force_tracked) = (self.state.view.clone(), self.state.force_tracked());
+        let mut paths = view.work.paths();
+        paths.extend(edits.iter().map(|edit| edit.path.clone()));
+        let base = self.base(&paths.into_iter().collect())?;
+        let shown = view.work.shown(&base);
+        let large = BTreeSet::from_iter(large_new_files(&edits).map(|edit| edit.path.clone()));
+        let (stored, mut fresh): (Vec<_>, Vec<_>) = edits
+            .into_iter()
+            .partition(|edit| edit.new.is_some() && shown.get(&edit.path) == edit.new);
+        fresh.retain(|FileEdit { path, old, .. }| {
+            let is_doubtful = old.is_none() && (lacks_rules || large.contains(path));
+            !is_doubtful || wanted.covers(path) || force_tracked.contains(path)
+        });
+
+        let mut files = Tree::of(&base);
+        let edits =
+            stored.into_iter().chain(self.store_contents(fresh)?).map(|edit| edit.outcome());
+        for FileChange { path, file } in self.state.stack_changes().into_iter().chain(edits) {
+            files.set(path, file);
+        }
+        view.work.set_edits(layer_of(view.work.beneath_edits(&base).edits_to(&files, &[])));
+        Ok(Transaction { ignored, ..Transaction::on(view) })
+    }
+
+    /// The transaction's bases, which also have the files at `further` paths.
+    pub(super) fn bases<'p>(
+        &self,
+        transaction: &Transaction,
+        further: impl IntoIterator<Item = &'p RepoPath>,
+    ) -> Result<Bases> {
+        let mut changes = transaction.base_changes.clone();
+        let old = match self.listed_base()? {
+            Some(listed) => listed,
+            None => {
+                let mut paths = &transaction.before.work.paths() | &transaction.after.work.paths();
+                paths.extend(further.into_iter().cloned());
+                // A file of the base may be in the way of an edit that has not been shown yet.
+                for folder in folders_above(paths.iter()) {
+                    let is_file = matches!(self.disk.stat(&folder)?, Some(DiskEntry::File(_)));
+                    paths.extend(is_file.then_some(folder));
+                }
+                if !changes.is_empty() {
+                    let local = self.left_to_steps(&changes, &paths)?;
+                    changes.retain(|change| local.overlaps(&change.path));
+                }
+                paths.extend(changes.iter().map(|change| change.path.clone()));
+                self.base(&paths.into_iter().collect())?
+            }
+        };
+        let edits = old.edits_by(changes.iter().cloned());
+        let new = match edits.is_empty() {
+            true => old.clone(),
+            false => Arc::new(FileList::clone(&old).with(changes)),
+        };
+        Ok(Bases { old, new, edits })
+    }
+
+    /// A mount makes a change of its base itself, unless the change is near local work or near a path
+    /// where the mount is touched, or replaces a folder by a file.
+    fn left_to_steps(
+        &self,
+        changes: &[FileChange],
+        work: &BTreeSet<RepoPath>,
+    ) -> Result<Selection> {
+        // A folder in which the user once wrote is not touched, but would hide the file.
+        let deleted = changes.iter().filter(|change| change.file.is_none());
+        let emptied = folders_above(deleted.map(|change| &change.path));
+        let written =
+            changes.iter().filter(|change| change.file.is_some()).map(|change| &change.path);
+        let (replaced, touched) =
+            (written.filter(|path| emptied.contains(path)), self.touched_in_mount()?);
+        Ok(touched.paths().iter().chain(work).chain(replaced).cloned().collect())
+    }
+
+    pub(super) fn touched_in_mount(&self) -> Result<Selection> {
+        self.host.touched()?.roots(&self.disk, &FileList::default())
+    }
+
+    /// Replays the transaction's work on its new base, in which the trunk has made these renames.
+    pub(super) fn replay(&self, transaction: &mut Transaction, renames: Renames) -> Result<()> {
+        self.replay_with(transaction, renames, |merger| merger)
+    }
+
+    /// Like [`Self::replay`], with a merger that `adjust` has changed.
+    pub(super) fn replay_with(
+        &self,
+        transaction: &mut Transaction,
+        renames: Renames,
+        adjust: impl for<'m> FnOnce(WorkMerger<'m>) -> WorkMerger<'m>,
+    ) -> Result<()> {
+        let merger = adjust(self.work_merger(transaction));
+        let mut further = BTreeSet::from_iter(renames.values().cloned());
+        let replayed = loop {
+            let base = self.bases(transaction, &further)?.new;
+            let replayed =
+                transaction.after.work.clone().replayed(&base, renames.clone(), &merger)?;
+            // A mount's base is known only near the work, so a name for moving a file aside may be taken.
+            let names = replayed.paths().into_iter().filter(is_aside_name);
+            let top = |name: RepoPath| name.parents().filter(is_aside_name).last().unwrap_or(name);
+            let known_count = further.len();
+            further.extend(names.map(top));
+            if further.len() == known_count || self.origin().layout == Layout::Checkout {
+                break replayed;
+            }
+        };
+        transaction.after.work = replayed;
+        Ok(())
+    }
+
+    /// Makes the transaction take effect, and brings the working files in line with it.
+    pub(super) fn finish(&mut self, command: Command, transaction: Transaction) -> Result<()> {
+        self.append(command, transaction)?;
+        self.finish_moving(false)?;
+        self.remove_expired()
+    }
+
+    /// Appends the operation and its move to the log. A failure has changed nothing.
+    pub(super) fn append(&mut self, command: Command, mut transaction: Transaction) -> Result<()> {
+        let folder = self.disk.state_folder();
+        refuse_link_conflicts(&transaction.after.work)?;
+        let bases = self.bases(&transaction, [])?;
+        let on_disk = transaction.before.work.shown(&bases.old);
+        let wanted = transaction.after.work.shown(&bases.new);
+        let mut planned = DiskMove {
+            steps: on_disk.edits_to(&wanted, &bases.edits),
+            ..std::mem::take(&mut transaction.disk_move)
+        };
+        let (old, new) = (&transaction.before.origin, &transaction.after.origin);
+        let (is_mount, is_on_same_base) = (old.layout == Layout::Mount, old.base_id == new.base_id);
+        if is_mount && !is_on_same_base {
+            let changes = transaction.base_changes.clone();
+            planned.mount_move = Some(MountMove { from: old.clone(), changes });
+            planned.pinned = bases.edits.iter().map(|edit| edit.path.clone()).collect();
+        }
+
+        // A file is tracked, although it has no step, if an uncommitted edit has deleted it.
+        let uncommitted = transaction.after.work.uncommitted().flatten();
+        let was_deleted = |path: &RepoPath| {
+            transaction.before.work.uncommitted().any(|layer| layer.contains_key(path))
+        };
+        let deleted = uncommitted.filter(|(path, edit)| edit.new.is_none() && !was_deleted(path));
+        refuse_inside_other_working_copies(&self.disk, deleted.map(|(path, _)| path))?;
+
+        self.state.begin_log(&folder)?;
+        let number = self.state.head.newest() + 1;
+        if !planned.steps.is_empty() {
+            // After a power cut, a torn file would pass for an edit.
+            self.sync_checkout()?;
+            self.mover(number).prepare(&planned)?;
+            let has_room = self.check_room_for_old_files(&planned.steps, &bases.old);
+            has_room.inspect_err(|_| self.mover(number).clear_slots(number))?;
+        }
+        self.pin(&planned.pinned, &on_disk, &wanted)?;
+        self.keep_tracked(command, &mut transaction, &bases)?;
+        let changed = transaction.base_changes.iter().map(|change| &change.path);
+        let mut changed = changed.chain(planned.steps.iter().map(|step| &step.path));
+        let changes_rules = transaction.changes_outer_rules || changed.any(is_rules_path);
+        if changes_rules {
+            self.note_change_of_rules(command, &transaction)?;
+        }
+        self.note_outcome(command, &mut transaction, &planned, number);
+
+        let Transaction { before, after, base_changes, .. } = transaction;
+        let asides = planned.asides.clone();
+        let is_needed = changes_rules
+            || !planned.move_back.is_empty()
+            || !planned.steps.is_empty()
+            || !planned.raced.is_empty()
+            || planned.mount_move.is_some();
+        self.state.head.pending = is_needed.then_some(planned);
+        let is_known = is_on_same_base || !is_mount && !self.state.head.has_lost_base;
+        self.state.head.has_lost_base = false;
+        let operation =
+            Operation { before, after, base_edits: is_known.then_some(bases.edits), asides };
+        self.state.append(
+            &folder,
+            command,
+            operation,
+            if is_mount { Vec::new() } else { base_changes },
+        )?;
+        self.listed = (!is_mount).then_some(bases.new).map(Into::into).unwrap_or_default();
+        Ok(())
+    }
+
+    /// Updates what is remembered of the last pull, the last land, the drafts and the conflicts.
+    fn note_outcome(
+        &mut self,
+        command: Command,
+        Transaction { before, after, .. }: &mut Transaction,
+        planned: &DiskMove,
+        number: u64,
+    ) {
+        let (head, is_settled) = (&mut self.state.head, after.work.is_settled());
+        match command {
+            Command::Pull | Command::Paths | Command::Take if !is_settled => {
+                after.pull_start.get_or_insert((number, before.origin.base));
+            }
+            Command::Commit | Command::Drop | Command::Pull if is_settled => {
+                after.pull_start = None;
+            }
+            _ => {}
+        }
+        if let Command::Landed(seq) = command {
+            (head.land_status, head.sent) = (LandStatus::Finished(seq), None);
+            head.allowed_markers.clear();
+        } else if head.sent.is_none()
+            && (before.origin != after.origin || !after.work.stack.is_empty())
+        {
+            head.land_status = LandStatus::Idle;
+        }
+        let (was, is) = (before.work.conflicts(), after.work.conflicts());
+        let has_step = |path| planned.steps.binary_search_by(|step| step.path.cmp(path)).is_ok();
+        let lasting =
+            is.iter().filter(|(path, edit)| was.get(*path) == Some(edit) && !has_step(**path));
+        let lasting = BTreeSet::from_iter(lasting.map(|(path, _)| *path));
+        head.reported.retain(|path, _| lasting.contains(path));
+    }
+
+    /// Makes a mount keep what it shows at these paths when its base moves, so that each step then
+    /// finds what it would find in a checkout. Call this before the move is saved.
+    fn pin(&self, paths: &[RepoPath], on_disk: &Tree<'_>, wanted: &Tree<'_>) -> Result<()> {
+        let mut pinned = BTreeSet::new();
+        for mut path in paths.iter().cloned() {
+            // A folder that the user has removed must not come back, unless a step adds a file to it.
+            let is_addition = on_disk.get(&path).is_none() && wanted.get(&path).is_some();
+            while let Some(folder) = path.parent().filter(|_| !is_addition)
+                && self.disk.stat(&folder)?.is_none()
+            {
+                path = folder;
+            }
+            pinned.insert(path);
+        }
+        if pinned.is_empty() { Ok(()) } else { self.host.pin_in_mount(Vec::from_iter(pinned)) }
+    }
+
+    /// A step keeps the file that it replaces, and an overlay must copy that file out of its lower
+    /// layer to do so. Fails if those copies cannot fit.
+    fn check_room_for_old_files(&self, steps: &[FileEdit], base: &FileList) -> Result<()> {
+        let Some(room) = self.disk.room_in_overlay() else { return Ok(()) };
+        let size =
+            |step: &FileEdit| step.old.map_or(0, |old| old.size.next_multiple_of(BLOCK_BYTES));
+        if steps.iter().map(size).sum::<u64>() <= room {
+            return Ok(());
+        }
+        let in_upper = self.host.touched()?.roots(&self.disk, base)?;
+        let in_lower = steps.iter().filter(|step| !in_upper.covers(&step.path));
+        match in_lower.map(size).sum::<u64>() <= room {
+            true => Ok(()),
+            false => Err(Errno::NOSPC).at(self.disk.root_path()),
+        }
+    }
+
+    /// Removes the operations that have expired, and the contents that only they needed.
+    pub(super) fn remove_expired(&mut self) -> Result<()> {
+        let (head, folder) = (&mut self.state.head, self.disk.state_folder());
+        if !head.has_expired_files(&folder) {
+            return Ok(());
+        }
+        let sent = head.sent.iter().flat_map(|sent| &sent.stack);
+        let saved = head.drafts.values().filter_map(|record| Some(&record.saved.as_ref()?.commit));
+        let changes = sent.chain(saved).flat_map(|commit| commit.changes.iter());
+        let (mut files, mut ids) =
+            (HashSet::<_>::from_iter(changes.filter_map(|change| change.file)), HashSet::new());
+        for entry in &head.log {
+            let Operation { before, after, .. } = head.read(&folder, entry.number)?;
+            files.extend(before.files().chain(after.files()));
+            let commits = before.all_work().chain(after.all_work()).flat_map(|work| &work.stack);
+            ids.extend(commits.map(|commit| commit.change_id.clone()));
+        }
+        head.drafts.retain(|id, _| ids.contains(id));
+        self.contents.keep_only(files)?;
+        head.remove_expired(&folder)
+    }
+}
+
+/// No working file can hold a submodule link, so its conflict could be neither shown nor resolved.
+fn refuse_link_conflicts(work: &Work) -> Result<()> {
+    let has_link = |edit: &Edit| edit.new.is_some_and(|file| file.mode == Mode::Gitlink);
+    let mut conflicts =
+        work.layers().flat_map(Layer::iter).filter(|(_, edit)| edit.is_open_conflict());
+    conflicts
+        .find(|(_, edit)| has_link(edit))
+        .map_or(Ok(()), |(path, _)| Err(Error::LinkConflict(path.clone())))
+}
