@@ -121,3 +121,38 @@ fn the_data_of_feature_level_3_opens() {
 fn the_data_of_the_first_release_opens() {
     data_opens("b393457", 4);
 }
+
+#[test]
+fn a_pull_that_the_first_release_has_stopped_can_be_undone_or_finished() {
+    let list = repository().join("crates/cli/tests/e2e/upgrades/stored-formats");
+    let commits = std::fs::read_to_string(list).unwrap();
+    let commit = commits.lines().find(|line| line.starts_with("b393457")).unwrap();
+    let Some(old) = Version::of_commit(commit) else { return };
+    let cluster = old.start_cluster("--caches 1");
+    let kinds = &["checkout", "mount"][..if needs::fuse() { 2 } else { 1 }];
+    old.shell(&cluster, "trunkline checkout theirs; cd theirs; seq 9 > a; trunkline land -m First");
+    for kind in kinds {
+        let work = "sed -i s/1/one/ a; trunkline commit -m One
+            sed -i s/5/five/ a; echo new > b; trunkline commit -m Two; sed -i s/9/nine/ a";
+        old.shell(&cluster, &format!("trunkline {kind} {kind}; cd {kind}; {work}"));
+    }
+    old.shell(&cluster, "cd theirs; sed -i s/1/uno/ a; trunkline land -m Theirs");
+    for kind in kinds {
+        old.shell(&cluster, &format!("cd {kind}; trunkline pull || test $? = 3"));
+    }
+    old.shell(&cluster, "trunkline daemon stop; trunkline down --dir cluster");
+
+    cluster.restart();
+    for kind in kinds {
+        let mount = if *kind == "mount" { "trunkline mount mount >&2" } else { "" };
+        let script = format!(
+            "set -e; {mount}
+            cd {kind}; trunkline undo >&2; echo $(cat a b)
+            trunkline undo --to 2 >&2; sed -i '/^[<=>]/d' a; trunkline pull --continue >&2
+            echo $(cat a b); trunkline diff | grep '^[-+][a-z0-9]'"
+        );
+        let expected =
+            "one 2 3 4 five 6 7 8 nine new\none uno 2 3 4 five 6 7 8 nine new\n-9\n+nine\n";
+        assert_eq!(cluster.shell(&script).ok(), expected, "{kind}");
+    }
+}

@@ -400,7 +400,7 @@ fn a_draft_is_taken_over_on_another_machine_and_no_save_is_overwritten_unseen() 
     Hint: save it with `trunkline draft save`, land it, or take the draft in another working copy
     [exit 1]
     $ there revert later; there draft take d2; there status; (cd ../there; echo $(find * | sort))
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     Based on trunk 1, with these commits:
       d1 First
       d2 Second

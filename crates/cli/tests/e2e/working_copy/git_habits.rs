@@ -110,7 +110,7 @@ fn pull_moves_to_any_number_and_keeps_local_work() {
     1 two 3 4 five 6 7 8 nine
     edited
     $ trunkline revert moved; trunkline land
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     Landed as 4.
     $ trunkline pull --to 1; trunkline land -m 'From an old base'
     At trunk 1; 5 files changed.
@@ -157,7 +157,7 @@ fn going_back_never_loses_a_change_that_undoes_a_later_land() {
     Nothing to commit.
     $ trunkline drop; trunkline revert .; sed -i s/two/zwei/ a; trunkline pull --to 1
     Dropped <id> Undo (1 file). The files are as they were.
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     Error: moved to trunk 1, but these files did not merge
       a
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
@@ -166,7 +166,6 @@ fn going_back_never_loses_a_change_that_undoes_a_later_land() {
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline pull --abort; ls; xargs < a
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     At trunk 2; the pull is aborted.
     a
     new
@@ -195,7 +194,6 @@ fn land_pulls_and_tries_again_only_while_the_merge_is_clean() {
     $ elsewhere 'sed -i s/5/five/ a'
     $ sed -i s/5/funf/ a; trunkline land --pull -m Funf
     Pulled to trunk 4, because the land conflicted.
-    Versions that have left your commits are kept in .trunkline/displaced/4.
     Error: these files have conflicts that are not resolved in commit 1 of 1, "Funf"
       a
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one

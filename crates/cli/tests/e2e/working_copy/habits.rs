@@ -155,7 +155,7 @@ fn a_commit_id_or_a_branch_name_is_not_taken_for_a_path() {
     $ echo 3 > file; trunkline commit -m New > /dev/null
     $ trunkline commit --amend $old -m Reworded
     Error: there is no file or folder <id>
-    Hint: `--amend` always changes the newest local commit, and takes no commit id
+    Hint: to change an older commit, add `--into COMMIT`
     [exit 1]
     $ trunkline checkout main
     Error: `checkout` takes a folder, and `main` looks like a branch

@@ -98,7 +98,7 @@ fn huge_ignore_rules_are_obeyed_within_bounded_memory_or_refused() {
     Hint: shorten or remove it; until then no new file can be judged by it
     [exit 1]
     $ trunkline revert .gitignore; cd ..; trunkline release work
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     Released work.
     ");
 }

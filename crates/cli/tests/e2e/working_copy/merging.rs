@@ -68,7 +68,6 @@ fn markers_stop_everything_until_they_are_gone() {
     {"error":"conflict","message":"lands after the base touched the same paths; pull, then land again","paths":["list"],"retryable":false,"touched_by":[2]}
     [exit 3]
     $ trunkline pull
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       list
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
@@ -120,7 +119,6 @@ fn deletions_and_binary_files_conflict_too() {
       both
       same
     $ trunkline pull 2>&1 | grep -v Hint
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       binary
       both
@@ -148,8 +146,7 @@ fn deletions_and_binary_files_conflict_too() {
     >>>>>>> theirs (land 2 by admin: Elsewhere)
     ours
     $ rm list; trunkline revert lib/other; echo merged > both; trunkline status
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
-    Versions that have left your commits are kept in .trunkline/displaced/2.
+    Reverted 1 file.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Ours (empty)
@@ -192,7 +189,6 @@ fn local_work_in_the_way_is_moved_aside() {
       list/1
       thing/in
     $ trunkline pull 2>&1 | grep -v Hint
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       lib~local/new
       thing~local

@@ -32,6 +32,7 @@ mod reusing;
 mod tutorial;
 mod typed_files;
 mod uncommitted;
+mod undoing;
 mod watching;
 mod workflow;
 

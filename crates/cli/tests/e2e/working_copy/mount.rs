@@ -353,7 +353,7 @@ fn a_bypassed_folder_shows_the_tracked_files_that_come_into_it() {
     lib/out/keep:1
     lib/out/sub/gone:1
     $ echo 2 > lib/out/keep; trunkline revert lib/out/keep; cat lib/out/keep
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     1
     $ echo 3 > lib/out/keep; rm -r lib/out/sub; trunkline land -m Edited; trunkline cat lib/out/keep
     Landed as 3.

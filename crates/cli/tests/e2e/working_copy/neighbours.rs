@@ -139,7 +139,7 @@ fn a_working_copy_inside_another_is_no_part_of_it() {
       inner
     Nothing to commit.
     $ trunkline revert --all; cat inner/file
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     precious
     $ (cd ..; trunkline release work 2>&1 | grep -c 'has not landed')
     1

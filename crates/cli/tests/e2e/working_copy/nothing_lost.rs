@@ -31,13 +31,11 @@ fn a_committed_version_that_the_file_no_longer_holds_is_kept() {
     New files in this commit:
       n/x
     $ trunkline pull 2>&1 | grep -v Hint
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       list
       n~local
     [exit 3]
     $ trunkline status
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Ours (empty)
@@ -74,12 +72,11 @@ fn the_version_of_an_earlier_commit_is_kept_too() {
     Committed <id> Second (1 file).
     $ elsewhere 'sed -i s/5/theirs/ list'
     $ trunkline pull 2>&1 | grep -v Hint
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 2, "First"
       list
     [exit 3]
     $ trunkline revert list; grep -rI first .
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     ./.trunkline/reverted/1/list:first
     ./.trunkline/displaced/2/<id>/list:first
     "#);
@@ -103,7 +100,6 @@ fn markers_do_not_land_under_any_name() {
     $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
     [exit 3]
     $ mv list moved; trunkline status
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Ours (empty)
@@ -359,7 +355,6 @@ fn our_version_of_a_file_that_was_deleted_and_ignored_lands() {
     $ sed -i '/^[<=>]/d' list; trunkline pull --continue > /dev/null 2>&1
     [exit 3]
     $ sed -i '/^[<=>]/d' other; trunkline status
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Ours (1 file)
@@ -392,11 +387,10 @@ fn an_emptied_commit_takes_an_amend_and_never_lands_empty() {
     $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
     [exit 3]
     $ trunkline revert list; echo top > top; trunkline commit --amend
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     Amended <id> Top (1 file).
     $ rm top; trunkline commit --amend; trunkline status
     Amended <id> Top (empty).
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Below (1 file)
@@ -430,7 +424,6 @@ fn a_file_added_beneath_one_that_the_checkout_does_not_hold_is_moved_aside() {
     $ mkdir other; echo ours > other/new; trunkline land -m Ours 2>&1 | grep -v Hint
     New files in this commit:
       other/new
-    Versions that have left your commits are kept in .trunkline/displaced/1.
     Error: these files have conflicts that are not resolved in commit 1 of 1, "Ours"
       other~local/new
     [exit 3]
@@ -453,8 +446,7 @@ fn reverting_a_conflict_and_dropping_a_commit_keep_what_was_committed() {
     $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
     [exit 3]
     $ trunkline revert --all; rm new; trunkline drop
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
-    Versions that have left your commits are kept in .trunkline/displaced/2.
+    Reverted 1 file.
     Dropped <id> Ours (1 file). The files are as they were.
     $ grep -rI 'precious\|dear' . | sort
     ./.trunkline/displaced/2/<id>-dropped/new:dear
@@ -583,7 +575,7 @@ fn a_large_file_in_other_chunks_is_not_modified() {
     Not committed:
       modified large
     $ trunkline revert large; trunkline pull; tail -c 5 large
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     At trunk 2; 1 file changed.
     tail
     ");

@@ -160,7 +160,7 @@ fn a_killed_pull_is_finished_although_its_staged_files_were_deleted() {
     elsewhere(&cluster, "echo new > a");
     let script = format!(
         "({} trunkline pull) 2> /dev/null || cat a
-        rm .trunkline/staged/*; trunkline status; cat a",
+        rm .trunkline/staged-*/*; trunkline status; cat a",
         killer("renameat2", 1)
     );
     assert_eq!(printed(&cluster, &script), "old\nBased on trunk 2.\nNothing to commit.\nnew\n");
@@ -658,9 +658,9 @@ fn a_revert_that_is_killed_anywhere_keeps_what_it_takes_away() {
     }
     for kind in Kind::all() {
         let cluster = kind.in_new_cluster("mkdir app; echo old > app/main");
-        let script = "rm -rf .trunkline/reverted; echo edit > app/main; echo new > app/notes
+        let script = "echo edit > app/main; echo new > app/notes
             if ($killer trunkline revert app) > /dev/null 2>&1; then exit; fi
-            quietly revert app; cat app/* .trunkline/reverted/*/app/*";
+            quietly revert app; cat app/*; quietly undo; cat app/*";
         assert_eq!(at_every_kill(&cluster, script), ["old\nedit\nnew\n"], "{kind:?}");
     }
 }

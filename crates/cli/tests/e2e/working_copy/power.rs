@@ -121,7 +121,7 @@ fn what_may_be_either_damage_or_an_edit_lands_only_when_the_user_says_so() {
     Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
     Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     exit 3
-    Reverted 2 files. Your versions are kept in .trunkline/reverted/1.
+    Reverted 2 files.
     Resolved 2 conflicts.
     Landed as 2.
     a:old d/1:old d/2:old e/1:old p:old
@@ -148,7 +148,7 @@ fn nothing_that_a_volatile_overlay_has_lost_lands_unless_the_user_says_so() {
       a
       b
     exit 3
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     Resolved 1 conflict.
     Landed as 4.
     a:kept a:old b:old c:old d/1:old d/2:old e/1:old p:pulled

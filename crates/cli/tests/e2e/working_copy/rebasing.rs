@@ -25,7 +25,6 @@ fn every_commit_keeps_its_message_and_its_edits() {
     $ sed -i s/7/seven/ list; echo unrelated > note
     $ elsewhere 'sed -i s/1/theirs/ list' 'Their edit'
     $ trunkline pull
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 3, "Edit1"
       list
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
@@ -41,7 +40,6 @@ fn every_commit_keeps_its_message_and_its_edits() {
     new1
     note
     third
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Based on trunk 2.
     Local commits, oldest first:
       <id> Edit1 (1 file)
@@ -99,7 +97,6 @@ fn each_conflict_stops_the_pull_in_turn() {
     [exit 3]
     $ sed -i '/^[<=>]/d' list; echo fix > fix; trunkline commit --amend; trunkline status | tail -1
     Amended <id> First (2 files).
-    Versions that have left your commits are kept in .trunkline/displaced/4.
     A pull has stopped at commit 1 of 2, "First". Run `trunkline pull --continue` or `--abort`.
     $ trunkline pull --continue 2>&1 | grep Error; grep '^[<>]' moved
     Error: these files have conflicts that are not resolved in commit 2 of 2, "Second"
@@ -147,9 +144,7 @@ fn an_abort_brings_back_all_that_was_there() {
     Error: moved to trunk 2, but these files did not merge in commit 1 of 2, "First"
     Amended <id> First (2 files).
     $ echo precious >> list; trunkline pull --abort; shown | diff - ../before
-    Versions that have left your commits are kept in .trunkline/displaced/1.
     At trunk 1; the pull is aborted.
-    Versions that have left your commits are kept in .trunkline/displaced/1.
     $ grep -rIl precious .; trunkline pull --abort
     ./.trunkline/displaced/1/aborted/list
     Error: no pull is waiting for conflicts to be resolved
@@ -197,7 +192,6 @@ fn a_rename_conflicts_with_a_deletion_on_either_side() {
     Committed <id> Ours (3 files).
     $ elsewhere 'rm list lib/other; mv third theirs' Tidy
     $ trunkline pull 2>&1 | grep -v Hint; grep '^[<>]' renamed theirs
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       renamed
       theirs
@@ -233,7 +227,6 @@ fn later_commits_follow_a_file_that_was_moved_out_of_the_way() {
     New files in this commit:
       thing/in
     $ trunkline pull 2>&1 | grep -v Hint
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 2, "Add"
       thing~local
     [exit 3]
@@ -260,7 +253,6 @@ fn modes_merge_unless_both_sides_chose_one() {
       both
     $ trunkline pull 2>&1 | grep -v Hint
     Followed list to moved.
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       both
       lib/other

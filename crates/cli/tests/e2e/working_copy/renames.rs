@@ -22,7 +22,6 @@ fn our_edits_follow_the_trunks_renames() {
     $ trunkline pull 2>&1 | grep -v Hint
     Followed c to d.
     Followed old/a to new/a.
-    Versions that have left your commits are kept in .trunkline/displaced/3.
     Error: moved to trunk 3, but these files did not merge in commit 1 of 1, "Ours"
       d
     [exit 3]
@@ -60,7 +59,6 @@ fn the_trunks_edits_follow_our_renames() {
     Followed c to d.
     Followed old/a to between/a.
     Followed old/b to between/b.
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 2, "First"
       d
     [exit 3]
@@ -94,7 +92,6 @@ fn both_rename_a_file() {
     Committed <id> Ours (4 files).
     $ elsewhere 'mv old/a same; sed -i s/9/nine/ same; mv c theirs'
     $ trunkline pull 2>&1 | grep -v Hint
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       ours
     [exit 3]

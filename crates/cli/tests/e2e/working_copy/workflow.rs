@@ -148,7 +148,7 @@ fn amend_drop_and_revert() {
     Amended <id> First, better (2 files).
     $ echo 5 >> src/main.c; rm -r src/util; echo junk > junk; echo built > kept.o
     $ trunkline revert src/main.c
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     $ tail -1 src/main.c
     4
     $ trunkline drop
@@ -169,7 +169,7 @@ fn amend_drop_and_revert() {
     For more information, try '--help'.
     [exit 2]
     $ trunkline revert --all
-    Reverted 4 files. Your versions are kept in .trunkline/reverted/2.
+    Reverted 4 files.
     $ trunkline status
     Based on trunk 1.
     Nothing to commit.
@@ -361,7 +361,7 @@ fn a_checkout_is_widened_and_narrowed() {
     Hint: land them, or undo them with `trunkline revert`
     [exit 1]
     $ trunkline revert docs; trunkline paths remove docs; ls
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/1.
+    Reverted 1 file.
     src/util
     src
     $ trunkline paths remove src/util/list.c
@@ -372,7 +372,6 @@ fn a_checkout_is_widened_and_narrowed() {
     New files in this commit:
       NEWS
       src/main.c
-    Versions that have left your commits are kept in .trunkline/displaced/2.
     Error: these files have conflicts that are not resolved in commit 1 of 1, "Outside the paths"
       src/main.c
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
@@ -381,7 +380,7 @@ fn a_checkout_is_widened_and_narrowed() {
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline revert src/main.c; trunkline land
-    Reverted 1 file. Your versions are kept in .trunkline/reverted/2.
+    Reverted 1 file.
     warning: a pulled `.gitignore` now hides these new files:
       src/util/list.tmp
     `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule
