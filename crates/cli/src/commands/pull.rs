@@ -10,10 +10,9 @@ use crate::working_copy::{CurrentWorkingCopy, conflicts};
 
 /// Move the working copy to the head, keeping your commits and changes
 ///
-/// Your commits are replayed on the head one at a time, as in `git rebase`. If a commit conflicts,
-/// the pull stops there with exit code 3, and leaves markers in the files. Resolve the markers and
-/// run `pull --continue`. A plain `land`, `commit` or `pull` also continues a stopped pull. If a
-/// pull is interrupted, the next command in the working copy finishes it.
+/// All your commits and edits are replayed on the head. If a file conflicts, it gets markers, and the
+/// command exits with code 3. Resolve the markers and run `pull --continue`. A plain `land`, `commit`
+/// or `pull` also continues. If a pull is interrupted, the next command in the working copy finishes it.
 ///
 /// Commits that have landed as drafts leave the stack. Whatever you added to them after their last
 /// `draft save` stays, as a new commit.
@@ -25,7 +24,7 @@ pub struct Args {
     /// Move to this trunk number, tag, branch or `BRANCH@K`, forwards or backwards [default: the head]
     #[arg(long, value_name = "N", value_parser = landed_revision, conflicts_with_all = ["resume", "abort"])]
     to: Option<RevisionName>,
-    /// Put the resolved files into their commit, and replay the remaining commits
+    /// Put the resolved files into their commits, and replay your later edits of those files
     #[arg(long = "continue")]
     resume: bool,
     /// Go back to the base, commits and edits from before the pull that conflicted

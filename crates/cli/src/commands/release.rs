@@ -12,7 +12,7 @@ use crate::working_copy::CurrentWorkingCopy;
 /// Remove a working copy
 ///
 /// Nothing is removed if the working copy holds uncommitted changes, commits that have not landed,
-/// a Git repository or another working copy. The command first waits for any other command that is
+/// a shelf, a Git repository or another working copy. The command first waits for any other command that is
 /// running there.
 #[derive(clap::Args)]
 pub struct Args {

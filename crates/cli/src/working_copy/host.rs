@@ -3,6 +3,7 @@
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ const PROGRESS_ITEMS_MIN: usize = 50;
 /// Keeps a call well within the size that a shared node cache takes.
 const PREFETCH_FILES_MAX: usize = 50_000;
 /// A cluster that can be reached sends a few small files well within this time, even from afar.
-const OPTIONAL_FETCH_WAIT: Duration = Duration::from_secs(5);
+const OPTIONAL_FETCH_WAIT: Duration = Duration::from_millis(2500);
 
 /// Connects to nothing until it is asked for something, so local work needs no settings.
 pub struct NodeHost<'a> {
@@ -51,6 +52,8 @@ pub struct NodeHost<'a> {
     bar: Mutex<Option<ProgressBar>>,
     /// What programs had saved beneath the mount when it was started or brought back.
     stray_names: OnceLock<Vec<String>>,
+    /// Set once an optional fetch has taken too long, so that the command waits for no other.
+    is_cluster_silent: AtomicBool,
     /// Whether a land also sends the contents that the cluster believes it has.
     pub uploads_all: bool,
 }
@@ -69,6 +72,7 @@ impl<'a> NodeHost<'a> {
             client,
             bar,
             stray_names: OnceLock::new(),
+            is_cluster_silent: AtomicBool::new(false),
             uploads_all: false,
         }
     }
@@ -259,6 +263,9 @@ impl WorkingCopyHost for NodeHost<'_> {
     }
 
     fn prefetch_soon(&self, files: Vec<FileEntry>) -> bool {
+        if self.is_cluster_silent.load(Ordering::Relaxed) {
+            return false;
+        }
         // The call cannot be cancelled, so it gets a connection and a thread of its own.
         let Ok(mut daemon) = self.context.settings().and_then(daemon::client) else { return false };
         let (sender, outcome) = mpsc::channel();
@@ -268,6 +275,7 @@ impl WorkingCopyHost for NodeHost<'_> {
             let warning = "warning: the cluster does not answer, so a file that was renamed and \
                            edited may show as deleted and added";
             self.context.ui.note(warning);
+            self.is_cluster_silent.store(true, Ordering::Relaxed);
             false
         })
     }
@@ -344,8 +352,12 @@ impl WorkingCopyHost for NodeHost<'_> {
     }
 
     fn move_mount(&self, base: Seq, id: ChangesetId, changes: Vec<FileChange>) -> Result<()> {
-        self.call(calls::MoveMount { root: self.root.clone(), base, base_id: id, changes })
-            .map(drop)
+        let call = calls::MoveMount { root: self.root.clone(), base, base_id: id, changes };
+        self.ask_daemon(|daemon| match daemon.call(&call) {
+            // Without the daemon's answer, the mount may have moved, or may yet move.
+            Err(Failure::Lost) => Ok(Err(Error::MountLost)),
+            answer => answer.map(|_| Ok(())),
+        })?
     }
 
     /// A person may have overlooked a core dump. A script that changes nothing else means its file,

@@ -124,13 +124,20 @@ impl<'a> CurrentWorkingCopy<'a> {
         let dormant = trunkline_checkout::DormantCheckout::lock(root).map_err(Failure::from)?;
         let root = dormant.as_ref().map_or_else(|| root.to_owned(), |it| it.upper_folder());
         let origin = trunkline_working_copy::origin(&root)?;
-        match trunkline_working_copy::reattach(&root, trunk, &host) {
-            Err(WorkingCopyError::BaseNotOnTrunk(..)) if dormant.is_none() => {
+        match (trunkline_working_copy::reattach(&root, trunk, &host), dormant) {
+            (Err(WorkingCopyError::BaseNotOnTrunk(..)), Some(dormant))
+                if origin.draft.is_none() =>
+            {
+                let lower = trunkline_working_copy::substitute_lost_base(&root, trunk, &host)?;
+                dormant.set_origin(&lower).map_err(Failure::from)?;
+                Ok(None)
+            }
+            (Err(WorkingCopyError::BaseNotOnTrunk(..)), None) => {
                 let mut checkout = Self::here(context)?;
                 checkout.host = NodeHost::of(context, &checkout.root, &Origin { trunk, ..origin });
                 Ok(Some((checkout, trunk)))
             }
-            attached => Ok(attached.map(|()| None)?),
+            (attached, _) => Ok(attached.map(|()| None)?),
         }
     }
 

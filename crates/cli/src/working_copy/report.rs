@@ -266,6 +266,7 @@ impl From<Error> for CommandError {
             Error::NoRoomToRelease => {
                 "no unlanded work was found; free a little space, or pass --force if no program is saving files there"
             }
+            Error::HoldsShelf(_) => "bring it back with `trunkline unshelve NAME`, or pass --force",
             Error::HoldsWorkingCopy(_) => "release that one first, or pass --force",
             Error::HoldsGitRepository(_) => {
                 "it may hold commits that exist nowhere else; move or remove it, or pass --force"
@@ -385,6 +386,7 @@ pub fn command_text(command: Command) -> String {
         Command::Paths => "paths",
         Command::Take => "draft take",
         Command::Repair => "repair",
+        Command::Renames => "search for renames",
     };
     text.to_owned()
 }

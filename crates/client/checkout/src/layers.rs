@@ -150,6 +150,13 @@ impl DormantCheckout {
         Ok(Origin { trunk: current.map_or(origin.trunk, |current| current.trunk), ..origin })
     }
 
+    /// Makes the next resume build the lower layers from `origin`, because the trunk has lost theirs.
+    pub fn set_origin(&self, origin: &Origin) -> Result<()> {
+        let path = self.root.join(LAYERS).join(ORIGIN);
+        let bytes = trunkline_model::codec::encode(origin);
+        trunkline_durable::replace(&path, &path.with_extension("new"), &bytes).at(&path)
+    }
+
     /// The umask with which the checkout was made, as the mode of a folder from then still shows it.
     pub fn umask(&self) -> Result<u32> {
         let layers = self.root.join(LAYERS);

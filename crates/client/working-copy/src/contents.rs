@@ -66,6 +66,12 @@ impl<'a> ContentStore<'a> {
         if wanted.is_empty() { Ok(()) } else { self.host.prefetch(&wanted) }
     }
 
+    /// Like [`Self::prefetch`], but gives up if the trunk does not answer soon. Says whether they have come.
+    pub(crate) fn prefetch_soon(&self, mut files: Vec<FileEntry>) -> bool {
+        files.retain(|file| !self.is_local(file));
+        files.is_empty() || self.host.prefetch_soon(files)
+    }
+
     /// Reads the files that are small and have landed, in one request. Gives `None` for the others.
     pub(crate) fn read_small(&self, files: &[FileEntry]) -> Result<Vec<Option<Bytes>>> {
         let is_wanted =
@@ -329,7 +335,6 @@ pub(crate) fn sole_copy_folders(disk: &Disk) -> Result<Vec<PathBuf>> {
     for base in list(&disk.state_folder().join("displaced"))? {
         for folder in list(&base)? {
             let name = folder.file_name().unwrap_or_default().to_string_lossy();
-            // Only release 0.1.0 made the second kind.
             let kinds = ["aborted", "dropped", "replaced", OVERWRITTEN];
             let is_sole = kinds.iter().any(|kind| name.contains(kind));
             if is_sole && !list(&folder)?.is_empty() {

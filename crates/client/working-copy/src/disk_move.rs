@@ -95,9 +95,7 @@ impl Mover<'_> {
         let open = if is_resumed { self.open_steps(steps)? } else { Vec::from_iter(steps) };
         if open.len() == steps.len() {
             for (path, aside) in &planned.asides {
-                if self.disk.stat(path)?.is_some() && self.disk.stat(aside)?.is_none() {
-                    self.disk.rename(path, aside)?;
-                }
+                self.disk.move_merging(path, aside)?;
             }
         }
         let due = self.check(&open, &mut leftovers)?;
@@ -109,7 +107,7 @@ impl Mover<'_> {
         self.write(writes, &mut leftovers)?;
 
         for (path, aside) in planned.move_back.iter().rev() {
-            self.disk.move_back(aside, path)?;
+            self.disk.move_merging(aside, path)?;
         }
 
         // Under the new base, an old file that a power cut brought back would undo someone's land.

@@ -44,6 +44,9 @@ pub enum Error {
     /// Releasing would lose changes or local commits.
     #[error("{} holds work that has not landed", .0.display())]
     UnlandedWork(PathBuf),
+    /// Releasing would remove the shelf with this name.
+    #[error("the shelf {0:?} holds work that has not landed")]
+    HoldsShelf(String),
     /// Releasing would also remove another working copy.
     #[error("there is another working copy at {}", .0.display())]
     HoldsWorkingCopy(PathBuf),

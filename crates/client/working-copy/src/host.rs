@@ -116,7 +116,8 @@ pub trait WorkingCopyHost: Sync {
 
     /// For a mount: shows `base` from now on, at every path that is not touched. `changes` holds
     /// every file that differs from the previous base. Does nothing if the mount shows `base`
-    /// already.
+    /// already. After an [`Error::Trunk`](crate::Error::Trunk), the mount has not moved, and no earlier
+    /// request will move it.
     fn move_mount(&self, base: Seq, id: ChangesetId, changes: Vec<FileChange>) -> Result<()>;
 
     /// Whether to commit very large new files that the user has not named, and that are the only

@@ -341,7 +341,7 @@ fn an_aborted_pull_brings_back_a_landed_draft_and_the_next_pull_drops_it_again()
     let script = "sed -i s/1/one/ a; trunkline draft save -m First
         echo ours > b; trunkline commit -m Second
         trunkline submit d1; elsewhere 'echo theirs > b; sed -i s/one/uno/ a'
-        trunkline pull 2>&1 | sed -n 2p
+        trunkline pull 2>&1 | sed -n 1p
         trunkline pull --abort; trunkline status; echo $(cat a b)
         trunkline pull > /dev/null 2>&1; echo both > b; trunkline land; echo $(cat a b)";
     assert_snapshot!(in_every_kind(TWO_FILES, script), @"
@@ -351,13 +351,11 @@ fn an_aborted_pull_brings_back_a_landed_draft_and_the_next_pull_drops_it_again()
     Committed <id> Second (1 file).
     $ trunkline submit d1; elsewhere 'echo theirs > b; sed -i s/one/uno/ a'
     Landed as 2.
-    $ trunkline pull 2>&1 | sed -n 2p
+    $ trunkline pull 2>&1 | sed -n 1p
     1 commit has landed through review, and left your stack.
     [exit 3]
     $ trunkline pull --abort; trunkline status; echo $(cat a b)
-    Versions that have left your commits are kept in .trunkline/displaced/1.
     At trunk 1; the pull is aborted.
-    Versions that have left your commits are kept in .trunkline/displaced/1.
     Based on trunk 1.
     Local commits, oldest first:
       <id> First (1 file), saved as d1

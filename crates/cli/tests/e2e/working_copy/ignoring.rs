@@ -236,7 +236,7 @@ fn a_file_whose_rule_a_pull_removes_stays_hidden_until_it_is_tracked() {
 }
 
 #[test]
-fn a_stopped_pull_neither_reveals_nor_hides_files_by_the_rules_of_its_waiting_commits() {
+fn the_rules_of_later_commits_stay_in_force_during_a_conflict() {
     for kind in Kind::all() {
         let cluster = kind.in_new_cluster("echo 1 > a; echo notes > .gitignore");
         let commits = "cd work; echo mine > a; trunkline commit -m First
@@ -244,7 +244,8 @@ fn a_stopped_pull_neither_reveals_nor_hides_files_by_the_rules_of_its_waiting_co
         cluster.shell(commits).ok();
         elsewhere(&cluster, "echo theirs > a");
         assert_eq!(cluster.run_in("work", "pull").code(), 3);
-        cluster.shell("cd work; echo both > a; trunkline commit --amend; trunkline land").ok();
+        assert_eq!(changed(&cluster, "work"), ["a", "notes"], "{kind:?}");
+        cluster.shell("cd work; echo both > a; trunkline commit --amend a; trunkline land").ok();
         assert_eq!(cluster.run("ls").ok(), ".gitignore\na\n", "{kind:?}");
         assert_eq!(changed(&cluster, "work"), ["notes"], "{kind:?}");
         cluster.write("work/.gitignore", "");

@@ -257,7 +257,7 @@ fn pull_killed_anywhere_in_a_mount_follows_renames() {
 }
 
 #[test]
-fn an_unanswered_land_is_settled_before_the_stack_changes() {
+fn what_is_added_to_the_commit_of_an_unanswered_land_lands_separately() {
     let cluster = Cluster::small();
     cluster.land("Start", &[("file", "0")]);
     cluster.run("checkout work").ok();
@@ -271,7 +271,7 @@ fn an_unanswered_land_is_settled_before_the_stack_changes() {
     cluster.signal("replica-1", Signal::CONT);
     cluster.restart();
 
-    assert!(cluster.run_in("work", "commit --amend").to_string().contains("has landed as 2"));
+    cluster.run_in("work", "commit --amend").ok();
     assert_eq!(cluster.run_in("work", "land -m Second --json").json()["seq"], 3);
     assert_eq!([2, 3].map(|at| cluster.run(&format!("cat file --at {at}")).ok()), ["1", "2"]);
 }

@@ -249,15 +249,16 @@ fn a_backed_out_land_of_a_later_commit_does_not_come_back_if_it_had_a_further_ed
 }
 
 #[test]
-fn a_backed_out_land_that_cannot_be_taken_out_of_the_stack_becomes_a_conflict() {
+fn a_saved_change_that_a_backed_out_land_has_replaced_is_kept_aside() {
     let cases =
         [("s/^5$/bad/", "s/^5$/bad/"), ("s/^12$/bad/; s/^15$/mine/", "s/12/bad/; s/18/further/")];
     for (second, landed) in cases {
         let cluster = second_commit_is_backed_out(Kind::Plain, second, landed);
-        assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["a"]));
-        assert_eq!(cluster.run_in("work", "land").code(), 3, "{second}");
-        assert_eq!(cluster.read("work/a").contains("mine"), second.contains("mine"));
-        in_work(&cluster, "trunkline revert a; trunkline land");
+        let ours = cluster.read("work/a");
+        assert!(cluster.run_in("work", "pull").to_string().contains(".trunkline/displaced/"));
+        in_work(&cluster, "trunkline land");
+        assert_eq!(in_work(&cluster, "cat .trunkline/displaced/*/*-replaced/a"), ours);
+        assert_eq!(cluster.run("release work").code(), 1);
         assert_eq!(cluster.shell("trunkline cat a | sed '/[0-9]/d'").ok(), "first\n", "{second}");
     }
 }
@@ -311,6 +312,10 @@ fn a_backed_out_land_does_not_come_back_if_it_has_another_name_for_the_file() {
     ];
     for (mine, before, landed, after, expected) in cases {
         let cluster = another_version_lands(mine, before, landed, after);
+        // The change may stay only as a conflict, which cannot land by itself.
+        cluster
+            .shell("cd work; trunkline pull || { ! trunkline land && trunkline revert --all; }")
+            .ok();
         assert_eq!(trunk_after_landing(&cluster), expected, "{mine}; {after}");
     }
 }
@@ -319,7 +324,7 @@ fn a_backed_out_land_does_not_come_back_if_it_has_another_name_for_the_file() {
 fn a_backed_out_rename_of_a_file_that_an_older_commit_has_renamed_becomes_a_conflict() {
     let mine = "mv a c; trunkline commit -m Move; mv c d";
     let cluster = another_version_lands(mine, "true", "mv a d", BACK_OUT);
-    assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["d"]));
+    assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["c", "d"]));
 }
 
 #[test]
@@ -343,6 +348,8 @@ fn a_new_file_that_has_landed_in_place_of_another_file_becomes_a_conflict() {
         assert!(cluster.read("work/new").contains("bad\n1\n2\n3\n4\n5\n"));
     }
     let cluster = another_version_lands("echo mine > new", "true", "echo other > b", "true");
+    assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["new"]));
+    in_work(&cluster, "trunkline resolve new");
     assert_eq!(trunk_after_landing(&cluster), "a: b: other new: mine\n");
 }
 
@@ -359,7 +366,8 @@ fn lines_that_have_landed_in_another_file_become_a_conflict() {
     ] {
         let cluster = another_version_lands(mine, "true", landed, BACK_OUT);
         let error = cluster.run_in("work", "pull --json").error_json(3);
-        assert_eq!(error["paths"], json!([conflict]), "{mine}");
+        assert!(error["paths"].as_array().unwrap().contains(&json!(conflict)), "{mine}: {error}");
+        assert_eq!(cluster.run_in("work", "land").code(), 3, "{mine}");
         assert!(cluster.read(&format!("work/{conflict}")).contains("bad\n"));
     }
 }
@@ -368,7 +376,9 @@ fn lines_that_have_landed_in_another_file_become_a_conflict() {
 fn a_land_of_half_of_a_rename_neither_copies_nor_deletes_the_file() {
     let edit = "sed -i s/^5$/five/ a";
     let cluster = another_version_lands(&format!("{edit}; mv a c"), "true", edit, "true");
+    assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["a", "c"]));
+    in_work(&cluster, "rm a; trunkline resolve a c");
     assert_eq!(trunk_after_landing(&cluster), "b: b c: five\n");
     let cluster = another_version_lands("mv a c", "true", "cp a c", BACK_OUT);
-    assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["c"]));
+    assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["a", "c"]));
 }

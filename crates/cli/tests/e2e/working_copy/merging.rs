@@ -152,6 +152,7 @@ fn deletions_and_binary_files_conflict_too() {
       <id> Ours (empty)
     Resolved, and to go back into their commits:
       both
+      list
     Conflicts to resolve:
       binary: change it, `revert` it, or `resolve` it as it is
     A pull has stopped at commit 1 of 1, "Ours". Run `trunkline pull --continue` or `--abort`.
@@ -191,12 +192,14 @@ fn local_work_in_the_way_is_moved_aside() {
     $ trunkline pull 2>&1 | grep -v Hint
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       lib~local/new
+      list~local
       thing~local
     [exit 3]
     $ grep -r . lib* list* thing*
     lib:flat
     lib~local/new:new
     list/1:1
+    list~local:edit
     thing/in:in
     thing~local:ours
     $ mv thing~local thing/ours; rm -r lib~local; trunkline pull --continue 2>&1 | grep -v Hint

@@ -23,7 +23,7 @@ fn a_committed_version_that_the_file_no_longer_holds_is_kept() {
         trunkline status
         grep -rI 'precious\|dear' . | sort
         trunkline land > /dev/null 2>&1
-        cp .trunkline/displaced/2/*/list .; rm n~local; trunkline land; trunkline cat list | xargs
+        sed -i '/^[<=>t]/d' list; rm n~local; trunkline land; trunkline cat list | xargs
     "), @r#"
     $ sed -i s/5/precious/ list; echo dear > n; trunkline commit -m Ours; seq 9 > list; rm n
     Committed <id> Ours (2 files).
@@ -44,16 +44,14 @@ fn a_committed_version_that_the_file_no_longer_holds_is_kept() {
       n~local: it was in the trunk's way; move it, remove it or `resolve` it
     Not committed, and set aside until the pull is finished:
       list
-      n
+      n~local
     A pull has stopped at commit 1 of 1, "Ours". Run `trunkline pull --continue` or `--abort`.
     $ grep -rI 'precious\|dear' . | sort
-    ./.trunkline/displaced/2/<id>/list:precious
-    ./.trunkline/displaced/2/<id>/n:dear
     ./list:precious
     ./n~local:dear
     $ trunkline land > /dev/null 2>&1
     [exit 3]
-    $ cp .trunkline/displaced/2/*/list .; rm n~local; trunkline land; trunkline cat list | xargs
+    $ sed -i '/^[<=>t]/d' list; rm n~local; trunkline land; trunkline cat list | xargs
     Landed as 3.
     1 2 3 4 precious 6 7 8 9
     "#);
@@ -65,7 +63,7 @@ fn the_version_of_an_earlier_commit_is_kept_too() {
         sed -i s/5/first/ list; trunkline commit -m First; seq 9 > list; trunkline commit -m Second
         elsewhere 'sed -i s/5/theirs/ list'
         trunkline pull 2>&1 | grep -v Hint
-        trunkline revert list; grep -rI first .
+        trunkline revert list; trunkline undo; grep -rI first .
     "), @r#"
     $ sed -i s/5/first/ list; trunkline commit -m First; seq 9 > list; trunkline commit -m Second
     Committed <id> First (1 file).
@@ -75,10 +73,12 @@ fn the_version_of_an_earlier_commit_is_kept_too() {
     Error: moved to trunk 2, but these files did not merge in commit 1 of 2, "First"
       list
     [exit 3]
-    $ trunkline revert list; grep -rI first .
+    $ trunkline revert list; trunkline undo; grep -rI first .
     Reverted 1 file.
-    ./.trunkline/reverted/1/list:first
-    ./.trunkline/displaced/2/<id>/list:first
+    These files have conflicts:
+      list
+    Undid operation 5, revert.
+    ./list:first
     "#);
 }
 
@@ -207,9 +207,9 @@ fn the_advice_for_a_deleted_conflicted_file_keeps_all_edits_of_a_tracked_file() 
     cluster.shell("set -e; cd work; rm list; sed -i 1s/.*/during/ tracked").ok();
     let refused = cluster.run_in("work", "pull --continue");
     assert_eq!(refused.code(), 3, "{refused}");
-    assert!(refused.to_string().contains("restore a deleted one with `trunkline revert PATH`"));
+    assert!(refused.to_string().contains("confirm a deletion with `trunkline resolve PATH`"));
 
-    let advice = "trunkline revert list; trunkline pull --continue; rm list";
+    let advice = "trunkline resolve list; trunkline pull --continue; test ! -e list";
     let check = "(echo during; seq 2 9; echo later) | cmp - tracked";
     cluster.shell(&format!("set -e; cd work; {advice}; trunkline land -m Third; {check}")).ok();
 }
@@ -225,12 +225,9 @@ fn the_advice_for_a_conflicted_file_that_became_a_folder_keeps_that_folder() {
     assert_eq!(refused.code(), 3, "{refused}");
     let said = refused.to_string();
     assert!(said.contains("these conflicted files are gone: list\n"), "{said}");
-    assert!(
-        said.contains("move that out of the working copy") && !said.contains("revert"),
-        "{said}"
-    );
+    assert!(said.contains("`trunkline resolve PATH`") && !said.contains("revert"), "{said}");
 
-    let advice = "mv list ../aside; trunkline pull --continue; mv -i ../aside list";
+    let advice = "trunkline resolve list; trunkline pull --continue";
     cluster.shell(&format!("set -e; cd work; {advice}; trunkline land -m Folder")).ok();
     assert_eq!(cluster.run("cat list/part").ok(), "during\n");
 }
@@ -299,7 +296,7 @@ fn a_copy_made_during_a_pull_is_not_taken_for_the_new_name_of_a_conflicted_file(
 fn a_new_file_that_a_restored_rule_hides_is_not_released() {
     let abort =
         "echo mine >> list; trunkline pull || true; echo dear > notes; trunkline pull --abort
-        trunkline revert list; rm -r .trunkline/displaced";
+        trunkline revert list";
     let back_out = "trunkline pull; echo dear > notes; trunkline backout 2; trunkline land";
     for script in [abort, back_out] {
         let cluster = Kind::Plain.in_new_cluster("seq 9 > list; echo notes > .gitignore");
@@ -439,8 +436,8 @@ fn reverting_a_conflict_and_dropping_a_commit_keep_what_was_committed() {
         sed -i s/5/precious/ list; echo dear > new; trunkline commit -m Ours
         elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
         trunkline revert --all; rm new; trunkline drop
-        grep -rI 'precious\|dear' . | sort
-    "), @r"
+        grep -rI dear .; trunkline undo; trunkline undo; grep precious list
+    "), @"
     $ sed -i s/5/precious/ list; echo dear > new; trunkline commit -m Ours
     Committed <id> Ours (2 files).
     $ elsewhere 'sed -i s/5/theirs/ list'; trunkline pull > /dev/null 2>&1
@@ -448,10 +445,13 @@ fn reverting_a_conflict_and_dropping_a_commit_keep_what_was_committed() {
     $ trunkline revert --all; rm new; trunkline drop
     Reverted 1 file.
     Dropped <id> Ours (1 file). The files are as they were.
-    $ grep -rI 'precious\|dear' . | sort
+    $ grep -rI dear .; trunkline undo; trunkline undo; grep precious list
     ./.trunkline/displaced/2/<id>-dropped/new:dear
-    ./.trunkline/displaced/2/<id>/list:precious
-    ./.trunkline/reverted/1/list:precious
+    Undid operation 5, drop.
+    These files have conflicts:
+      list
+    Undid operation 4, revert.
+    precious
     ");
 }
 

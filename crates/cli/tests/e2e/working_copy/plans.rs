@@ -83,7 +83,7 @@ fn a_second_kill_does_not_end_the_doubt_about_an_edit_after_a_mount_has_moved() 
     let cluster = Kind::Mount.in_new_cluster("echo old > a");
     elsewhere(&cluster, "echo theirs > a");
     let script = format!(
-        "cd ..; quietly release --force work; quietly mount work --at 1; cd work
+        "cd ..; quietly release --force work; quietly mount work --at 1; cd work; quietly track a
         ({} trunkline pull) > /dev/null 2>&1 || grep -q theirs a; echo old > a
         if ($killer trunkline status) > /dev/null 2>&1; then exit; fi
         code pull",
@@ -508,7 +508,7 @@ fn offline_before_a_mount_has_moved(cluster: &Cluster, command: &str, script: &s
 }
 
 #[test]
-fn the_local_work_can_be_read_without_the_cluster_before_a_mount_has_moved() {
+fn a_killed_pull_is_taken_back_if_the_mount_cannot_move_without_the_cluster() {
     if !needs::programs(&["strace"]) || !needs::fuse() {
         return;
     }
@@ -517,14 +517,14 @@ fn the_local_work_can_be_read_without_the_cluster_before_a_mount_has_moved() {
         echo mine >> own; touch same; echo both > added";
     printed(&cluster, work);
     elsewhere(&cluster, "sed -i s/1/theirs/ same theirs; echo both > added");
-    let script = "trunkline diff --stack 2> ../said | grep -v '^[-+][-+]' | grep '^[-+]' | xargs
-        grep -c '^warning: .*older than the base' ../said; trunkline status | tail -n +4";
-    let changes = "Not committed:\n  modified own\n";
+    let script = "trunkline diff --stack | grep -v '^[-+][-+]' | grep '^[-+]' | xargs
+        quietly commit -m Offline; quietly undo; trunkline status | sed 2,3d";
     let shown = offline_before_a_mount_has_moved(&cluster, "pull", script);
-    assert_eq!(shown, format!("+mine +mine\n1\n{changes}"));
+    let changes = "Not committed:\n  added    added\n  modified own\n";
+    assert_eq!(shown, format!("+both +mine +mine\nBased on trunk 1.\n{changes}"));
 
-    let script = "trunkline status | tail -n +4; head -qn1 same theirs | uniq";
-    assert_eq!(printed(&cluster, script), format!("{changes}theirs\n"));
+    let script = "quietly pull; trunkline status | tail -n +4; head -qn1 same theirs | uniq";
+    assert_eq!(printed(&cluster, script), "Not committed:\n  modified own\ntheirs\n");
 }
 
 #[test]
@@ -538,8 +538,9 @@ fn a_file_that_waits_for_a_merge_does_not_seem_to_undo_the_trunks_change() {
         let cluster = Kind::Mount.in_new_cluster("seq 9 > a");
         printed(&cluster, before);
         elsewhere(&cluster, "sed -i s/1/theirs/ a");
-        let script = format!("{after}; code diff --stack");
-        assert_eq!(offline_before_a_mount_has_moved(&cluster, "pull", &script), "75\n");
+        let script = format!("{after}; trunkline diff --stack | grep '^[-+][a-z1]'");
+        assert_eq!(offline_before_a_mount_has_moved(&cluster, "pull", &script), "+mine\n");
+        assert_eq!(printed(&cluster, "quietly pull; head -n1 a"), "theirs\n");
         assert_eq!(printed(&cluster, "trunkline diff --stack | grep '^[-+][a-z1]'"), "+mine\n");
     }
 }
@@ -552,10 +553,11 @@ fn a_conflict_whose_markers_are_not_written_yet_does_not_show_as_resolved() {
     let cluster = Kind::Mount.in_new_cluster("echo old > a");
     printed(&cluster, "echo mine > a; quietly commit -m Mine");
     elsewhere(&cluster, "echo theirs > a");
-    let shown = offline_before_a_mount_has_moved(&cluster, "pull", "cat a; code status");
-    assert_eq!(shown, "mine\n75\n");
-    let script = "trunkline status | grep -A1 -e ^Conflicts -e ^Resolved";
-    let expected = "Conflicts to resolve:\n  a: edit it until the markers are gone\n";
+    let shown =
+        offline_before_a_mount_has_moved(&cluster, "pull", "cat a; trunkline status | sed 2,3d");
+    assert_eq!(shown, "mine\nBased on trunk 1.\nNothing to commit.\n");
+    let script = "code pull; trunkline status | grep -A1 -e ^Conflicts -e ^Resolved";
+    let expected = "3\nConflicts to resolve:\n  a: edit it until the markers are gone\n";
     assert_eq!(printed(&cluster, script), expected);
 }
 
@@ -568,7 +570,9 @@ fn status_does_not_leave_out_an_edit_that_a_killed_abort_has_yet_to_bring_back()
     printed(&cluster, "echo mine > a; quietly commit -m Mine; echo edit >> a");
     elsewhere(&cluster, "echo theirs > a");
     assert_eq!(printed(&cluster, "code pull; echo mine > a"), "3\n");
-    assert_eq!(offline_before_a_mount_has_moved(&cluster, "pull --abort", "code status"), "75\n");
+    let script = "trunkline status | grep -A1 'set aside' | tail -n1";
+    assert_eq!(offline_before_a_mount_has_moved(&cluster, "pull --abort", script), "  a\n");
+    printed(&cluster, "quietly pull --abort");
     assert_eq!(printed(&cluster, "trunkline diff --name-only; cat a"), "a\nmine\nedit\n");
 }
 

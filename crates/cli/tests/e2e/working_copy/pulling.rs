@@ -26,13 +26,15 @@ fn pull_under_draft(cluster: &Cluster, id: &str, path: &str) -> String {
 fn the_id_of_a_draft_leads_no_write_out_of_the_displaced_folder() {
     let cluster = Kind::Plain.in_new_cluster("touch a");
     let outside = cluster.path("outside");
-    pull_under_draft(&cluster, "////////typo", &outside.to_str().unwrap()[1..]);
+    let path = &outside.to_str().unwrap()[1..];
+    pull_under_draft(&cluster, "////////typo", path);
+    printed(&cluster, &format!("quietly pull --abort; rm {path}; quietly drop"));
     assert!(!outside.exists());
 
     let cluster = Kind::Plain.in_new_cluster("touch a");
     pull_under_draft(&cluster, "../.././typo", "planted");
-    let found = printed(&cluster, "find .trunkline -name planted");
-    assert_eq!(found, ".trunkline/displaced/2/________/planted\n");
+    let script = "quietly pull --abort; rm planted; quietly drop; find .trunkline -name planted";
+    assert_eq!(printed(&cluster, script), ".trunkline/displaced/1/________-dropped/planted\n");
 }
 
 #[test]

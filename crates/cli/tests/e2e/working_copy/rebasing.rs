@@ -38,13 +38,15 @@ fn every_commit_keeps_its_message_and_its_edits() {
     lib
     list
     new1
+    new5
+    new9
     note
     third
     Based on trunk 2.
     Local commits, oldest first:
       <id> Edit1 (1 file)
-      <id> Edit5 (2 files)
-      <id> Edit9 (2 files)
+      <id> Edit5 (1 file)
+      <id> Edit9 (1 file)
     Not committed:
       added    note
     Conflicts to resolve:
@@ -52,7 +54,7 @@ fn every_commit_keeps_its_message_and_its_edits() {
     Not committed, and set aside until the pull is finished:
       list
     A pull has stopped at commit 1 of 3, "Edit1". Run `trunkline pull --continue` or `--abort`.
-    +ours9
+
     diff --git a/new9 b/new9
     new file mode 100644
     $ sed -i '/^[<=>]/d' list; trunkline land
@@ -74,7 +76,7 @@ fn every_commit_keeps_its_message_and_its_edits() {
 }
 
 #[test]
-fn each_conflict_stops_the_pull_in_turn() {
+fn the_conflicts_of_one_file_come_in_turn() {
     assert_snapshot!(in_every_kind(FILES, r"
         sed -i s/1/first/ list; trunkline commit -m First; mv list moved; sed -i s/9/second/ moved
         trunkline commit -m Second; sed -i s/5/uncommitted/ moved
@@ -97,15 +99,15 @@ fn each_conflict_stops_the_pull_in_turn() {
     [exit 3]
     $ sed -i '/^[<=>]/d' list; echo fix > fix; trunkline commit --amend; trunkline status | tail -1
     Amended <id> First (2 files).
-    A pull has stopped at commit 1 of 2, "First". Run `trunkline pull --continue` or `--abort`.
+    A pull has stopped at commit 2 of 2, "Second". Run `trunkline pull --continue` or `--abort`.
     $ trunkline pull --continue 2>&1 | grep Error; grep '^[<>]' moved
     Error: these files have conflicts that are not resolved in commit 2 of 2, "Second"
     <<<<<<< ours (commit 2 of 2: Second)
-    >>>>>>> theirs (land 4 by admin: Theirs9; also land 3, 2)
+    >>>>>>> theirs (trunk 4 and the commits beneath)
     $ sed -i '/^[<=>]/d' moved; trunkline land 2>&1 | grep Error; grep '^[<>]' moved
     Error: these files have conflicts that are not resolved
     <<<<<<< ours (not committed)
-    >>>>>>> theirs (land 4 by admin: Theirs9; also land 3, 2)
+    >>>>>>> theirs (trunk 4 and the commits beneath)
     $ sed -i '/^[<=>]/d' moved; trunkline pull --continue; trunkline land -m Third
     At trunk 4; the pull is finished.
     Landed 3 commits as 5 to 7.
@@ -127,7 +129,7 @@ fn an_abort_brings_back_all_that_was_there() {
         sed -i s/5/uncommitted/ list; rm third; echo ours | tee lib/new > note
         shown() { grep -r . * | sort; trunkline status; trunkline diff --stack; }; shown > ../before
         elsewhere 'sed -i s/[19]/theirs/ list; rm -r lib; echo flat > lib; echo more >> third; echo new > new'
-        trunkline pull 2>&1 | grep Error; sed -i '/^[<=>]/d' list; trunkline commit --amend
+        trunkline pull 2>&1 | grep Error; sed -i '/^[<=>]/d' list third; rm -r lib~local; trunkline resolve lib~local/new; trunkline commit --amend
         echo precious >> list; trunkline pull --abort; shown | diff - ../before
         grep -rIl precious .; trunkline pull --abort
     "), @r#"
@@ -140,13 +142,16 @@ fn an_abort_brings_back_all_that_was_there() {
     New files in this commit:
       lib
       new
-    $ trunkline pull 2>&1 | grep Error; sed -i '/^[<=>]/d' list; trunkline commit --amend
+    $ trunkline pull 2>&1 | grep Error; sed -i '/^[<=>]/d' list third; rm -r lib~local; trunkline resolve lib~local/new; trunkline commit --amend
     Error: moved to trunk 2, but these files did not merge in commit 1 of 2, "First"
-    Amended <id> First (2 files).
+    Resolved 1 conflict.
+    Amended <id> First (1 file).
     $ echo precious >> list; trunkline pull --abort; shown | diff - ../before
+    Versions that have left your commits are kept in .trunkline/displaced/1.
     At trunk 1; the pull is aborted.
+    Versions that have left your commits are kept in .trunkline/displaced/1.
     $ grep -rIl precious .; trunkline pull --abort
-    ./.trunkline/displaced/1/aborted/list
+    ./.trunkline/displaced/1/aborted-2/list
     Error: no pull is waiting for conflicts to be resolved
     Hint: `trunkline status` shows the state of the working copy
     [exit 1]
@@ -170,7 +175,7 @@ fn an_abort_undoes_the_merges_of_uncommitted_edits() {
       thing/in
     $ trunkline pull 2>&1 | grep -v Hint
     Error: moved to trunk 2, but these files did not merge
-      lib~local
+      lib~local/new
       list
       thing~local
     [exit 3]
@@ -192,9 +197,11 @@ fn a_rename_conflicts_with_a_deletion_on_either_side() {
     Committed <id> Ours (3 files).
     $ elsewhere 'rm list lib/other; mv third theirs' Tidy
     $ trunkline pull 2>&1 | grep -v Hint; grep '^[<>]' renamed theirs
+    Followed third to theirs.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 1, "Ours"
       renamed
       theirs
+      uncommitted
     renamed:<<<<<<< ours (commit 1 of 1: Ours)
     renamed:>>>>>>> theirs (list deleted in land 2 by admin: Tidy)
     theirs:<<<<<<< ours (commit 1 of 1: Ours)

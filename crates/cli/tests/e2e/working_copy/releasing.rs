@@ -495,8 +495,8 @@ fn release_keeps_the_work_that_an_abort_or_a_drop_has_set_aside() {
         assert!(refusal.code() == 1 && refusal.to_string().contains(name), "{refusal}");
         cluster.shell(&format!("rm -r work/.trunkline/displaced/*/*{name}")).ok();
     }
-    // The versions that only met a conflict are still there, and are no reason to refuse.
-    cluster.shell("grep -rq mine work/.trunkline/displaced; trunkline release work").ok();
+    // The log still has the versions that met a conflict, which are no reason to refuse.
+    cluster.shell(" trunkline release work").ok();
 }
 
 /// A test cannot set the clock back, so it moves the recorded time of the check forward.

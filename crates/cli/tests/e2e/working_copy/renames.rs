@@ -22,13 +22,14 @@ fn our_edits_follow_the_trunks_renames() {
     $ trunkline pull 2>&1 | grep -v Hint
     Followed c to d.
     Followed old/a to new/a.
+    Followed old/b to new/b.
     Error: moved to trunk 3, but these files did not merge in commit 1 of 1, "Ours"
       d
     [exit 3]
     $ find * -type f | sort | while read file; do echo $file: $(cat $file); done
     d: 21 22 23 24 <<<<<<< ours (commit 1 of 1: Ours) ours ======= theirs >>>>>>> theirs (land 3 by admin: Elsewhere; also land 2) 26 27 28 29
-    new/a: one 2 3 4 5 6 7 8 nine
-    new/b: 11 12 13 14 15 16 17 18 19
+    new/a: one 2 three 4 5 6 7 8 nine
+    new/b: 11 12 1three 14 15 16 17 18 19
     $ sed -i '/^[<=>]/d' d; trunkline land; trunkline cat new/a | xargs; trunkline status
     Landed as 4.
     one 2 3 4 5 6 7 8 nine
@@ -57,15 +58,16 @@ fn the_trunks_edits_follow_our_renames() {
     $ elsewhere 'sed -i s/9/nine/ old/*; sed -i s/25/theirs/ c'
     $ trunkline pull 2>&1 | grep -v Hint
     Followed c to d.
-    Followed old/a to between/a.
-    Followed old/b to between/b.
+    Followed old/a to e.
+    Followed old/b to f.
     Error: moved to trunk 2, but these files did not merge in commit 1 of 2, "First"
       d
     [exit 3]
     $ find * -type f | sort | while read file; do echo $file: $(cat $file); done
-    between/a: 1 2 3 4 5 6 7 8 nine
-    between/b: 11 12 13 14 15 16 17 18 1nine
+    c: new
     d: 21 22 23 24 <<<<<<< ours (commit 1 of 2: First) ours ======= theirs >>>>>>> theirs (land 2 by admin: Elsewhere) 26 27 28 29
+    e: one 2 3 4 5 6 7 8 nine
+    f: 11 12 13 14 15 16 17 18 1nine
     $ sed -i '/^[<=>]/d' d; trunkline land -m Third; trunkline cat between/a --at 3 | xargs
     Landed 3 commits as 3 to 5.
     1 2 3 4 5 6 7 8 nine

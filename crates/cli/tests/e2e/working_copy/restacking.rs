@@ -57,7 +57,7 @@ fn the_hints_for_a_conflict_with_the_draft_beneath_keep_both_changes() {
     two
     =======
     fixed
-    >>>>>>> theirs (the drafts beneath it)
+    >>>>>>> theirs (trunk 1 and the commits beneath)
     $ trunkline pull; trunkline draft save
     At trunk 1; 0 files changed.
     Saved d3 One

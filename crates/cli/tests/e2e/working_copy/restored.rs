@@ -48,3 +48,44 @@ fn local_commits_land_on_the_restored_trunk() {
     assert_eq!(cluster.run("cat start").ok(), "resolved\n");
     assert_eq!(cluster.run("cat moved").ok(), "lost\n");
 }
+
+#[test]
+fn work_on_a_lost_base_is_replayed_even_if_it_is_unmounted_or_in_the_middle_of_a_pull() {
+    crate::harness::hide_mounts_from_other_tests();
+    let cluster = Cluster::small();
+    elsewhere(&cluster, "seq 9 | tee Plain Overlay Mount > other");
+    cluster.run("backup safe").ok();
+    elsewhere(&cluster, "echo lost | tee other > lost");
+    for kind in Kind::all() {
+        kind.make(&cluster, &format!("{kind:?}"));
+        let work = format!(
+            "cd {kind:?}; echo mine > both{kind:?}; trunkline commit -m First
+            echo second >> both{kind:?}; trunkline commit -m Second; sed -i s/9/edit/ {kind:?}"
+        );
+        cluster.shell(&work).ok();
+    }
+    elsewhere(&cluster, "echo theirs | tee bothPlain bothOverlay > bothMount");
+    for kind in Kind::all() {
+        assert_eq!(cluster.run_in(&format!("{kind:?}"), "pull").code(), 3);
+    }
+    cluster.shell("umount Overlay || true; trunkline daemon stop").ok();
+    let cluster = destroy_and_restore(cluster, "safe");
+    elsewhere(&cluster, "echo new > new");
+
+    for name in Kind::all().iter().map(|kind| format!("{kind:?}")) {
+        if name == "Overlay" {
+            assert!(cluster.run_in(&name, "pull --reattach").to_string().contains("--resume"));
+            elsewhere(&cluster, "echo newer > new");
+            cluster.run("checkout --resume Overlay").ok();
+        }
+        let reattached = cluster.run_in(&name, "pull --reattach");
+        assert!(!reattached.to_string().contains("--abort"), "{reattached}");
+        cluster
+            .shell(&format!("cd {name}; trunkline pull; trunkline land -m Edit; test ! -e lost"))
+            .ok();
+        assert_eq!(cluster.run(&format!("cat both{name}")).ok(), "mine\nsecond\n");
+        assert!(cluster.run(&format!("cat {name}")).ok().ends_with("8\nedit\n"));
+        assert_eq!(cluster.read(&format!("{name}/new")), cluster.run("cat new").ok());
+        assert_eq!(cluster.shell("trunkline cat other | wc -l").ok(), "9\n");
+    }
+}

@@ -2,7 +2,7 @@
 
 use insta::assert_snapshot;
 
-use super::in_every_kind;
+use super::{Kind, in_every_kind, printed};
 
 const FIRST_LAND: &str = "seq 9 > a; echo old > b; echo '*.o' > .gitignore";
 
@@ -74,4 +74,23 @@ fn a_lower_draft_is_amended_and_the_stack_is_shelved() {
     Landed 2 commits as 3 to 4.
     fixed 2 3 4 5 6 7 8 nine
     "#);
+}
+
+#[test]
+fn one_undo_takes_back_a_revert_that_has_restored_ignore_rules() {
+    let cluster = Kind::Plain.in_new_cluster("echo out > .gitignore; echo old > a");
+    let script = "echo more >> .gitignore; echo new | tee a > b; quietly revert --all; quietly undo
+        cat .gitignore a b | xargs";
+    assert_eq!(printed(&cluster, script), "out more new new\n");
+}
+
+#[test]
+fn a_shelved_commit_does_not_bring_back_its_land_after_a_backout() {
+    let cluster = Kind::Plain.in_new_cluster("seq 9 > a");
+    let script =
+        "sed -i s/1/bad/ a; quietly draft save -m Bad; sed -i s/9/kept/ a; quietly commit --amend
+        quietly shelve; code release .; grep -c 'the shelf' ../said
+        quietly submit d1; quietly pull; quietly backout 2; quietly land
+        quietly unshelve; quietly land; trunkline cat a | xargs";
+    assert_eq!(printed(&cluster, script), "1\n1\n1 2 3 4 5 6 7 8 kept\n");
 }

@@ -423,7 +423,7 @@ impl Disk {
     }
 
     /// Moves a file or folder to `to`, whose folder exists.
-    pub(crate) fn rename(&self, path: &RepoPath, to: &RepoPath) -> Result<()> {
+    fn rename(&self, path: &RepoPath, to: &RepoPath) -> Result<()> {
         let (folder, name) =
             self.open_parent(path)?.ok_or(Errno::NOENT).at(self.display_path(path))?;
         let (new_folder, new_name) =
@@ -432,10 +432,10 @@ impl Disk {
             .at(self.display_path(path))
     }
 
-    /// Moves what is at `aside` to `path`, merging folders. A file that would overwrite another
+    /// Moves what is at `source` to `target`, merging folders. A file that would overwrite another
     /// stays where it is.
-    pub(crate) fn move_back(&self, aside: &RepoPath, path: &RepoPath) -> Result<()> {
-        let (mut left, mut emptied) = (vec![(aside.clone(), path.clone())], Vec::new());
+    pub(crate) fn move_merging(&self, source: &RepoPath, target: &RepoPath) -> Result<()> {
+        let (mut left, mut emptied) = (vec![(source.clone(), target.clone())], Vec::new());
         while let Some((from, to)) = left.pop() {
             match (self.folder(&from)?, self.stat(&to)?) {
                 (Some(folder), Some(DiskEntry::Folder)) => {

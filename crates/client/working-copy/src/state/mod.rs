@@ -34,9 +34,12 @@ use crate::host::WorkingCopyHost;
 use crate::lock::is_released;
 use crate::work;
 
-pub(crate) use self::drafts::SavedDraft;
+pub(crate) use self::drafts::{SavedDraft, SavedVersion};
 pub use self::operation_log::{Command, LogEntry};
-pub(crate) use self::operation_log::{DiskMove, Head, MountMove, Operation, SentLand, Shelf, View};
+pub(crate) use self::operation_log::{
+    DiskMove, Head, MountMove, Operation, SentLand, Shelf, View, replace_state_file,
+    state_file_bytes,
+};
 pub use self::signpost::{MOUNT_UPPER, has_signpost, signpost};
 
 const STATE_FILE: &str = "state";
@@ -50,6 +53,8 @@ pub(crate) struct State {
     pub(crate) stack: Vec<NewChangeset>,
     /// The first operation of a converted state, until it has been stored.
     unsaved: Option<(Command, Operation)>,
+    /// Whether this command has made the newest operation, and `undo` could take that back.
+    has_operated: bool,
 }
 
 /// What a land asks of the trunk, beside its commits.
@@ -222,13 +227,13 @@ impl State {
         };
         // Joining another trunk changes the origin without an operation.
         let view = View { origin: head.origin.clone(), ..view };
-        Ok(State { stack: view.work.changesets()?, head, view, unsaved })
+        Ok(State { stack: view.work.changesets()?, head, view, unsaved, has_operated: false })
     }
 
     /// Writes the first operation of a converted state, so that further ones can follow it.
     pub(crate) fn begin_log(&mut self, folder: &Path) -> Result<()> {
         let Some((command, operation)) = self.unsaved.take() else { return Ok(()) };
-        self.head.append(folder, command, &operation, 0)?;
+        self.head.append(folder, command, &operation, 0, false)?;
         match fs::rename(folder.join("staged"), slot_folder(folder, self.head.newest())) {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other.at(folder),
@@ -259,7 +264,13 @@ impl State {
         let known = HashSet::<_>::from_iter(self.view.files());
         let files = operation.before.files().chain(operation.after.files());
         let fresh = HashSet::<_>::from_iter(files.filter(|file| !known.contains(file)));
-        self.head.append(folder, command, &operation, fresh.iter().map(|file| file.size).sum())?;
+        let content_bytes = fresh.iter().map(|file| file.size).sum();
+        self.head.append(folder, command, &operation, content_bytes, self.has_operated)?;
+        self.has_operated = match command {
+            Command::LateEdits | Command::Renames => self.has_operated,
+            Command::Repair | Command::Landed(_) | Command::Undo(_) => false,
+            _ => true,
+        };
         self.head.expire();
         self.head.origin = operation.after.origin.clone();
         let has_new_list = self.head.base.change(folder, base_changes)?;

@@ -114,6 +114,9 @@ pub enum Command {
     /// The repair of files after a power cut, or the replay of a mount's work from a lost base.
     #[n(17)]
     Repair,
+    /// The search for renames that a commit had to leave out, because the trunk did not answer.
+    #[n(18)]
+    Renames,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -146,6 +149,9 @@ pub struct LogEntry {
     /// The size of the operation, and of the contents that only it may be keeping.
     #[n(3)]
     pub size_bytes: u64,
+    /// Whether the same command has made the previous operation, so that `undo` takes back both.
+    #[n(4)]
+    pub is_continuation: bool,
 }
 
 /// What is true of a working copy whatever is undone. The first two fields are those of release
@@ -184,6 +190,9 @@ pub(crate) struct Head {
     /// Set while a mount shows a new trunk's head, and its work has yet to be replayed there.
     #[n(11)]
     pub(crate) has_lost_base: bool,
+    /// The number that an overlay's lower layers show in place of a lost base, until the work is there.
+    #[n(12)]
+    pub(crate) substitute_base: Option<Seq>,
 }
 
 /// Changes to the working files that are recorded before they are made.
@@ -216,6 +225,9 @@ pub(crate) struct MountMove {
     pub(crate) from: Origin,
     #[n(1)]
     pub(crate) changes: Vec<FileChange>,
+    /// The state file from before the operation. It comes back if the mount cannot move.
+    #[cbor(n(2), with = "minicbor::bytes")]
+    pub(crate) previous_state: Option<Vec<u8>>,
 }
 
 /// A land that the base has yet to move past. It is sent again as it is, whatever becomes of the stack.
@@ -272,6 +284,7 @@ impl Head {
         command: Command,
         operation: &Operation,
         content_bytes: u64,
+        is_continuation: bool,
     ) -> Result<()> {
         let (number, bytes) = (self.newest() + 1, file::encode(operation));
         let operations = folder.join(FOLDER);
@@ -279,23 +292,26 @@ impl Head {
         write_durably(&operation_path(folder, number), &bytes)?;
         sync_path(&operations)?;
         let size_bytes = bytes.len() as u64 + content_bytes;
-        self.log.push(LogEntry { number, command, time_seconds: now().as_secs(), size_bytes });
+        self.log.push(LogEntry {
+            number,
+            command,
+            time_seconds: now().as_secs(),
+            size_bytes,
+            is_continuation,
+        });
         Ok(())
     }
 
     /// Replaces the head on disk, atomically and durably.
     pub(crate) fn save(&self, folder: &Path) -> Result<()> {
         assert!(!self.log.is_empty(), "the newest operation holds the user's work");
-        let next = folder.join("state.new");
-        write_durably(&next, &file::encode(self))?;
         if let Some(list) = self.base.first_list(folder)
             && self.origin.layout == Layout::Checkout
         {
             // `create` did not sync this list.
             sync_path(&list)?;
         }
-        fs::rename(&next, folder.join(STATE_FILE)).at(&next)?;
-        sync_path(folder)
+        replace_state_file(folder, &file::encode(self))
     }
 
     /// Unlists the oldest operations if the log exceeds a limit. It then shrinks to half of each limit,
@@ -317,6 +333,18 @@ impl Head {
         let expired = Vec::from_iter(paths.take_while(|path| path.exists()));
         expired.iter().rev().try_for_each(|path| fs::remove_file(path).at(path))
     }
+}
+
+pub(crate) fn state_file_bytes(folder: &Path) -> Result<Vec<u8>> {
+    fs::read(folder.join(STATE_FILE)).at(folder)
+}
+
+/// Is atomic and durable.
+pub(crate) fn replace_state_file(folder: &Path, bytes: &[u8]) -> Result<()> {
+    let next = folder.join("state.new");
+    write_durably(&next, bytes)?;
+    fs::rename(&next, folder.join(STATE_FILE)).at(&next)?;
+    sync_path(folder)
 }
 
 /// How many of the newest operations fit in the limits, each divided by `divisor`.
@@ -352,6 +380,7 @@ mod tests {
             command: Command::Commit,
             time_seconds: number * DAY_SECONDS,
             size_bytes,
+            is_continuation: false,
         };
         ((1..=count).map(entry).collect(), Duration::from_secs(count * DAY_SECONDS))
     }

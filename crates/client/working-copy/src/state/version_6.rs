@@ -140,7 +140,11 @@ impl<'b> Reader<'b> {
         let steps =
             self.list(|it| Some(FileEdit { path: it.path()?, old: it.file()?, new: it.file()? }))?;
         let mount_move = self.option(|it| {
-            Some(MountMove { from: it.origin()?, changes: it.list(Self::file_change)? })
+            Some(MountMove {
+                from: it.origin()?,
+                changes: it.list(Self::file_change)?,
+                previous_state: None,
+            })
         })?;
         Some(Plan { steps, mount_move, ..Plan::default() })
     }

@@ -286,6 +286,7 @@ impl StoredState {
             allowed_markers: self.allowed_markers,
             reported,
             has_lost_base: self.lost_base_id.is_some(),
+            substitute_base: None,
         };
         (head, command, Operation { before, after, base_edits: None, asides })
     }

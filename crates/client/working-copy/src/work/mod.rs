@@ -20,7 +20,7 @@ use crate::error::Result;
 use crate::files::{FileEdit, FileList};
 
 pub(crate) use self::replay::{FileMerge, Renames, rename_sources};
-pub(crate) use self::rewrite::Outcomes;
+pub(crate) use self::rewrite::{Outcomes, fold};
 
 /// A marker quotes at most this many characters of a message.
 const LABEL_SUBJECT_CHARS_MAX: usize = 60;
@@ -96,6 +96,9 @@ pub(crate) struct Commit {
     pub(crate) authorship: Option<Authorship>,
     #[cbor(n(4), with = "minicbor::bytes")]
     pub(crate) git_commit: Option<Vec<u8>>,
+    /// Set if the deleted files could not be fetched, so that edited renames have yet to be sought.
+    #[n(5)]
+    pub(crate) may_lack_renames: bool,
 }
 
 /// All that the user has done on top of a base.
@@ -176,7 +179,14 @@ pub(crate) fn file_edits(layer: &Layer) -> Vec<FileEdit> {
 
 impl Commit {
     pub(crate) fn new(change_id: ChangeId, message: &str, edits: Layer) -> Self {
-        Commit { change_id, message: message.to_owned(), edits, authorship: None, git_commit: None }
+        Commit {
+            change_id,
+            message: message.to_owned(),
+            edits,
+            authorship: None,
+            git_commit: None,
+            may_lack_renames: false,
+        }
     }
 
     /// The commit as the trunk would take it, without the edits that conflict or wait.
@@ -200,7 +210,11 @@ impl Commit {
     pub(crate) fn of_changeset(changeset: &NewChangeset) -> Self {
         let NewChangeset { change_id, message, authorship, changes, git_commit } =
             changeset.clone();
-        Commit { change_id, message, edits: layer_of_changes(&changes), authorship, git_commit }
+        Commit {
+            authorship,
+            git_commit,
+            ..Commit::new(change_id, &message, layer_of_changes(&changes))
+        }
     }
 }
 
@@ -232,6 +246,13 @@ impl Work {
         self.layers().flat_map(Layer::keys).cloned().collect()
     }
 
+    /// The paths of the base's files that the work changes or deletes.
+    pub(crate) fn changed_base_paths(&self) -> Vec<RepoPath> {
+        let mut seen = BTreeSet::new();
+        let first_edits = self.layers().flatten().filter(|(path, _)| seen.insert(*path));
+        first_edits.filter(|(_, edit)| edit.old.is_some()).map(|(path, _)| path.clone()).collect()
+    }
+
     /// The paths at which the last edit leaves a file, whether or not that edit waits.
     pub(crate) fn written_paths(&self) -> Selection {
         let last = BTreeMap::from_iter(self.layers().flatten());
@@ -239,6 +260,15 @@ impl Work {
             .filter(|(_, edit)| edit.new.is_some())
             .map(|(path, _)| path.clone())
             .collect()
+    }
+
+    /// The base's name for each file that the work renames, by every name that the work gives it.
+    pub(crate) fn names_in_base(&self) -> Renames {
+        let mut names = Renames::new();
+        for (to, from) in self.layers().flat_map(rename_sources) {
+            names.insert(to, names.get(&from).cloned().unwrap_or(from));
+        }
+        names
     }
 
     /// The conflicts that the working files show.

@@ -48,7 +48,7 @@ impl Work {
         taken
     }
 
-    /// Makes edits of the tip part of the commit at `index`. The work must be settled.
+    /// Makes edits of the tip part of the commit at `index`.
     ///
     /// An edit of lines that a later commit has written becomes a conflict in the amended commit.
     pub(crate) fn amend(
@@ -178,7 +178,7 @@ impl Work {
             let Some(theirs) = landed.get(&path).copied().filter(|_| !is_half) else {
                 // The change may have landed in one of those other files, and been backed out since.
                 let is_in_doubt =
-                    has_other_files && (saved.is_empty() || saved.contains_key(&path));
+                    is_half || has_other_files && (saved.is_empty() || saved.contains_key(&path));
                 edits.insert(
                     path,
                     if is_in_doubt { edit.disputed(ConflictCause::Unconfirmed) } else { edit },
@@ -222,7 +222,7 @@ impl Work {
     }
 
     /// Moves the edits of renamed files to their new names, unless the work uses those names too.
-    pub(crate) fn rename(&mut self, renames: &Renames) {
+    pub(crate) fn rename(&mut self, renames: &Renames, merger: &dyn FileMerge) -> Result<()> {
         let mut used = self.paths();
         for (from, to) in renames.iter().filter(|(_, to)| used.insert((*to).clone())) {
             for layer in self.layers_mut() {
@@ -231,11 +231,15 @@ impl Work {
                 if let Some(edit) =
                     layer.get_mut(from).filter(|edit| edit.new.is_none() && !is_renamed)
                 {
-                    *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
+                    let versions = Versions { ancestor: None, ours: None, theirs: edit.old };
+                    let (shown, cause) =
+                        shown_conflict(merger.oppose(to, versions, "deleted")?, None);
+                    *edit = Edit::between(edit.old, shown).disputed(cause);
                 }
                 rename_in(layer, from, to);
             }
         }
+        Ok(())
     }
 
     /// Gives each edit that does not wait the file that lies beneath it on `base`, and merges nothing.
@@ -251,8 +255,8 @@ impl Work {
     }
 }
 
-/// Makes `lower` do what it and `upper` do together. Both hold only plain edits.
-pub(super) fn fold(lower: &mut Layer, upper: Layer) {
+/// Makes `lower` do what it and `upper` do together. Neither holds a conflict.
+pub(crate) fn fold(lower: &mut Layer, upper: Layer) {
     for (path, edit) in upper {
         let old = lower.remove(&path).map_or(edit.old, |earlier| earlier.old);
         if old != edit.new {

@@ -1,7 +1,7 @@
 //! Changing the stack of local commits, and taking back edits.
 
-use trunkline_model::{ChangeId, RepoPath, Selection};
-use trunkline_protocol::NewChangeset;
+use trunkline_model::{ChangeId, FileEntry, RepoPath, Selection};
+use trunkline_protocol::{Freshness, NewChangeset};
 
 use super::WorkingCopy;
 use super::transaction::{Transaction, large_new_files};
@@ -10,7 +10,7 @@ use crate::files::FileEdit;
 use crate::ignores::is_rules_path;
 use crate::renames;
 use crate::state::Command;
-use crate::work::{Commit, Layer, Renames, file_edits};
+use crate::work::{Commit, Layer, Renames, file_edits, short_id};
 
 impl WorkingCopy<'_> {
     /// The new files that this command has committed, leaving out renamed ones.
@@ -33,15 +33,18 @@ impl WorkingCopy<'_> {
 
     /// Adds a commit of the selected edits, and says whether there were any. The work must be settled.
     pub(super) fn commit_edits(&mut self, message: &str, selection: &Selection) -> Result<bool> {
-        let (mut transaction, mut edits) = self.begin_committing(selection)?;
+        let (mut transaction, edits) = self.begin_committing(selection)?;
         if edits.is_empty() {
             return Ok(false);
         }
-        self.record_renames(&mut edits);
-        let added =
-            edits.iter().filter(|(_, edit)| edit.old.is_none() && edit.copied_from.is_none());
+        let mut commit = Commit::new(new_change_id(), message, edits);
+        self.record_renames_without_waiting(&mut commit);
+        let added = commit
+            .edits
+            .iter()
+            .filter(|(_, edit)| edit.old.is_none() && edit.copied_from.is_none());
         self.just_added = added.map(|(path, _)| path.clone()).collect();
-        transaction.after.work.stack.push(Commit::new(new_change_id(), message, edits));
+        transaction.after.work.stack.push(commit);
         self.finish(Command::Commit, transaction).map(|()| true)
     }
 
@@ -62,16 +65,17 @@ impl WorkingCopy<'_> {
         self.state.stack.get(index).ok_or(Error::NoCommit)?;
         // A pull can still be aborted until the user has come to the top of the stack.
         let pull_start = self.state.view.pull_start.filter(|_| index + 1 < self.state.stack.len());
-        self.finish_resolving()?;
+        self.accept_resolutions()?;
+        let conflict_count = self.state.view.work.conflicts().len();
         let (mut transaction, edits) = self.begin_committing(selection)?;
-        transaction.after.pull_start = pull_start;
+        transaction.after.pull_start = transaction.after.pull_start.or(pull_start);
         let (base, has_edits) = (self.bases(&transaction, [])?.new, !edits.is_empty());
         let mut work = std::mem::take(&mut transaction.after.work);
         work.amend(&base, index, edits, &self.work_merger(&transaction))?;
         let commit = &mut work.stack[index];
         commit.edits.retain(|_, edit| edit.old != edit.new || !edit.is_plain());
         if has_edits {
-            self.record_renames(&mut commit.edits);
+            self.record_renames_without_waiting(commit);
         }
         if let Some(message) = message {
             commit.message = message.to_owned();
@@ -79,8 +83,8 @@ impl WorkingCopy<'_> {
         transaction.after.work = work;
         self.replay(&mut transaction, Renames::new())?;
         self.finish(Command::Amend, transaction)?;
-        if !self.state.view.work.is_settled() {
-            self.finish_resolving()?;
+        if self.state.view.work.conflicts().len() > conflict_count {
+            self.refuse_if_conflicted()?;
         }
         Ok(&self.state.stack[index])
     }
@@ -102,6 +106,15 @@ impl WorkingCopy<'_> {
         let mut transaction = self.begin()?;
         transaction.after.work.drop_commit();
         self.replay(&mut transaction, Renames::new())?;
+        // `release` removes the log, so a committed version that the file no longer holds gets a copy.
+        for change in commit.changes.iter() {
+            let is_edited = transaction.before.work.edits.contains_key(&change.path);
+            if let Some(file) = change.file.filter(|file| is_edited && self.contents.is_local(file))
+            {
+                let folder = format!("{}-dropped", short_id(&commit));
+                self.copy_displaced(self.origin().base, &folder, &change.path, file)?;
+            }
+        }
         self.finish(Command::Drop, transaction).map(|()| commit)
     }
 
@@ -144,9 +157,42 @@ impl WorkingCopy<'_> {
 
     /// Notes which of the layer's new files are its deleted files under other names.
     pub(super) fn record_renames(&self, layer: &mut Layer) {
+        self.record_renames_if_readable(layer, |_| true);
+    }
+
+    fn record_renames_without_waiting(&self, commit: &mut Commit) {
+        self.record_renames_if_readable(&mut commit.edits, |deleted| {
+            commit.may_lack_renames = !self.contents.prefetch_soon(deleted);
+            !commit.may_lack_renames
+        });
+    }
+
+    fn record_renames_if_readable(
+        &self,
+        layer: &mut Layer,
+        can_read: impl FnOnce(Vec<FileEntry>) -> bool,
+    ) {
+        let read = |_: &RepoPath, file: &FileEntry| self.contents.read(file);
         let mut sources =
-            renames::find(&file_edits(layer), &self.contents, &|_, file| self.contents.read(file));
+            renames::find_if_readable(&file_edits(layer), &self.contents, &read, can_read);
         layer.iter_mut().for_each(|(path, edit)| edit.copied_from = sources.remove(path));
+    }
+
+    /// Completes the commits that were made while the trunk was silent. Call this before they are sent
+    /// or replayed. The work must be settled.
+    pub(super) fn record_missed_renames(&mut self) -> Result<()> {
+        if !self.state.view.work.stack.iter().any(|commit| commit.may_lack_renames) {
+            return Ok(());
+        }
+        // A search that fails is not repeated, so the trunk must answer first.
+        self.host.head(self.origin().base, Freshness::Confirmed)?;
+        let mut transaction = self.begin()?;
+        for commit in &mut transaction.after.work.stack {
+            if std::mem::take(&mut commit.may_lack_renames) {
+                self.record_renames(&mut commit.edits);
+            }
+        }
+        self.finish(Command::Renames, transaction)
     }
 
     /// Restores the selected files to their versions at the tip, and names them. Ignored files are left

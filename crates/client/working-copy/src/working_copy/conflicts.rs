@@ -79,6 +79,7 @@ impl WorkingCopy<'_> {
             return self.save().map(|()| marked);
         }
         let mut transaction = self.begin()?;
+        transaction.after.work.follow_moved_conflicts(&self.state.view.work);
         let (unclear, _) = unclear_renames(&transaction.after.work).unwrap_or_default();
         let is_resolved = |path: &RepoPath| match unclear.contains(path) {
             true => selection.paths().contains(path),
@@ -147,32 +148,48 @@ impl WorkingCopy<'_> {
     /// Puts the resolutions into their commits, and replays the edits that were waiting. Fails if a
     /// conflict is open, before or afterwards. Says whether there was anything to do.
     pub(super) fn finish_resolving(&mut self) -> Result<bool> {
+        let has_resolved = self.accept_resolutions()?;
+        self.refuse_if_conflicted().map(|()| has_resolved)
+    }
+
+    /// Like [`Self::finish_resolving`], but lets the edits that were waiting make new conflicts.
+    pub(super) fn accept_resolutions(&mut self) -> Result<bool> {
         if self.state.view.work.is_settled() && self.state.view.pull_start.is_none() {
             return Ok(false);
         }
-        let refusal = |working_copy: &Self, paths| {
-            Error::Unresolved(paths, working_copy.unfinished_pull().map(Box::new))
-        };
-        let open = self.unresolved()?;
-        if !open.is_empty() {
-            return Err(refusal(self, open));
+        let (open, conflicts) = (self.unresolved()?, self.state.view.work.conflicts());
+        // If markers have moved to another file, the file that they came from only seems resolved.
+        let has_stray_markers = open.iter().any(|path| !conflicts.contains_key(path));
+        if has_stray_markers || !open.is_empty() && open.len() == conflicts.len() {
+            return Err(self.refusal_for(open));
         }
         let mut transaction = self.begin()?;
         let work = &mut transaction.after.work;
         work.follow_moved_conflicts(&self.state.view.work);
         if let Some((gone, files)) = unclear_renames(work) {
-            return Err(Error::UnclearRenames { files, gone });
+            let unclear = Error::UnclearRenames { files, gone };
+            return Err(if open.is_empty() { unclear } else { self.refusal_for(open) });
         }
-        work.resolve(|_| true);
+        work.resolve(|path| open.binary_search(path).is_err());
         self.replay(&mut transaction, Renames::new())?;
         transaction.after.pull_start.take_if(|_| transaction.after.work.is_settled());
         self.finish(Command::Resolve, transaction)?;
-        match self.state.view.work.is_settled() {
-            true => Ok(true),
-            false => {
-                Err(refusal(self, self.state.view.work.conflicts().into_keys().cloned().collect()))
-            }
+        if !open.is_empty() {
+            self.refuse_if_conflicted()?;
         }
+        Ok(true)
+    }
+
+    pub(super) fn refuse_if_conflicted(&self) -> Result<()> {
+        let work = &self.state.view.work;
+        match work.is_settled() {
+            true => Ok(()),
+            false => Err(self.refusal_for(work.conflicts().into_keys().cloned().collect())),
+        }
+    }
+
+    fn refusal_for(&self, conflicts: Vec<RepoPath>) -> Error {
+        Error::Unresolved(conflicts, self.unfinished_pull().map(Box::new))
     }
 
     /// Records that the markers in these files are intended. That includes markers which only came

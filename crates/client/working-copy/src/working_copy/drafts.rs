@@ -87,6 +87,7 @@ impl WorkingCopy<'_> {
         self.prefetch_attributes();
         let (amended_count, left_out_count) = self.commit_for_save(options)?;
         self.select_committed_paths()?;
+        self.record_missed_renames()?;
         let stack = Vec::from_iter(self.state.commits_to_land().cloned());
         if stack.is_empty() {
             return Err(match (self.state.stack.is_empty(), options.message) {
@@ -289,8 +290,9 @@ impl WorkingCopy<'_> {
 
         let mut moving = work_of(drafts);
         moving.anchor(&old_files);
-        moving.rename(&self.follow_changes_beneath(&paths, (parent, parent_base), &old_files)?);
+        let renames = self.follow_changes_beneath(&paths, (parent, parent_base), &old_files)?;
         let mut transaction = self.begin()?;
+        moving.rename(&renames, &self.work_merger(&transaction))?;
         transaction.after.work.stack.extend(moving.stack);
         self.replay(&mut transaction, Renames::new())?;
         for (commit, number) in drafts {

@@ -71,6 +71,7 @@ impl WorkingCopy<'_> {
             return Ok(LandOutcome { seq, commit_count, base_move: Ok(Vec::new()) });
         }
         self.select_committed_paths()?;
+        self.record_missed_renames()?;
         let commit_count = self.state.commits_to_land().count();
         if commit_count == 0 {
             return Err(Error::OnlyEmptyCommits);

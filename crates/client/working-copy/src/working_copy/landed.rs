@@ -7,16 +7,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{Change, ChangeId, Mode, Seq};
+use trunkline_model::{Change, ChangeId, Changes, Mode, Seq};
 
 use super::WorkingCopy;
 use super::commit::new_change_id;
 use super::transaction::Transaction;
-use crate::contents::displaced_folder;
 use crate::error::Result;
+use crate::files::FileList;
 use crate::host::edits_between;
 use crate::merge::{Labels, Merged, Versions};
-use crate::work::{Outcomes, short_id};
+use crate::state::SavedVersion;
+use crate::work::{Outcomes, Work, short_id};
 
 /// The land of a commit's change id.
 pub(super) struct Land {
@@ -28,46 +29,53 @@ pub(super) struct Land {
 }
 
 impl WorkingCopy<'_> {
-    /// Finds the commits whose change ids have landed, up to the number `to`.
-    pub(super) fn find_landed_commits(&mut self, to: Seq) -> Result<BTreeMap<ChangeId, Land>> {
-        let mut lands = BTreeMap::new();
-        for commit in self.state.stack.clone() {
+    /// Finds the commits of `work`, which lies on `base`, whose change ids have landed up to `to`.
+    pub(super) fn find_lands(
+        &mut self,
+        work: &Work,
+        base: Seq,
+        to: Seq,
+    ) -> Result<BTreeMap<ChangeId, Land>> {
+        let (mut lands, paths) = (BTreeMap::new(), work.paths());
+        for commit in work.changesets()? {
             let draft = self.refresh_draft(&commit)?;
             let seq = match &draft {
                 Some(draft) => draft.seq,
                 None => self.host.find_change(&commit.change_id)?,
             };
-            if let Some(seq) = seq.filter(|seq| *seq <= to) {
-                // A commit whose id landed at or before the base has been merged with that land
-                // already, so it only gets a new id.
-                let is_new = seq > self.origin().base;
-                let landed = if is_new { self.host.changes(seq)? } else { Vec::new() };
-                let landed = outcomes_of(&landed);
-                let saved = self.saved_on_the_base(&commit.change_id, to)?;
-                lands.insert(commit.change_id, Land { landed, saved, is_draft: draft.is_some() });
-            }
-        }
-        // The comparison needs the base's files at all paths of the commits.
-        let selection = &self.origin().selection;
-        if !lands.is_empty()
-            && !self.state.stack_changes().iter().all(|change| selection.covers(&change.path))
-        {
-            self.select_committed_paths()?;
+            let Some(seq) = seq.filter(|seq| *seq <= to) else { continue };
+            // A commit whose id landed at or before the base has been merged with that land
+            // already, so it only gets a new id.
+            let landed =
+                Changes::new(if seq > base { self.host.changes(seq)? } else { Vec::new() })?;
+            let record = self.draft_record(&commit.change_id);
+            let is_own_land = record.zip(draft.as_ref()).is_some_and(|(record, draft)| {
+                record.owns_newest(draft) && draft.newest().digest == landed.digest()
+            });
+            let mut saved = match record.and_then(|record| record.saved.as_ref()) {
+                // A restored trunk may end before the base of the saved version.
+                Some(SavedVersion { commit, base: Some(written_on), .. }) if *written_on <= to => {
+                    self.saved_on(base, outcomes_of(&commit.changes), *written_on)?
+                }
+                _ if is_own_land => self.landed_on(base, outcomes_of(&landed), seq)?,
+                _ => Outcomes::new(),
+            };
+            saved.retain(|path, _| self.origin().selection.covers(path) || paths.contains(path));
+            let land = Land { landed: outcomes_of(&landed), saved, is_draft: draft.is_some() };
+            lands.insert(commit.change_id, land);
         }
         Ok(lands)
     }
 
     /// Takes what has landed out of the transaction's commits, and gives the ids of their remainders.
+    /// `base` has the files beneath the commits at the saved paths.
     pub(super) fn subtract_lands(
         &mut self,
         transaction: &mut Transaction,
+        base: &FileList,
         lands: &BTreeMap<ChangeId, Land>,
     ) -> Result<BTreeSet<ChangeId>> {
         let (mut remainders, mut replaced) = (BTreeSet::new(), Vec::new());
-        if lands.is_empty() {
-            return Ok(remainders);
-        }
-        let base = self.bases(transaction, lands.values().flat_map(|land| land.saved.keys()))?.old;
         let mut work = std::mem::take(&mut transaction.after.work);
         let merger =
             self.work_merger(transaction).for_work_written_on(transaction.after.origin.base);
@@ -75,8 +83,8 @@ impl WorkingCopy<'_> {
             let Some(Land { landed, saved, .. }) = lands.get(&work.stack[index].change_id) else {
                 continue;
             };
-            let folder = format!("{}-replaced", short_id(&self.state.stack[index]));
-            for (path, file) in work.subtract_land((&base, index), landed, saved, &merger)? {
+            let folder = format!("{}-replaced", short_id(&work.stack[index].to_changeset()?));
+            for (path, file) in work.subtract_land((base, index), landed, saved, &merger)? {
                 replaced.extend((file.mode != Mode::Gitlink).then(|| (folder.clone(), path, file)));
             }
             let commit = &mut work.stack[index];
@@ -87,30 +95,28 @@ impl WorkingCopy<'_> {
         // The log expires, and the user may never have noticed that this work did not land.
         let to = transaction.after.origin.base;
         for (folder, path, file) in replaced {
-            self.contents.copy_displaced(&self.disk, to, &folder, &path, file)?;
-            self.just_displaced = Some(displaced_folder(&self.disk, to));
+            self.copy_displaced(to, &folder, &path, file)?;
         }
         Ok(remainders)
     }
 
-    /// The files of the draft's last save, merged with what the trunk has changed between that save's
-    /// base and the present one. Pulls have merged that into the commit too, where it would otherwise
-    /// pass for the user's work. A file that does not merge is left out.
-    fn saved_on_the_base(&self, id: &ChangeId, to: Seq) -> Result<Outcomes> {
-        let version = self.draft_record(id).and_then(|record| record.saved.as_ref());
-        // A restored trunk may end before the base of the saved version.
-        let written_on = version.and_then(|version| version.base).filter(|base| *base <= to);
-        let Some((version, written_on)) = version.zip(written_on) else {
-            return Ok(Outcomes::new());
-        };
-        let mut saved = outcomes_of(&version.commit.changes);
-        saved.retain(|path, _| {
-            self.origin().selection.covers(path)
-                || self.state.view.work.layers().any(|layer| layer.contains_key(path))
-        });
-        if written_on != self.origin().base {
+    /// Those files of the land `seq` that no other land has changed since `base`. They stand in for a
+    /// save that a restore has lost, if an earlier save of this working copy has landed.
+    fn landed_on(&self, base: Seq, mut landed: Outcomes, seq: Seq) -> Result<Outcomes> {
+        let paths = landed.keys().cloned().collect();
+        for edit in edits_between(self.host, base, Seq(seq.0 - 1), &paths)? {
+            landed.remove(&edit.path);
+        }
+        Ok(landed)
+    }
+
+    /// The files of a draft's last save, merged with what the trunk has changed between `written_on` and
+    /// `base`. Pulls have merged that into the commit too, where it would otherwise pass for the user's
+    /// work. A file that does not merge is left out.
+    fn saved_on(&self, base: Seq, mut saved: Outcomes, written_on: Seq) -> Result<Outcomes> {
+        if written_on != base {
             let paths = saved.keys().cloned().collect();
-            for edit in edits_between(self.host, written_on, self.origin().base, &paths)? {
+            for edit in edits_between(self.host, written_on, base, &paths)? {
                 let Some(ours) = saved.remove(&edit.path) else { continue };
                 let versions = Versions { ancestor: edit.old, ours, theirs: edit.new };
                 if let Merged::Clean(file) = self.merger().merge(versions, Labels::default)? {

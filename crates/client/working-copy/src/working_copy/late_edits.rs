@@ -4,21 +4,19 @@
 //! any other edit in a further operation, which has a move of its own. This is also all that crash
 //! recovery does: to the next command, an edit after a kill is merely a late edit.
 
-use std::collections::BTreeSet;
-
 use trunkline_model::{RepoPath, Selection};
 
 use super::WorkingCopy;
 use super::transaction::Transaction;
 use crate::contents::displaced_folder;
-use crate::disk::folders_above;
+use crate::disk::{DiskEntry, folders_above};
 use crate::disk_move::{Leftovers, Mover};
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList, aside_name};
 use crate::ignores::is_rules_path;
 use crate::limits::FILE_ATTEMPTS_MAX;
-use crate::state::{Command, DiskMove, Layout, MountMove};
-use crate::work::{ConflictCause, Edit, Outcomes, Renames, layer_of};
+use crate::state::{Command, DiskMove, Layout, MountMove, State, replace_state_file};
+use crate::work::{ConflictCause, Edit, Outcomes, Renames, Tree, layer_of};
 
 impl WorkingCopy<'_> {
     pub(super) fn mover(&self, operation: u64) -> Mover<'_> {
@@ -43,7 +41,11 @@ impl WorkingCopy<'_> {
             let newest = self.state.head.newest();
             self.mover(newest).clear_slots(newest);
         }
-        self.finish_moving(true)
+        match self.finish_moving(true) {
+            // The killed command has been taken back, so this one can go on without the trunk.
+            Err(Error::Trunk(_)) if self.state.head.pending.is_none() => Ok(()),
+            other => other,
+        }
     }
 
     /// Brings the working files in line with the newest operation.
@@ -71,17 +73,20 @@ impl WorkingCopy<'_> {
     }
 
     fn carry_out(&mut self, mut planned: DiskMove, is_resumed: bool) -> Result<Leftovers> {
-        let late = match planned.mount_move.take() {
-            Some(mount_move) => self.move_mount(mount_move, &planned)?,
-            None => Vec::new(),
+        let (late, may_have_moved) = match planned.mount_move.take() {
+            Some(mount_move) => {
+                let may_have_moved = is_resumed && !self.shows_old_base(&mount_move);
+                (self.move_mount(mount_move, &planned)?, may_have_moved)
+            }
+            None => (Vec::new(), false),
         };
         let mut leftovers = self.mover(self.state.head.newest()).carry_out(&planned, is_resumed)?;
-        // The mount may have moved before the kill, and the user may have edited its new files.
-        leftovers.is_uncertain |= is_resumed && !late.is_empty();
+        // If the mount has moved before the kill, the user may have edited its new files.
+        leftovers.is_uncertain |= may_have_moved && !late.is_empty();
         for step in late {
             match self.disk.file(&step.path)? {
                 file if file == step.new => {}
-                file if file == step.old && !is_resumed => leftovers.postponed.push(step),
+                file if file == step.old && !may_have_moved => leftovers.postponed.push(step),
                 file => leftovers.late_edits.push(FileEdit { new: file, ..step }),
             }
         }
@@ -91,13 +96,31 @@ impl WorkingCopy<'_> {
         Ok(leftovers)
     }
 
+    /// Whether the mount's base at the paths that the user has touched proves that it has yet to move.
+    fn shows_old_base(&self, mount_move: &MountMove) -> bool {
+        let Ok(touched) = self.touched_in_mount() else { return false };
+        let near = || mount_move.changes.iter().filter(|change| touched.overlaps(&change.path));
+        let shown = self.base(&near().map(|change| change.path.clone()).collect());
+        shown.is_ok_and(|shown| near().any(|change| shown.get(&change.path) != change.file))
+    }
+
     /// Moves the mount, and gives the steps that it has left out because of late edits.
+    ///
+    /// If the trunk cannot supply the new base, no file has changed yet, and the operation is taken back.
     fn move_mount(
-        &self,
-        MountMove { from, mut changes }: MountMove,
+        &mut self,
+        MountMove { from, mut changes, previous_state }: MountMove,
         planned: &DiskMove,
     ) -> Result<Vec<FileEdit>> {
-        self.host.move_mount(self.origin().base, self.origin().base_id, changes.clone())?;
+        let moved =
+            self.host.move_mount(self.origin().base, self.origin().base_id, changes.clone());
+        if let (Err(Error::Trunk(_)), Some(previous_state)) = (&moved, previous_state) {
+            let (folder, abandoned) = (self.disk.state_folder(), self.state.head.newest());
+            replace_state_file(&folder, &previous_state)?;
+            self.state = State::load(&folder)?;
+            self.mover(abandoned).clear_slots(abandoned);
+        }
+        moved?;
         let touched = self.touched_in_mount()?;
         let has_step =
             |path: &RepoPath| planned.steps.binary_search_by(|step| step.path.cmp(path)).is_ok();
@@ -122,8 +145,18 @@ impl WorkingCopy<'_> {
     /// Appends the operation that deals with what a move has left.
     fn merge_leftovers(&mut self, leftovers: Leftovers) -> Result<()> {
         let Leftovers { late_edits, is_uncertain, raced, postponed, obstacles } = leftovers;
-        let late_edits = self.store_contents(late_edits)?;
+        let mut late_edits = self.store_contents(late_edits)?;
         let mut transaction = Transaction::on(self.state.view.clone());
+        let head = &self.state.head;
+        let cause = head.log.iter().rfind(|entry| entry.command != Command::LateEdits);
+        let cause = *cause.unwrap_or(&head.log[0]);
+        let start = head.read(&self.disk.state_folder(), cause.number)?.before;
+        if cause.command == Command::Revert && start.work.is_settled() {
+            // Such a move brings nobody's change, so a file that the user is still editing stays as it is.
+            let base = self.bases(&transaction, late_edits.iter().map(|edit| &edit.path))?.new;
+            let reverted = transaction.after.work.shown(&base);
+            late_edits.iter_mut().for_each(|edit| edit.old = reverted.get(&edit.path));
+        }
         let mut on_disk =
             Outcomes::from_iter(postponed.into_iter().map(|step| (step.path, step.old)));
         on_disk.extend(late_edits.iter().map(|edit| (edit.path.clone(), edit.new)));
@@ -146,19 +179,8 @@ impl WorkingCopy<'_> {
 
         // A late edit may be what is in the way, and its replay then makes room.
         if late_edits.is_empty() {
-            let mut names = BTreeSet::new();
             for path in obstacles {
-                let is_free = |name: &RepoPath| {
-                    Ok(!merged.occupies(name)
-                        && !names.contains(name)
-                        && self.disk.stat(name)?.is_none())
-                };
-                let aside = aside_name(&path, is_free)?;
-                names.insert(aside.clone());
-                self.note_ignored_files_moving(&path, &aside);
-                let conflict = Edit::default().disputed(ConflictCause::MovedAside);
-                transaction.after.work.held.push([(aside.clone(), conflict)].into());
-                transaction.disk_move.asides.push((path, aside));
+                self.plan_aside(&mut transaction, &merged, path)?;
             }
         }
         transaction.disk_move.raced = raced;
@@ -170,15 +192,39 @@ impl WorkingCopy<'_> {
             |(path, file): (&RepoPath, &_)| (path.clone(), Edit::between(shown.get(path), *file));
         transaction.before.work.add_edits(on_disk.iter().map(as_found).collect());
         transaction.before.work.dispute(&base, &Vec::from_iter(on_disk.keys().cloned()));
-        let mut commands =
-            self.state.head.log.iter().filter(|entry| entry.command != Command::LateEdits);
-        if let Some(pull) = commands.next_back().filter(|entry| entry.command == Command::Pull)
-            && !transaction.after.work.is_settled()
-        {
-            let before = self.state.head.read(&self.disk.state_folder(), pull.number)?.before;
-            transaction.after.pull_start.get_or_insert((pull.number, before.origin.base));
+        if cause.command == Command::Pull && !transaction.after.work.is_settled() {
+            transaction.after.pull_start.get_or_insert((cause.number, start.origin.base));
         }
         self.append(Command::LateEdits, transaction)
+    }
+
+    /// Plans to move the untracked file or folder at `path` out of the way of the `wanted` tree.
+    fn plan_aside(
+        &mut self,
+        transaction: &mut Transaction,
+        wanted: &Tree<'_>,
+        path: RepoPath,
+    ) -> Result<()> {
+        let (asides, work) = (&mut transaction.disk_move.asides, &mut transaction.after.work);
+        // A folder's ignored files join its tracked ones. If that fails once, they get a name of their own.
+        let may_join = self.disk.stat(&path)? == Some(DiskEntry::Folder)
+            && self.state.head.log.last().is_some_and(|entry| entry.command != Command::LateEdits);
+        let conflicted_folders = folders_above(work.conflicts().into_keys());
+        let joins = |name: &RepoPath| may_join && conflicted_folders.contains(name);
+        let is_free = |name: &RepoPath| {
+            let is_planned = wanted.occupies(name) || asides.iter().any(|(_, aside)| aside == name);
+            Ok(joins(name) || !is_planned && self.disk.stat(name)?.is_none())
+        };
+        let aside = aside_name(&path, is_free)?;
+        if !joins(&aside) {
+            // Other files may have had these names before.
+            self.state.head.formerly_ignored.retain(|hidden| !aside.covers(hidden));
+            let conflict = Edit::default().disputed(ConflictCause::MovedAside);
+            work.held.push([(aside.clone(), conflict)].into());
+        }
+        self.note_ignored_files_moving(&path, &aside);
+        asides.push((path, aside));
+        Ok(())
     }
 
     /// Completes the work of a converted state, which does not name the files that it replaces.

@@ -5,15 +5,16 @@
 //!
 //! A mount lists nothing, and cannot even be served without a base. So it first moves to the head,
 //! which gives it the right version of every file without local work. Its work is then replayed. The
-//! commits name their ancestors. Any other file conflicts if the trunk's differs.
+//! logged edits name their ancestors. Any other file conflicts if the trunk's differs.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use trunkline_model::{FileChange, Mode, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::Freshness;
 
 use super::transaction::Transaction;
-use super::{PullOutcome, WorkingCopy};
+use super::{PullOutcome, WorkingCopy, lock_and_load};
 use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
@@ -25,9 +26,9 @@ use crate::work::{ConflictCause, Renames};
 const LOST_BASE: &str = "lost-base";
 
 impl State {
-    /// Finishing a move needs the old base, and a draft's files exist only on that base.
+    /// A draft's files exist only on its own base.
     pub(super) fn can_leave_lost_base(&self) -> bool {
-        self.head.pending.is_none() && self.head.origin.draft.is_none()
+        self.head.origin.draft.is_none()
     }
 
     /// A land on top of the lost base is lost too, so its commits have yet to land.
@@ -49,10 +50,39 @@ pub(super) fn move_mount_to_head(
     host: &dyn WorkingCopyHost,
 ) -> Result<()> {
     let base = host.head(Seq::ZERO, Freshness::Confirmed)?;
-    let base_id = host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id;
     state.forget_what_was_lost(host, base)?;
-    state.head.origin = Origin { trunk, base, base_id, ..state.head.origin.clone() };
+    state.head.origin = moved_to(&state.head.origin, trunk, base, host)?;
+    // The steps of a killed pull are still made, because they complete the local work.
+    if let Some(planned) = &mut state.head.pending {
+        planned.mount_move = None;
+    }
     state.save(&disk.state_folder())
+}
+
+/// Chooses what the lower layers of an unmounted overlay are to show, if `trunk` lacks its base. `upper`
+/// holds its state. Once it is mounted, [`WorkingCopy::pull_from_lost_base`] moves its work there.
+pub fn substitute_lost_base(
+    upper: &Path,
+    trunk: TrunkId,
+    host: &dyn WorkingCopyHost,
+) -> Result<Origin> {
+    let (_lock, disk, mut state) = lock_and_load(upper)?;
+    // The lower layers may already show the choice of an earlier call.
+    let chosen = state.head.substitute_base.filter(|_| state.head.origin.trunk == trunk);
+    let base = chosen.map_or_else(|| host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
+    (state.head.origin.trunk, state.head.substitute_base) = (trunk, Some(base));
+    state.save(&disk.state_folder())?;
+    moved_to(&state.head.origin, trunk, base, host)
+}
+
+fn moved_to(
+    origin: &Origin,
+    trunk: TrunkId,
+    base: Seq,
+    host: &dyn WorkingCopyHost,
+) -> Result<Origin> {
+    let base_id = host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id;
+    Ok(Origin { trunk, base, base_id, ..origin.clone() })
 }
 
 impl WorkingCopy<'_> {
@@ -70,14 +100,32 @@ impl WorkingCopy<'_> {
             for (path, edit) in layer {
                 // The snapshot has compared this file with the head, which the user has never seen.
                 if seen.insert(path.clone()) && !is_known {
-                    edit.old = None;
-                    if edit.new.is_none() {
+                    let earlier =
+                        self.state.view.work.edits.get(path).filter(|_| !view.lacks_old_files);
+                    edit.old = earlier.and_then(|earlier| earlier.old);
+                    if edit.new.is_none() && earlier.is_none() {
                         *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
                     }
                 }
             }
         }
-        (view.lacks_old_files, view.pull_start) = (false, None);
+        view.lacks_old_files = false;
+        self.finish_on_new_trunk(transaction)
+    }
+
+    fn finish_on_new_trunk(&mut self, mut transaction: Transaction) -> Result<()> {
+        // Nobody has deleted a file that was lost, so moving it only adds a file.
+        let (base, work) = (self.bases(&transaction, [])?.new, &mut transaction.after.work);
+        let mut lost = BTreeSet::from_iter(work.changed_base_paths());
+        lost.retain(|path| base.get(path).is_none());
+        for (_, edit) in work.layers_mut().flatten() {
+            edit.copied_from.take_if(|source| lost.contains(source));
+        }
+        transaction.after.pull_start = None;
+        // The new trunk gives other lands the numbers of the lost ones.
+        for shelf in transaction.after.shelves.values_mut() {
+            shelf.base = transaction.after.origin.base;
+        }
         self.replay_with(&mut transaction, Renames::new(), |merger| {
             merger.without_needing_the_trunk()
         })?;
@@ -94,7 +142,9 @@ impl WorkingCopy<'_> {
         let Some(old_base) = self.listed_base()?.filter(|_| is_movable) else {
             return Err(Error::BaseNotOnTrunk(lost_seq, self.displaced()));
         };
-        let seq = self.host.head(Seq::ZERO, Freshness::Confirmed)?;
+        let chosen =
+            self.state.head.substitute_base.take().filter(|_| self.origin().trunk == trunk);
+        let seq = chosen.map_or_else(|| self.host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
         let manifest = self.host.manifest(seq, Seq::ZERO, &self.state.head.origin.selection)?;
         let new_base = FileList::of_manifest(manifest.items);
         let paths = differences(&old_base, &new_base);
@@ -111,11 +161,8 @@ impl WorkingCopy<'_> {
         let mut transaction = Transaction { base_changes: changes.collect(), ..self.begin()? };
         transaction.after.origin =
             Origin { trunk, base: seq, base_id: manifest.at_id, ..self.origin().clone() };
-        (transaction.changes_outer_rules, transaction.after.pull_start) = (true, None);
-        self.replay_with(&mut transaction, Renames::new(), |merger| {
-            merger.without_needing_the_trunk()
-        })?;
-        self.finish(Command::Repair, transaction)?;
+        transaction.changes_outer_rules = true;
+        self.finish_on_new_trunk(transaction)?;
         Ok(PullOutcome {
             seq,
             file_count,
@@ -141,7 +188,9 @@ impl WorkingCopy<'_> {
             paths.map(|path| FileEdit { path: path.clone(), old: None, new: base.get(path) });
         let is_content = |edit: &FileEdit| edit.new.is_some_and(|file| file.mode != Mode::Gitlink);
         for FileEdit { path, new, .. } in self.store_contents(files.filter(is_content).collect())? {
-            new.map_or(Ok(()), |file| self.copy_displaced(LOST_BASE, &path, file))?;
+            if let Some(file) = new.filter(|_| new == base.get(&path)) {
+                self.copy_displaced(self.origin().base, LOST_BASE, &path, file)?;
+            }
         }
         Ok(())
     }

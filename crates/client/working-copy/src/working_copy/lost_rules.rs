@@ -72,8 +72,6 @@ impl WorkingCopy<'_> {
         };
         // If the folder cannot be read now, it is hidden as a whole.
         let hidden = find().unwrap_or_else(|_| vec![aside.clone()]);
-        // Other files may have had these names before.
-        self.state.head.formerly_ignored.retain(|path| !aside.covers(path));
         self.state.head.formerly_ignored.extend(hidden);
     }
 

@@ -8,7 +8,7 @@ use super::WorkingCopy;
 use super::transaction::Transaction;
 use crate::error::{Error, Result};
 use crate::merge::{Labels, Merged, Versions};
-use crate::work::{FileMerge, subject};
+use crate::work::{FileMerge, Renames, subject};
 
 /// A marker names at most this many lands.
 const LABEL_LANDS_MAX: usize = 4;
@@ -17,6 +17,10 @@ pub(super) struct WorkMerger<'a> {
     working_copy: &'a WorkingCopy<'a>,
     /// The changes of a base that is not saved yet.
     incoming: &'a [FileChange],
+    /// The trunk's history of a file that we have renamed is under its old name.
+    names_in_base: Renames,
+    /// The base before the pull for whose conflicts some edits are waiting.
+    base_before_pull: Option<Seq>,
     old_base: Seq,
     new_base: Seq,
     /// Whether a version that cannot be fetched makes a conflict, and not a failure.
@@ -28,6 +32,8 @@ impl WorkingCopy<'_> {
         WorkMerger {
             working_copy: self,
             incoming: &transaction.base_changes,
+            names_in_base: transaction.after.work.names_in_base(),
+            base_before_pull: transaction.before.pull_start.map(|(_, base)| base),
             old_base: transaction.before.origin.base,
             new_base: transaction.after.origin.base,
             is_lenient: false,
@@ -43,7 +49,7 @@ impl FileMerge for WorkMerger<'_> {
         };
         let merged = match merge(versions) {
             // Without its ancestor, the file counts as added on both sides.
-            Err(Error::Trunk(_)) if self.is_lenient => {
+            Err(Error::Trunk(cause)) if self.is_lenient || cause.is_missing_object() => {
                 match merge(Versions { ancestor: None, ..versions }) {
                     Ok(Merged::Clean(_)) | Err(Error::Trunk(_)) => Merged::Impossible,
                     other => other?,
@@ -68,9 +74,11 @@ impl FileMerge for WorkMerger<'_> {
     }
 
     fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
-        let labels = || match versions.theirs {
-            Some(_) => self.labels(path, label),
-            None => [label.to_owned(), format!("deleted or renamed in trunk {}", self.new_base)],
+        let labels = || match (self.labels(path, label), self.names_in_base.get(path)) {
+            ([ours, theirs], Some(source)) if versions.theirs.is_none() => {
+                [ours, format!("{source} deleted in {theirs}")]
+            }
+            (labels, _) => labels,
         };
         self.working_copy.merger().oppose(
             versions.ours,
@@ -84,7 +92,7 @@ impl FileMerge for WorkMerger<'_> {
 impl WorkMerger<'_> {
     /// For a replay that must succeed although the trunk is unreachable, or lacks the old base.
     pub(super) fn without_needing_the_trunk(self) -> Self {
-        WorkMerger { is_lenient: true, old_base: self.new_base, ..self }
+        WorkMerger { is_lenient: true, base_before_pull: None, old_base: self.new_base, ..self }
     }
 
     /// For work that was written against another base than the transaction's first.
@@ -101,9 +109,11 @@ impl WorkMerger<'_> {
 
     /// Names the lands that changed the file. A merge does not fail for want of a label.
     fn labels(&self, path: &RepoPath, ours: &str) -> Labels {
-        if self.old_base == self.new_base {
+        let since = self.base_before_pull.unwrap_or(self.old_base);
+        if since == self.new_base {
             return [ours.to_owned(), format!("trunk {} and the commits beneath", self.new_base)];
         }
+        let path = self.names_in_base.get(path).unwrap_or(path);
         let history =
             self.working_copy.host.history(path, self.new_base, LABEL_LANDS_MAX as u32 + 1);
         let history = history.unwrap_or_default();
@@ -113,7 +123,7 @@ impl WorkMerger<'_> {
         let (author, message) = (&newest.header.author, &newest.header.message);
         let mut theirs = format!("land {} by {author}: {}", newest.seq, subject(message));
         let earlier = history[1..].iter().map(|revision| revision.summary.seq);
-        for (index, seq) in earlier.filter(|seq| *seq > self.old_base).enumerate() {
+        for (index, seq) in earlier.filter(|seq| *seq > since).enumerate() {
             theirs += &match index + 1 {
                 1 => format!("; also land {seq}"),
                 LABEL_LANDS_MAX => " and earlier lands".to_owned(),

@@ -49,11 +49,12 @@ pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision};
 pub use self::land::LandOutcome;
+pub use self::lost_base::substitute_lost_base;
 pub use self::overlay_copy::mark_as_overlay;
 pub use self::power_cut::{PowerCutRecovery, boot_id, mark_unsynced, mark_untrusted};
 pub use self::pull::PullOutcome;
 
-/// An open working copy. Other commands wait until this value is dropped.
+/// A working copy that is open for one command. Other commands wait until this value is dropped.
 pub struct WorkingCopy<'a> {
     host: &'a dyn WorkingCopyHost,
     disk: Disk,
@@ -201,10 +202,10 @@ impl<'a> WorkingCopy<'a> {
             just_added: Vec::new(),
             just_followed: BTreeMap::new(),
         };
-        working_copy.remove_expired()?;
         if let Err(error) = working_copy.resume_moving() {
             return working_copy.leave_move_unfinished(error);
         }
+        working_copy.remove_expired()?;
         working_copy.anchor()?;
         working_copy.replay_mount_from_lost_base()?;
         working_copy.recovered = working_copy.recover_from_power_cut()?;
@@ -459,10 +460,7 @@ impl<'a> WorkingCopy<'a> {
     /// Like [`Self::renames`], but leaves out the edited files if the trunk does not answer soon.
     pub fn renames_without_waiting(&self, edits: &[FileEdit]) -> Vec<Rename> {
         let read = |path: &RepoPath, file: &FileEntry| self.disk.read(path, file.mode);
-        let can_read = |mut files: Vec<FileEntry>| {
-            files.retain(|file| !self.contents.is_local(file));
-            files.is_empty() || self.host.prefetch_soon(files)
-        };
+        let can_read = |files| self.contents.prefetch_soon(files);
         renames::as_pairs(renames::find_if_readable(edits, &self.contents, &read, can_read))
     }
 
@@ -479,19 +477,20 @@ impl<'a> WorkingCopy<'a> {
     }
 
     /// The folders, at any base, of the displaced files that exist nowhere else. Such a file holds what a
-    /// program wrote just as it was replaced, or work that release 0.1.0 set aside.
+    /// program wrote just as it was replaced, or a version that left the work without being reverted.
     pub fn sole_copies(&self) -> Result<Vec<PathBuf>> {
         Ok(sole_copy_folders(&self.disk)?.iter().map(|it| display_path(it)).collect())
     }
 
-    pub(super) fn copy_displaced(
+    fn copy_displaced(
         &mut self,
-        commit: &str,
+        base: Seq,
+        folder: &str,
         path: &RepoPath,
         file: FileEntry,
     ) -> Result<()> {
-        self.just_displaced = Some(displaced_folder(&self.disk, self.state.head.origin.base));
-        self.contents.copy_displaced(&self.disk, self.state.head.origin.base, commit, path, file)
+        self.just_displaced = Some(displaced_folder(&self.disk, base));
+        self.contents.copy_displaced(&self.disk, base, folder, path, file)
     }
 
     /// The folder to which this command has copied versions that left a commit, if it has copied
@@ -528,6 +527,9 @@ impl<'a> WorkingCopy<'a> {
     }
 
     fn refuse_to_lose_work(&self) -> Result<()> {
+        if let Some(shelf) = self.shelves().next() {
+            return Err(Error::HoldsShelf(shelf.to_owned()));
+        }
         // This slow search comes first, so that an edit during it leaves the working copy whole.
         let nested = self.refuse_nested_repositories(&self.host.touched()?);
         // A `.gitignore` names what a build can make again. The user's own rules hide notes and

@@ -11,7 +11,7 @@ use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
 use crate::lineage::names_on_trunk;
 use crate::state::{Command, Layout, Origin};
-use crate::work::{Edit, Layer, Renames, rename_sources};
+use crate::work::{Edit, Renames};
 
 /// The outcome of a pull.
 #[derive(Debug, Clone, Default)]
@@ -44,7 +44,13 @@ impl WorkingCopy<'_> {
         if seq > head {
             return Err(Error::BeyondHead { seq, head });
         }
-        let landed = self.find_landed_commits(seq)?;
+        self.record_missed_renames()?;
+        let landed = self.find_lands(&self.state.view.work.clone(), self.origin().base, seq)?;
+        // The comparison with a land needs the base's files at all paths of the commits.
+        let is_selected = |change: &FileChange| self.origin().selection.covers(&change.path);
+        if !landed.is_empty() && !self.state.stack_changes().iter().all(is_selected) {
+            self.select_committed_paths()?;
+        }
         if seq == self.origin().base && landed.is_empty() {
             self.origin().confirm_base(self.host)?;
             return Ok(PullOutcome { seq, ..PullOutcome::default() });
@@ -104,10 +110,17 @@ impl WorkingCopy<'_> {
         let mut transaction =
             Transaction { changes_outer_rules, base_changes: manifest.items, ..self.begin()? };
         transaction.after.origin = Origin { base: to, base_id: manifest.at_id, ..from };
-        let remainders = self.subtract_lands(&mut transaction, landed)?;
+        let mut remainders = BTreeSet::new();
+        if !landed.is_empty() {
+            let base =
+                self.bases(&transaction, landed.values().flat_map(|land| land.saved.keys()))?;
+            remainders = self.subtract_lands(&mut transaction, &base.old, landed)?;
+        }
         self.rebase(&mut transaction)?;
         let stack = &mut transaction.after.work.stack;
-        stack.retain(|commit| !commit.edits.is_empty() || !remainders.contains(&commit.change_id));
+        let may_stay_empty =
+            |id: &ChangeId| command != Command::Landed(to) && !remainders.contains(id);
+        stack.retain(|commit| !commit.edits.is_empty() || may_stay_empty(&commit.change_id));
         self.follow_replay_of_saved_commits(&transaction.after)?;
         self.finish(command, transaction)?;
         Ok(PullOutcome {
@@ -132,7 +145,12 @@ impl WorkingCopy<'_> {
         let paths = work.paths();
         let contested = bases.edits.iter().filter(|edit| paths.contains(&edit.path));
         self.contents.prefetch(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
-        let ours = work.layers().flat_map(rename_sources).map(|(to, from)| (from, to));
+        let written = work.written_paths();
+        let ours = work
+            .names_in_base()
+            .into_iter()
+            .filter(|(to, _)| written.covers(to))
+            .map(|(to, from)| (from, to));
         let mut followed = Renames::from_iter(
             ours.filter(|(from, _)| is_incoming(from) && bases.new.get(from).is_some()),
         );
@@ -155,14 +173,11 @@ impl WorkingCopy<'_> {
         old_base: Seq,
     ) -> Result<Renames> {
         let (base, work) = (self.bases(transaction, [])?.new, &transaction.after.work);
-        let paths = work.paths();
-        let first_edit = |path: &RepoPath| work.layers().find_map(|layer: &Layer| layer.get(path));
-        let is_gone = |path: &&RepoPath| {
-            base.get(path).is_none() && first_edit(path).is_some_and(|edit| edit.old.is_some())
-        };
-        let range = (old_base, transaction.after.origin.base);
-        let mut renames = names_on_trunk(self.host, paths.iter().filter(is_gone), range)?;
-        let local = Selection::from_iter(paths.iter().cloned());
+        let changed = work.changed_base_paths();
+        let gone = changed.iter().filter(|path| base.get(path).is_none());
+        let mut renames =
+            names_on_trunk(self.host, gone, (old_base, transaction.after.origin.base))?;
+        let local = Selection::from_iter(work.paths());
         renames.retain(|_, to| !local.overlaps(to));
 
         let origin = &mut transaction.after.origin;

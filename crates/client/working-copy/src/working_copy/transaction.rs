@@ -20,7 +20,9 @@ use crate::files::{FileEdit, FileList, is_aside_name};
 use crate::ignores::is_rules_path;
 use crate::limits::NEW_FILE_BYTES_MAX;
 use crate::scan::Differences;
-use crate::state::{Command, DiskMove, LandStatus, Layout, MountMove, Operation, View};
+use crate::state::{
+    Command, DiskMove, LandStatus, Layout, MountMove, Operation, View, state_file_bytes,
+};
 use crate::work::{Edit, Layer, Renames, Tree, Work, layer_of};
 
 /// Most file systems give a file its room in blocks of this size.
@@ -205,7 +207,8 @@ impl WorkingCopy<'_> {
         let (is_mount, is_on_same_base) = (old.layout == Layout::Mount, old.base_id == new.base_id);
         if is_mount && !is_on_same_base {
             let changes = transaction.base_changes.clone();
-            planned.mount_move = Some(MountMove { from: old.clone(), changes });
+            let previous_state = Some(state_file_bytes(&folder)?);
+            planned.mount_move = Some(MountMove { from: old.clone(), changes, previous_state });
             planned.pinned = bases.edits.iter().map(|edit| edit.path.clone()).collect();
         }
 
@@ -245,7 +248,7 @@ impl WorkingCopy<'_> {
             || planned.mount_move.is_some();
         self.state.head.pending = is_needed.then_some(planned);
         let is_known = is_on_same_base || !is_mount && !self.state.head.has_lost_base;
-        self.state.head.has_lost_base = false;
+        self.state.head.has_lost_base &= command != Command::Repair;
         let operation =
             Operation { before, after, base_edits: is_known.then_some(bases.edits), asides };
         self.state.append(

@@ -1,16 +1,16 @@
 //! Going back in the operation log, and putting work on shelves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
-use trunkline_model::{FileChange, RepoPath, Selection};
+use trunkline_model::{FileChange, RepoPath, Selection, Seq};
 
 use super::WorkingCopy;
 use super::transaction::Transaction;
-use crate::contents::displaced_folder;
+
 use crate::error::{Error, Result};
-use crate::files::{Rename, is_aside_name};
+use crate::files::{FileList, Rename, is_aside_name};
 use crate::state::{Command, LogEntry, Origin, Shelf, View};
-use crate::work::{Renames, Work, layer_of};
+use crate::work::{Renames, fold, layer_of};
 
 impl WorkingCopy<'_> {
     /// The operations that can be gone back to, oldest first.
@@ -22,10 +22,10 @@ impl WorkingCopy<'_> {
     /// to the files since that command are kept.
     pub fn undo(&mut self) -> Result<LogEntry> {
         self.state.begin_log(&self.disk.state_folder())?;
-        let entry = self.last_command()?;
-        let operation = self.state.head.read(&self.disk.state_folder(), entry.number)?;
-        let mut transaction = self.begin_going_back(entry.number, operation.before)?;
-        let (mut then, now) = (operation.after, &transaction.before.work);
+        let (entry, last_part) = self.last_command()?;
+        let read = |number| self.state.head.read(&self.disk.state_folder(), number);
+        let mut transaction = self.begin_going_back(entry.number, read(entry.number)?.before)?;
+        let (mut then, now) = (read(last_part)?.after, &transaction.before.work);
         let bases = self.bases(&transaction, &then.work.paths())?;
         if then.lacks_old_files {
             // A converted state had no snapshot, so its edits cannot be told from newer ones.
@@ -57,7 +57,7 @@ impl WorkingCopy<'_> {
     }
 
     /// Brings back the base, the commits and the files from before an unfinished pull. Edits since then
-    /// are kept if the pull had nothing to do with their files, and otherwise stay in the log.
+    /// are kept if the pull had nothing to do with their files, and are otherwise copied aside.
     pub fn abort_pull(&mut self) -> Result<()> {
         let (number, _) = self.state.view.pull_start.ok_or(Error::NoUnfinishedPull)?;
         self.state.begin_log(&self.disk.state_folder())?;
@@ -70,22 +70,32 @@ impl WorkingCopy<'_> {
             (Selection::from_iter(involved), transaction.before.work.edits.clone());
         kept.retain(|path, _| !involved.overlaps(path) && !is_aside_name(path));
         transaction.after.work.edits.extend(kept);
-        // `release` removes the log, so a file that was committed during the pull gets a copy that stops it.
-        let pulled = pull.after.work.paths();
-        let committed = transaction.before.work.stack.iter().flat_map(|commit| &commit.edits);
-        let base = transaction.after.origin.base;
-        for (path, edit) in committed.filter(|(path, _)| !pulled.contains(path)) {
-            if let Some(file) = edit.new.filter(|file| self.contents.is_local(file)) {
-                self.contents.copy_displaced(&self.disk, base, "aborted", path, file)?;
-                self.just_displaced = Some(displaced_folder(&self.disk, base));
+        // An edit that came while the pull was under way may still be waiting, as it was written.
+        let base = self.bases(&transaction, [])?.new;
+        let restored = transaction.after.work.shown(&base);
+        let late = transaction.before.work.uncommitted().flatten().filter(|(path, edit)| {
+            edit.is_waiting && edit.old.is_some() && edit.old == restored.get(path)
+        });
+        let late = late.map(|(path, edit)| (path.clone(), edit.clone())).collect();
+        fold(&mut transaction.after.work.edits, late);
+
+        // `release` removes the log, so what the user has written since the pull gets a copy that stops it.
+        let pulled = pull.after.work.layers().chain(transaction.after.work.layers()).flatten();
+        let known = HashSet::<_>::from_iter(pulled.filter_map(|(_, edit)| edit.new));
+        for (path, edit) in transaction.before.work.layers().flatten() {
+            if let Some(file) =
+                edit.new.filter(|file| !known.contains(file) && self.contents.is_local(file))
+            {
+                self.copy_displaced(transaction.after.origin.base, "aborted", path, file)?;
             }
         }
         self.finish(Command::Restore(number), transaction)
     }
 
-    fn last_command(&self) -> Result<LogEntry> {
+    /// The entry has the number of the command's first operation. The number of its last one follows.
+    fn last_command(&self) -> Result<(LogEntry, u64)> {
         let head = &self.state.head;
-        let mut number = head.newest();
+        let (mut number, mut last_part) = (head.newest(), None);
         loop {
             if head.sent.as_ref().is_some_and(|sent| number <= sent.operation) {
                 return Err(Error::UndoOfLand(None));
@@ -94,9 +104,15 @@ impl WorkingCopy<'_> {
             number = match entry.command {
                 Command::Start | Command::Repair => return Err(Error::NothingToUndo),
                 Command::Landed(seq) => return Err(Error::UndoOfLand(Some(seq))),
-                Command::LateEdits => number - 1,
+                Command::LateEdits | Command::Renames => number - 1,
                 Command::Undo(undone) => undone - 1,
-                _ => return Ok(*entry),
+                _ => {
+                    let last_part = last_part.get_or_insert(*entry);
+                    if !entry.is_continuation {
+                        return Ok((LogEntry { number, ..*last_part }, last_part.number));
+                    }
+                    number - 1
+                }
             };
         }
     }
@@ -177,19 +193,30 @@ impl WorkingCopy<'_> {
 
     /// Replays a shelf's work on the present base, and gives the conflicts.
     pub fn unshelve(&mut self, name: &str) -> Result<Vec<RepoPath>> {
-        let missing = || Error::NoSuchShelf(name.to_owned());
-        let paths = self.state.view.shelves.get(name).ok_or_else(missing)?.work.paths();
+        let shelf = self.state.view.shelves.get(name).cloned();
+        let Shelf { base, work } = shelf.ok_or_else(|| Error::NoSuchShelf(name.to_owned()))?;
         if self.has_work_of_its_own()? {
             return Err(Error::WorkInTheWay);
         }
         // The checkout may have lost some of these paths since.
-        self.select_changed(&self.state.view.shelves[name].work.clone(), paths)?;
+        self.select(&work.changed_base_paths().into_iter().collect())?;
+        let (mut lands, mut old_base) = (BTreeMap::new(), FileList::default());
+        if base < self.origin().base {
+            lands = self.find_lands(&work, base, self.origin().base)?;
+        }
+        if !lands.is_empty() {
+            let saved = lands.values().flat_map(|land| land.saved.keys()).cloned().collect();
+            old_base = FileList::of_manifest(self.host.manifest(base, Seq::ZERO, &saved)?.items);
+        }
         let mut transaction = self.begin()?;
-        let Shelf { base, work } = transaction.after.shelves.remove(name).ok_or_else(missing)?;
+        transaction.after.shelves.remove(name);
         let own = std::mem::replace(&mut transaction.after.work, work);
         transaction.after.work.add_edits(own.edits);
+        let remainders = self.subtract_lands(&mut transaction, &old_base, &lands)?;
         let renames = self.follow_trunk_renames(&mut transaction, base)?;
         self.replay_with(&mut transaction, renames, |merger| merger.for_work_written_on(base))?;
+        let stack = &mut transaction.after.work.stack;
+        stack.retain(|commit| !commit.edits.is_empty() || !remainders.contains(&commit.change_id));
         self.finish(Command::Unshelve, transaction)?;
         self.unresolved()
     }
@@ -199,18 +226,5 @@ impl WorkingCopy<'_> {
         Ok(!work.stack.is_empty()
             || !work.is_settled()
             || !self.edits(&Selection::everything())?.is_empty())
-    }
-
-    /// Adds those of `paths` to a checkout at which `work` changes a file of its base.
-    fn select_changed(
-        &mut self,
-        work: &Work,
-        paths: impl IntoIterator<Item = RepoPath>,
-    ) -> Result<()> {
-        let first_edit = |path: &RepoPath| work.layers().find_map(|layer| layer.get(path));
-        let changed = paths
-            .into_iter()
-            .filter(|path| first_edit(path).is_some_and(|edit| edit.old.is_some()));
-        self.select(&changed.collect())
     }
 }

@@ -104,3 +104,16 @@ fn files_of_one_name_are_each_found_at_their_own_new_path() {
     rename(&sandbox, "v", "w");
     assert_eq!(refused_moves(&sandbox), ["v/a/lock w/a/lock", "v/b/lock w/b/lock"]);
 }
+
+#[test]
+fn an_edited_rename_that_was_committed_offline_is_recorded_before_it_lands() {
+    let sandbox = Sandbox::new(&[("old", &numbers(1))]);
+    std::fs::remove_file(sandbox.path("old")).unwrap();
+    sandbox.write("new", &(numbers(1) + "more\n"));
+    sandbox.trunk.history().calls_left = Some(0);
+    sandbox.commit("Move");
+    assert!(sandbox.open().land(None).is_err());
+    sandbox.trunk.history().calls_left = None;
+    sandbox.open().land(None).unwrap();
+    assert_eq!(sandbox.trunk.history().lands[1].1[0].copied_from, "old".parse().ok());
+}
