@@ -56,6 +56,9 @@ impl FileList {
     /// The tree that results from `changes`.
     pub(crate) fn with(self, changes: impl IntoIterator<Item = FileChange>) -> Self {
         let changes: BTreeMap<_, _> = changes.into_iter().map(|it| (it.path, it.file)).collect();
+        if changes.is_empty() {
+            return self;
+        }
         let mut old = self.0.into_iter().peekable();
         let mut new = Vec::with_capacity(old.len());
         for (path, file) in changes {
@@ -83,6 +86,15 @@ impl FileList {
     pub(crate) fn under(&self, path: &RepoPath) -> &[(RepoPath, FileEntry)] {
         let from = &self.0[self.0.partition_point(|(known, _)| known < path)..];
         &from[..from.partition_point(|(known, _)| path.covers(known))]
+    }
+
+    /// The files at, above and beneath the selected paths.
+    pub(crate) fn near(&self, selection: &Selection) -> Self {
+        let beneath = selection.paths().iter().flat_map(|path| self.under(path)).cloned();
+        let above = selection.paths().iter().flat_map(RepoPath::parents);
+        let above =
+            above.filter_map(|path| Some(FileChange { file: Some(self.get(&path)?), path }));
+        FileList::from_sorted(beneath.collect()).with(above)
     }
 
     pub(crate) fn has_folder(&self, path: &RepoPath) -> bool {

@@ -93,15 +93,14 @@ impl Scan<'_> {
             }
         }
         let mut new_empty_folders = Vec::new();
-        while let Some(path) = self.folders_left.pop() {
-            let Some(folder) = self.disk.folder(&path)? else { continue };
-            let names = folder.names()?;
-            if names.is_empty() && self.tree.under(&path).is_empty() {
-                new_empty_folders.push(path.clone());
-            }
-            for name in names {
-                let inner = path.join(&name)?;
-                self.visit(inner, folder.stat(&name)?)?;
+        while !self.folders_left.is_empty() {
+            let (folders, disk) = (std::mem::take(&mut self.folders_left), self.disk);
+            let listings = parallel::map(&folders, 16, |path| disk.entries(path))?;
+            for (path, entries) in folders.into_iter().zip(listings) {
+                if entries.is_empty() && self.tree.under(&path).is_empty() {
+                    new_empty_folders.push(path);
+                }
+                entries.into_iter().try_for_each(|(inner, found)| self.visit(inner, found))?;
             }
         }
 

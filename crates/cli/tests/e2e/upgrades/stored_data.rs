@@ -48,11 +48,14 @@ fn assert_the_approved_draft_lands(cluster: &Cluster) {
     assert_eq!(cluster.run("cat lib/b").ok(), "reviewed\n");
 }
 
-fn data_opens(short_commit: &str, feature_level: u64) {
+fn version_of(short_commit: &str) -> Option<Version> {
     let list = repository().join("crates/cli/tests/e2e/upgrades/stored-formats");
     let commits = std::fs::read_to_string(list).unwrap();
-    let commit = commits.lines().find(|line| line.starts_with(short_commit)).unwrap();
-    let Some(old) = Version::of_commit(commit) else { return };
+    Version::of_commit(commits.lines().find(|line| line.starts_with(short_commit)).unwrap())
+}
+
+fn data_opens(short_commit: &str, feature_level: u64) {
+    let Some(old) = version_of(short_commit) else { return };
     let has_drafts = feature_level >= 2;
 
     let cluster = old.start_cluster("--caches 1");
@@ -124,10 +127,7 @@ fn the_data_of_the_first_release_opens() {
 
 #[test]
 fn a_pull_that_the_first_release_has_stopped_can_be_undone_or_finished() {
-    let list = repository().join("crates/cli/tests/e2e/upgrades/stored-formats");
-    let commits = std::fs::read_to_string(list).unwrap();
-    let commit = commits.lines().find(|line| line.starts_with("b393457")).unwrap();
-    let Some(old) = Version::of_commit(commit) else { return };
+    let Some(old) = version_of("b393457") else { return };
     let cluster = old.start_cluster("--caches 1");
     let kinds = &["checkout", "mount"][..if needs::fuse() { 2 } else { 1 }];
     old.shell(&cluster, "trunkline checkout theirs; cd theirs; seq 9 > a; trunkline land -m First");
@@ -154,5 +154,59 @@ fn a_pull_that_the_first_release_has_stopped_can_be_undone_or_finished() {
         let expected =
             "one 2 3 4 five 6 7 8 nine new\none uno 2 3 4 five 6 7 8 nine new\n-9\n+nine\n";
         assert_eq!(cluster.shell(&script).ok(), expected, "{kind}");
+    }
+}
+
+fn a_pull_that_the_first_release_was_killed_in_is_finished(kind: &str) {
+    let Some(old) = version_of("b393457").filter(|_| needs::programs(&["strace"])) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
+    let history =
+        "trunkline checkout theirs; cd theirs; seq 9 | tee a b c > gone; trunkline land -m First
+        sed -i s/1/uno/ a b c; rm gone; trunkline land -m Theirs";
+    old.shell(&cluster, history);
+    let mut kill_count = 0;
+    // The first pull merges cleanly, and the second conflicts in the lower commit.
+    for (line, merged) in [(3, "uno 2 mine"), (1, "mine uno 2 3")] {
+        for call in ["rename", "renameat2"] {
+            for count in 1.. {
+                let killed = format!(
+                    "trunkline {kind} work --at 1 >&2; cd work
+                    sed -i s/{line}/mine/ a; trunkline commit -m One >&2
+                    sed -i s/5/five/ a; echo new > d; trunkline commit -m Two >&2; sed -i s/9/nine/ a b
+                    (strace -f -qq -o /dev/null -e trace={call} -e inject={call}:signal=KILL:when={count} \
+                        trunkline pull) >&2 || echo $?
+                    cd ..; trunkline daemon stop >&2"
+                );
+                let is_killed = old.shell(&cluster, &killed) == "137\n";
+                let remount = if kind == "mount" { "trunkline mount work" } else { "true" };
+                let finish = format!(
+                    "set -e; {remount} >&2; cd work; trunkline pull >&2 || sed -i '/^[<=>]/d' a
+                    trunkline pull >&2; echo $(cat *); trunkline diff | grep '^[-+][a-z0-9]' | xargs
+                    trunkline status | grep -c ' One \\| Two '
+                    cd ..; trunkline release --force work >&2; trunkline daemon stop >&2"
+                );
+                let others = "uno 2 3 4 5 6 7 8 nine uno 2 3 4 5 6 7 8 9 new";
+                let expected =
+                    format!("{merged} 4 five 6 7 8 nine {others}\n-9 +nine -9 +nine\n2\n");
+                assert_eq!(cluster.shell(&finish).ok(), expected, "{call} {count}");
+                if !is_killed {
+                    break;
+                }
+                kill_count += 1;
+            }
+        }
+    }
+    assert!(kill_count >= 8, "only {kill_count} pulls were killed");
+}
+
+#[test]
+fn a_pull_that_the_first_release_was_killed_in_is_finished_in_a_checkout() {
+    a_pull_that_the_first_release_was_killed_in_is_finished("checkout --method plain");
+}
+
+#[test]
+fn a_pull_that_the_first_release_was_killed_in_is_finished_in_a_mount() {
+    if needs::fuse() {
+        a_pull_that_the_first_release_was_killed_in_is_finished("mount");
     }
 }

@@ -130,6 +130,12 @@ impl Disk {
         names.iter().flatten().flat_map(|name| path.join(name)).collect()
     }
 
+    /// What the folder at `path` holds. That is nothing if it is no folder.
+    pub(crate) fn entries(&self, path: &RepoPath) -> Result<Vec<(RepoPath, Option<DiskEntry>)>> {
+        let Some(folder) = self.folder(path)? else { return Ok(Vec::new()) };
+        folder.names()?.iter().map(|name| Ok((path.join(name)?, folder.stat(name)?))).collect()
+    }
+
     /// The root's path, for use in messages only.
     pub(crate) fn root_path(&self) -> &Path {
         &self.path

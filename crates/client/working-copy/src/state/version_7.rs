@@ -288,7 +288,17 @@ impl StoredState {
             has_lost_base: self.lost_base_id.is_some(),
             substitute_base: None,
         };
-        (head, command, Operation { before, after, base_edits: None, asides })
+        (
+            head,
+            command,
+            Operation {
+                before,
+                after,
+                base_edits: None,
+                asides,
+                has_snapshot: command == Command::Pull,
+            },
+        )
     }
 }
 

@@ -230,7 +230,7 @@ impl WorkingCopy<'_> {
     /// Completes the work of a converted state, which does not name the files that it replaces.
     pub(super) fn anchor(&mut self) -> Result<()> {
         if self.state.view.lacks_old_files && !self.state.head.has_lost_base {
-            let base = self.base(&self.state.view.work.paths().into_iter().collect())?;
+            let base = self.base_at(&self.state.view.work.paths())?;
             self.state.view.work.anchor(&base);
             self.state.view.work.edits.retain(|_, edit| edit.old != edit.new);
             self.state.view.lacks_old_files = false;

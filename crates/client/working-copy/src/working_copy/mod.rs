@@ -349,9 +349,9 @@ impl<'a> WorkingCopy<'a> {
         // These roots are not cut down to the selection, because a selected path may lie inside a
         // submodule link, and the scan must see the link.
         let near = roots.paths().iter().filter(|root| selection.overlaps(root));
-        let base = listed.map_or_else(|| self.base(&near.cloned().collect()), Ok)?;
+        let near = Selection::from_iter(near.cloned());
+        let base = self.base(&near)?.near(&near);
         let roots = intersect(&roots, selection);
-        let base = Arc::unwrap_or_clone(base);
         let found = compare(&self.state, &self.disk, base, &roots, ignores, Some(&self.contents));
         let mut found = self.lock.check_not_released().and(found)?;
         if let Some(planned) = &self.state.head.pending {

@@ -320,3 +320,35 @@ fn old_operations_expire_with_the_contents_that_only_they_needed() {
     assert_eq!(count_in(".trunkline/objects"), before - 1);
     assert_eq!(working_copy.land(None).unwrap().seq, Seq(4));
 }
+
+#[test]
+fn a_pull_that_scans_no_large_checkout_keeps_its_edits_and_can_be_undone() {
+    let (names, text) =
+        (Vec::from_iter((0..2100).map(|number| format!("many/{number}"))), numbers(1));
+    let sandbox = Sandbox::new(&Vec::from_iter(names.iter().map(|name| (&name[..], &text[..]))));
+    let read = |path| std::fs::read_to_string(sandbox.path(path)).unwrap();
+    sandbox.write("many/0", "unseen");
+    sandbox.trunk.land_texts(&[("many/1", Some("theirs"), None)]);
+    for goes_by_number in [false, true] {
+        sandbox.open().pull().unwrap();
+        assert_eq!([read("many/0"), read("many/1")], ["unseen", "theirs"]);
+        let number = sandbox.open().operations().last().unwrap().number;
+        if goes_by_number {
+            sandbox.open().revert(&Selection::everything()).unwrap();
+            sandbox.open().restore(number).unwrap();
+        } else {
+            sandbox.open().undo().unwrap();
+        }
+        assert_eq!([read("many/0"), read("many/1")], ["unseen", &text]);
+    }
+
+    // Work that no snapshot has seen is still followed, and still moves out of the way.
+    std::fs::rename(sandbox.path("many/2"), sandbox.path("moved")).unwrap();
+    sandbox.trunk.land_texts(&[("many/2", Some("followed"), None)]);
+    sandbox.open().pull().unwrap();
+    assert_eq!(read("moved"), "followed");
+    sandbox.write("name", "ours");
+    sandbox.trunk.land_texts(&[("name/inner", Some("theirs"), None)]);
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    assert_eq!(read("name~local"), "ours");
+}
