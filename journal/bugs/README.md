@@ -397,7 +397,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A Git gateway refused the diff of 20 one-line files as too large](check-gateway-refuses-ordinary-diff.md)
 - [Compaction read dead values, trusted their lengths, and failed on their damage again and again](compaction-reads-damaged-dead-values.md)
 - [A backup through an upgraded gateway and an older cache was refused](draft-backup-through-a-gateway-and-an-older-cache-is-refused.md)
-- [A draft that conflicted with a new version of its parent could not be merged in a working copy (open)](draft-conflict-with-its-parent-cannot-be-merged.md)
+- [A draft that conflicted with a new version of its parent could not be merged in a working copy](draft-conflict-with-its-parent-cannot-be-merged.md)
 - [A draft was said to need nothing although it could not replace a folder](draft-landed-parent-hides-a-conflict-in-a-replaced-folder.md)
 - [A large draft could be saved but never submitted](draft-large-draft-can-be-saved-but-never-submitted.md)
 - [An older cache stopped serving the feed of drafts during an upgrade](draft-older-cache-is-refused-the-feed-of-drafts.md)
@@ -499,18 +499,18 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [A mount went on serving a draft's version after it had expired](wc-mount-serves-an-expired-draft.md)
 - [Starting a mount waited for a search of every open file on the machine](wc-mount-waits-for-a-search-of-all-open-files.md)
 - [An obstacle after a killed pull blocked even the commands that only read](wc-obstacle-after-a-killed-pull-blocks-every-command.md)
-- [Without the cluster, `status` and `commit` waited for a deleted file (open)](wc-offline-commands-wait-for-a-deleted-file.md)
+- [Without the cluster, `status` and `commit` waited for a deleted file](wc-offline-commands-wait-for-a-deleted-file.md)
 - [Without the cluster, `status` waited for a file that it did not need](wc-offline-status-waits-for-a-deleted-file.md)
 - [A power cut left a volatile checkout without its state](wc-power-cut-empties-a-volatile-checkout.md)
 - [A pull beside a program that was writing left every command failing](wc-pull-beside-a-writer-breaks-every-command.md)
 - [A pull in a mount raised no event for a deleted file that a program was looking for](wc-pull-in-a-mount-misses-an-inotify-event.md)
 - [A plan that could not be carried out was saved, and blocked every command](wc-pull-that-does-not-fit-blocks-every-command.md)
-- [After a restore from an older backup, `pull --reattach` replayed no commits (open)](wc-reattach-to-an-older-backup-replays-no-commits.md)
+- [After a restore from an older backup, `pull --reattach` replayed no commits](wc-reattach-to-an-older-backup-replays-no-commits.md)
 - [`release` refused to remove unchanged files that had several names](wc-release-fails-on-hard-links.md)
 - [Commands in a mount failed after a folder above it was renamed](wc-renamed-folder-above-a-mount-stops-its-commands.md)
 - [A working copy took its own renumbered version for another working copy's](wc-renumbered-save-is-taken-for-anothers.md)
-- [A killed pull that could not write a merge blocked `status` (open)](wc-unfinished-merge-blocks-status.md)
-- [Without the cluster, a killed pull in a mount blocked `commit` (open)](wc-unfinished-move-of-a-mount-blocks-commit.md)
+- [A killed pull that could not write a merge blocked `status`](wc-unfinished-merge-blocks-status.md)
+- [Without the cluster, a killed pull in a mount blocked `commit`](wc-unfinished-move-of-a-mount-blocks-commit.md)
 - [Without the cluster, a killed pull in a mount blocked even `status`](wc-unfinished-move-of-a-mount-blocks-every-command.md)
 - [A write to a large file that was being reverted left every command failing](write-during-a-revert-of-a-large-file-blocks-every-command.md)
 

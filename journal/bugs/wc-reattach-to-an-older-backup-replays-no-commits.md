@@ -1,4 +1,4 @@
-# After a restore from an older backup, `pull --reattach` replayed no commits (open)
+# After a restore from an older backup, `pull --reattach` replayed no commits
 
 Tier 3. Case: `wc-reattach-of-an-unmounted-overlay-replays-no-commits`.
 
@@ -6,7 +6,7 @@ Tier 3. Case: `wc-reattach-of-an-unmounted-overlay-replays-no-commits`.
 
 **Cause.** A pull replays commits from their base, and the restored trunk does not have that base.
 
-**Fix.** None was built, because each small fix can lose work.
+**In release 0.1.0.** No fix was built, because each small fix can lose work.
 
 - A checkout could compare its list of files with the restored head, and move there. But its files may be the last copy of the lost lands, and the move would overwrite or delete them.
 - The difference could become a local commit instead. But the working copy knows the id of only its base, so it cannot prove where the two histories part. It would take what has landed since the restore for lost work, and that commit would undo those lands.
@@ -14,10 +14,6 @@ Tier 3. Case: `wc-reattach-of-an-unmounted-overlay-replays-no-commits`.
 - A mount has no list of its base's files, and can no longer fetch their trees.
 
 A sound fix needs working copies that record the ids of their earlier bases, and a place that keeps the files of the lost lands. Until then the command changes no working file and no commit, and the user copies the work into a new working copy.
-
-**Test.** Only the case.
-
-**Attempt to break it.** There is no fix to break.
 
 **Cost.** None.
 
@@ -29,4 +25,6 @@ A mount lists nothing. Its private folder holds whole files, some of which a pul
 
 **Attempt to break it.** Six mounts and a checkout were reattached after a restore. They had committed and uncommitted renames, deleted folders, a file added and deleted again, and files and folders in each other's way. No land of a colleague was overwritten. But a commit that only moved a file of a lost land could never land, since it held no copy of the content. A checkout now stores that content from its working file, which `working_copy::restored` tests. A mount has no bytes for such a file.
 
-**Still open for an unmounted overlay checkout.** Its lower layer must be built from the lost base before it can be mounted, and its later pulls lie in the upper layer. Mounting it on the head would change the files under a base list that says otherwise. No code was tried for that.
+**At first left open for an unmounted overlay checkout.** Its lower layer must be built from the lost base before it can be mounted, and its later pulls lie in the upper layer. Mounting it on the head would change the files under a base list that says otherwise. No code was tried for that.
+
+**Fixed with [the working copy of snapshots](../164-a-working-copy-of-snapshots.md).** `pull --reattach` notes the new trunk's head in the state of an unmounted overlay, and has its lower layer built from that number. After the resume, the work moves from the listed base to exactly that number, so each file that shows through is already the right one. An unfinished pull is only a value, and is replayed like other work. The test is `work_on_a_lost_base_is_replayed_even_if_it_is_unmounted_or_in_the_middle_of_a_pull`, which also checks that no hint names `pull --abort`.

@@ -1,4 +1,4 @@
-# A killed pull that could not write a merge blocked `status` (open)
+# A killed pull that could not write a merge blocked `status`
 
 Tier 3. Cases: `wc-unfinished-merge-blocks-status`.
 
@@ -6,10 +6,8 @@ Tier 3. Cases: `wc-unfinished-merge-blocks-status`.
 
 **Cause.** The file belongs to the old base, and the saved state has the new one.
 
-**Fix.** Comparing the file with the new base was tried, and [gave wrong answers](wc-status-and-diff-were-wrong-beside-an-unfinished-plan.md). A right answer would have to come from the versions that the plan has yet to write, which was not built. The refusal keeps every file.
-
-**Test.** Only the case.
-
-**Attempt to break it.** There is no fix to break.
+**In release 0.1.0.** Comparing the file with the new base was tried, and [gave wrong answers](wc-status-and-diff-were-wrong-beside-an-unfinished-plan.md). A right answer would have to come from the versions that the plan has yet to write, which was not built. The refusal keeps every file.
 
 **Cost.** None.
+
+**Fixed with [the working copy of snapshots](../164-a-working-copy-of-snapshots.md).** With a silent cluster, the pull is [taken back](wc-unfinished-move-of-a-mount-blocks-commit.md), so the files and the base agree. The test is `a_file_that_waits_for_a_merge_does_not_seem_to_undo_the_trunks_change`. An obstacle on the disk still causes the refusal, because some files have then been changed already.

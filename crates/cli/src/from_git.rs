@@ -25,7 +25,11 @@ pub fn explain(error: &clap::Error) -> Option<CommandError> {
         "fetch" | "merge" | "rebase" => {
             "`trunkline pull` moves your work to the head, and merges it"
         }
-        "switch" | "stash" | "worktree" => {
+        "stash" => {
+            "`trunkline shelve` puts your work away, and `trunkline unshelve` brings it back"
+        }
+        "reflog" => "`trunkline op log` lists what `trunkline undo` can take back",
+        "switch" | "worktree" => {
             "for other work make another working copy, with `trunkline mount DIR`"
         }
         "reset" | "uncommit" | "abandon" => {

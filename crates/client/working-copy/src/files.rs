@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{FileChange, FileEntry, Mode, Name, RepoPath};
+use trunkline_model::{FileChange, FileEntry, Mode, Name, RepoPath, Selection};
 
 use crate::error::Result;
 use crate::limits::TEXT_BYTES_MAX;

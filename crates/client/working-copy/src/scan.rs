@@ -16,6 +16,7 @@ use crate::hash_cache::{self, Rechunker};
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
 use crate::moves::moved_links;
+use crate::parallel;
 use crate::state::{Layout, State};
 
 /// How the files differ from a tree.
