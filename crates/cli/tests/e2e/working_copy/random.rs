@@ -264,7 +264,7 @@ fn any_work_can_be_pulled_over_and_landed() {
 
         let (plain, theirs) = (cluster.path("Plain"), snapshot(&cluster.path("theirs")));
         let before = snapshot(&plain);
-        let mut said = String::new();
+        let (mut said, mut conflicted_texts) = (String::new(), Vec::new());
         for name in &names {
             // Each conflict is kept as it is, so that all commits and edits get their turn.
             let mut pull = cluster.run_in(name, "pull");
@@ -273,6 +273,9 @@ fn any_work_can_be_pulled_over_and_landed() {
             while pull.code() == 3 {
                 stops_left -= 1;
                 assert!(stops_left > 0, "round {round}: the pull in {name} never ends\n{said}");
+                let read =
+                    |line: &str| std::fs::read(cluster.path(name).join(line.trim_start())).ok();
+                conflicted_texts.extend(pull.to_string().lines().filter_map(read));
                 keep_markers(name);
                 pull = cluster.run_in(name, "pull --continue");
                 said += &pull.to_string();
@@ -298,11 +301,12 @@ fn any_work_can_be_pulled_over_and_landed() {
                 first_line.starts_with(b"<<<<<<< ours")
                     && text[first_line.len()..].starts_with(&held.1)
             };
+            // A file may have conflicted under an earlier name. The markers that one stop has kept get more
+            // markers between them at the next.
             let is_kept = |(now, it): (&PathBuf, &(&str, Vec<u8>))| {
                 (it == held
-                    || stops > 0 && is_enclosed(&it.1)
-// The markers that one stop has kept get more markers between them at the next.
-|| stops > 1 && has_lines_in_order(&it.1, &held.1)
+                    || (stops > 0 || conflicted_texts.contains(&it.1)) && is_enclosed(&it.1)
+                    || stops > 1 && has_lines_in_order(&it.1, &held.1)
                     || ancestor.is_some_and(|old| keeps_lines(old, &held.1, &it.1)))
                     && (now == path || now.to_str().unwrap().contains("~local"))
             };

@@ -103,11 +103,11 @@ fn the_conflicts_of_one_file_come_in_turn() {
     $ trunkline pull --continue 2>&1 | grep Error; grep '^[<>]' moved
     Error: these files have conflicts that are not resolved in commit 2 of 2, "Second"
     <<<<<<< ours (commit 2 of 2: Second)
-    >>>>>>> theirs (trunk 4 and the commits beneath)
+    >>>>>>> theirs (land 4 by admin: Theirs9; also land 3, 2)
     $ sed -i '/^[<=>]/d' moved; trunkline land 2>&1 | grep Error; grep '^[<>]' moved
     Error: these files have conflicts that are not resolved
     <<<<<<< ours (not committed)
-    >>>>>>> theirs (trunk 4 and the commits beneath)
+    >>>>>>> theirs (land 4 by admin: Theirs9; also land 3, 2)
     $ sed -i '/^[<=>]/d' moved; trunkline pull --continue; trunkline land -m Third
     At trunk 4; the pull is finished.
     Landed 3 commits as 5 to 7.
