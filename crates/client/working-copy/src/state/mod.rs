@@ -17,14 +17,14 @@ use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
     ChangesetId, FileChange, FileEntry, Layer, RepoPath, Revision, Selection, Seq, TrunkId, codec,
     net_changes,
 };
-use trunkline_protocol::NewChangeset;
+use trunkline_protocol::{Freshness, NewChangeset};
 
 use self::base::BaseFiles;
 use self::version_7::StoredState;
@@ -372,6 +372,11 @@ impl Origin {
     ) -> Result<Vec<FileChange>> {
         let manifest = host.manifest_between(self.revision(), Revision::EMPTY, paths)?;
         self.check_base(manifest.at_id).map(|()| manifest.items)
+    }
+
+    /// The newest number of the base's branch, or of the trunk, whether or not the base is still there.
+    pub(crate) fn fetch_head(&self, host: &dyn WorkingCopyHost) -> Result<Seq> {
+        host.head(self.base.with_number(0), Freshness::Confirmed)
     }
 
     /// Fails if the trunk has another land under the base's number.

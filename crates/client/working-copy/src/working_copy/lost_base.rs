@@ -11,7 +11,6 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use trunkline_model::{FileChange, Mode, RepoPath, Selection, Seq, TrunkId};
-use trunkline_protocol::Freshness;
 
 use super::transaction::Transaction;
 use super::{PullOutcome, WorkingCopy, lock_and_load};
@@ -49,7 +48,7 @@ pub(super) fn move_mount_to_head(
     trunk: TrunkId,
     host: &dyn WorkingCopyHost,
 ) -> Result<()> {
-    let base = host.head(Seq::ZERO, Freshness::Confirmed)?;
+    let base = state.head.origin.fetch_head(host)?;
     state.forget_what_was_lost(host, base)?;
     state.head.origin = moved_to(&state.head.origin, trunk, base, host)?;
     // The steps of a killed pull are still made, because they complete the local work.
@@ -69,7 +68,7 @@ pub fn substitute_lost_base(
     let (_lock, disk, mut state) = lock_and_load(upper)?;
     // The lower layers may already show the choice of an earlier call.
     let chosen = state.head.substitute_base.filter(|_| state.head.origin.trunk == trunk);
-    let base = chosen.map_or_else(|| host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
+    let base = chosen.map_or_else(|| state.head.origin.fetch_head(host), Ok)?;
     (state.head.origin.trunk, state.head.substitute_base) = (trunk, Some(base));
     state.save(&disk.state_folder())?;
     moved_to(&state.head.origin, trunk, base, host)
@@ -144,7 +143,7 @@ impl WorkingCopy<'_> {
         };
         let chosen =
             self.state.head.substitute_base.take().filter(|_| self.origin().trunk == trunk);
-        let seq = chosen.map_or_else(|| self.host.head(Seq::ZERO, Freshness::Confirmed), Ok)?;
+        let seq = chosen.map_or_else(|| self.origin().fetch_head(self.host), Ok)?;
         let manifest = self.host.manifest(seq, Seq::ZERO, &self.state.head.origin.selection)?;
         let new_base = FileList::of_manifest(manifest.items);
         let paths = differences(&old_base, &new_base);

@@ -28,7 +28,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use trunkline_model::{FileEntry, GIT_FOLDER, RepoPath, Selection, Seq, TrunkId};
-use trunkline_protocol::{Freshness, NewChangeset};
+use trunkline_protocol::NewChangeset;
 
 use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
 use crate::disk::{Disk, STATE_FOLDER, folders_above};
@@ -131,7 +131,7 @@ pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
 pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Result<()> {
     let (_lock, disk, mut state) = lock_and_load(root)?;
     let base = state.head.origin.base;
-    let has_base = host.head(Seq::ZERO, Freshness::Confirmed)? >= base
+    let has_base = state.head.origin.fetch_head(host)? >= base
         && host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id == state.head.origin.base_id;
     if !has_base {
         // If the lost base was never listed, its files count as added, and conflict where the trunk's differ.
