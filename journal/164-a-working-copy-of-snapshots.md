@@ -1,7 +1,6 @@
 # 164. A working copy of snapshots and operations
 
-**What holds today.** This design is being built on the branch `snapshots`, and is not in the product yet. [The last section](#the-state-of-the-branch) says how far it is.
-The branch's commits are in the main branch's history, through a merge that took none of their changes. To go on, run `git switch -c snapshots main` and `git cherry-pick 9fb46325 a749b843 c2e426eb`.
+**What holds today.** Every working copy has this design. [The last sections](#what-has-been-tested) say what has been tested and what is left, and [entry 190](190-the-cost-of-a-snapshot.md) has its speed.
 
 ## The problem
 
@@ -16,7 +15,7 @@ The remedy is jj's: snapshot first, keep a log of immutable operations, and make
 
 Three rules give this, and each is in one place:
 
-1. `begin` stores the working files before a command computes anything. `append` saves that snapshot together with the result, in one rename.
+1. `begin` stores the working files before a command computes anything. `append` saves that snapshot together with the result, in one rename. A pull in a large checkout [may check only its own paths](190-the-cost-of-a-snapshot.md).
 2. The steps of a move are the difference between those two values. So the old side of every step is in the log or on the trunk.
 3. The move skips a file that is not its step's old side. If a write comes between the check and the swap, the file is found in its slot, and kept.
 
@@ -73,10 +72,10 @@ Each is a function from the snapshot's view to the next view. All but the marked
 | `pull`, `paths` (trunk) | The base changes, and landed commits are subtracted. Then replay, following recorded renames |
 | `backout`, `draft take` (trunk) | Layers are added that were written against other files. Then replay |
 | `shelve [NAME]` | The stack and the edits move to a shelf. Ignored files are no part of a view, so build outputs stay |
-| `unshelve [NAME]` | The shelf's work is replayed on the present base. Refused while there is other work |
+| `unshelve [NAME]` | The shelf's landed commits are subtracted, and the rest is replayed on the present base. Refused while there is other work |
 | `undo` | The view that the last command found, with the edits since then replayed on it. Again: the command before that |
 | `undo --to N` | Exactly the view that operation N found. `op log` lists the numbers |
-| `pull --abort` | The view that the pull found, with the later edits of files that the pull had nothing to do with. A file that was added to a commit meanwhile is also copied to `displaced/`, because `release` removes the log |
+| `pull --abort` | The view that the pull found, with the later edits of files that the pull had nothing to do with. A file that the user wrote meanwhile is also copied to `displaced/`, because `release` removes the log |
 | `land` (trunk) | Refused while an edit conflicts or waits. Afterwards, a pull to the new number |
 
 `pull --continue` and `--abort` stay, because each is now a few lines, and programs use them.
@@ -84,6 +83,11 @@ Each is a function from the snapshot's view to the next view. All but the marked
 `undo` refuses a land, and one that is unanswered. `undo --to` may go back past a land, because files from before it must be retrievable. That takes nothing off the trunk, and the next pull subtracts the landed commits again.
 
 A land's request is saved whole in the head, so the stack is no longer frozen while the answer is missing. `commit` and `undo` go on offline, and what is added to a commit that has landed becomes a new commit.
+
+One command may append several operations, as `drop` does after it has taken in some resolutions. Each later one is marked as a continuation, and `undo` takes them back together.
+
+`release` removes the log. It refuses for a shelf, and for the copies that `drop` and `pull --abort` make of versions that no working file holds. What `revert`, `undo` or an amendment has replaced counts as discarded.
+Refusing for every version that only the log holds was rejected, because nearly every working copy has one, and users would learn to pass `--force`.
 
 ### Landed and saved commits
 
@@ -111,6 +115,9 @@ When an operation changes a rule, the files that its snapshot saw as ignored sta
 
 These make a further operation, with a move of its own, up to five times. `undo` passes over such operations. Crash recovery is the same code: the slots show which steps were made, and an edit after the kill is a late edit. Its merge becomes a conflict if it would need the trunk.
 
+A mount must fetch its new base before any step is made. If the cluster is silent then, the state file from before the operation comes back, so local commands work on the old base.
+Reading beside the unfinished move was the earlier way. It gave wrong answers, and could never allow a commit.
+
 ### Checkouts, overlays and mounts
 
 The views, the log, the replay and the steps are the same for all three. An overlay only tells the scan where to look. A mount is asked for the base's files near the work, changes its other files itself, and pins the paths that it leaves to the steps. Its operations do not record the edits between two bases, so undoing a pull asks the trunk there.
@@ -132,69 +139,31 @@ The state of 0.1.0 is converted in memory, and stored by the first command that 
 
 `rebase.rs`, `working_copy/plan.rs`, `working_copy/repeats.rs` and `reverted.rs` go, with the folder `.trunkline/reverted` and most uses of `displaced/`. Most of `pull.rs`, `conflicts.rs`, `landed.rs` and `lost_base.rs` goes too. The scan, the hash cache, the disk swaps, the slots, the contents, the ignore rules and the attributes stay.
 
-## The state of the branch
-
-All commands run on the new design, in checkouts, overlays and mounts, and the old code is deleted. **The branch is not ready to merge:** 42 end-to-end tests fail, and the crate is too large.
+## What has been tested
 
 Start reading at `work/mod.rs` and `work/replay.rs`, which are pure. Then read `state/operation_log.rs`, `working_copy/transaction.rs`, `disk_move.rs` and `working_copy/late_edits.rs`. The conversion is `state/version_7.rs`.
 
-### What has been run
-
 | Check | Result |
 |---|---|
-| The crate's tests | All 79 in `tests/working_copy`, and the unit tests, pass. `reports/replaced-cases.md` lists those that were changed. Nobody else has checked them |
-| `undoing::whatever_a_command_found_...`, with `TRUNKLINE_STEPS=1000` | Passes: 25,000 random commands with kills and late edits. It uses a plain checkout without ignore rules or symlinks, and kills only where a command reports progress. The code's author wrote it |
-| The two random tests of `rebasing.rs`, with 1,000 seeds | Pass |
-| The 48 outside cases whose names have `wc-` | All hold, three small changes to the replay before the branch's head |
-| End-to-end tests under `working_copy::` | 280 of 322 passed when they last ran, including the three model tests and the races. They ran on several builds, so run them all again first |
-| A pull that 0.1.0 has stopped, in a checkout and in a mount | Is undone and finished, in `upgrades::stored_data` |
-| Not run | The other end-to-end tests, the fault suite, the independent check, the fuzzers, the four `wc-` cases in `tools/cases`, `draft-conflict-with-its-parent-cannot-be-merged`, a move that 0.1.0 was killed in, and any measurement of speed |
+| The crate's tests, and the end-to-end tests of working copies with their models and races | Pass. `reports/replaced-cases.md` lists those that were changed. Nobody else has checked those yet |
+| `undoing::whatever_a_command_found_...` | Passes. It uses a small plain checkout without ignore rules or symlinks, and the code's author wrote it. Its long form of 25,000 commands last finished before the changes to `undo` and to resolving |
+| A pull that 0.1.0 has stopped, or was killed in at each rename, in a checkout and in a mount | Is finished with all its work, in `upgrades::stored_data` |
+| The outside cases of working copies, and the short form of the independent check | Hold |
+| Not run | The fault suite and the fuzzers. No fuzzer reads an operation's file |
 
-### The 42 tests that fail
+## What is left
 
-The causes come from one reading of each failure. Names are shortened.
+1. **Size.** The crate has about 12,100 lines, where it had 11,380 before this design, and the aim is under 10,291. No reduction was attempted. Converting old states costs 490 lines. The candidates are a single list in `state/base.rs`, one module for `tracking.rs` and `lost_rules.rs`, and commands that read layers, so that `State::stack` can go. They would save a few hundred lines, and not 1,800.
+2. **Offline.** After a killed pull, a mount still needs the cluster if its node cache has ended too, or if the user has edited a file that the mount had just changed. `undo` of a pull needs the cluster in a mount, and wherever the node cache has evicted the old files.
+3. **The base's list** may be missing in a new checkout, and the first command then fetches it. A damaged list is still an error. If such a checkout loses its base before any command has run, its files count as added.
+4. Have somebody else write the model test of 100,000 commands, and search twice for lost work. The newest code is `needs_snapshot`, `accept_resolutions`, `plan_aside`, `abort_pull`, `move_mount` and `substitute_lost_base`.
 
-**These show a gap, or may.** Fix the code.
-
-| Test | Cause |
-|---|---|
-| `plans::the_local_work_can_be_read_without_the_cluster...` | While a mount's move is unfinished, nothing works offline. See step 2 below |
-| `plans::an_edit_after_a_killed_pull_does_not_bring...` | `pull --abort` leaves an edit that was made after the kill in the log, and not in the file |
-| `ignoring::an_ignored_file_that_a_pull_moves_aside...`, `rebasing::an_abort_undoes_the_merges...` | A folder with both tracked and ignored files is split between `NAME~local` and `NAME~local2` |
-| `random::any_work_can_be_pulled_over_and_landed` | With the seed 15880629533316076896, a renamed file that was moved aside was not found with its text. A likely fix is in, but has not been run |
-| `rebasing::a_rename_conflicts_with_a_deletion...`, `restacking::a_restack_follows_the_renames...` | A deletion against a rename showed no markers. That is fixed for a pull, but not in `Work::rename`. The label names no land |
-| `renames::the_trunks_edits_follow_our_renames` | The label of a file that we have renamed names no land. The other differences are by design |
-| `restored::local_commits_land_on_the_restored_trunk` | A moved file whose source the new trunk lacks is a needless conflict |
-| `landed::a_backed_out_land_that_cannot_be_taken_out...` | A saved change that the land left out of a file goes to `displaced/`, where a conflict was expected |
-| `merging::local_work_in_the_way_is_moved_aside` | Moving a `~local` file is refused as an unclear rename |
-| `releasing::release_keeps_the_work_that_an_abort_or_a_drop...` | `release` removes the log without asking, although only the log has a dropped or aborted version. Decide whether it may |
-| `plans::an_edit_just_after_a_mount_has_moved...`, `undoing_a_change_just_after...`, `an_edit_after_a_killed_revert...` | A conflict appears at one more point of the kill |
-| `nothing_lost::a_new_file_that_a_restored_rule_hides...`, `our_version_of_a_file_that_was_deleted_and_ignored...`, `an_emptied_commit_takes_an_amend...`, `merging::deletions_and_binary_files...` | Not examined |
-
-**These expect the old design.** Replace each with one that is as strict, and have that checked.
-
-| What they expect | Tests |
-|---|---|
-| Whole commits wait for a conflict | `rebasing::` `each_conflict_stops...`, `every_commit_keeps...`, `an_abort_brings_back...`; `renames::our_edits_follow...`; `ignoring::a_stopped_pull_neither_reveals...` |
-| Copies in `displaced/` or `reverted/` | `nothing_lost::` `a_committed_version...`, `reverting_a_conflict...`, `the_version_of_an_earlier...`; `pulling::the_id_of_a_draft...`; `drafts::an_aborted_pull...`; the tutorial, which is fixed but has not been run |
-| A guess about a landed commit, where there is now a conflict, or one in more files | The six other failing tests of `landed::`; `lost_lands::a_lost_version_of_a_draft...` |
-| The old hints and labels | The two `nothing_lost::the_advice_for...`; `restacking::the_hints_for_a_conflict...` |
-| `commit` settles a land; the second `rename` call moves a mount | `interrupted::an_unanswered_land...`; `plans::a_second_kill...` |
-
-### Next steps
-
-1. Rebase, run all end-to-end tests, and work through the two tables.
-2. **Work offline whatever was interrupted.** If a mount has not moved yet, drop the operation's move and go back to its first view. Keep the files that a pull swaps out with its operation, so that `undo` does not depend on the node cache.
-3. **Size.** The crate has about 11,590 lines, where the main line has about 11,380 and the aim is under 10,291. Converting old states costs 490 lines. Make the base's list a plain cache that the host can refill, which removes most of `state/base.rs` and lets `checkout` write none. Then merge `tracking.rs` with `lost_rules.rs`, and make the scan and the commands read layers, so that `State::stack` can go.
-4. **Speed.** `pull` and the move past a land now scan all files, `commit` copies the base's list, and each command syncs twice more. A pull needs to snapshot only the paths that it touches, because the move protects all others. Measure at 60,000 files and in a large mount.
-5. `release` should know of the log, `revert` should name `undo`, and `revert` should be one operation even if it restores a `.gitignore`. The help of `pull` and the text of `status` still say that a pull has stopped.
-6. A shelved commit whose draft has landed and been backed out comes back with `unshelve`. Subtract lands there too.
-7. Have somebody else write the model test of 100,000 commands, and search twice for lost work. The newest code is `merge_leftovers`, `abort_pull` and `follow_moved_conflicts`.
-
-### Wrong guesses
+## Wrong guesses
 
 - The crate was expected to shrink by 2,000 lines. About 1,700 lines in four files went, but the log, the conversion and the new commands took as many.
 - A move was to need no trunk once its slots were filled. The random test showed that the move *after* a late edit did, so unused slots are now stored.
 - The view before a late edit was first restored by a replay, which hid that edit behind a conflict. It now holds the files exactly as they were found.
 - `resolve` of a whole folder first confirmed the deletion of a conflicted file that had only been renamed. That now needs the file's own name.
 - A mount knows its base only near the work, so it once chose a `~local` name that the base had. The replay now asks for each such name, and runs again.
+- `undo` first took back one operation. A `revert` that restores a `.gitignore` makes up to three, so a single `undo` left files missing.
+- `pull --continue` first refused without a change while any conflict was open. The resolved files then stayed outside their commits, and the refusal named the wrong commit.

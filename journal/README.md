@@ -45,7 +45,8 @@ section "What holds today", and leave the rest.
 | 149 | [Manifests are encoded from the trees, and share their pieces](149-manifests-from-cached-pieces.md) |
 | 150 | [A regional cache's disk is a series of append-only segments](150-a-regional-caches-disk.md) |
 | 151 | [A regional cache's default sizes, and sparing a cold cache](151-sizes-and-cold-caches.md) |
-| 164 | [A working copy of snapshots and operations](164-a-working-copy-of-snapshots.md), which is being built on a branch |
+| 164 | [A working copy of snapshots and operations](164-a-working-copy-of-snapshots.md) |
+| 190 | [The cost of a snapshot](190-the-cost-of-a-snapshot.md) |
 | 153 | [A slow machine is treated like a dead one](153-slow-machines.md) |
 | 154 | [A storm of connections](154-a-storm-of-connections.md) |
 | 155 | [Fallback regions, preferred leaders, and the plan for a second blob store](155-regions.md) |

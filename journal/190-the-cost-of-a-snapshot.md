@@ -1,0 +1,38 @@
+# 190. The cost of a snapshot
+
+**What holds today.** Scans read folders in parallel. In a checkout of over 2,000 files, a pull that meets no local work takes no snapshot. Every other command that changes files takes one.
+
+## The problem
+
+A snapshot of a plain checkout looks at every file, while the pull of release 0.1.0 looked only at the incoming paths. With 60,000 files, the first build pulled in 551 ms where 0.1.0 took 84 ms.
+The least that a scan can cost is one `statx` for each file, and the parallel scan still takes about 300 ms on this machine. So no faster scan closes that gap.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Always scan | The strongest promise, and a pull that is 6.5 times slower |
+| Never scan for a pull, and treat each edit as a late edit | Not built. An uncommitted rename would not be followed |
+| **Scan unless every incoming path holds the trunk's file** | Chosen. Such a pull replaces only versions that the trunk has, so nothing can be lost |
+
+The price is that `undo --to` such a pull gives the other edits as the next snapshot found them. A version that the user overwrote in between is not kept. Plain `undo` is not affected.
+Small checkouts and mounts are always scanned, because the stronger promise costs them about 10 ms.
+
+## Measurements
+
+The checkout has 60,000 small files in 5,000 folders. Each round edits 10 files, and pulls 100 others. The builds ran alternately for 11 rounds, on four cores of a machine with a load of about 50.
+Each cell has the median and the range in ms, for the new build and then for 0.1.0 in the same run.
+
+| Build | Kind | `status` | `commit` | `pull` |
+|---|---|---|---|---|
+| Always scans, on one thread | Plain | 479 (409-616), 496 (432-605) | 452 (348-491), 417 (352-505) | 551 (435-691), 84 (69-148) |
+| | Overlay | 130 (95-177), 133 (98-184) | 119 (83-169), 95 (63-164) | 400 (307-611), 227 (176-377) |
+| | Mount | 16 (12-18), 64 (31-94) | 50 (35-64), 100 (85-132) | 51 (42-77), 75 (40-106) |
+| Parallel scan, and none for this pull | Plain | 355 (290-406), 481 (389-560) | 293 (243-336), 407 (375-458) | 86 (73-177), 89 (73-101) |
+| | Overlay | 131 (114-186), 146 (128-190) | 132 (74-175), 113 (75-162) | 214 (159-280), 178 (159-234) |
+| | Overlay, again | 156 (90-188), 167 (101-221) | 127 (73-196), 115 (72-185) | 241 (203-415), 269 (178-306) |
+
+The gain of `status` and `commit` comes from the parallel scan, and that of `pull` from leaving the scan out. A commit syncs twice more than in 0.1.0, for the operation's file and its folder.
+
+In a mount of 3 million files, three rounds gave 11 to 13 ms for `status`, 24 to 26 ms for `commit`, 35 to 44 ms for `pull`, and 34 to 42 ms for undoing that pull.
+One land of 16,000 new files of 2 KB took 8.6 s there.
