@@ -36,3 +36,6 @@ The gain of `status` and `commit` comes from the parallel scan, and that of `pul
 
 In a mount of 3 million files, three rounds gave 11 to 13 ms for `status`, 24 to 26 ms for `commit`, 35 to 44 ms for `pull`, and 34 to 42 ms for undoing that pull.
 One land of 16,000 new files of 2 KB took 8.6 s there.
+
+Reading an overlay's upper folders in parallel was built and taken out again: `commit` took 162 ms with it, 169 ms without, and 168 ms in 0.1.0. In that noisier run, `pull` took 721 ms (242-973) against 527 ms (209-735).
+So an overlay's `commit` and `pull` may be 10 to 35% slower than in 0.1.0, which needs a run on a quiet machine.

@@ -1,7 +1,6 @@
 //! Finds how the working files differ from the tip.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -214,64 +213,42 @@ impl ChangedPaths {
 }
 
 fn roots_in_upper(upper: &Path, disk: &Disk, base: &FileList) -> Result<Selection> {
-    let (mut roots, mut merged_folders) = (Vec::new(), vec![RepoPath::root()]);
-    while !merged_folders.is_empty() {
-        let folders = std::mem::take(&mut merged_folders);
-        for found in parallel::map(&folders, 16, |folder| read_upper(upper, folder, disk, base))? {
-            roots.extend(found.roots);
-            merged_folders.extend(found.merged_folders);
+    let mut roots = Vec::new();
+    let mut merged_folders = vec![(upper.to_owned(), RepoPath::root())];
+    while let Some((on_disk, folder)) = merged_folders.pop() {
+        // A file that came with a pull or a land is in no lower layer, so deleting it leaves no
+        // whiteout. Such deletions are found by comparing the folder's names with the base.
+        let shown = disk.folder(&folder)?.map(|folder| folder.names()).transpose()?;
+        let shown: HashSet<_> = shown.iter().flatten().map(Name::as_bytes).collect();
+        let depth = folder.elements().count();
+        let mut expected: Vec<_> =
+            base.under(&folder).iter().filter_map(|(path, _)| path.elements().nth(depth)).collect();
+        expected.dedup();
+        for name in expected.into_iter().filter(|name| !shown.contains(name)) {
+            roots.push(folder.join(&Name::new(name)?)?);
+        }
+        let entries = match fs::read_dir(&on_disk).at(&on_disk) {
+            Err(error) if error.is_vanished() => {
+                roots.push(folder);
+                continue;
+            }
+            other => other?,
+        };
+        for entry in entries {
+            let entry = entry.at(&on_disk)?;
+            let name = Name::of_touched(entry.file_name().as_bytes());
+            let Ok(path) = name.and_then(|name| folder.join(&name)) else {
+                continue;
+            };
+            let is_folder = entry.file_type().at(&on_disk)?.is_dir();
+            if is_folder && base.has_folder(&path) && shows_lower_folder(&entry.path()) {
+                merged_folders.push((entry.path(), path));
+            } else {
+                roots.push(path);
+            }
         }
     }
     Ok(roots.into())
-}
-
-/// The entries of one folder of an overlay that may differ from the base.
-#[derive(Default)]
-struct UpperEntries {
-    /// These must be scanned whole.
-    roots: Vec<RepoPath>,
-    /// These still show their lower folders, so only their upper entries matter.
-    merged_folders: Vec<RepoPath>,
-}
-
-fn read_upper(
-    upper: &Path,
-    folder: &RepoPath,
-    disk: &Disk,
-    base: &FileList,
-) -> Result<UpperEntries> {
-    let (mut found, on_disk) =
-        (UpperEntries::default(), upper.join(OsStr::from_bytes(folder.as_bytes())));
-    // A file that came with a pull or a land is in no lower layer, so deleting it leaves no
-    // whiteout. Such deletions are found by comparing the folder's names with the base.
-    let shown = disk.folder(folder)?.map(|folder| folder.names()).transpose()?;
-    let shown: HashSet<_> = shown.iter().flatten().map(Name::as_bytes).collect();
-    let depth = folder.elements().count();
-    let mut expected: Vec<_> =
-        base.under(folder).iter().filter_map(|(path, _)| path.elements().nth(depth)).collect();
-    expected.dedup();
-    for name in expected.into_iter().filter(|name| !shown.contains(name)) {
-        found.roots.push(folder.join(&Name::new(name)?)?);
-    }
-    let entries = match fs::read_dir(&on_disk).at(&on_disk) {
-        Err(error) if error.is_vanished() => {
-            found.roots.push(folder.clone());
-            return Ok(found);
-        }
-        other => other?,
-    };
-    for entry in entries {
-        let entry = entry.at(&on_disk)?;
-        let name = Name::of_touched(entry.file_name().as_bytes());
-        let Ok(path) = name.and_then(|name| folder.join(&name)) else { continue };
-        let is_folder = entry.file_type().at(&on_disk)?.is_dir();
-        if is_folder && base.has_folder(&path) && shows_lower_folder(&entry.path()) {
-            found.merged_folders.push(path);
-        } else {
-            found.roots.push(path);
-        }
-    }
-    Ok(found)
 }
 
 fn shows_lower_folder(upper: &Path) -> bool {
