@@ -85,7 +85,10 @@ fn submit_in_a_working_copy_lands_no_version_that_somebody_else_has_put_in() {
 
     // If Mallory lands that version, the commit is still the only home of the work.
     mallory.submit(&mallory.list("")[0]).ok();
-    assert_eq!(cluster.shell("cd w; trunkline pull >/dev/null 2>&1; cat a").ok(), "2\n");
+    assert_eq!(cluster.run_in("w", "pull").code(), 3);
+    assert_eq!(cluster.read("w/a"), "2\n");
+    cluster.shell("cd w; trunkline resolve a; trunkline land").ok();
+    assert_eq!(cluster.run("cat a").ok(), "2\n");
 }
 
 #[test]
