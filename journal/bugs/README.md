@@ -11,6 +11,7 @@ Bugs with one cause share a file.
 - [A script could take a late Git head for the head](git-late-head-without-a-notice.md)
 - [`checkout --reuse` left the next job the last job's files or modes](job-reuse-left-the-last-jobs-files-or-modes.md)
 - [A refused submit could land after a rebase or a save](draft-refused-submit-lands-after-a-rebase.md)
+- [A fallback of another trunk made an undecided land look refused](client-foreign-fallback-gives-a-verdict.md)
 - [A cache stopped warming up early, and reported that it was warm](read-warming-stopped-early.md)
 - [A random test took nested conflict markers for a lost file](test-took-nested-markers-for-a-loss.md)
 - [An accepted loss of data reused numbers under one trunk id](a-loss-reused-numbers-under-one-trunk-id.md)

@@ -152,7 +152,7 @@ impl Client {
             node.mark(Health::Good);
             return Ok(answer);
         }
-        let error = match serde_json::from_slice::<ErrorBody>(&answer.whole().await?) {
+        let mut error: Error = match serde_json::from_slice::<ErrorBody>(&answer.whole().await?) {
             Ok(body) => body.into(),
             Err(_) if head.status == StatusCode::PAYLOAD_TOO_LARGE => Error::too_large(format!(
                 "a proxy at {} refuses a request of this size; raise its limit, which nginx calls \
@@ -165,6 +165,15 @@ impl Client {
                 head.status
             )),
         };
+        // A wrong fallback shows only during an outage, when the client's own region may still carry
+        // out the same request. So its refusal must not pass for a verdict.
+        if node.is_fallback && error.code == ErrorCode::WrongTrunk {
+            error = Error::unavailable(format!(
+                "the usual nodes are unavailable, and the fallback {} serves another trunk; \
+                 check that URL and the token, and try again",
+                node.url()
+            ));
+        }
         if error.code == ErrorCode::Unavailable {
             node.mark(Health::Unready);
         }

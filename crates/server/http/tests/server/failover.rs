@@ -213,6 +213,24 @@ async fn an_overloaded_region_keeps_its_clients() {
 }
 
 #[tokio::test]
+async fn a_fallback_of_another_trunk_gives_no_verdict() {
+    let nodes = start::<3>().await;
+    for node in &nodes[..2] {
+        node.script.lock().is_unready = true;
+        node.fail(Fault::Refuse(ErrorCode::Unavailable), 0);
+    }
+    nodes[2].fail(Fault::Refuse(ErrorCode::WrongTrunk), 0);
+    let client = client_with_fallback(&nodes);
+    let recover = async {
+        let has_refused = async || !nodes[2].script.lock().lands.is_empty();
+        crate::rig::eventually("the fallback has refused the land", has_refused).await;
+        nodes[0].script.lock().is_unready = false;
+        nodes[0].fail(Fault::None, 0);
+    };
+    assert_eq!(tokio::join!(client.land(empty_land()), recover).0, Ok(HEAD));
+}
+
+#[tokio::test]
 async fn a_client_returns_to_its_region() {
     let nodes = start::<3>().await;
     let set_ready = |is_ready: bool| {
