@@ -58,6 +58,7 @@ section "What holds today", and leave the rest.
 | 180 | [The contents of drafts go through the log](180-drafts-go-through-the-log.md) |
 | 181 | [A second blob store](181-a-second-blob-store.md) |
 | 182 | [Restarting beside dead replicas](182-restarting-beside-dead-replicas.md) |
+| 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
 
 ## Landing
 

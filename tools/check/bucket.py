@@ -3,14 +3,17 @@
 The server is a process of its own and keeps its objects in memory. It checks no signature.
 """
 
+import contextlib
 import hashlib
 import http.client
 import json
 import multiprocessing
 import os
 import re
+import signal
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -37,10 +40,10 @@ class Contents:
         self.unsynced.append((time.monotonic(), key, self.objects.get(key)))
         self.objects[key] = data
 
-    def forget(self, seconds: float, keys: str) -> int:
-        """Takes back the newest puts whose keys match, and returns their count. Older puts then count as synced."""
+    def forget(self, seconds: float) -> int:
+        """Takes back the newest puts, and returns their count. Older puts then count as synced."""
         since = time.monotonic() - seconds
-        lost = [(key, before) for at, key, before in reversed(self.unsynced) if at > since and re.match(keys, key)]
+        lost = [(key, before) for at, key, before in reversed(self.unsynced) if at > since]
         for key, before in lost:
             self.objects.pop(key, None)
             if before is not None:
@@ -185,7 +188,8 @@ class Bucket:
             threading.Thread(target=endpoints[0].serve_forever).start()
             endpoints[1].serve_forever()
 
-        multiprocessing.Process(target=serve, daemon=True).start()
+        self.server = multiprocessing.Process(target=serve, daemon=True)
+        self.server.start()
         settings.with_suffix(".secret").write_text("secret")
         settings.write_text(
             f'[store.s3]\nendpoints = {json.dumps(self.urls)}\nbucket = "bucket"\nregion = "local"\n'
@@ -200,9 +204,18 @@ class Bucket:
     def object_count(self) -> int:
         return self.order()
 
-    def forget(self, seconds: float, keys: str = "") -> int:
-        """Loses the puts of the last seconds whose keys match the pattern `keys`, as a power cut does."""
-        return self.order(forget={"seconds": seconds, "keys": keys})
+    def forget(self, seconds: float) -> int:
+        """Loses the puts of the last seconds, as a power cut does."""
+        return self.order(forget={"seconds": seconds})
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        assert self.server.pid
+        os.kill(self.server.pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.server.pid, signal.SIGCONT)
 
     def refuse(self, ports: list[int], refusal: tuple[int, str] | None) -> None:
         """Makes these endpoints answer every request with a status and a code, or serve again."""

@@ -156,7 +156,7 @@ class Operations(Faults):
 
     def add_and_remove(self):
         """The leader dies while the cluster has one replica more."""
-        folder, port = self.rig.cluster.dir / "replica-extra", free_ports(4)
+        folder, port = self.rig.cluster.dir / "replica-extra", free_ports()
         extra = {
             "name": folder.name,
             "url": f"http://127.0.0.1:{port}",
@@ -215,9 +215,8 @@ class Operations(Faults):
         return self.rig.nodes
 
     def forget_newest_puts(self):
-        """The audit shows whether a land was lost. The caches restart empty, so that they cannot hide that.
-        Nothing is promised for the contents of drafts, so those stay."""
-        self.rig.record.note("forgotten", count=self.rig.bucket.forget(self.rng.uniform(1, 5), "(?!staging/)"), t0=now())
+        """The audit shows whether a content was lost. The caches restart empty, so that they cannot hide that."""
+        self.rig.record.note("forgotten", count=self.rig.bucket.forget(self.rng.uniform(1, 5)), t0=now())
         return self.empty_caches()
 
     def refuse_in_the_bucket(self, ports, refusal):

@@ -9,7 +9,7 @@ from harness import need
 from record import Record, now
 from recovery import Operator
 
-JUDGED = ("observed", "ledger", "fact", "compared", "mistake")
+JUDGED = ("observed", "ledger", "feature", "fact", "compared", "mistake")
 METHODS = ("plain", "overlay", "mount")
 
 

@@ -14,6 +14,7 @@ from rig import Rig
 from scenarios import (
     access,
     cache_files,
+    copied_trees,
     copies,
     defaults,
     gateways,
@@ -25,6 +26,11 @@ from scenarios import (
     node_cache,
     ordinary_use,
     overload,
+    queue_load,
+    queue_steps,
+    regions,
+    release_load,
+    release_steps,
     restarts,
     reviews,
     rival_operators,
@@ -35,6 +41,7 @@ from scenarios import (
     views,
 )
 from scenarios.actor import Actor, ScenarioRecord
+from scenarios.workload import Silent
 
 MODULES = (
     servers,
@@ -58,9 +65,16 @@ MODULES = (
     git,
     gateways,
     overload,
+    queue_load,
+    release_load,
+    regions,
+    copied_trees,
+    queue_steps,
+    release_steps,
 )
 UNDER_FAULTS = [scenario for module in MODULES for scenario in getattr(module, "UNDER_FAULTS", [])]
 ALONE = [scenario for module in MODULES for scenario in getattr(module, "ALONE", [])]
+WITH_A_WORKLOAD = [scenario for module in MODULES for scenario in getattr(module, "WITH_A_WORKLOAD", [])]
 # The other scenarios that are alone get three.
 REPLICAS = {servers.first_replica_on_an_older_disk: 1, **losses.REPLICAS, **rival_operators.REPLICAS}
 FAULTS = (
@@ -68,13 +82,6 @@ FAULTS = (
     ["kill_cache", "pause_cache", "empty_caches", "kill_gateway", "cut_cache"],
 )
 SECONDS = 100  # The scenarios under faults start new rounds for this long.
-
-
-class Silent(Actor):
-    """Sends no lands during faults, because the import needs a trunk on which nobody else lands."""
-
-    def probe(self):
-        self.head(timeout=8)
 
 
 class Stage:
@@ -143,10 +150,21 @@ class Stage:
             limits={"stored_keep_s": stores.KEEP_SECONDS if is_on_a_bucket else 0},
         )
 
+    def with_a_workload(self, scenario):
+        has_regions = scenario is regions.regions_are_lost
+        self.on_a_cluster(
+            f"w{WITH_A_WORKLOAD.index(scenario)}",
+            5 if has_regions else self.replicas,
+            lambda rig: scenario(Actor(rig, scenario.__name__)),
+            store="bucket" if has_regions else "folder",
+            limits=regions.LIMITS if has_regions else {"stored_keep_s": 10, "log_keep_count": 400},
+        )
+
     def start(self):
         """Returns the processes that play the scenarios."""
         chosen = list(filter(self.is_chosen, ALONE))
         jobs = [lambda first=first: [self.alone(it) for it in chosen[first::4]] for first in range(4)]
+        jobs += [functools.partial(self.with_a_workload, scenario) for scenario in filter(self.is_chosen, WITH_A_WORKLOAD)]
         processes = [
             multiprocessing.Process(target=it)
             for it in (lambda: self.on_a_cluster("shared", self.replicas, self.under_faults, limits={}), *jobs)

@@ -93,7 +93,7 @@ def use_older_disk(node):
 def add_replicas(it, *numbers):
     rig = it.rig
     for n in numbers:
-        folder, port = rig.cluster.dir / f"replica-{n}", free_ports(4)
+        folder, port = rig.cluster.dir / f"replica-{n}", free_ports()
         node = {
             "name": folder.name,
             "url": f"http://127.0.0.1:{port}",

@@ -4,7 +4,7 @@ import signal
 import threading
 import time
 
-from harness import need
+from harness import Cluster, need
 from record import now
 from scenarios.actor import Actor
 from scenarios.cache_files import check_out, land_fresh_files
@@ -54,4 +54,27 @@ def own_caches_are_lost(actor: Actor) -> None:
         need(rig.settle(), "the fallback did not return")
 
 
-ALONE = [leader_is_starved, own_caches_are_lost]
+def fallback_is_another_trunk(actor: Actor) -> None:
+    """The client's own cache stalls after it may have taken a land, and the fallback is a node of another cluster."""
+    rig, other = actor.rig, Cluster(actor.rig.tmp, "other", replicas=1, caches=1, flags=("--git-gateways", "0"))
+    actor.env["TRUNKLINE_URL"] = f"{rig.caches[0]['url']},fallback={other.caches[0]['url']}"
+    actor.put({"file": "first"})
+    with actor.copy("plain") as work:
+        for stalled in rig.ranked()[1:], rig.replicas, rig.caches[:1]:
+            work.commit({"file": (text := actor.mark())})
+            with rig.paused(*stalled):
+                land = actor.start("land", cwd=work.root)
+                time.sleep(8)
+            code = land.wait()
+            need(rig.settle(), "the stalled nodes did not return")
+            details = f"{len(stalled)} stalled, exit code {code}, landed: {actor.trunk() == {'file': text}}"
+            actor.observe(
+                "P4 P31 P235", "whether a land beside a foreign fallback exited 0 or 75", code in (0, 75), True, details
+            )
+            work.attempt("land")
+            actor.observe("P235", "the trunk after a land beside a foreign fallback", actor.trunk(), {"file": text})
+    actor.observe("P235", "the head of the foreign fallback's trunk", other.head(), 0)
+    other.cli("down", "--dir", other.dir)
+
+
+ALONE = [leader_is_starved, own_caches_are_lost, fallback_is_another_trunk]

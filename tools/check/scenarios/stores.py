@@ -82,7 +82,32 @@ def submit_a_draft_that_the_bucket_forgot(actor: Actor) -> None:
     note_fault(actor, "forget_newest_puts")
     answer = actor.post(draft, "submit")
     gone = unreadable(actor, files) if answer == "ok" else []
+    actor.observe("P62 P133", "the answer to the submit of a draft that the bucket forgot", answer, "ok")
     actor.observe("P5 P133", "the files that landed from a forgotten draft and cannot be read", gone, [], answer)
+
+
+def save_drafts_without_the_bucket(actor: Actor) -> None:
+    """Only the replicas have the drafts' contents, and each replica in turn loses its disk before the bucket returns."""
+    rig, files = actor.rig, {f"f{n}": actor.rng.randbytes(2_000_000 if n == 0 else 2000) for n in range(12)}
+    actor.put({"first": ""})
+    rig.bucket.refuse(rig.bucket.ports, (503, "SlowDown"))
+    saves = {path: actor.try_save(f"draft-{path}", {path: data}) for path, data in files.items()}
+    actor.observe("P238", "the answers to saves while the bucket refuses", sorted({save[0] for save in saves.values()}), ["ok"])
+    for node in rig.replicas:
+        with rig.killed(node):
+            rig.wipe(node)
+        note_fault(actor, "empty_disk")
+        need(rig.settle(rig.replicas), "an emptied replica did not rejoin without the bucket")
+
+    def lost_drafts() -> list[str]:
+        empty_the_caches(actor)
+        places = {path: f"/v1/file/{save[1].get('version')}/{actor.folder}/{path}" for path, save in saves.items()}
+        return [path for path, place in places.items() if actor.call(place)[1] != files[path]]
+
+    actor.observe("P62 P238", "the drafts that cannot be read before the bucket has them", lost_drafts(), [])
+    rig.bucket.refuse(rig.bucket.ports, None)
+    need(unreadable(actor, {"first": b""}) == [], "the bucket did not return")
+    actor.observe("P62 P76", "the drafts that cannot be read once the replicas have dropped their copies", lost_drafts(), [])
 
 
 def bucket_refuses_for_a_while(actor: Actor) -> None:
@@ -158,5 +183,10 @@ def restore_beside_other_files(actor: Actor) -> None:
         actor.observe("P141", "the user's files that `restore` and `up` deleted", gone, [], f"{name}, exit codes {codes}")
 
 
-ON_A_BUCKET = [bucket_forgets_its_newest_puts, submit_a_draft_that_the_bucket_forgot, bucket_refuses_for_a_while]
+ON_A_BUCKET = [
+    bucket_forgets_its_newest_puts,
+    submit_a_draft_that_the_bucket_forgot,
+    save_drafts_without_the_bucket,
+    bucket_refuses_for_a_while,
+]
 ALONE = [*ON_A_BUCKET, environment_names_another_bucket, old_copy_beneath_the_mount_point, restore_beside_other_files]
