@@ -81,6 +81,7 @@ FAULTS = (
     ["kill_leader", "stop_leader", "kill_minority", "pause_leader", "kill_majority", "empty_disk", "roll_back", "cut_leader"],
     ["kill_cache", "pause_cache", "empty_caches", "kill_gateway", "cut_cache"],
 )
+ALONE_AT_ONCE = 5
 SECONDS = 100  # The scenarios under faults start new rounds for this long.
 
 
@@ -163,7 +164,15 @@ class Stage:
     def start(self):
         """Returns the processes that play the scenarios."""
         chosen = list(filter(self.is_chosen, ALONE))
-        jobs = [lambda first=first: [self.alone(it) for it in chosen[first::4]] for first in range(4)]
+        taken = multiprocessing.Value("i", 0)
+
+        def take_the_next():
+            with taken.get_lock():
+                taken.value += 1
+                return chosen[-taken.value] if taken.value <= len(chosen) else None
+
+        # The last scenarios take longest, so they start first.
+        jobs = [lambda: [self.alone(scenario) for scenario in iter(take_the_next, None)]] * ALONE_AT_ONCE
         jobs += [functools.partial(self.with_a_workload, scenario) for scenario in filter(self.is_chosen, WITH_A_WORKLOAD)]
         processes = [
             multiprocessing.Process(target=it)
