@@ -7,23 +7,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bytes::Bytes;
 use http::Method;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
-use crate::cluster::{Backoff, Cluster, Pool, escape, run_json};
+use crate::cluster::{Cluster, Pool, escape, run_json};
 use crate::content::Content;
 use crate::generate::file_size;
 use crate::random::Random;
 use crate::report::Latency;
 
 const CONNECTIONS: usize = 256;
-/// A save that has no answer by then counts as failed.
-const SAVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A draft has 1 to this many files, which gives about the mean of a generated land.
 const FILES_MAX: usize = 9;
 /// Keeps a draft far below the 16 MiB that a JSON body may have.
@@ -89,7 +86,7 @@ impl Reviews {
             let base = self.cluster.head().await?;
             let body =
                 json!({"change_id": format!("{id} on {base}"), "base": base, "changes": changes});
-            self.send(Method::POST, "/v1/land", &body).await
+            self.pool.send(Method::POST, "/v1/land", &body).await
         };
         // Only a land reveals the token's name.
         let seq = &land("before the policies", Vec::new()).await?["seq"];
@@ -172,7 +169,7 @@ impl Reviews {
         }));
         let change = |(path, content): &(String, Content)| json!({"path": path, "base64": BASE64_STANDARD.encode(content.bytes())});
         let body = json!({"base": self.head.load(Ordering::Relaxed), "changes": Vec::from_iter(files.iter().map(change))});
-        let answer = self.send(Method::PUT, &format!("/v1/draft/{id}"), &body).await?;
+        let answer = self.pool.send(Method::PUT, &format!("/v1/draft/{id}"), &body).await?;
         let version = answer["version"].as_str().context("a save gave no version")?.into();
         Ok(SavedDraft { version, project, files })
     }
@@ -196,20 +193,6 @@ impl Reviews {
         wrong.map_or(Ok(read_at), |(path, _)| {
             Err(WrongBytes(format!("{path} at {}", draft.version)).into())
         })
-    }
-
-    async fn send(&self, method: Method, path: &str, body: &Value) -> Result<Value> {
-        let (body, mut backoff) = (Bytes::from(body.to_string()), Backoff::default());
-        let send = async {
-            let mut line = self.pool.line().await;
-            loop {
-                match line.attempt_with(method.clone(), path, Some(body.clone())).await {
-                    Ok(reply) => return reply.json(),
-                    Err(_) => backoff.wait().await,
-                }
-            }
-        };
-        timeout(SAVE_TIMEOUT, send).await.with_context(|| format!("{method} {path}"))?
     }
 }
 

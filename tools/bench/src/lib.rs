@@ -24,6 +24,7 @@ pub mod generate;
 mod git;
 pub mod load;
 pub mod prepared;
+pub mod queue;
 mod random;
 pub mod record;
 pub mod replay;

@@ -18,6 +18,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -26,6 +27,8 @@ use tokio_rustls::TlsConnector;
 /// Nodes promise an answer within 5 s.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const GET_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request with a JSON body that has no answer by then counts as failed.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
 type Connection = SendRequest<Full<Bytes>>;
 
@@ -132,6 +135,45 @@ impl Pool {
     /// Whether an idle connection is still open.
     pub fn is_connected(&self) -> bool {
         self.idle.lock().iter().any(|(_, connection)| !connection.is_closed())
+    }
+
+    /// Sends JSON until the answer is not "try again", and gives the JSON of a success.
+    pub async fn send(&self, method: Method, path: &str, body: &Value) -> Result<Value> {
+        let (body, mut backoff) = (Bytes::from(body.to_string()), Backoff::default());
+        let send = async {
+            let mut line = self.line().await;
+            loop {
+                match line.attempt_with(method.clone(), path, Some(body.clone())).await {
+                    Ok(reply) => return reply.json(),
+                    Err(_) => backoff.wait().await,
+                }
+            }
+        };
+        tokio::time::timeout(SEND_TIMEOUT, send)
+            .await
+            .with_context(|| format!("{method} {path}"))?
+    }
+
+    /// Passes on each server-sent event, until the stream ends or stays silent for `silence_max`.
+    pub async fn follow<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        silence_max: Duration,
+        mut on_event: impl FnMut(T),
+    ) -> Result<()> {
+        let mut body = self.line().await.stream(path).await?;
+        let mut unread = Vec::new();
+        while let Ok(Some(Ok(frame))) = tokio::time::timeout(silence_max, body.frame()).await {
+            unread.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+            let complete = unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
+            let lines = unread[..complete].split(|&byte| byte == b'\n');
+            // What is not an event is an error, after which the stream ends.
+            for data in lines.filter_map(|line| line.strip_prefix(b"data:")) {
+                on_event(serde_json::from_slice(data)?);
+            }
+            unread.drain(..complete);
+        }
+        Ok(())
     }
 
     /// Asks until the answer is not "try again".

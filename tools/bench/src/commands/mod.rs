@@ -10,6 +10,8 @@ pub mod job_cost;
 pub mod merge;
 pub mod monitor;
 pub mod prepare;
+pub mod queue_backlog;
+pub mod queue_day;
 pub mod read;
 pub mod replay;
 pub mod run;

@@ -15,7 +15,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::distributions::file_size;
+pub(crate) use self::distributions::{PATH_POPULARITY, Zipf, file_size};
 pub use self::history::History;
 pub use self::layout::{File, Layout};
 pub use self::repo::{Commits, create_repo, write_repo};

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::watch;
@@ -217,19 +216,8 @@ impl Follower {
     /// Returns when an open stream breaks or falls silent.
     async fn read_stream(self: &Arc<Self>, pool: &Pool) -> Result<()> {
         let from = *self.position.borrow() + 1;
-        let mut body = pool.line().await.stream(&format!("/v1/watch?from={from}")).await?;
-        let mut unread = Vec::new();
-        while let Ok(Some(Ok(frame))) = tokio::time::timeout(SILENCE_MAX, body.frame()).await {
-            unread.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
-            let complete = unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
-            let lines = unread[..complete].split(|&byte| byte == b'\n');
-            // What is not an announcement is an error, after which the stream ends.
-            for data in lines.filter_map(|line| line.strip_prefix(b"data:")) {
-                self.announce(serde_json::from_slice(data)?);
-            }
-            unread.drain(..complete);
-        }
-        Ok(())
+        pool.follow(&format!("/v1/watch?from={from}"), SILENCE_MAX, |land| self.announce(land))
+            .await
     }
 
     fn announce(self: &Arc<Self>, Announcement { seq, change_id }: Announcement) {
