@@ -148,9 +148,14 @@ impl Guard {
     /// Reads the paths that a runner has sent. An empty list is no guard, because a failed query of a
     /// build graph gives one too.
     pub fn parse(texts: &[String]) -> Result<Option<Guard>, InvalidPath> {
-        // A line of a list may end in a carriage return or a space, and so may the name of a file.
-        let spellings = texts.iter().flat_map(|text| [text.as_str(), text.trim()]);
-        let guard = spellings.map(Self::parse_path).collect::<Result<Guard, _>>()?;
+        // A path that names no file guards nothing. Any of these forms may also be a file's real name,
+        // so the guard covers both readings.
+        let as_meant = |text: &str| {
+            let names = text.trim().split(['/', '\']);
+            Vec::from_iter(names.take_while(|name| !name.contains('*') && *name != "...")).join("/")
+        };
+        let readings = texts.iter().flat_map(|text| [Self::parse_path(text), Self::parse_path(&as_meant(text))]);
+        let guard = readings.collect::<Result<Guard, _>>()?;
         Ok(Some(guard).filter(|_| !texts.is_empty()))
     }
 
@@ -209,6 +214,16 @@ mod tests {
     fn guard(paths: impl Iterator<Item = String>) -> Vec<String> {
         let guard = Guard::from_iter(paths.map(|path| Guard::parse_path(&path).unwrap()));
         guard.paths().iter().map(RepoPath::to_string).collect()
+    }
+
+    #[test]
+    fn a_guard_covers_what_a_runner_means_by_a_wildcard_a_backslash_or_a_line_end() {
+        for text in ["lib/base\r", "lib\\base", "lib/base/**", "//lib/base/...", "lib/*/file"] {
+            let guard = Guard::parse(&[text.into()]).unwrap().unwrap();
+            let covers = |path: &str| guard.covers(&path.parse().unwrap());
+            assert!(covers("lib/base/file") && !covers("app/file"), "{text}");
+        }
+        assert_eq!(Guard::parse(&[]), Ok(None));
     }
 
     #[test]

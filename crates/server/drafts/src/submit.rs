@@ -393,7 +393,7 @@ fn plan(
     let mut terms = terms_of(&stack).filter(|_| target.override_reason.is_none());
     if terms.is_some() && !stack.parent_needs.is_empty() {
         stack = stack.follow_rebases(live, &context.budget, &info)?;
-        terms = terms_of(&stack);
+        terms = Some(terms_of(&stack).ok_or_else(keeps_changing)?);
     }
     let changesets = stack.drafts.iter().map(|draft| {
         let changes = draft.changes.iter().map(|edit| edit.change.clone());
@@ -448,9 +448,17 @@ fn plan(
     Ok(match terms {
         Some(terms) => {
             // The conflicts were sought after this head was read. If there are none, the stack is
-            // just as well written on that head.
-            let request = LandRequest { base: request.base.max(info.head), ..request };
-            Plan::Report(Attempt::Queued(Box::new(QueuedStack { stack, terms, needs, request })))
+            // just as well written on that head. Otherwise its own base lets the land rule refuse it.
+            let head = request.base.max(info.head);
+            let base = if stack.needs_rebase() { stack.top().version.base } else { head };
+            let request = LandRequest { base, ..request };
+            Plan::Report(Attempt::Queued(Box::new(QueuedStack {
+                stack,
+                terms,
+                needs,
+                head,
+                request,
+            })))
         }
         None if needs.is_empty() => Plan::Land(stack, request),
         None => Plan::Report(Attempt::Unmet(stack, needs)),

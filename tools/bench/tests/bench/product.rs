@@ -213,3 +213,21 @@ fn slices_merge_into_one_run_and_a_second_run_needs_no_new_import() {
     let output = start(BENCH, dir, &mismatched).wait_with_output().unwrap();
     assert!(!output.status.success() && output.stdout.starts_with(b"WRONG"), "{output:?}");
 }
+
+#[test]
+fn a_busy_hour_of_the_queue_ejects_some_changes_and_keeps_the_trunk_green() {
+    let scratch = tempfile::tempdir().unwrap();
+    let dir = scratch.path();
+    let _down = Down(dir);
+    let up = start(product(), dir, "up --detach --dir cluster --caches 1 --port 0");
+    succeed(up.wait_with_output().unwrap());
+    let cluster = "--cluster cluster/cluster.json";
+    let lands =
+        bench(dir, &format!("queue-backlog --entries 20 --folders 2 --seconds 1 {cluster}"));
+    assert!(lands.contains("count=80") && !lands.contains("inf"), "{lands}");
+    let day = bench(
+        dir,
+        &format!("queue-day --seed 1 --changes 300 --projects 100 --speedup 1000 {cluster}"),
+    );
+    assert!(day.contains("broken=0") && !day.contains("ejections=0"), "{day}");
+}

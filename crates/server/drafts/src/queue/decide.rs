@@ -295,7 +295,7 @@ impl Decision<'_> {
 
     async fn rebase(&self) -> Result<Wake> {
         let Some(submit) = &self.record.waiting else { return Ok(Wake::OnEvent) };
-        let step = format!("rebase {} {}", self.record.revision, self.queued.request.base);
+        let step = format!("rebase {} {}", self.record.revision, self.queued.head);
         let (id, retry_id) = (&self.record.id, submit.retry_id.step(step));
         Box::pin(rebase(self.host, self.context, id, retry_id, Some(submit.retry_id))).await?;
         Ok(Wake::OnEvent)

@@ -50,7 +50,7 @@ pub(super) async fn plan(
     queued: &QueuedStack,
     chain: Vec<Arc<QueueEntry>>,
 ) -> Result<Planning> {
-    let (budget, base) = (&context.budget, queued.request.base);
+    let (budget, base) = (&context.budget, queued.head);
     let head = host.trunk_view(budget, base).await?;
     let chain = read_chain(host, context, base, chain).await?;
 

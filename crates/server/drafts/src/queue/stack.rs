@@ -1,7 +1,7 @@
 //! A stack that lands through the queue, and what becomes of it when it is submitted.
 
 use trunkline_admission::Budget;
-use trunkline_model::{Actor, EntryState};
+use trunkline_model::{Actor, EntryState, Seq};
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{LandRequest, Need, Result};
 use trunkline_repo::RequestContext;
@@ -21,7 +21,9 @@ pub(crate) struct QueuedStack {
     pub(crate) terms: Terms,
     /// What keeps it out of the queue.
     pub(crate) needs: Vec<Need>,
-    /// Lands it, if it needs no rebase. The base is the head from before the stack was read.
+    /// The head from just before the stack was read.
+    pub(crate) head: Seq,
+    /// Lands it on that head, if it needs no rebase.
     pub(crate) request: LandRequest,
 }
 
@@ -51,7 +53,7 @@ impl QueuedStack {
         host: &dyn Host,
         context: &RequestContext,
     ) -> Result<MergedStack> {
-        let head = host.trunk_view(&context.budget, self.request.base).await?;
+        let head = host.trunk_view(&context.budget, self.head).await?;
         merge_stack(host, context, &head, &Vec::from_iter(&self.stack.drafts)).await
     }
 
