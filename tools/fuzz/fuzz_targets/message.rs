@@ -47,6 +47,11 @@ const DECODERS: &[fn(Bytes)] = &[
     check::<ReleaseUpdate>,
     check::<Releases>,
     check::<AuthorsCall>,
+    check::<QueueQuery>,
+    check::<QueuePage>,
+    check::<DraftEvents>,
+    check::<DraftUpdate>,
+    check::<OverlayCall>,
 ];
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

@@ -24,7 +24,7 @@ pub struct Args {
 pub fn run(context: &Context, Args { path, limit }: Args) -> Result {
     let (ui, client, limit) = (&context.ui, context.client()?, limit.unwrap_or(usize::MAX));
     let path = path.as_deref().map(locate).transpose()?.unwrap_or_default();
-    let (mut query, mut entries) = (QueueQuery { path, after: None }, Vec::new());
+    let (mut query, mut entries) = (QueueQuery { path, after: None, limit: None }, Vec::new());
     let total = loop {
         let page = context.block_on(client.queue(query.clone()))?;
         entries.extend(page.entries);

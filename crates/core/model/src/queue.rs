@@ -151,10 +151,12 @@ impl Guard {
         // A path that names no file guards nothing. Any of these forms may also be a file's real name,
         // so the guard covers both readings.
         let as_meant = |text: &str| {
-            let names = text.trim().split(['/', '\']);
+            let names = text.trim().split(['/', '\\']);
             Vec::from_iter(names.take_while(|name| !name.contains('*') && *name != "...")).join("/")
         };
-        let readings = texts.iter().flat_map(|text| [Self::parse_path(text), Self::parse_path(&as_meant(text))]);
+        let readings = texts
+            .iter()
+            .flat_map(|text| [Self::parse_path(text), Self::parse_path(&as_meant(text))]);
         let guard = readings.collect::<Result<Guard, _>>()?;
         Ok(Some(guard).filter(|_| !texts.is_empty()))
     }

@@ -16,6 +16,9 @@ pub struct QueueQuery {
     /// The last page's `next`.
     #[n(1)]
     pub after: Option<u64>,
+    /// Asks for fewer entries than a page may hold.
+    #[n(2)]
+    pub limit: Option<u16>,
 }
 
 /// One page of the queue.

@@ -423,6 +423,59 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     ]
 }
 
+fn queue_samples() -> Vec<Sample> {
+    let (id, path) = (|| ChangeId::new("id").unwrap(), || RepoPath::new("a/b").unwrap());
+    let (number, version, state) = (CandidateNumber(12), VersionNumber(7), EntryState::Failed);
+    let actor = || Actor { name: "ada".into(), acts_for: None };
+    let entry = EntryStatus {
+        id: id(),
+        version,
+        state,
+        candidate: Some(number),
+        waits_for: vec![id()],
+        submitter: actor(),
+        restarts: 1,
+        voided_by: vec![Seq(2)],
+        deadline: Some(Timestamp(3)),
+        message: "why".into(),
+    };
+    let (merged, guard) = (vec![Change::delete(path())], Some(Guard::from_iter([path()])));
+    let (name, at) = ("test".into(), Revision::Candidate(number));
+    let kinds = [
+        DraftEventKind::Queued { state, place: 4 },
+        DraftEventKind::Dequeued { reason: "why".into() },
+        DraftEventKind::Candidate(Candidate {
+            number,
+            base: Seq(5),
+            versions: vec![version],
+            merged,
+            week: 6,
+            top: version,
+        }),
+        DraftEventKind::Checked(CheckResult { name, at, passed: true, link: None, guard }),
+        DraftEventKind::SubmitCancelled {
+            reason: "why".into(),
+            cause: Some(EjectionCause::Deadline),
+        },
+    ];
+    let event = |kind| DraftEvent {
+        number: 8,
+        draft: id(),
+        version,
+        actor: actor(),
+        time: Timestamp(3),
+        kind,
+    };
+    let events =
+        DraftEvents { events: kinds.map(event).into(), next: 9, week: None, was_restored: None };
+    vec![
+        message("QueueQuery", QueueQuery { path: path(), after: Some(4), limit: Some(5) }),
+        message("QueuePage", QueuePage { entries: vec![entry], next: Some(4), total: 5 }),
+        message("DraftEvents of the queue", events),
+        message("OverlayCall of a candidate", OverlayCall(Layer::Candidate(number))),
+    ]
+}
+
 fn branch_name() -> RefName {
     "release/1".parse().unwrap()
 }

@@ -21,16 +21,17 @@ const MESSAGE_ENTRIES_MAX: usize = 3;
 pub async fn queue(
     host: &dyn Host,
     context: &RequestContext,
-    QueueQuery { path, after }: QueueQuery,
+    QueueQuery { path, after, limit }: QueueQuery,
 ) -> Result<QueuePage> {
     host.confirm().await?;
     let start = after.map_or(0, |place| place.saturating_add(1));
+    let limit = limit.map_or(PAGE_ENTRIES_MAX, usize::from).clamp(1, PAGE_ENTRIES_MAX);
     let list = move |line: &Line| {
-        let found = line.page(&Selection::from(vec![path]), start, PAGE_ENTRIES_MAX + 1);
-        let listed = found.iter().take(PAGE_ENTRIES_MAX);
+        let found = line.page(&Selection::from(vec![path]), start, limit + 1);
+        let listed = found.iter().take(limit);
         QueuePage {
             entries: listed.map(|entry| status_of(line, entry)).collect(),
-            next: (found.len() > PAGE_ENTRIES_MAX).then(|| found[PAGE_ENTRIES_MAX - 1].place),
+            next: (found.len() > limit).then(|| found[limit - 1].place),
             total: line.entries().len() as u64,
         }
     };

@@ -30,5 +30,5 @@ pub(super) async fn queue(
 ) -> ApiResult<Json<QueuePage>> {
     let Query { path, after } = url::query(&uri)?;
     let path = RepoPath::file_or_folder(path.unwrap_or_default())?;
-    Ok(Json(repo.drafts().queue(repo.context(), QueueQuery { path, after }).await?))
+    Ok(Json(repo.drafts().queue(repo.context(), QueueQuery { path, after, limit: None }).await?))
 }

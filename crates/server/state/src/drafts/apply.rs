@@ -18,9 +18,9 @@ use super::rows::{
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
 use crate::{
-    DraftCommand, DraftHistoryEntry, DraftOperation, DraftReceipt, LandRecord, NewVersion, Outcome,
-    PreparedLand, Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, StateInfo, Table, Tables, TokenId,
-    Week, history, tokens,
+    DraftCommand, DraftOperation, DraftReceipt, LandRecord, NewVersion, Outcome, PreparedLand,
+    Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, StateInfo, Table, Tables, TokenId, Week, history,
+    tokens,
 };
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {
@@ -92,119 +92,7 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     Ok(Ok(Outcome::Drafted(receipt)))
 }
 
-/// A backup holds no tokens. This one is revoked with every name that the actor's token may have had.
-fn restored_token(actor: &Actor) -> TokenId {
-    // Every revocation of a name covers that name's serial 0.
-    let named = |name: &str, issuer: Option<TokenId>| TokenId {
-        issuer: issuer.map(Box::new),
-        ..TokenId::new(name.to_owned(), 0)
-    };
-    // A token that an admin token with paths has created acts as `ISSUER/NAME`.
-    let issued = actor.acts_for.as_deref().and_then(|issuer| {
-        let name = actor.name.strip_prefix(issuer)?.strip_prefix('/')?;
-        Some(named(name, Some(named(issuer, None))))
-    });
-    named(&actor.name, issued)
-}
-
-/// Repeats an event from a backup whose lands have been restored.
-///
-/// A waiting submit is not restored, because a restored cluster accepts none of the old tokens.
-pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> io::Result<()> {
-    let DraftHistoryEntry { mut event, version: new_version, changes, is_void } = entry;
-    let existing = DraftRecord::read(state, &event.draft)?;
-    // An older program records a renewal as another save of the newest version.
-    if let (DraftEventKind::Saved, Some(record), Some(saved)) =
-        (&event.kind, &existing, &new_version)
-        && record.newest() == event.version
-    {
-        event.kind = DraftEventKind::Renewed { week: saved.week };
-    }
-    let wrong = || {
-        io::Error::other(format!(
-            "the event {} of the drafts does not fit those before it",
-            event.number
-        ))
-    };
-    let DraftEvent { draft, version, actor, time, kind, .. } = event.clone();
-    if existing.is_none() && new_version.is_none()
-        || new_version.as_ref().is_some_and(|it| it.change_count != changes.len() as u64)
-    {
-        return Err(wrong());
-    }
-    let record = existing.unwrap_or_else(|| new_record(draft));
-    if let (DraftEventKind::Landed { .. }, None) = (&kind, &new_version) {
-        mark_landed(state, record)?;
-    } else {
-        let token = Some(restored_token(&actor));
-        let mut edit =
-            Edit { token, notes_tokens: true, ..Edit::begin(state, record, actor, time) };
-        let is_newest = edit.record.versions.last() == Some(&version);
-        match (kind, new_version) {
-            (DraftEventKind::Renewed { week }, _) if is_newest => {
-                edit.perform(DraftOperation::Renew { version, week })?;
-            }
-            (DraftEventKind::Saved | DraftEventKind::Rebased, Some(new)) => {
-                // The recorded numbers have a gap wherever the old cluster lost data.
-                if version <= edit.state.info.drafts.unwrap_or_default().last_version {
-                    return Err(wrong());
-                }
-                edit.save(NewVersion::new(None, new, &changes, Vec::new()), version);
-            }
-            (
-                DraftEventKind::Saved
-                | DraftEventKind::Rebased
-                | DraftEventKind::Renewed { .. }
-                | DraftEventKind::Landed { .. },
-                _,
-            )
-            | (_, Some(_)) => {
-                return Err(wrong());
-            }
-            (DraftEventKind::Voted { vote }, _) => edit.perform(DraftOperation::Review {
-                version,
-                vote: Some(vote),
-                comments: Vec::new(),
-                resolutions: Vec::new(),
-                is_owner: true,
-            })?,
-            (DraftEventKind::Checked(result), _) => {
-                edit.perform(DraftOperation::Check { version, result, is_required: true })?;
-            }
-            (DraftEventKind::Candidate(candidate), _) => edit.add_candidate(candidate),
-            (DraftEventKind::Run { run, at: Revision::Draft(_) }, _) => {
-                // A check is requested again after a revocation, which a backup does not record.
-                edit.record.requested_checks.retain(|requested| *requested != run);
-                edit.request_checks(vec![run]);
-            }
-            (DraftEventKind::Abandoned, _) => edit.perform(DraftOperation::Abandon)?,
-            (
-                kind @ (DraftEventKind::Commented(_)
-                | DraftEventKind::Resolved { .. }
-                | DraftEventKind::Run { .. }
-                | DraftEventKind::Queued { .. }
-                | DraftEventKind::Dequeued { .. }
-                | DraftEventKind::SubmitWaiting
-                | DraftEventKind::SubmitCancelled { .. }),
-                _,
-            ) => edit.emit(version, kind),
-        }
-        match (&event.kind, is_void) {
-            (DraftEventKind::Voted { .. }, Some(true)) => edit.record.void(&event.actor.name, None),
-            (DraftEventKind::Checked(result), Some(true)) => {
-                edit.record.void(&event.actor.name, Some(&result.name));
-            }
-            _ => {}
-        }
-        edit.finish();
-    }
-    // Comments and versions are known by their numbers, so each must get the number that it had.
-    let is_same = state.info.last_draft_event() == event.number
-        && read_draft_event(state, event.number)? == event;
-    if is_same { Ok(()) } else { Err(wrong()) }
-}
-
-fn new_record(id: ChangeId) -> DraftRecord {
+pub(super) fn new_record(id: ChangeId) -> DraftRecord {
     DraftRecord {
         id,
         state: DraftState::Open,
@@ -302,7 +190,7 @@ pub(super) struct Edit<'a, 'b> {
     /// The actor's token, unless the server acts by itself.
     pub(super) token: Option<TokenId>,
     /// Whether the record keeps the tokens behind approvals and passed checks.
-    notes_tokens: bool,
+    pub(super) notes_tokens: bool,
     pub(super) time: Timestamp,
     old_state_key: Option<Vec<u8>>,
     was_waiting: bool,
@@ -311,7 +199,7 @@ pub(super) struct Edit<'a, 'b> {
 }
 
 impl<'a, 'b> Edit<'a, 'b> {
-    fn begin(
+    pub(super) fn begin(
         state: &'a mut Transaction<'b>,
         record: DraftRecord,
         actor: Actor,
@@ -334,7 +222,7 @@ impl<'a, 'b> Edit<'a, 'b> {
         }
     }
 
-    fn perform(&mut self, operation: DraftOperation) -> io::Result<()> {
+    pub(super) fn perform(&mut self, operation: DraftOperation) -> io::Result<()> {
         match operation {
             DraftOperation::Save(new) => {
                 let number = next_version(&mut self.state.info, new.era, self.time);
@@ -451,7 +339,7 @@ impl<'a, 'b> Edit<'a, 'b> {
         }
     }
 
-    fn save(&mut self, new: NewVersion, number: VersionNumber) {
+    pub(super) fn save(&mut self, new: NewVersion, number: VersionNumber) {
         let NewVersion { mut version, pages, page_ends, checks, for_submit, .. } = new;
         if for_submit.is_none() {
             self.cancel_wait("the draft has a new version");
@@ -485,7 +373,7 @@ impl<'a, 'b> Edit<'a, 'b> {
         }
     }
 
-    fn request_checks(&mut self, names: Vec<String>) {
+    pub(super) fn request_checks(&mut self, names: Vec<String>) {
         let version = self.record.newest();
         for run in names {
             if !self.record.requested_checks.contains(&run) {
@@ -530,7 +418,7 @@ impl<'a, 'b> Edit<'a, 'b> {
         }
     }
 
-    fn finish(self) -> DraftReceipt {
+    pub(super) fn finish(self) -> DraftReceipt {
         let Edit { state, record, old_state_key, was_waiting, entry_changed_at, .. } = self;
         let (index_row, state_key) =
             (IndexRow(record.id.clone()), state_key(record.state, record.newest()));

@@ -13,13 +13,15 @@ mod entries;
 mod numbering;
 pub(crate) mod queue;
 mod queue_steps;
+mod restore;
 mod room;
 mod rows;
 
-pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed, restore};
+pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed};
 pub(crate) use earlier_losses::follow_loss;
 pub use earlier_losses::{DataLoss, KeptNumbers};
 pub(crate) use numbering::skip_at_next_save;
+pub(crate) use restore::restore;
 pub use room::DraftRoom;
 pub use rows::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_candidate, read_draft_event, read_version,

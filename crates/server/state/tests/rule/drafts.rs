@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use trunkline_model::{
     Actor, ChangeId, CheckResult, Comment, DraftChange, DraftEvent, DraftEventKind, DraftVersion,
-    Extensions, RetryId, Revision, Seq, Timestamp, VersionNumber, Vote,
+    Extensions, Guard, RetryId, Revision, Seq, Timestamp, VersionNumber, Vote,
 };
 use trunkline_state::{
     Command, DRAFTS_FEATURE_LEVEL, DataLoss, DraftCommand, DraftHistoryEntry, DraftOperation,
     DraftRecord, DraftRoom, ENTRY_BYTES, EntryHeader, NewVersion, Outcome, PolicyEdit, Proposal,
-    Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, WaitingSubmit, drafts_in_state, policies_in_force,
-    read_draft_event, read_version, version_changes,
+    QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, Refusal, Reply, STRICT_RULES_FEATURE_LEVEL,
+    WaitingSubmit, drafts_in_state, policies_in_force, read_draft_event, read_version,
+    version_changes,
 };
 
 use crate::support::{Trunk, changes, header, path, proposal, token};
@@ -474,4 +475,48 @@ fn a_renewal_that_an_older_backup_records_as_a_save_is_restored_as_a_renewal() {
     }
     assert_eq!(read_draft_event(&restored.0, 2).unwrap().kind, DraftEventKind::Renewed { week: 3 });
     assert_eq!(read_version(&restored.0, version.number).unwrap().unwrap().week, 3);
+}
+
+/// Makes ada's draft an entry of the queue.
+fn queued() -> Trunk {
+    let mut trunk = strict_with_draft();
+    trunk.apply(Command::RaiseFeatureLevel(QUEUE_FEATURE_LEVEL).encode()).unwrap();
+    let submit = WaitingSubmit {
+        token: token(0),
+        actor: actor("ada"),
+        is_full_admin: false,
+        expires: Timestamp(0),
+        retry_id: RetryId::of("wait"),
+    };
+    let (version, paths) = (VersionNumber(1), [(); 2].map(|()| Guard::from_iter([])));
+    let entry = Some(Box::new(QueueEntry::new(id(), version, actor("ada"), paths)));
+    act(&mut trunk, "ada", "wait", DraftOperation::Wait { version, submit, entry }).unwrap();
+    trunk
+}
+
+#[test]
+fn a_step_of_the_queue_is_refused_if_the_record_has_changed_since_a_leader_read_it() {
+    let mut trunk = queued();
+    let DraftRecord { revision, entry, .. } = record(&trunk);
+    let step = |step| DraftOperation::Queue { revision, step: Box::new(step) };
+    act(&mut trunk, "ada", "new leader", step(QueueStep::Enter(*entry.clone().unwrap()))).unwrap();
+    let late = act(&mut trunk, "ada", "old leader", step(QueueStep::Leave(String::new())));
+    assert_eq!(late, Err(Refusal::DraftChanged));
+    assert!(QueueEntry::read(&trunk.0, &id()).unwrap().unwrap().place > entry.unwrap().place);
+}
+
+#[test]
+fn a_strangers_save_that_races_a_submit_and_a_rebase_that_races_its_end_are_refused() {
+    let mut trunk = queued();
+    assert_eq!(act(&mut trunk, "mallory", "2", save(Some(1))), Err(Refusal::DraftChanged));
+    let for_submit = |previous| {
+        let DraftOperation::Save(mut new) = save(Some(previous)) else { unreachable!() };
+        new.for_submit = Some((id(), RetryId::of("wait")));
+        DraftOperation::Save(new)
+    };
+    act(&mut trunk, "ada", "2", for_submit(1)).unwrap();
+    assert_eq!(record(&trunk).entry.unwrap().version, VersionNumber(2));
+    act(&mut trunk, "ada", "3", save(Some(2))).unwrap();
+    assert_eq!(QueueEntry::all(&trunk.0).count(), 0);
+    assert_eq!(act(&mut trunk, "ada", "4", for_submit(3)), Err(Refusal::DraftChanged));
 }

@@ -16,7 +16,7 @@ pub(crate) async fn queue(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResu
     let path = RepoPath::file_or_folder(query(&uri, "path"))?;
     let after = query_text(&uri, "after").map(|after| after.parse()).transpose();
     let after = after.map_err(|_| Error::invalid("`after` must be a number"))?;
-    let page = repo.drafts().queue(repo.context(), QueueQuery { path, after }).await?;
+    let page = repo.drafts().queue(repo.context(), QueueQuery { path, after, limit: None }).await?;
     let content = html! {
         .bar { h1 { "Queue" } span.faint { (page.total) " in all folders" } }
         form.filters {
