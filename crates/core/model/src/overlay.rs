@@ -47,7 +47,12 @@ impl Overlay {
     /// The view with this overlay on top. It keeps the number and the id of `trunk`. Unless `trunk`
     /// is the base, the caller must first have found no conflict.
     pub fn lay_over(&self, trunk: &View) -> View {
-        trunk.advanced(trunk.seq(), trunk.id(), self.paths.iter().map(|path| &path.last))
+        trunk.advanced(trunk.seq(), trunk.id(), self.changes())
+    }
+
+    /// The last change to each path, in order.
+    pub fn changes(&self) -> impl Iterator<Item = &Change> {
+        self.paths.iter().map(|path| &path.last)
     }
 
     /// The paths that the stack touches, and everything beneath them.

@@ -15,6 +15,7 @@
 //! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
 //! - `routes` is Git's HTTP protocol, and `service` is what every node offers beside it.
 
+mod candidates;
 mod clone_origin;
 mod config;
 mod contents;
@@ -50,6 +51,7 @@ use trunkline_model::{RepoPath, TrunkId};
 use trunkline_protocol::{Caller, Result};
 use trunkline_repo::RequestContext;
 
+use crate::candidates::{CANDIDATE_COMMITS_MAX, CandidateCommits};
 use crate::heads::Lag;
 use crate::limits::{
     CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, LISTED_HEADS_MAX, OVERDUE_FOLDERS_MAX,
@@ -82,6 +84,7 @@ pub struct GitGateway {
     overdue_places: Arc<Semaphore>,
     /// The commits that were last listed as heads, each with its lag at that time.
     listed_heads: Cache<GitId, Option<Lag>>,
+    candidate_commits: CandidateCommits,
 }
 
 /// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
@@ -153,6 +156,7 @@ impl GitGateway {
             trunk_is_used: Notify::new(),
             overdue_folders,
             listed_heads: Cache::new(LISTED_HEADS_MAX),
+            candidate_commits: Cache::new(CANDIDATE_COMMITS_MAX),
             overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });
         if config.warm || matches!(gateway.store.tip(RepositoryName::Trunk.key()), Ok(Some(_))) {

@@ -20,7 +20,7 @@ use crate::limits::{
     BACKGROUND_CHECK_INTERVAL, BACKGROUND_INTERVAL, DERIVE_ALONE_FILE_BYTES, DERIVE_BATCH_BYTES,
     DERIVE_BATCH_LANDS, DERIVE_WAIT, INCOMPLETE_COMMITS_SHOWN_MAX, TURN_WAIT,
 };
-use crate::line::{Line, height};
+use crate::line::{Line, height, is_on_main};
 use crate::store::{CommitRecord, LeftOut, RepositoryKey, Store};
 use crate::{GitGateway, Payer};
 
@@ -80,6 +80,8 @@ pub(crate) struct Repository {
     turn: tokio::sync::Mutex<()>,
     /// Like `turn`, for the list of branches and tags.
     pub(crate) listing_turn: tokio::sync::Mutex<()>,
+    /// Held while a candidate is given its line.
+    pub(crate) adding_candidate: parking_lot::Mutex<()>,
     /// Held while a land is applied, since a request without the turn may apply the same land.
     applying: parking_lot::Mutex<()>,
     /// A head that a request has waited for in vain, and towards which the background works.
@@ -307,6 +309,7 @@ impl Repository {
             progress: watch::Sender::new(progress),
             turn: Default::default(),
             listing_turn: Default::default(),
+            adding_candidate: Default::default(),
             applying: Default::default(),
             overdue_head: Default::default(),
             recorded_offer: Default::default(),
@@ -435,7 +438,7 @@ impl Repository {
             });
             let position = line.position(new_height);
             let record = CommitRecord {
-                fork: summary.seq.branch().map(|_| line.fork),
+                fork: (!is_on_main(position)).then_some(line.fork),
                 position,
                 seq: summary.seq,
                 land: summary.id,

@@ -402,12 +402,20 @@ impl Store {
 
     /// The commit at a position that has been derived.
     pub(crate) fn commit(&self, repository: RepositoryKey, position: u64) -> Result<CommitRecord> {
+        self.required(self.find_commit(repository, position)?)
+    }
+
+    pub(crate) fn find_commit(
+        &self,
+        repository: RepositoryKey,
+        position: u64,
+    ) -> Result<Option<CommitRecord>> {
         let stored = self.get(&Row::Commit.key(&repository, &position.to_be_bytes()))?;
-        let StoredCommit { mut record, shared_text } = self.required(stored)?;
+        let Some(StoredCommit { mut record, shared_text }) = stored else { return Ok(None) };
         if let Some(hash) = shared_text {
             record.bytes = [record.bytes, self.piece(&hash)?].concat().into();
         }
-        Ok(record)
+        Ok(Some(record))
     }
 
     pub(crate) fn position(&self, repository: RepositoryKey, id: GitId) -> Result<Option<u64>> {

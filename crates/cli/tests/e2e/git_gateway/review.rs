@@ -197,3 +197,34 @@ fn a_commit_whose_draft_id_would_name_a_version_gets_the_next_id() {
         assert_eq!(push_for_review(&cluster, before)[0].0, draft_id(&unlucky, 2));
     }
 }
+
+#[test]
+fn git_fetches_a_candidate_as_one_commit_on_its_base() {
+    let cluster = small_cluster();
+    let files = [("POLICY", &*crate::queue::policy("")), ("app/gone", "1")];
+    let team = crate::queue::Team::start(&cluster, &files);
+    team.prepare("one", &[("app/one", "1"), ("app/gone", "-")]);
+    team.prepare("two", &[("app/two", "2"), ("beside", "2")]);
+    team.land_outside(&[("app/later", "1")]);
+    team.enqueue(&["one", "two"]);
+    assert_eq!(team.candidate("two"), "c2");
+    let fetch = |version: u32, repository: &str| {
+        cluster.shell(&format!(
+            "rm -rf job; git init -q job; cd job
+             git -c protocol.version={version} fetch -q --depth 2 $GIT/{repository} refs/candidates/c2
+             git checkout -q FETCH_HEAD; git fsck --strict; git log -1 --format=%s; git ls-files
+             git diff --stat HEAD^ | tail -1 | cut -d, -f1"
+        ))
+    };
+    for version in [0, 2] {
+        let shown = "Candidate c2 on trunk 2\nlater\none\ntwo\n 3 files changed\n";
+        assert_eq!(fetch(version, "trunk.git:/app.git").ok(), shown);
+    }
+    cluster.run("submit two --cancel").ok();
+    assert!(fetch(2, "trunk.git").ok().ends_with("app/two\nbeside\n 4 files changed\n"));
+    let listed = cluster.shell("git ls-remote $GIT/trunk.git 'refs/candidates/*' | cut -f2");
+    assert_eq!(listed.ok(), "refs/candidates/c1\n");
+    assert_ne!(cluster.shell("cd job; git push $GIT/trunk.git HEAD:refs/tags/v1").code(), 0);
+    let unknown = cluster.shell("cd job; git fetch $GIT/trunk.git refs/candidates/c9");
+    expect_refusal(unknown, "couldn't find remote ref");
+}

@@ -185,6 +185,7 @@ pub fn samples() -> Vec<Sample> {
         message("ViewCall", ViewCall(at)),
     ];
     samples.extend(drafts);
+    samples.extend(queue_samples());
     samples
 }
 

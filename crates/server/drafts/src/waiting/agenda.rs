@@ -2,6 +2,9 @@
 //!
 //! Submitters take turns, and none gets more than half of the places. So however many submits one
 //! token leaves waiting, it delays another token's submit by one judgement at most.
+//!
+//! Entries at the front of the merge queue come first. Their lands shorten the chains behind them, so
+//! under overload the queue would otherwise get slower as it gets longer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -9,6 +12,8 @@ use trunkline_model::ChangeId;
 
 /// How many waiting drafts are judged or landed at once.
 const DRAFTS_AT_ONCE: usize = 32;
+/// While other drafts are due, one of them starts after this many urgent ones.
+const URGENT_IN_A_ROW_MAX: usize = 7;
 
 /// The person whose submit waits.
 pub(crate) type Submitter = String;
@@ -18,17 +23,54 @@ pub(crate) type Submitter = String;
 pub(crate) struct Agenda {
     /// The drafts that are known to wait.
     submitters: BTreeMap<ChangeId, Submitter>,
-    /// The drafts to look at. Each is also in a queue, unless it is running.
+    /// The drafts to look at. Each is also in a lane, unless it is running.
     due: BTreeSet<ChangeId>,
-    /// Each submitter's due drafts, in the order in which they became due. No queue is empty.
-    queues: BTreeMap<Submitter, VecDeque<ChangeId>>,
-    /// The submitters that have a queue, in the order of their turns.
-    turns: VecDeque<Submitter>,
+    urgent: Lane,
+    others: Lane,
+    urgent_in_a_row: usize,
     running: BTreeMap<ChangeId, Submitter>,
     /// For each draft, the waiting drafts whose stacks hold it.
     dependents: BTreeMap<ChangeId, BTreeSet<ChangeId>>,
     /// For each waiting draft, the drafts of its stack.
     stacks: BTreeMap<ChangeId, Vec<ChangeId>>,
+}
+
+/// Due drafts, whose submitters take turns. A draft may be left over here after it was started from the other lane.
+#[derive(Default)]
+struct Lane {
+    /// Each submitter's drafts, in the order in which they became due. No queue is empty.
+    queues: BTreeMap<Submitter, VecDeque<ChangeId>>,
+    /// The submitters that have a queue, in the order of their turns.
+    turns: VecDeque<Submitter>,
+    drafts: BTreeSet<ChangeId>,
+}
+
+impl Lane {
+    fn push(&mut self, draft: ChangeId, submitter: Submitter) {
+        if !self.drafts.insert(draft.clone()) {
+            return;
+        }
+        let queue = self.queues.entry(submitter.clone()).or_default();
+        if queue.is_empty() {
+            self.turns.push_back(submitter);
+        }
+        queue.push_back(draft);
+    }
+
+    fn pop(&mut self, running: &BTreeMap<ChangeId, Submitter>) -> Option<(ChangeId, Submitter)> {
+        let has_place = |submitter: &Submitter| {
+            running.values().filter(|other| *other == submitter).count() < DRAFTS_AT_ONCE / 2
+        };
+        let submitter = self.turns.remove(self.turns.iter().position(has_place)?)?;
+        let queue = self.queues.get_mut(&submitter).expect("a submitter with a turn has a queue");
+        let next = queue.pop_front().expect("no queue is empty");
+        match queue.is_empty() {
+            true => drop(self.queues.remove(&submitter)),
+            false => self.turns.push_back(submitter.clone()),
+        }
+        self.drafts.remove(&next);
+        Some((next, submitter))
+    }
 }
 
 impl Agenda {
@@ -51,32 +93,35 @@ impl Agenda {
         }
     }
 
+    /// Lets a draft that is due overtake the drafts that are not urgent.
+    pub(crate) fn make_urgent(&mut self, draft: ChangeId, submitter: Submitter) {
+        self.urgent.push(draft, submitter);
+    }
+
+    /// Whether drafts wait for a place.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.due.len() > DRAFTS_AT_ONCE
+    }
+
     fn enqueue(&mut self, draft: ChangeId) {
         let submitter = self.submitters.get(&draft).cloned().unwrap_or_default();
-        let queue = self.queues.entry(submitter.clone()).or_default();
-        if queue.is_empty() {
-            self.turns.push_back(submitter);
-        }
-        queue.push_back(draft);
+        self.others.push(draft, submitter);
     }
 
     pub(crate) fn start_next(&mut self) -> Option<ChangeId> {
-        if self.running.len() == DRAFTS_AT_ONCE {
-            return None;
+        while self.running.len() < DRAFTS_AT_ONCE {
+            self.urgent_in_a_row = (self.urgent_in_a_row + 1) % (URGENT_IN_A_ROW_MAX + 1);
+            let lanes = match self.urgent_in_a_row {
+                0 => [&mut self.others, &mut self.urgent],
+                _ => [&mut self.urgent, &mut self.others],
+            };
+            let (next, submitter) = lanes.into_iter().find_map(|lane| lane.pop(&self.running))?;
+            if !self.running.contains_key(&next) && self.due.remove(&next) {
+                self.running.insert(next.clone(), submitter);
+                return Some(next);
+            }
         }
-        let has_place = |submitter: &Submitter| {
-            self.running.values().filter(|it| *it == submitter).count() < DRAFTS_AT_ONCE / 2
-        };
-        let submitter = self.turns.remove(self.turns.iter().position(has_place)?)?;
-        let queue = self.queues.get_mut(&submitter).expect("a submitter with a turn has a queue");
-        let next = queue.pop_front().expect("no queue is empty");
-        match queue.is_empty() {
-            true => drop(self.queues.remove(&submitter)),
-            false => self.turns.push_back(submitter.clone()),
-        }
-        self.due.remove(&next);
-        self.running.insert(next.clone(), submitter);
-        Some(next)
+        None
     }
 
     /// Takes back the draft that has just been started. It is looked at when it is next noted.
@@ -124,6 +169,15 @@ mod tests {
 
     fn id(text: impl Into<String>) -> ChangeId {
         ChangeId::new(text.into()).unwrap()
+    }
+
+    #[test]
+    fn an_urgent_draft_overtakes_a_backlog_and_is_started_once() {
+        let mut agenda = Agenda::default();
+        (0..9).for_each(|n| agenda.note_submit(id(format!("a{n}")), format!("person-{n}")));
+        agenda.make_urgent(id("a8"), "person-8".into());
+        assert_eq!(agenda.start_next(), Some(id("a8")));
+        assert_eq!(std::iter::from_fn(|| agenda.start_next()).count(), 8);
     }
 
     #[test]

@@ -10,15 +10,15 @@ mod news;
 mod schedule;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use trunkline_admission::Budget;
 use trunkline_model::ChangeId;
-use trunkline_protocol::Result;
-use trunkline_state::{Tables, disk_error, waiting_drafts};
+use trunkline_protocol::{Error, Result};
+use trunkline_state::{StateInfo, Tables, disk_error, waiting_drafts};
 
 use self::look::look_at;
 use self::news::News;
@@ -27,9 +27,9 @@ use crate::Host;
 use crate::line::Line;
 use crate::queue::Wake;
 
-/// A change of policy starts a sweep, but no more often than this.
+/// A change of policy or a revocation starts a thorough sweep, but no more often than this.
 const POLICY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// Conflicts, expiry and revocations cause no event, so a sweep looks at every waiting draft this often.
+/// Conflicts and expiry cause no event, so a sweep starts this often.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// A sweep takes this many drafts in each tick, so that a long queue does not slow down other lands.
 const SWEPT_DRAFTS_PER_TICK: usize = 4;
@@ -42,13 +42,14 @@ const EVENTS_AT_ONCE: u64 = 1024;
 const LANDS_AT_ONCE: u64 = 256;
 
 /// The leader runs this for as long as it leads. It ends only if the state cannot be read.
-pub async fn land_waiting_drafts(host: &dyn Host) -> Result<()> {
+pub async fn land_waiting_drafts(shared_host: Arc<dyn Host>) -> Result<()> {
+    let host = &*shared_host;
     let start = host.reach(move |info| info.drafts.is_some()).await;
     let mut schedule = read(host, |live| Line::read(live).map(Schedule::new)).await?;
     let mut last_event = start.last_draft_event().saturating_sub(EVENTS_AT_ONCE);
     let mut last_land = start.head.0.saturating_sub(LANDS_AT_ONCE);
     let (mut sweep, mut next_tick) = (Sweep::default(), Instant::now());
-    let mut running = FuturesUnordered::new();
+    let mut running = JoinSet::new();
     // For each draft whose looks fail: since when, and whether for a lost content.
     let mut failing = BTreeMap::<ChangeId, (Instant, bool)>::new();
     loop {
@@ -69,8 +70,9 @@ pub async fn land_waiting_drafts(host: &dyn Host) -> Result<()> {
         }
         while let Some((id, neighbours)) = schedule.start_next(last_event) {
             let failing_for = failing.get(&id).map_or(Duration::ZERO, |(since, _)| since.elapsed());
-            running.push(async move {
-                let outcome = look_at(host, &id, neighbours.as_ref(), failing_for).await;
+            let host = shared_host.clone();
+            running.spawn(async move {
+                let outcome = look_at(&*host, &id, neighbours.as_ref(), failing_for).await;
                 if outcome.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
@@ -79,18 +81,19 @@ pub async fn land_waiting_drafts(host: &dyn Host) -> Result<()> {
         }
 
         let is_idle = schedule.line.entries().len() == 0 && sweep.left.is_empty();
-        let wake_at =
-            if is_idle { sweep.next_start(info.policy_version).max(next_tick) } else { next_tick };
+        let wake_at = if is_idle { sweep.next_start(&info).max(next_tick) } else { next_tick };
         let news = host.reach(move |now| {
-            now.last_draft_event() > last_event || now.policy_version != info.policy_version
+            now.last_draft_event() > last_event || rules_version(now) != rules_version(&info)
         });
         let mut finished = tokio::select! {
             biased;
-            Some(look) = running.next() => Some(look),
+            Some(look) = running.join_next() => Some(look),
             _ = news => None,
             () = sleep_until(wake_at) => None,
         };
-        while let Some((id, place, began_at, outcome)) = finished {
+        while let Some(look) = finished {
+            let (id, place, began_at, outcome) =
+                look.map_err(|_| Error::unavailable("this replica is stopping"))?;
             let earlier = failing.remove(&id);
             if let Err(error) = &outcome {
                 let now = (Instant::now(), error.is_lost_content());
@@ -104,7 +107,7 @@ pub async fn land_waiting_drafts(host: &dyn Host) -> Result<()> {
             if let Some(place) = place {
                 schedule.finish(place, began_at, wake.unwrap_or(Wake::OnEvent));
             }
-            finished = running.next().now_or_never().flatten();
+            finished = running.try_join_next();
         }
     }
 }
@@ -116,33 +119,47 @@ async fn read<T: Send + 'static>(
     host.compute(&Budget::unlimited(), |_, live| read(live).map_err(disk_error)).await
 }
 
+/// Rises whenever a policy changes or a token is revoked.
+fn rules_version(info: &StateInfo) -> u64 {
+    info.policy_version.unwrap_or(0) + info.revocations_version
+}
+
 /// A slow pass over all waiting submits, which finds what causes no event.
 #[derive(Default)]
 struct Sweep {
     /// The drafts that the pass has yet to take, with the next one last.
     left: Vec<ChangeId>,
-    /// When the last pass began, and under which version of the policies.
-    last_start: Option<(Instant, Option<u64>)>,
+    /// When the last pass began, and under which [`rules_version`].
+    last_start: Option<(Instant, u64)>,
+    /// Whether the pass is the first under those rules.
+    is_thorough: bool,
 }
 
 impl Sweep {
-    fn next_start(&self, policy_version: Option<u64>) -> Instant {
+    fn next_start(&self, info: &StateInfo) -> Instant {
         match self.last_start {
             None => Instant::now(),
-            Some((start, swept)) if swept == policy_version => start + SWEEP_INTERVAL,
+            Some((start, swept)) if swept == rules_version(info) => start + SWEEP_INTERVAL,
             Some((start, _)) => start + POLICY_SWEEP_INTERVAL,
         }
     }
 
     async fn next_drafts(&mut self, host: &dyn Host, schedule: &Schedule) -> Result<Vec<ChangeId>> {
-        let policy_version = host.info().policy_version;
-        if self.left.is_empty() && self.next_start(policy_version) <= Instant::now() {
-            self.last_start = Some((Instant::now(), policy_version));
+        let info = host.info();
+        if schedule.agenda.is_behind() {
+            return Ok(Vec::new());
+        }
+        if self.left.is_empty() && self.next_start(&info) <= Instant::now() {
+            let earlier = self.last_start.replace((Instant::now(), rules_version(&info)));
+            self.is_thorough = earlier.is_none_or(|(_, swept)| swept != rules_version(&info));
             self.left = read(host, waiting_drafts).await?;
             // A new leader knows least about the submits that are no entries, so those come first.
             self.left.sort_by_cached_key(|id| schedule.line.get(id).is_none());
         }
         let drafts = std::iter::from_fn(|| self.left.pop()).take(EVENTS_AT_ONCE as usize);
-        Ok(drafts.filter(|id| !schedule.is_far_back(id)).take(SWEPT_DRAFTS_PER_TICK).collect())
+        Ok(drafts
+            .filter(|id| !schedule.may_skip(id, self.is_thorough))
+            .take(SWEPT_DRAFTS_PER_TICK)
+            .collect())
     }
 }

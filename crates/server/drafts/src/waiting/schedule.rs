@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use metrics::gauge;
 use trunkline_model::{ChangeId, EntryState, EventNumber, Timestamp};
+use trunkline_state::QueueEntry;
 
 use super::agenda::Agenda;
 use super::news::News;
@@ -29,25 +30,16 @@ pub(super) struct Schedule {
 impl Schedule {
     /// Makes those entries due that can take a step without any news.
     pub(super) fn new(line: Line) -> Self {
-        let (mut due, mut parked) = (Vec::new(), Vec::new());
-        for entry in line.entries() {
-            let obstacle = match entry.state {
-                EntryState::Testing => continue,
-                EntryState::Blocked | EntryState::Held if line.must_stay_outside(entry) => continue,
-                EntryState::Waiting => line.unplanned_writer(entry),
-                EntryState::Passed => line.waits_for(entry, 1).pop().map(|ahead| ahead.place),
-                _ => None,
-            };
-            match obstacle {
-                Some(ahead) => parked.push((entry.place, ahead)),
-                None => due.push(entry.place),
-            }
-        }
+        let is_idle = |entry: &QueueEntry| {
+            entry.state == EntryState::Testing
+                || !entry.state.has_place() && line.must_stay_outside(entry)
+        };
+        let others =
+            Vec::from_iter(line.entries().filter(|entry| !is_idle(entry)).map(|entry| entry.place));
         let (agenda, parked_at, parked_behind, disturbed, timers) = Default::default();
         let mut schedule =
             Schedule { agenda, line, parked: parked_at, parked_behind, disturbed, timers };
-        parked.into_iter().for_each(|(place, ahead)| schedule.park(place, ahead));
-        due.into_iter().for_each(|place| schedule.make_due(place));
+        others.into_iter().for_each(|place| schedule.wake(place));
         schedule.report_counts();
         schedule
     }
@@ -72,7 +64,9 @@ impl Schedule {
         for (draft, submitter) in drafts {
             self.agenda.note_event(&draft);
             if let Some(submitter) = submitter {
+                let place = self.line.get(&draft).map(|entry| entry.place);
                 self.agenda.note_submit(draft, submitter);
+                place.inspect(|place| self.hurry_if_first(*place));
             }
         }
         if has_entry_changed {
@@ -90,15 +84,16 @@ impl Schedule {
         }
     }
 
-    /// Whether looking at a draft is pointless until other entries have moved.
-    pub(super) fn is_far_back(&self, id: &ChangeId) -> bool {
+    /// Whether a sweep may leave a draft out, because the draft is looked at when other entries have
+    /// moved. Only a thorough sweep checks the plans of all entries.
+    pub(super) fn may_skip(&self, id: &ChangeId, is_thorough: bool) -> bool {
         self.line.get(id).is_some_and(|entry| match entry.state {
             EntryState::Held => self.line.must_stay_outside(entry),
             EntryState::Waiting => {
                 self.parked_behind.contains_key(&entry.place)
-                    && self.line.unplanned_writer(entry).is_some()
+                    && (!is_thorough || self.line.unplanned_writer(entry).is_some())
             }
-            _ => false,
+            _ => !is_thorough && !self.line.waits_for(entry, 1).is_empty(),
         })
     }
 
@@ -130,13 +125,15 @@ impl Schedule {
         if self.disturbed.remove(&place) {
             self.wake_those_behind(place);
         }
+        // It may have become due again while it was looked at.
+        self.hurry_if_first(place);
         match wake {
             _ if self.line.at(place).is_none() => {}
             Wake::OnEvent | Wake::Land => {}
             Wake::At(time) => drop(self.timers.insert((time, place))),
             Wake::After(ahead) => match self.line.at(ahead) {
                 Some(entry) if entry.changed_at <= last_event => self.park(place, ahead),
-                _ => self.make_due(place),
+                _ => self.wake(place),
             },
             Wake::AfterReplanning(ahead) => {
                 self.finish(place, last_event, Wake::After(ahead));
@@ -145,9 +142,34 @@ impl Schedule {
         }
     }
 
+    /// Makes an entry due, unless the line alone shows that it must go on waiting.
+    fn wake(&mut self, place: Place) {
+        let obstacle = self.line.at(place).and_then(|entry| match entry.state {
+            EntryState::Waiting => self.line.unplanned_writer(entry),
+            EntryState::Passed if !self.disturbed.contains(&place) => {
+                self.line.waits_for(entry, 1).pop().map(|ahead| ahead.place)
+            }
+            _ => None,
+        });
+        match obstacle {
+            Some(ahead) => self.park(place, ahead),
+            None => self.make_due(place),
+        }
+    }
+
     fn make_due(&mut self, place: Place) {
         if let Some(entry) = self.line.at(place) {
             self.agenda.note_submit(entry.id.clone(), entry.submitter.person().to_owned());
+            self.hurry_if_first(place);
+        }
+    }
+
+    fn hurry_if_first(&mut self, place: Place) {
+        let is_first = |entry: &QueueEntry| {
+            entry.state.has_place() && self.line.waits_for(entry, 1).is_empty()
+        };
+        if let Some(entry) = self.line.at(place).filter(|entry| is_first(entry)) {
+            self.agenda.make_urgent(entry.id.clone(), entry.submitter.person().to_owned());
         }
     }
 
@@ -165,7 +187,7 @@ impl Schedule {
     fn wake_those_behind(&mut self, place: Place) {
         for behind in self.parked.remove(&place).unwrap_or_default() {
             self.parked_behind.remove(&behind);
-            self.make_due(behind);
+            self.wake(behind);
         }
     }
 

@@ -121,6 +121,7 @@ impl GitGateway {
         let notices = lag.into_iter().flat_map(|lag| lag.notices(client));
         let names = ["HEAD".into(), MAIN_BRANCH.into()].into_iter().chain(notices);
         let mut refs = Vec::from_iter(names.filter_map(|name| Some((tip.as_ref()?.id, name))));
+        refs.extend(self.candidate_refs(payer, &repository, &[]).await?);
         for (name, named) in &releases.by_name {
             refs.push((named.id, name.to_string()));
             refs.extend(named.peeled().map(|commit| (commit, format!("{name}^{{}}"))));
@@ -148,7 +149,7 @@ impl GitGateway {
         };
         let notice =
             if is_wanted(Lag::BRANCH_PREFIX) { LagNotice::InBranch } else { LagNotice::InPack };
-        let (OfferedHead { tip, lag, .. }, releases) =
+        let (OfferedHead { repository, tip, lag }, releases) =
             self.offer_refs(payer, name, caller, notice).await?;
         let mut out = Vec::new();
         let id = tip.as_ref().map_or("unborn".to_owned(), |tip| tip.id.to_string());
@@ -161,6 +162,9 @@ impl GitGateway {
             if is_wanted(&branch) && tip.is_some() {
                 put_line(&mut out, format!("{id} {branch}"));
             }
+        }
+        for (id, name) in self.candidate_refs(payer, &repository, &request.prefixes).await? {
+            put_line(&mut out, format!("{id} {name}"));
         }
         payer
             .compute(move || {

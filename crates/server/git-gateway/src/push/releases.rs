@@ -10,7 +10,7 @@ use trunkline_protocol::{Error, ReleaseAction, Result};
 
 use super::ReceivedPush;
 use crate::GitGateway;
-use crate::line::{Line, is_on_main};
+use crate::line::{Line, is_candidate, is_on_main};
 use crate::releases::KnownBranch;
 use crate::repository::Repository;
 use crate::store::CommitRecord;
@@ -109,7 +109,12 @@ async fn land_of(
 ) -> Result<Option<Seq>> {
     let repository = repository.clone();
     let find = move || {
-        repository.positions(commit)?.first().map(|at| Ok(repository.commit(*at)?.seq)).transpose()
+        repository
+            .positions(commit)?
+            .first()
+            .filter(|at| !is_candidate(**at))
+            .map(|at| Ok(repository.commit(*at)?.seq))
+            .transpose()
     };
     push.payer.compute(find).await
 }

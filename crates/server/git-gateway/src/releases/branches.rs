@@ -74,7 +74,7 @@ impl Repository {
     }
 
     /// The newest commit up to `tip` whose land is at or before `seq`. This blocks.
-    pub(super) fn commit_at(
+    pub(crate) fn commit_at(
         &self,
         tip: Option<CommitRecord>,
         seq: Seq,

@@ -38,7 +38,7 @@ pub(crate) async fn keep_landing(replica: Replica) {
         tokio::select! {
             biased;
             _ = deposed => {}
-            Err(error) = trunkline_drafts::land_waiting_drafts(&replica) => {
+            Err(error) = trunkline_drafts::land_waiting_drafts(Arc::new(replica.clone())) => {
                 tracing::debug!(%error, "the waiting submits will be read again");
                 sleep(RETRY_PAUSE).await;
             }

@@ -12,8 +12,8 @@ use super::numbering::next_version;
 use super::queue::QueueEntry;
 use super::room::{DraftRoom, check_room};
 use super::rows::{
-    IndexRow, VersionRow, entry_key, event_key, page_key, read_draft_event, read_version,
-    receipt_key, record_key, refusal_key, state_key, version_key, waiting_key,
+    IndexRow, VersionRow, entry_key, event_key, page_key, read_version, receipt_key, record_key,
+    refusal_key, state_key, version_key, waiting_key,
 };
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
