@@ -8,6 +8,7 @@ use utoipa::ToSchema;
 
 use crate::{
     CandidateNumber, Change, InvalidPath, RepoPath, Selection, Seq, VersionNumber, encode_as,
+    is_deceptive,
 };
 
 /// The land rule takes this many paths that must be unchanged.
@@ -151,7 +152,7 @@ impl Guard {
         // A path that names no file guards nothing. Any of these forms may also be a file's real name,
         // so the guard covers both readings.
         let as_meant = |text: &str| {
-            let names = text.trim().split(['/', '\\']);
+            let names = Self::trim(text).split(['/', '\\']);
             Vec::from_iter(names.take_while(|name| !name.contains('*') && *name != "...")).join("/")
         };
         let readings = texts
@@ -159,6 +160,12 @@ impl Guard {
             .flat_map(|text| [Self::parse_path(text), Self::parse_path(&as_meant(text))]);
         let guard = readings.collect::<Result<Guard, _>>()?;
         Ok(Some(guard).filter(|_| !texts.is_empty()))
+    }
+
+    /// Drops the spaces and invisible characters, such as a byte-order mark, that come with a path
+    /// which was read from a file or pasted.
+    pub fn trim(text: &str) -> &str {
+        text.trim_matches(|letter: char| letter.is_whitespace() || is_deceptive(letter))
     }
 
     /// Reads a path from the root as people and build tools write it, such as `./lib/base/`.
@@ -220,7 +227,14 @@ mod tests {
 
     #[test]
     fn a_guard_covers_what_a_runner_means_by_a_wildcard_a_backslash_or_a_line_end() {
-        for text in ["lib/base\r", "lib\\base", "lib/base/**", "//lib/base/...", "lib/*/file"] {
+        for text in [
+            "\u{feff}lib",
+            "lib/base\r",
+            "lib\\base",
+            "lib/base/**",
+            "//lib/base/...",
+            "lib/*/file",
+        ] {
             let guard = Guard::parse(&[text.into()]).unwrap().unwrap();
             let covers = |path: &str| guard.covers(&path.parse().unwrap());
             assert!(covers("lib/base/file") && !covers("app/file"), "{text}");

@@ -112,7 +112,7 @@ mod tests {
 
     #[test]
     fn a_check_depends_on_the_folders_and_inputs_of_the_policies_that_require_it() {
-        let saved_on_windows = "\u{feff}queue = true \r\ninputs = [' ./lib/base/ ', '/proto']\r\n\
+        let saved_on_windows = "\u{feff}queue = true \r\ninputs = [' ./lib/base/ ', '\u{feff}/proto']\r\n\
                                 merge = [' *.lock ']\r\n[check.test]\r\nby = 'ci'\r\n";
         let lower = "inputs = ['style']\n[check.lint]\nby = 'ci'";
         let guards =

@@ -18,7 +18,7 @@ impl TryFrom<Vec<String>> for Inputs {
         if texts.len() > INPUTS_MAX {
             return Err(format!("`inputs` may list {INPUTS_MAX} paths; name their folders"));
         }
-        let parse = |text: &String| match text.trim() {
+        let parse = |text: &String| match Guard::trim(text) {
             // Each of these would name no file, and so would guard nothing.
             text if text.is_empty() || text.contains(['*', '\\']) || text.ends_with("...") => {
                 Err(format!(
@@ -42,7 +42,7 @@ impl TryFrom<Vec<String>> for MergePatterns {
     type Error = String;
 
     fn try_from(patterns: Vec<String>) -> Result<Self, String> {
-        let lines = Vec::from_iter(patterns.iter().map(|pattern| pattern.trim()));
+        let lines = Vec::from_iter(patterns.iter().map(|pattern| Guard::trim(pattern)));
         let is_one_line = |line: &&str| {
             (1..=NAME_BYTES_MAX).contains(&line.len()) && !line.contains(char::is_control)
         };

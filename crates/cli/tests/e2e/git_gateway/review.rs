@@ -213,7 +213,7 @@ fn git_fetches_a_candidate_as_one_commit_on_its_base() {
             "rm -rf job; git init -q job; cd job
              git -c protocol.version={version} fetch -q --depth 2 $GIT/{repository} refs/candidates/c2
              git checkout -q FETCH_HEAD; git fsck --strict; git log -1 --format=%s; git ls-files
-             git diff --stat HEAD^ | tail -1 | cut -d, -f1"
+             git diff --no-renames --stat HEAD^ | tail -1 | cut -d, -f1"
         ))
     };
     for version in [0, 2] {
