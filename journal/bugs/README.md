@@ -8,6 +8,7 @@ story is in that decision.
 
 Bugs with one cause share a file.
 
+- [A guard that named no file let an untested tree land](guard-that-names-no-file.md)
 - [A script could take a late Git head for the head](git-late-head-without-a-notice.md)
 - [`checkout --reuse` left the next job the last job's files or modes](job-reuse-left-the-last-jobs-files-or-modes.md)
 - [A refused submit could land after a rebase or a save](draft-refused-submit-lands-after-a-rebase.md)

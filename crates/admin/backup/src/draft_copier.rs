@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
-use trunkline_model::{ContentId, Mode, Seq, codec, pack_content};
+use trunkline_model::{ContentId, DraftEventKind, Mode, Seq, codec, pack_content};
 use trunkline_protocol::ObjectRequester;
 use trunkline_state::{DraftHistoryEntry, Week, oldest_live_week};
 use trunkline_store::BlobStore;
@@ -46,6 +46,8 @@ impl DraftCopier<'_> {
         }
         let (file, objects) = pack_content(&codec::encode(&entries), Mode::File);
         self.store.put_all(objects).await?;
+        index.has_queue_events |=
+            entries.iter().any(|entry| matches!(entry.event.kind, DraftEventKind::Queued { .. }));
         let (through, last_event) = (last.number, drafts::event_hash(last));
         index.segments.push(DraftSegment { through, last_event, entries: file });
         Ok(true)

@@ -34,6 +34,9 @@ pub(crate) struct DraftIndex {
     pub(crate) segments: Vec<DraftSegment>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) lost: Vec<LostFile>,
+    /// Whether a segment has events of the merge queue, which came with format 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_queue_events: bool,
 }
 
 /// A file of a draft whose content the cluster had lost before it could be copied. Each update

@@ -228,7 +228,11 @@ impl Index {
         let drafts = DraftIndex { week: self.position().week, ..self.drafts.clone() };
         let segments = self.segments.clone();
         let fields = IndexFields {
-            format: if self.releases.is_empty() { FORMAT_WITHOUT_RELEASES } else { FORMAT },
+            format: if self.releases.is_empty() && !drafts.has_queue_events {
+                FORMAT_WITHOUT_RELEASES
+            } else {
+                FORMAT
+            },
             segments,
             drafts: Some(drafts),
             releases: self.releases.clone(),

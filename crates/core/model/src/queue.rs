@@ -165,7 +165,9 @@ impl Guard {
     /// Drops the spaces and invisible characters, such as a byte-order mark, that come with a path
     /// which was read from a file or pasted.
     pub fn trim(text: &str) -> &str {
-        text.trim_matches(|letter: char| letter.is_whitespace() || is_deceptive(letter))
+        text.trim_matches(|letter: char| {
+            letter.is_whitespace() || letter == '\u{feff}' || is_deceptive(letter)
+        })
     }
 
     /// Reads a path from the root as people and build tools write it, such as `./lib/base/`.
