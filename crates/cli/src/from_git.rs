@@ -28,6 +28,7 @@ pub fn explain(error: &clap::Error) -> Option<CommandError> {
         "stash" => {
             "`trunkline shelve` puts your work away, and `trunkline unshelve` brings it back"
         }
+        "cherry-pick" | "graft" => "`trunkline pick REV` applies a landed change as a new commit",
         "reflog" => "`trunkline op log` lists what `trunkline undo` can take back",
         "switch" | "worktree" => {
             "for other work make another working copy, with `trunkline mount DIR`"

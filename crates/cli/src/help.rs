@@ -10,7 +10,7 @@ const GROUPS: [(&str, &str); 8] = [
     ("Make a change (developers)", "status diff commit pull land resolve revert drop backout"),
     ("Review a change before it lands (developers and CI jobs)", "draft review check submit queue"),
     ("Adjust a working copy (developers)", "paths track prefetch bypass root"),
-    ("Ship a release (release owners)", "branch tag"),
+    ("Ship a release (release owners)", "branch pick tag"),
     ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls watch"),
     ("Work with Git", "git-url git-hook import export"),
     ("Run a cluster (operators)", "up down init serve cluster token backup restore verify"),

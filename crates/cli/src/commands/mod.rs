@@ -30,6 +30,7 @@ mod ls;
 mod mount;
 mod op;
 mod paths;
+mod pick;
 mod prefetch;
 mod prewarm;
 mod pull;
@@ -80,6 +81,7 @@ pub enum Command {
     Resolve(resolve::Args),
     Land(land::Args),
     Backout(backout::Args),
+    Pick(pick::Args),
     Track(track::Args),
     Paths(paths::Args),
     Prefetch(prefetch::Args),
@@ -168,6 +170,7 @@ impl Command {
             Command::Ls(args) => context.block_on(ls::run(context, args)),
             Command::Mount(args) => mount::run(context, args),
             Command::Paths(args) => paths::run(context, args),
+            Command::Pick(args) => pick::run(context, args),
             Command::Prefetch(args) => prefetch::run(context, args),
             Command::Prewarm(args) => prewarm::run(context, args),
             Command::Pull(args) => pull::run(context, args),

@@ -336,7 +336,7 @@ impl From<Error> for CommandError {
             Error::LinkConflict(_) => {
                 "links cannot be merged: abort the pull if it has stopped, and `trunkline drop` that commit, which keeps its other changes as edits"
             }
-            Error::RenamedOntoAnother(_) => "back out the rename first, or undo the land by hand",
+            Error::RenamedOntoAnother(_) => "back out the rename first, or make the change by hand",
             Error::WorkingCopyInTheWay(_) => "move or release that working copy, and try again",
             Error::MountInTheWay(_) => {
                 "unmount it, or run `trunkline bypass --undo` if it is a bypassed folder; nothing was changed"
@@ -376,6 +376,7 @@ pub fn command_text(command: Command) -> String {
         Command::Resolve => "resolve",
         Command::Pull => "pull",
         Command::Backout => "backout",
+        Command::Pick => "pick",
         Command::Landed(seq) => return format!("land as {seq}"),
         Command::Shelve => "shelve",
         Command::Unshelve => "unshelve",

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use crate::backups::{destroy_and_restore, first_object, object_file};
 use crate::harness::{Cluster, needs};
 use crate::review::{NONE, Person, Reply};
+use crate::working_copy::transcript;
 
 const BRANCH: &str = "release/1.0";
 const IN_URL: &str = "release%2F1.0";
@@ -258,4 +259,78 @@ fn a_working_copy_of_a_branch_pulls_lands_and_saves_drafts_there() {
     assert!(cluster.run_in("copy-0", "backout 2").to_string().contains("not in the history"));
     cluster.run("down --dir cluster").ok();
     assert!(cluster.run_in("copy-0", "status").ok().starts_with("Based on release/1.0@3."));
+}
+
+#[test]
+fn a_pick_merges_a_land_of_another_history_and_follows_renames_on_both_sides() {
+    crate::harness::hide_mounts_from_other_tests();
+    for maker in ["checkout"].into_iter().chain(needs::fuse().then_some("mount")) {
+        let cluster = Cluster::small();
+        let history = format!(
+            "trunkline checkout trunk; cd trunk; seq 30 > first; trunkline land -m Start
+            trunkline branch create {BRANCH} --at 1; mv first second; trunkline land -m Rename
+            sed -i s/^2$/two/ second; trunkline land -m Feature
+            sed -i s/^20$/fixed/ second; echo test > test; trunkline land -m Fix
+            sed -i s/^two$/TWO/ second; trunkline land -m Shout
+            cd ..; trunkline {maker} hotfix --at {BRANCH}; cd hotfix; mv first third; trunkline land -m Move"
+        );
+        cluster.shell(&history).ok();
+        insta::allow_duplicates! { assert_snapshot!(transcript(&cluster, "hotfix", r"
+            trunkline pick 4
+            trunkline land
+            ls; grep [a-z] third
+            trunkline show release/1.0 | grep Picked
+            trunkline pick 4
+            trunkline pick release/1.0@0
+            trunkline pick 5 2> /dev/null
+            sed -n 2,8p third
+            trunkline undo > /dev/null; trunkline status
+            trunkline pick 5 2> /dev/null
+            seq 30 | sed 's/^20$/fixed/; s/^10$/ten/' > third; trunkline pull --continue > /dev/null; trunkline land
+            cd ../trunk; trunkline pick release/1.0 -m Forward; trunkline land; grep [a-zA-Z] second
+            trunkline show 6 | grep Picked
+        "), @r"
+        $ trunkline pick 4
+        Committed <id> Fix (2 files).
+        $ trunkline land
+        Landed as release/1.0@2.
+        $ ls; grep [a-z] third
+        test
+        third
+        fixed
+        $ trunkline show release/1.0 | grep Picked
+            Picked-from: trunk 4
+        $ trunkline pick 4
+        Error: this working copy already has everything that trunk 4 changed
+        [exit 1]
+        $ trunkline pick release/1.0@0
+        Error: no change has landed as release/1.0@0
+        [exit 1]
+        $ trunkline pick 5 2> /dev/null
+        [exit 3]
+        $ sed -n 2,8p third
+        <<<<<<< ours (commit 1 of 1: Shout)
+        TWO
+        =======
+        2
+        >>>>>>> theirs (land @2 by admin: Fix; also land @1)
+        3
+        4
+        $ trunkline undo > /dev/null; trunkline status
+        Based on release/1.0@2.
+        Nothing to commit.
+        $ trunkline pick 5 2> /dev/null
+        [exit 3]
+        $ seq 30 | sed 's/^20$/fixed/; s/^10$/ten/' > third; trunkline pull --continue > /dev/null; trunkline land
+        Landed as release/1.0@3.
+        $ cd ../trunk; trunkline pick release/1.0 -m Forward; trunkline land; grep [a-zA-Z] second
+        Committed <id> Forward (1 file).
+        Landed as 6.
+        TWO
+        ten
+        fixed
+        $ trunkline show 6 | grep Picked
+            Picked-from: release/1.0@3
+        "); }
+    }
 }

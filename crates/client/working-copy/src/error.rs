@@ -201,7 +201,7 @@ pub enum Error {
     /// A local commit and the trunk have changed a submodule link in different ways.
     #[error("one of your commits and the trunk have both changed the submodule link {0}")]
     LinkConflict(RepoPath),
-    /// A backout would have to change one file in two ways.
+    /// A backout or a pick would have to change one file in two ways.
     #[error("a file of that land has been renamed to {0:?}, which the land changed too")]
     RenamedOntoAnother(RepoPath),
     /// A tracked file would lie inside the working copy at this path, whose files would then land.

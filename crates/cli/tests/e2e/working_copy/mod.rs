@@ -113,7 +113,7 @@ fn printed(cluster: &Cluster, script: &str) -> String {
 }
 
 /// Runs each line of `script` in one shell in `folder`, and gives what a terminal would show.
-fn transcript(cluster: &Cluster, folder: &str, script: &str) -> String {
+pub fn transcript(cluster: &Cluster, folder: &str, script: &str) -> String {
     let step = |line: &str| {
         let prompt = shlex::try_quote(&format!("$ {line}")).unwrap().into_owned();
         format!("printf '%s\\n' {prompt}\n{{ {line}\n}} 2>&1 || echo \"[exit $?]\"\n")

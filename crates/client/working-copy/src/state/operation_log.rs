@@ -117,6 +117,9 @@ pub enum Command {
     /// The search for renames that a commit had to leave out, because the trunk did not answer.
     #[n(18)]
     Renames,
+    /// `pick`.
+    #[n(19)]
+    Pick,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]

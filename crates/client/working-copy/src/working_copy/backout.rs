@@ -1,4 +1,6 @@
-//! Undoing a land with a new commit.
+//! Undoing a land, or applying it again, with a new commit.
+
+use std::collections::BTreeMap;
 
 use trunkline_model::{RepoPath, Selection, Seq};
 use trunkline_protocol::NewChangeset;
@@ -8,7 +10,7 @@ use super::commit::new_change_id;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::edits_between;
-use crate::lineage::{deleted_by_lands, later_names};
+use crate::lineage::{deleted_by_lands, later_names, names_on_trunk};
 use crate::renames;
 use crate::state::Command;
 use crate::work::{Commit, Renames, layer_of};
@@ -25,7 +27,37 @@ impl WorkingCopy<'_> {
             return Err(Error::NotInBase { seq, base });
         }
         self.state.head.origin.confirm_base(self.host)?;
-        let mut steps = edits_between(self.host, seq, Seq(seq.0 - 1), &Selection::everything())?;
+        let steps = edits_between(self.host, seq, Seq(seq.0 - 1), &Selection::everything())?;
+        self.commit_merged(Command::Backout, steps, seq, message)
+    }
+
+    /// Adds a local commit that does what the land `seq` did, which may be of another branch. If that
+    /// does not merge, the commit has conflicts, and this fails.
+    ///
+    /// `shared` is the newest number in the histories of both the base and the land's parent.
+    pub fn pick(&mut self, seq: Seq, shared: Seq, message: &str) -> Result<&NewChangeset> {
+        self.refuse_if_showing_draft()?;
+        self.settle_land()?;
+        self.finish_resolving()?;
+        self.state.head.origin.confirm_base(self.host)?;
+        let parent = Seq(seq.0 - 1);
+        let mut steps = edits_between(self.host, parent, seq, &Selection::everything())?;
+        // A file that is new since the histories parted may have had another name then.
+        let edited = steps.iter().filter(|step| step.old.is_some()).map(|step| step.path.clone());
+        let since_shared = edits_between(self.host, shared, parent, &edited.collect())?;
+        let added = since_shared.iter().filter(|edit| edit.old.is_none()).map(|edit| &edit.path);
+        rename_steps(&mut steps, &names_on_trunk(self.host, added, (parent, shared))?)?;
+        self.commit_merged(Command::Pick, steps, shared, message)
+    }
+
+    /// Commits `steps`, whose paths are those of the land `seq`, merged with whatever has changed since.
+    fn commit_merged(
+        &mut self,
+        command: Command,
+        mut steps: Vec<FileEdit>,
+        seq: Seq,
+        message: &str,
+    ) -> Result<&NewChangeset> {
         let mut paths = self.select_unedited(&steps)?;
         if self.follow_later_renames(seq, &mut steps, &paths)? {
             paths = self.select_unedited(&steps)?;
@@ -42,7 +74,7 @@ impl WorkingCopy<'_> {
             return Err(Error::NothingChanged);
         }
         self.record_renames(&mut commit.edits);
-        self.finish(Command::Backout, transaction)?;
+        self.finish(command, transaction)?;
         self.finish_resolving()?;
         self.state.stack.last().ok_or(Error::NothingChanged)
     }
@@ -69,7 +101,7 @@ impl WorkingCopy<'_> {
         if in_the_way.is_empty() { Ok(()) } else { Err(Error::IgnoredInTheWay(in_the_way)) }
     }
 
-    /// Moves each step that undoes a part of the land `seq` to the name that its file has now, and
+    /// Moves each step from its name in the land `seq` to the name that its file has now, and
     /// says whether any has moved.
     fn follow_later_renames(
         &self,
@@ -103,13 +135,17 @@ impl WorkingCopy<'_> {
                 names.remove(&from);
             }
         }
-        for step in steps.iter_mut() {
-            step.path = names.get(&step.path).unwrap_or(&step.path).clone();
-        }
-        steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-        match steps.windows(2).find(|pair| pair[0].path == pair[1].path) {
-            Some(pair) => Err(Error::RenamedOntoAnother(pair[0].path.clone())),
-            None => Ok(!names.is_empty()),
-        }
+        rename_steps(steps, &names).map(|()| !names.is_empty())
+    }
+}
+
+fn rename_steps(steps: &mut [FileEdit], names: &BTreeMap<RepoPath, RepoPath>) -> Result<()> {
+    for step in steps.iter_mut() {
+        step.path = names.get(&step.path).unwrap_or(&step.path).clone();
+    }
+    steps.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+    match steps.windows(2).find(|pair| pair[0].path == pair[1].path) {
+        Some(pair) => Err(Error::RenamedOntoAnother(pair[0].path.clone())),
+        None => Ok(()),
     }
 }

@@ -110,15 +110,16 @@ impl WorkMerger<'_> {
     /// Names the lands that changed the file. A merge does not fail for want of a label.
     fn labels(&self, path: &RepoPath, ours: &str) -> Labels {
         let since = self.base_before_pull.unwrap_or(self.old_base);
+        let line = if self.new_base.is_on_branch() { "branch" } else { "trunk" };
         if since == self.new_base {
-            return [ours.to_owned(), format!("trunk {} and the commits beneath", self.new_base)];
+            return [ours.to_owned(), format!("{line} {} and the commits beneath", self.new_base)];
         }
         let path = self.names_in_base.get(path).unwrap_or(path);
         let history =
             self.working_copy.host.history(path, self.new_base, LABEL_LANDS_MAX as u32 + 1);
         let history = history.unwrap_or_default();
         let Some(PathRevision { summary: newest, .. }) = history.first() else {
-            return [ours.to_owned(), format!("trunk {}", self.new_base)];
+            return [ours.to_owned(), format!("{line} {}", self.new_base)];
         };
         let (author, message) = (&newest.header.author, &newest.header.message);
         let mut theirs = format!("land {} by {author}: {}", newest.seq, subject(message));
