@@ -59,6 +59,7 @@ section "What holds today", and leave the rest.
 | 181 | [A second blob store](181-a-second-blob-store.md) |
 | 182 | [Restarting beside dead replicas](182-restarting-beside-dead-replicas.md) |
 | 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
+| 196 | [Release branches and tags](196-branches-and-tags.md) |
 
 ## Landing
 

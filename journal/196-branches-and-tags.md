@@ -1,0 +1,35 @@
+# Release branches and tags
+
+**What holds today.** A branch is a trunk number and a list of lands. It has no derived tree, and is read as a layer over its base. The land rule exists once, and takes the branch as a parameter.
+[The reference](../docs/reference/releases.md) has the rules.
+
+## What changed from the design on paper
+
+| On paper | Built | Why |
+|---|---|---|
+| A branch is one more kind of layer | A `Seq` itself says which branch it is on | A draft on a branch needs two layers. Working copies, mounts and `log` pass numbers around, and so work on a branch almost unchanged |
+| | Such a number is encoded as a pair | A program of 0.1.0 then fails to decode it. It would take a large integer for the trunk's head, and wait for it forever |
+| The trunk's land rule | A branch's path index starts empty, and the proposer checks a land against the tree at the base | Cutting a branch must copy nothing. The base never changes, so that check cannot go stale |
+| | A branch may change 300,000 files | Every read holds the whole layer in memory |
+| The trunk's present policies apply | A land names the exact versions of the policies that it was checked against | A number on a branch cannot be ordered against a change of policy on the trunk |
+| | Names ignore case, and `a` clashes with `a/b` of the same kind | Git cannot hold both in a clone on macOS or Windows, or anywhere, respectively |
+| | Only administrators delete tags. Until there is a policy, only they create anything | A name can never be used again |
+
+Backups and Git gateways follow one append-only list of release events, so neither reads 50,000 tags to learn of one more. A backup keeps the format of 0.1.0 until it holds such an event.
+
+`pick` shares its merge with `backout`. It first follows renames backwards to the number where the two histories parted, and then forwards to the working copy.
+
+## In Git
+
+- A commit's position is its branch and its height. A history is then two ranges, and a fetch still needs no walk of a graph. One commit can have several positions.
+- A push creates a branch only at a commit of `main`. Otherwise `git push origin my-topic`, typed from habit, would use up a name forever.
+- A tag that is pushed from a folder's clone names the land that made the commit.
+- The import starts a branch where its first parents meet the trunk, or at 0 if they never do. A tag on no branch gets a closed branch `tagged/NAME`.
+- A gateway that is behind leaves out the refs that it has not reached. It never lists an older commit for them.
+
+## Not done
+
+- The simulation and the fault suite make no branches. Only the independent check runs them under faults.
+- `verify` checks a branch's changesets and contents, but does not compare its views between replicas.
+- A backup does not record that an approver was an administrator, so such an approval of an open draft must be given again after a restore.
+- Conflict markers name a land of the branch as `@2`, without the branch.
