@@ -6,7 +6,7 @@ use trunkline_protocol::{
     Draft, DraftAction, Error, ErrorCode, Need, NewChangeset, merged_amendment,
 };
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::harmless;

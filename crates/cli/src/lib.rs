@@ -7,6 +7,7 @@
 
 mod backup;
 mod branch_names;
+mod named_revision;
 mod cluster;
 mod commands;
 mod context;

@@ -10,7 +10,7 @@ use time::OffsetDateTime;
 use trunkline_model::{RefName, Timestamp, is_deceptive};
 use trunkline_protocol::Summary;
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 
 /// A number with its noun.
 pub fn count(number: impl ToString, noun: &str) -> String {

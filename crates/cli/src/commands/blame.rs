@@ -9,7 +9,7 @@ use trunkline_model::{RefName, RepoPath, Seq};
 use trunkline_protocol::{Blame, BlameRequest, Error, NewChangeset, Summary};
 use trunkline_working_copy::{LineSource, WorkingCopyHost, short_id};
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::At;

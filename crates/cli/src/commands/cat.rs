@@ -6,7 +6,7 @@ use serde_json::json;
 use trunkline_model::{PathEntry, Revision, resolve};
 use trunkline_protocol::Error;
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::{self, AtRevision};

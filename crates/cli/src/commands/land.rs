@@ -6,7 +6,7 @@ use trunkline_model::Seq;
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Error, LandConditions, LandOutcome, LandStatus, WorkingCopy};
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::count;

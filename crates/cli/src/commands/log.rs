@@ -13,7 +13,7 @@ use trunkline_working_copy::{
 
 use super::diff::{Detail, print_stored};
 use super::show::{commit_header, header_lines, print_header};
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::{At, landed_revision, resolve_number};

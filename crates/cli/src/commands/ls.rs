@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use trunkline_model::{FileChange, Mode, PathEntry, RepoPath, Revision, Selection, resolve};
 use trunkline_protocol::{Error, ManifestRequest};
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flags::{self, AtRevision};

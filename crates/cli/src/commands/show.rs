@@ -14,7 +14,7 @@ use trunkline_working_copy::{
 };
 
 use super::diff::{Detail, print_stored};
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::drafts::{SHORT_ID_BYTES, actor_text, find_commit};
 use crate::error::{CommandError, Result};

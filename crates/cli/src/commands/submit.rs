@@ -5,7 +5,7 @@ use trunkline_protocol::{
     Draft, DraftAction, Error, ErrorCode, Need, NeedKind, SubmitRequest, Submitted,
 };
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::drafts::{DraftArg, NamedDraft, TrustedVersions, need_lines};
 use crate::error::{CommandError, Result};

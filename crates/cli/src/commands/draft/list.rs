@@ -6,7 +6,7 @@ use serde_json::json;
 use trunkline_model::DraftState;
 use trunkline_protocol::{DraftQuery, DraftSummary, NeedKind};
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::{harmless, table, time};

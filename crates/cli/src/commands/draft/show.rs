@@ -3,7 +3,7 @@ use serde_json::json;
 use trunkline_model::{CheckReport, Comment, DraftVersion, Review, Vote};
 use trunkline_protocol::{Draft, Thread};
 
-use crate::branch_names::NamedRevision;
+use crate::named_revision::NamedRevision;
 use crate::commands::show::{change_json, describe};
 use crate::context::Context;
 use crate::drafts::{DraftArg, actor_text, readiness};
