@@ -5,7 +5,7 @@ use std::fs;
 use trunkline_model::{RefName, Revision, Seq};
 
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 use crate::named_revision::NamedRevision;
 
 impl Context {
@@ -28,6 +28,20 @@ impl Context {
                 .and_then(|()| std::os::unix::fs::symlink(name.as_str(), link));
         }
         Ok(found)
+    }
+
+    /// Fails if moving a working copy from `base` to `to` would change where its commits land.
+    pub fn refuse_change_of_branch(&self, base: Seq, to: Seq) -> Result {
+        if base.branch() == to.branch() {
+            return Ok(());
+        }
+        let (own, other) = (self.branch_of(base)?, self.branch_of(to)?);
+        let at = other.as_ref().map_or(String::new(), |name| format!(" --at {name}"));
+        let [own, other] =
+            [&own, &other].map(|name| name.as_ref().map_or("the trunk", RefName::as_str));
+        let message = format!("this is a working copy of {own}, and cannot move to {other}");
+        Err(CommandError::failed(message)
+            .hint(format!("make another with `trunkline checkout DIR{at}`")))
     }
 
     /// A revision in the form in which commands show it.

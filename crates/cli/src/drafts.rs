@@ -6,9 +6,9 @@ use trunkline_protocol::{
     Draft, DraftAction, Error, ErrorCode, Need, NewChangeset, merged_amendment,
 };
 
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
+use crate::named_revision::NamedRevision;
 use crate::render::harmless;
 use crate::working_copy::CurrentWorkingCopy;
 

@@ -7,7 +7,6 @@
 
 mod backup;
 mod branch_names;
-mod named_revision;
 mod cluster;
 mod commands;
 mod context;
@@ -19,6 +18,7 @@ mod from_git;
 mod git;
 mod git_credentials;
 mod help;
+mod named_revision;
 mod render;
 mod settings;
 mod signals;

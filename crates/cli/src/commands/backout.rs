@@ -39,7 +39,8 @@ pub fn run(context: &Context, Args { land, message }: Args) -> Result {
     let subject =
         land.first().and_then(|land| land.header.message.lines().next()).unwrap_or_default();
     let seq = land.first().filter(|_| seq.is_branch_start()).map_or(seq, |land| land.seq);
+    let branch = context.branch_of(seq)?.map(|name| name.to_string()).unwrap_or_default();
     let commit = working_copy
-        .back_out(seq, &message.unwrap_or_else(|| format!("Back out {seq}: {subject}")))?;
+        .back_out(seq, &message.unwrap_or_else(|| format!("Back out {branch}{seq}: {subject}")))?;
     context.ui.result(&commit_json(commit), format_args!("Committed {}.", commit_line(commit)))
 }

@@ -9,10 +9,10 @@ use trunkline_model::{RefName, RepoPath, Seq};
 use trunkline_protocol::{Blame, BlameRequest, Error, NewChangeset, Summary};
 use trunkline_working_copy::{LineSource, WorkingCopyHost, short_id};
 
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::At;
+use crate::named_revision::NamedRevision;
 use crate::render::{self, harmless, named, summary_json};
 use crate::working_copy::{CurrentWorkingCopy, commit_json, locate};
 

@@ -6,10 +6,10 @@ use serde_json::json;
 use trunkline_model::{PathEntry, Revision, resolve};
 use trunkline_protocol::Error;
 
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::{self, AtRevision};
+use crate::named_revision::NamedRevision;
 use crate::working_copy::locate;
 
 /// JSON is built in memory; plain output is streamed, and has no limit.

@@ -6,9 +6,9 @@ use trunkline_model::Seq;
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Error, LandConditions, LandOutcome, LandStatus, WorkingCopy};
 
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
+use crate::named_revision::NamedRevision;
 use crate::render::count;
 use crate::working_copy::{CurrentWorkingCopy, locate, path_text};
 

@@ -13,10 +13,10 @@ use trunkline_working_copy::{
 
 use super::diff::{Detail, print_stored};
 use super::show::{commit_header, header_lines, print_header};
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::{At, landed_revision, resolve_number};
+use crate::named_revision::NamedRevision;
 use crate::render::{harmless, summary_json, summary_line};
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json, locate};
 

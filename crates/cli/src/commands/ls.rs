@@ -5,10 +5,10 @@ use serde_json::{Value, json};
 use trunkline_model::{FileChange, Mode, PathEntry, RepoPath, Revision, Selection, resolve};
 use trunkline_protocol::{Error, ManifestRequest};
 
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flags::{self, AtRevision};
+use crate::named_revision::NamedRevision;
 use crate::render::{harmless, named};
 use crate::working_copy::locate;
 

@@ -21,7 +21,7 @@ use crate::working_copy::{CurrentWorkingCopy, conflicts};
 /// You can still land from an older number, unless a later land has touched the same paths.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Move to this trunk number, tag, branch or `BRANCH@K`, forwards or backwards [default: the head]
+    /// Move to this number or tag, or on a branch to this `BRANCH@K`, forwards or backwards [default: the head]
     #[arg(long, value_name = "N", value_parser = landed_revision, conflicts_with_all = ["resume", "abort"])]
     to: Option<RevisionName>,
     /// Put the resolved files into their commits, and replay your later edits of those files
@@ -49,6 +49,9 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     let mut working_copy =
         if new_trunk.is_some() { current.open()? } else { current.open_settled()? };
+    if let Some(to) = to {
+        context.refuse_change_of_branch(working_copy.origin().base, to)?;
+    }
     let outcome = match (new_trunk, &args) {
         (Some(trunk), _) => working_copy.pull_from_lost_base(trunk).map(Some),
         (_, Args { abort: true, .. }) => working_copy.abort_pull().map(|()| None),

@@ -14,11 +14,11 @@ use trunkline_working_copy::{
 };
 
 use super::diff::{Detail, print_stored};
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::drafts::{SHORT_ID_BYTES, actor_text, find_commit};
 use crate::error::{CommandError, Result};
 use crate::flags::resolve_number;
+use crate::named_revision::NamedRevision;
 use crate::render::{self, harmless, named, summary_json};
 use crate::ui::Ui;
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, commit_json, path_text};

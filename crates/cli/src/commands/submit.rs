@@ -5,10 +5,10 @@ use trunkline_protocol::{
     Draft, DraftAction, Error, ErrorCode, Need, NeedKind, SubmitRequest, Submitted,
 };
 
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::drafts::{DraftArg, NamedDraft, TrustedVersions, need_lines};
 use crate::error::{CommandError, Result};
+use crate::named_revision::NamedRevision;
 use crate::render::count;
 use crate::working_copy::CurrentWorkingCopy;
 

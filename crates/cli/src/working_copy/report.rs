@@ -217,7 +217,9 @@ impl From<Error> for CommandError {
                 "`trunkline op log` lists the operations"
             }
             Error::UndoOfLand(Some(seq)) => {
-                let hint = format!("`trunkline backout {seq}` makes a commit that reverses it");
+                let branch = if seq.is_on_branch() { "BRANCH" } else { "" };
+                let hint =
+                    format!("`trunkline backout {branch}{seq}` makes a commit that reverses it");
                 return CommandError::failed(message).hint(hint);
             }
             Error::UndoOfLand(None) => "run `trunkline land` to find out whether it has landed",

@@ -257,6 +257,16 @@ fn a_working_copy_of_a_branch_pulls_lands_and_saves_drafts_there() {
     assert_eq!(cluster.run("head").ok(), "2\n");
     assert_eq!(cluster.run_in("copy-0", "tag create unclear").code(), 2);
     assert!(cluster.run_in("copy-0", "backout 2").to_string().contains("not in the history"));
+    let script = "trunkline checkout trunk >&2; cd trunk; touch open; trunkline commit -m Open >&2; trunkline draft save";
+    let take = format!("draft take {}", cluster.shell(script).ok().split(' ').nth(1).unwrap());
+    for (folder, command) in
+        [("copy-0", "pull --to 2"), ("copy-0", &take), ("trunk", "pull --to release/1.0")]
+    {
+        assert!(
+            cluster.run_in(folder, command).to_string().contains("and cannot move to"),
+            "{command}"
+        );
+    }
     cluster.run("down --dir cluster").ok();
     assert!(cluster.run_in("copy-0", "status").ok().starts_with("Based on release/1.0@3."));
 }

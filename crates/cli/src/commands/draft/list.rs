@@ -6,9 +6,9 @@ use serde_json::json;
 use trunkline_model::DraftState;
 use trunkline_protocol::{DraftQuery, DraftSummary, NeedKind};
 
-use crate::named_revision::NamedRevision;
 use crate::context::Context;
 use crate::error::Result;
+use crate::named_revision::NamedRevision;
 use crate::render::{harmless, table, time};
 use crate::working_copy::locate;
 

@@ -3,11 +3,11 @@ use serde_json::json;
 use trunkline_model::{CheckReport, Comment, DraftVersion, Review, Vote};
 use trunkline_protocol::{Draft, Thread};
 
-use crate::named_revision::NamedRevision;
 use crate::commands::show::{change_json, describe};
 use crate::context::Context;
 use crate::drafts::{DraftArg, actor_text, readiness};
 use crate::error::Result;
+use crate::named_revision::NamedRevision;
 use crate::render::{harmless, harmless_lines, time};
 use crate::working_copy::path_text;
 

@@ -47,6 +47,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     }
     let (base, mut drafts) = (versions[versions.len() - 1].base, as_commits(context, &versions)?);
     let mut working_copy = current.open_settled()?;
+    context.refuse_change_of_branch(working_copy.origin().base, base)?;
     working_copy.take_drafts(base, &drafts)?;
     if let Some(old_parent) = old_parent {
         context.ui.note(format_args!(
