@@ -17,7 +17,7 @@
 
 Backups and Git gateways follow one append-only list of release events, so neither reads 50,000 tags to learn of one more. A backup keeps the format of 0.1.0 until it holds such an event.
 
-`pick` shares its merge with `backout`. It first follows renames backwards to the number where the two histories parted, and then forwards to the working copy.
+A working copy never changes its branch, so that a hotfix cannot land on the trunk by mistake. `pick` shares its merge with `backout`. It first follows renames backwards to the number where the two histories parted, and then forwards to the working copy.
 
 ## In Git
 
@@ -27,9 +27,18 @@ Backups and Git gateways follow one append-only list of release events, so neith
 - The import starts a branch where its first parents meet the trunk, or at 0 if they never do. A tag on no branch gets a closed branch `tagged/NAME`.
 - A gateway that is behind leaves out the refs that it has not reached. It never lists an older commit for them.
 
+## On real data
+
+An import of tokio kept the ids of all 83 heads and 411 tags, and a checkout of each tag equalled Git's tree. [The timings](../docs/reference/performance.md#branches-and-tags) meet their targets, except that an ordinary `git fetch` pays for every tag.
+
+`git describe --first-parent` falls short. A clone with the original ids ends at the newest merge, because Git accepts a merge with all its parents or with none.
+There it agreed for 3,021 of 3,858 commits, and found no tag for the others, among them the head of `main`. In the clone without merges it named the same tag for all 4,924 commits. The distance differed for 202 of them, as that clone has no empty commits.
+
+To close the gap, the import must keep merged commits, and a fetch must follow second parents. Following them only into imported branches would already cover 46 of tokio's 154 merges, and the newest 248 commits of `main`.
+
 ## Not done
 
 - The simulation and the fault suite make no branches. Only the independent check runs them under faults.
 - `verify` checks a branch's changesets and contents, but does not compare its views between replicas.
 - A backup does not record that an approver was an administrator, so such an approval of an open draft must be given again after a restore.
-- Conflict markers name a land of the branch as `@2`, without the branch.
+- Conflict markers and `op log` name a land of the branch as `@2`, without the branch.
