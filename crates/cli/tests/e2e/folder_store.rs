@@ -106,3 +106,28 @@ fn a_replica_logs_why_its_blob_store_fails() {
     let names_the_cause = |line: &str| line.contains("blob store fail") && line.contains("mounted");
     wait_until("the cause is logged", || cluster.read(&log).lines().any(names_the_cause));
 }
+
+#[test]
+fn status_tells_when_one_of_two_stores_is_down_and_when_contents_have_only_one_copy() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --git-gateways 0");
+    cluster.wait_until_only_stored(cluster.land("Before", &[("a", "one")]));
+    let add_store = r#"trunkline down --dir cluster; mkdir -p second/founders
+        printf '[second_store]\nfolder = "../second"\n' >> cluster/cluster.toml
+        trunkline init cluster/cluster.toml --dir cluster; rm -r cluster/cache-1/data"#;
+    cluster.shell(add_store).ok();
+    cluster.configure("replica-1", "stored_keep_s", 0);
+    cluster.configure("replica-1", "backlog_bytes_max", 2);
+    cluster.restart();
+    let wait_for_status =
+        |text| wait_until(text, || cluster.run("cluster status").ok().contains(text));
+    wait_for_status("Both blob stores are up. Every content is in both");
+
+    cluster.shell("mv cluster/blobs away").ok();
+    wait_for_status("The first blob store is down. Every content is in both");
+    assert_eq!(cluster.get("cache-1", "/v1/file/1/a").body, b"one");
+    cluster.land("During", &[("b", "two")]);
+    wait_for_status("The first blob store is down. Some contents may be in only one");
+
+    cluster.shell("mv away cluster/blobs").ok();
+    wait_for_status("Both blob stores are up. Every content is in both");
+}

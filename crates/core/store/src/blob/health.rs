@@ -21,7 +21,10 @@ enum Condition {
     #[default]
     Good,
     Late,
+    /// The probe has been waiting for long. The store may only be very busy.
     Down,
+    /// The last probe has failed.
+    Failed,
 }
 
 /// The better store compares as less.
@@ -57,8 +60,8 @@ impl Health {
         self.until(|own, partner| own > partner).await
     }
 
-    pub(super) async fn until_only_this_is_down(&self) {
-        self.until(|own, partner| own == Condition::Down && partner != Condition::Down).await
+    pub(super) async fn until_down_and_worse(&self) {
+        self.until(|own, partner| own >= Condition::Down && own > partner).await
     }
 
     async fn until(&self, holds: fn(Condition, Condition) -> bool) {
@@ -88,7 +91,7 @@ pub(super) fn start_probing(stores: [SingleStore; 2]) -> [Health; 2] {
 async fn keep_probing(store: &SingleStore, index: usize, standings: &watch::Sender<[Standing; 2]>) {
     let report = |condition| {
         gauge!("trunkline_store_up", "store" => NAMES[index])
-            .set(u8::from(condition != Condition::Down));
+            .set(u8::from(condition < Condition::Down));
         standings.send_modify(|both| both[index].condition = condition);
     };
     loop {
@@ -106,7 +109,7 @@ async fn keep_probing(store: &SingleStore, index: usize, standings: &watch::Send
         };
         let latency = (7 * before.latency + began.elapsed().min(LATE_AFTER)) / 8;
         standings.send_modify(|both| both[index].latency = latency);
-        report(if answer.is_ok() { Condition::Good } else { Condition::Down });
+        report(if answer.is_ok() { Condition::Good } else { Condition::Failed });
         sleep(PROBE_INTERVAL).await;
     }
 }

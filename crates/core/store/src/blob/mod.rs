@@ -141,7 +141,7 @@ impl BlobStore {
     /// Stores the object durably, replacing any copy under its id, including a damaged one. An
     /// interrupted put never harms an existing copy.
     pub async fn put(&self, object: &Object) -> Result<(), Error> {
-        self.write(|store| store.put_in(Area::Permanent, object)).await
+        self.write(|store| store.put_in(Area::Permanent, object, false)).await
     }
 
     /// Stores many objects. After an error, any of them may or may not have been stored.
@@ -151,7 +151,7 @@ impl BlobStore {
 
     /// Like [`Self::put_all`], for any area.
     pub async fn put_all_in(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
-        self.write(|store| store.put_all_in(area, objects.clone())).await
+        self.write(|store| store.put_all_in(area, objects.clone(), false)).await
     }
 
     /// Reads a value that has a name instead of a hash, such as a backup's index.

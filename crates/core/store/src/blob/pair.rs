@@ -16,7 +16,7 @@ pub(super) struct Member {
 type Answer<T> = Result<Option<T>, Error>;
 
 impl Member {
-    /// Gives a request up once the store is down, unless its partner is down too.
+    /// Gives a request up once the store is down, unless its partner is no better.
     async fn unless_down<T>(
         &self,
         request: impl Future<Output = Result<T, Error>>,
@@ -24,7 +24,7 @@ impl Member {
         let Some(health) = &self.health else { return request.await };
         tokio::select! {
             biased;
-            () = health.until_only_this_is_down() => {
+            () = health.until_down_and_worse() => {
                 Err(Error::Unavailable(format!("the {} store is down", health.name())))
             }
             answer = request => answer,
@@ -138,4 +138,81 @@ fn combine<T>(miss: Option<Error>, retry: Answer<T>) -> Answer<T> {
 
 pub(super) fn all_failed<K, T>(keys: Vec<K>, cause: &Error) -> Vec<(K, Answer<T>)> {
     keys.into_iter().map(|key| (key, Err(cause.clone()))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::time::{sleep, timeout};
+    use trunkline_model::{Mode, pack_content};
+
+    use super::*;
+    use crate::Section;
+
+    type Backend = Arc<ThrottledStore<InMemory>>;
+
+    fn pair() -> (BlobStore, [Backend; 2]) {
+        let backends = [(); 2]
+            .map(|()| Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())));
+        (BlobStore::pair_behind(backends.clone().map(|backend| vec![backend as _])), backends)
+    }
+
+    fn delay(backend: &Backend, time: Duration) {
+        backend.config_mut(|config| {
+            (config.wait_get_per_call, config.wait_put_per_call) = (time, time)
+        });
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_nearer_store_is_read_until_it_falls_silent_and_then_nothing_waits_for_it() {
+        let (store, [far, near]) = pair();
+        for (store, name) in store.each().into_iter().zip(["far", "near"]) {
+            store.put_named("name", name.into()).await.unwrap();
+        }
+        delay(&far, Duration::from_millis(40));
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(store.get_named("name").await.unwrap().unwrap(), "near");
+
+        delay(&near, Duration::from_secs(3600));
+        assert_eq!(store.get_named("name").await.unwrap().unwrap(), "far");
+        store.put_named("other", "".into()).await.unwrap();
+        // The clock is paused, so this fails only if a request waits for the silent store.
+        for _ in 0..100 {
+            let requests = async {
+                store.put_named("other", "".into()).await.unwrap();
+                assert!(matches!(store.get_named("absent").await, Err(Error::Unconfirmed)));
+                assert!(store.list_named("folder").await.is_err());
+            };
+            timeout(Duration::from_millis(200), requests).await.unwrap();
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_damaged_copy_is_passed_over_and_is_never_called_absent() {
+        let (store, object) = (pair().0, pack_content(b"text", Mode::File).1.remove(0));
+        let (each, key) = (store.each(), BlobStore::key(object.id()));
+        for (damaged, other) in [(&each[0], &each[1]), (&each[1], &each[0])] {
+            store.put(&object).await.unwrap();
+            damaged.put_named(&key, "damage".into()).await.unwrap();
+            assert!(store.get(object.id()).await.unwrap().is_some());
+            other.delete_named(&key).await.unwrap();
+            assert!(matches!(store.get(object.id()).await, Err(Error::Damaged(_))));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_listing_has_every_page_of_both_stores() {
+        let object = |number: u32| pack_content(&number.to_be_bytes(), Mode::File).1.remove(0);
+        let store = pair().0;
+        for (store, numbers) in store.each().into_iter().zip([0..2000, 1500..2600]) {
+            store.stage_all(1, numbers.map(object).collect()).await.unwrap();
+        }
+        store.stage_all(10, vec![object(5000)]).await.unwrap();
+        assert_eq!(store.list_objects(Section::Staging(1)).await.unwrap().len(), 2600);
+    }
 }

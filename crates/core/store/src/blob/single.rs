@@ -22,8 +22,7 @@ use super::{Area, Error, S3Config, failure};
 pub(super) struct SingleStore {
     pub(super) reads: Arc<RequestPool>,
     writes: Arc<RequestPool>,
-    /// Staged contents and named values. Somebody waits for these, so they must not queue behind the
-    /// backlog of landed contents.
+    /// Writes for which somebody waits, and which must not queue behind the backlog of write-behind.
     urgent_writes: Arc<RequestPool>,
     /// Multipart writes take many times longer. In the pool of plain writes they would look
     /// stalled, and be hedged.
@@ -80,7 +79,7 @@ impl SingleStore {
         let (reads_max, writes_max) = (backend.reads_max, backend.writes_max);
         SingleStore {
             reads: pool(reads_max, reads_max),
-            // Only the landed contents are a backlog that is offered again for as long as it takes.
+            // Only write-behind has a backlog that is offered again for as long as it takes.
             writes: pool(1, writes_max),
             multipart_writes: pool(1, writes_max),
             urgent_writes: pool(writes_max, writes_max),
@@ -92,8 +91,12 @@ impl SingleStore {
         }
     }
 
-    pub(super) async fn put_in(&self, area: Area, object: &Object) -> Result<(), Error> {
-        let is_urgent = matches!(area, Area::Staging(_));
+    pub(super) async fn put_in(
+        &self,
+        area: Area,
+        object: &Object,
+        is_urgent: bool,
+    ) -> Result<(), Error> {
         self.write(&area.key(object.id()), object.packed(), is_urgent).await?;
         count_written(1, object.packed().len());
         Ok(())
@@ -160,13 +163,18 @@ impl SingleStore {
         self.urgent_multipart_writes.call(delete).await
     }
 
-    pub(super) async fn put_all_in(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
+    pub(super) async fn put_all_in(
+        &self,
+        area: Area,
+        objects: Vec<Object>,
+        is_urgent: bool,
+    ) -> Result<(), Error> {
         if let Some(folder) = &self.folder {
             let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
             return folder.put_all(area, objects).await.inspect(|()| count_written(count, bytes));
         }
-        let puts =
-            stream::iter(objects).map(|object| async move { self.put_in(area, &object).await });
+        let puts = stream::iter(objects)
+            .map(|object| async move { self.put_in(area, &object, is_urgent).await });
         puts.buffer_unordered(self.writes.window.size_max).try_collect().await
     }
 
@@ -219,11 +227,12 @@ mod tests {
         let store = SingleStore { plain_put_bytes_max: 0, ..store };
         let object = |n: usize| pack_content(&n.to_be_bytes(), Mode::File).1.remove(0);
         let landed = Vec::from_iter((0..4 * store.writes.window.size_max).map(object));
-        let backlog = join_all(landed.iter().map(|object| store.put_in(Area::Permanent, object)));
+        let backlog =
+            join_all(landed.iter().map(|object| store.put_in(Area::Permanent, object, false)));
         // The clock is paused, so this sleep ends only once every other put is queued.
         let stage = async {
             tokio::time::sleep(Duration::from_millis(1)).await;
-            store.put_all_in(Area::Staging(1), vec![object(0)]).await
+            store.put_all_in(Area::Staging(1), vec![object(0)], true).await
         };
         tokio::select! {
             biased;

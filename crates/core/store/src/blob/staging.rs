@@ -22,12 +22,12 @@ const DELETE_BATCH_OBJECTS: usize = 256;
 type SearchResult = (ObjectId, Result<Option<(u64, Object)>, Error>);
 
 impl BlobStore {
-    /// Stages objects durably. After an error, any of them may or may not have been staged.
+    /// Stages objects durably, ahead of any backlog. After an error, any of them may or may not have been staged.
     pub async fn stage_all(&self, week: u64, objects: Vec<Object>) -> Result<(), Error> {
         if objects.is_empty() {
             return Ok(());
         }
-        self.put_all_in(Area::Staging(week), objects).await
+        self.write(|store| store.put_all_in(Area::Staging(week), objects.clone(), true)).await
     }
 
     /// Looks for objects in each of `weeks` in turn. Returns the objects that were found, each with

@@ -41,7 +41,8 @@ use crate::{Error, Member, Position};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const WORKING_STORE: &str = "the blob store, whose folder `positions/` tells whether this disk is \
-    an older copy; bring the blob store back, and let the replicas list and read that folder";
+    an older copy; bring the blob store back, and let the replicas list and read that folder. If \
+    there are two stores, both must answer";
 const INTACT_RECORD: &str = "an intact record under `positions/` in the blob store, where the \
     newest is damaged or missing; start every replica, and run `trunkline cluster rewrite-record`";
 const NEW_FOLDER: &str = "its new configuration, because `trunkline cluster accept-data-loss` has \

@@ -4,7 +4,6 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use tokio::time::timeout;
@@ -166,15 +165,23 @@ async fn replicate_to(
     if !unlogged.is_empty() {
         let quota_bytes = quota_bytes(&unlogged);
         charge.keep(quota_bytes);
-        // Nothing reads these back, so each store must take them now.
-        let stores = replica.store.each();
-        let stored =
-            try_join_all(stores.iter().map(|store| store.put_all_in(area, unlogged.clone()))).await;
+        let stored = put_unlogged(replica, area, unlogged).await;
         stored.inspect_err(|_| charge.refund(quota_bytes))?;
     }
     let numbers = propose_all(replica, context, &charge, logged, command).await?;
     charge.finish().await;
     Ok(numbers)
+}
+
+/// Nothing reads these objects back, so each store must take them now.
+async fn put_unlogged(replica: &Replica, area: Area, objects: Vec<Object>) -> Result<()> {
+    for store in replica.store.each() {
+        match area {
+            Area::Permanent => store.put_all(objects.clone()).await?,
+            Area::Staging(week) => store.stage_all(week, objects.clone()).await?,
+        }
+    }
+    Ok(())
 }
 
 /// Replicas of release 0.1.0 can only put contents straight into staging.
