@@ -18,7 +18,7 @@ fn store() -> BlobStore {
 async fn restore(store: BlobStore, index: Vec<u8>) {
     store.put_named(Backup::INDEX, index.into()).await.unwrap();
     let Ok(backup) = Backup::open(store).await else { return };
-    backup.verify(&|_| ()).await;
+    backup.verify(Default::default(), &|_| ()).await.unwrap();
     let mut history = Vec::new();
     if backup.restore(&self::store(), &mut history, &|_| ()).await.is_ok() {
         let read = read_history(&history[..]).unwrap().map(Result::unwrap);

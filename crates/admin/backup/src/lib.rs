@@ -8,7 +8,8 @@
 //! - [`Backup::update`] adds what has landed since the last time, through an ordinary client.
 //! - [`Backup::restore`] fills a new cluster's blob store, and writes the history with which its
 //!   first replicas are bootstrapped. [`read_history`] reads that history.
-//! - [`Backup::verify`] and [`verify_cluster`] name whatever is damaged.
+//! - [`Backup::verify`] and [`verify_cluster`] name whatever is damaged. With a [`VerifyRecord`], they
+//!   go on from where earlier checks ended.
 
 mod archive;
 mod chain;
@@ -21,6 +22,8 @@ mod index;
 mod progress;
 mod releases;
 mod verify;
+mod verify_record;
+mod verify_trees;
 mod voided;
 
 use std::io;
@@ -31,6 +34,7 @@ use progress::ProgressCounter;
 pub use progress::{BackupProgress, OnProgress};
 use trunkline_model::{Seq, VersionNumber};
 pub use verify::{VerifyReport, verify_cluster};
+pub use verify_record::VerifyRecord;
 
 /// Why a backup, a restore or a check stopped.
 #[derive(Debug, thiserror::Error)]

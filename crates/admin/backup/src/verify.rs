@@ -1,21 +1,24 @@
 //! Checking a cluster or a backup: the hash chain, every content, the drafts, and each replica's trees.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
 
 use futures::StreamExt;
+use futures::future::{OptionFuture, join, join_all, try_join};
 use serde::Serialize;
 use trunkline_client::Client;
 use trunkline_model::{
-    Changeset, ContentId, FileChange, FileEntry, ObjectId, RefName, ReleaseEvent, RepoPath,
-    Revision, Selection, Seq, net_changes,
+    Changeset, ContentId, EventNumber, ObjectId, RefName, ReleaseEvent, Revision, Seq,
 };
 use trunkline_protocol::ObjectRequester;
 use trunkline_state::{DraftHistoryEntry, PolicyEdit, ReleaseHistoryEntry, Week, oldest_live_week};
 
 use crate::chain::{ChainEnd, next_batch};
 use crate::contents::{self, ObjectSource, StoreArea, chunks_of, files_of};
-use crate::drafts::{self, DraftsEnd};
+use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::releases::{self, ClusterReleases};
+use crate::verify_record::{Span, VerifyRecord};
+use crate::verify_trees::compare_trees;
 use crate::{Backup, BackupError, OnProgress, ProgressCounter};
 
 /// With more damaged files than this, the whole store is probably lost or down, so the check stops.
@@ -26,6 +29,8 @@ const DAMAGE_MAX: usize = 1000;
 pub struct VerifyReport {
     /// The number that was checked up to.
     pub seq: Seq,
+    /// How many of the lands up to that number were checked.
+    pub lands: u64,
     /// How many objects were read.
     pub objects: u64,
     /// One line of text for each thing that is damaged or could not be read.
@@ -36,30 +41,38 @@ pub struct VerifyReport {
 }
 
 impl Backup {
-    /// Reads and checks the whole backup.
-    pub async fn verify(&self, on_progress: OnProgress<'_>) -> VerifyReport {
-        let mut check = Verification {
-            progress: ProgressCounter::new(self.seq().0, on_progress),
-            damage: Vec::from_iter(self.index_damage.clone()),
-            policies_without_effect: BTreeSet::new(),
-        };
-        let mut tip = ChainEnd::ROOT;
-        for segment in &self.index.segments {
-            match self.read_segment(tip, segment).await {
-                Ok(run) => {
-                    check.policies(&run);
-                    check
-                        .contents(
-                            tip.seq,
-                            &run,
-                            ObjectSource::Store(StoreArea::permanent(&self.store)),
-                        )
-                        .await
+    /// Reads and checks the backup, as far as `record` calls for that. Only saving the record can fail.
+    pub async fn verify(
+        &self,
+        mut record: VerifyRecord,
+        on_progress: OnProgress<'_>,
+    ) -> io::Result<VerifyReport> {
+        let lands = record.lands.plan(self.seq().0);
+        let mut check = Verification::new(record, &lands, on_progress);
+        check.damage.extend(self.index_damage.clone());
+        // Segments are found by their ends, which the earliest indexes hold without a checksum.
+        let land_ends = self.index.segments.iter().map(|segment| segment.through.seq.0);
+        let event_ends = self.index.drafts.segments.iter().map(|segment| segment.through);
+        if !([0].into_iter().chain(land_ends).is_sorted_by(u64::lt)
+            && [0].into_iter().chain(event_ends).is_sorted_by(u64::lt))
+        {
+            check.damage.push("the index lists its segments out of order".into());
+        }
+        for span in lands {
+            let mut tip = ChainEnd::ROOT;
+            for segment in &self.index.segments {
+                if span.contains(segment.through.seq.0) {
+                    match self.read_segment(tip, segment).await {
+                        Ok(run) => {
+                            let source = ObjectSource::Store(StoreArea::permanent(&self.store));
+                            check.contents(tip.seq, &run, source).await
+                        }
+                        Err(error) => check.damage.push(error.to_string()),
+                    }
                 }
-                Err(error) => check.damage.push(error.to_string()),
+                tip = segment.through;
             }
-            check.progress.add_lands(segment.through.seq.0.saturating_sub(tip.seq.0) as usize);
-            tip = segment.through;
+            check.save_if_sound(|record| record.lands.advance(span))?;
         }
         let mut branch_names = Vec::new();
         for segment in &self.index.releases {
@@ -69,122 +82,210 @@ impl Backup {
                 Err(error) => check.damage.push(error.to_string()),
             }
         }
-        let mut after = 0;
-        for segment in &self.index.drafts.segments {
-            match self.read_draft_segment(after, segment).await {
-                Ok(entries) => {
-                    let source = |week| {
-                        ObjectSource::Store(StoreArea { store: &self.store, week: Some(week) })
-                    };
-                    let files = self.index.drafts.held_files(&entries);
-                    let damage = check.draft_contents(&entries, files, source).await;
-                    check.damage.extend(damage.into_iter().map(|(_, line)| line));
+        for span in check.record.draft_events.plan(self.draft_event_count()) {
+            let mut after = 0;
+            for segment in &self.index.drafts.segments {
+                if span.contains(segment.through) {
+                    self.verify_draft_segment(&mut check, after, segment).await;
                 }
-                Err(error) => check.damage.push(error.to_string()),
+                after = segment.through;
             }
-            after = segment.through;
+            check.save_if_sound(|record| record.draft_events.advance(span))?;
         }
         check.damage.extend(crate::voided::read(&self.store).await.err().map(|it| it.to_string()));
-        check.finish(self.seq())
+        Ok(check.finish(self.seq()))
+    }
+
+    async fn verify_draft_segment(
+        &self,
+        check: &mut Verification<'_>,
+        after: EventNumber,
+        segment: &DraftSegment,
+    ) {
+        match self.read_draft_segment(after, segment).await {
+            Ok(entries) => {
+                let source =
+                    |week| ObjectSource::Store(StoreArea { store: &self.store, week: Some(week) });
+                let files = self.index.drafts.held_files(&entries);
+                let damage = check.draft_contents(&entries, files, source).await;
+                check.damage.extend(damage.into_iter().map(|(_, line)| line));
+            }
+            Err(error) => check.damage.push(error.to_string()),
+        }
     }
 }
 
 /// Checks each replica's history and trees up to `head`, and the contents through the first that
-/// answers. Each client must ask one replica alone: a cache would hide damage behind its copy.
+/// answers, as far as `record` calls for that. Only saving the record can fail.
 ///
-/// It holds the head's file list in memory, about 150 bytes a file.
+/// Each client must ask one replica alone: a cache would hide damage behind its copy.
 pub async fn verify_cluster(
-    replicas: &[(String, Client)],
+    mut replicas: Vec<(String, Client)>,
     head: Seq,
+    mut record: VerifyRecord,
     on_progress: OnProgress<'_>,
-) -> VerifyReport {
-    let progress = ProgressCounter::new(head.0 * replicas.len() as u64, on_progress);
-    let mut check =
-        Verification { progress, damage: Vec::new(), policies_without_effect: BTreeSet::new() };
-    let mut first: Option<(&str, (ChainEnd, ContentId))> = None;
-    let (mut drafts_end, mut release_events) = (None, None);
-    for (name, client) in replicas {
-        let checked = async {
-            let tip = check.replica(client, head, first.is_none()).await?;
-            check.releases(client, &mut release_events).await?;
-            let end = match drafts_end {
-                Some(end) => end,
-                None => *drafts_end.insert(DraftsEnd::of_cluster(client).await?),
-            };
-            Ok::<_, BackupError>((tip, check.drafts(client, end, first.is_none()).await?))
-        };
-        match (checked.await, first) {
-            (Err(error), _) => check.damage.push(format!("{name}: {error}")),
-            (Ok(tip), None) => first = Some((name, tip)),
-            (Ok(tip), Some((_, agreed))) if tip == agreed => {}
-            (Ok(_), Some((other, _))) => {
-                check.damage.push(format!("{name}: its history differs from that of {other}"));
+) -> io::Result<VerifyReport> {
+    let lands = record.lands.plan(head.0);
+    let mut check = Verification::new(record, &lands, on_progress);
+    for span in lands {
+        check
+            .on_each(&mut replicas, async |client, check| read_lands(client, span, check).await)
+            .await;
+        check.save_if_sound(|record| record.lands.advance(span))?;
+    }
+    let (mut end, mut release_count) = (DraftsEnd::default(), 0);
+    while let Some((name, client)) = replicas.first() {
+        match try_join(DraftsEnd::of_cluster(client), ClusterReleases::read(client)).await {
+            Ok((drafts, releases)) => {
+                (end, release_count) = (drafts, releases.events.len());
+                break;
             }
+            Err(error) => check.damage.push(format!("{name}: {error}")),
+        }
+        replicas.remove(0);
+    }
+    check
+        .on_each(&mut replicas, async |client, check| {
+            read_releases(client, release_count, check).await
+        })
+        .await;
+    for span in check.record.draft_events.plan(end.last_event) {
+        check
+            .on_each(&mut replicas, async |client, check| {
+                read_drafts(client, span, end, check).await
+            })
+            .await;
+        check.save_if_sound(|record| record.draft_events.advance(span))?;
+    }
+    Ok(check.finish(head))
+}
+
+/// Reads these lands and their trees from one replica. With `check`, it reads their contents too.
+async fn read_lands(
+    client: &Client,
+    span: Span,
+    mut check: Option<&mut Verification<'_>>,
+) -> Result<ChainEnd, BackupError> {
+    let mut tip = ChainEnd::of_cluster(client, Seq(span.after)).await?;
+    while tip.seq.0 < span.through {
+        let before = tip.seq;
+        let run = next_batch(client, &mut tip, Seq(span.through)).await?;
+        let source = ObjectSource::Cluster(client, ObjectRequester::Verifier);
+        let contents = check.as_mut().map(|check| check.contents(before, &run, source));
+        join(compare_trees(client, before, &run), OptionFuture::from(contents)).await.0?;
+    }
+    Ok(tip)
+}
+
+/// Reads the first `count` events of branches and tags from one replica. With `check`, it reads their
+/// contents too.
+async fn read_releases(
+    client: &Client,
+    count: usize,
+    mut check: Option<&mut Verification<'_>>,
+) -> Result<Vec<ReleaseEvent>, BackupError> {
+    let mut events = ClusterReleases::read(client).await?.events;
+    events.truncate(count);
+    let (mut unread, mut branch_names) = (&events[..], Vec::new());
+    while !unread.is_empty() {
+        let entries = releases::next_batch(client, unread).await?;
+        unread = &unread[entries.len()..];
+        if let Some(check) = &mut check {
+            let source = ObjectSource::Cluster(client, ObjectRequester::Verifier);
+            check.release_contents(&entries, &mut branch_names, source).await;
         }
     }
-    check.finish(head)
+    Ok(events)
+}
+
+/// Reads these events of drafts from one replica, and returns a hash of them and their versions. With
+/// `check`, it reads their contents too.
+async fn read_drafts(
+    client: &Client,
+    Span { mut after, through }: Span,
+    end: DraftsEnd,
+    mut check: Option<&mut Verification<'_>>,
+) -> Result<ContentId, BackupError> {
+    let (end, mut hash) = (DraftsEnd { last_event: through, ..end }, drafts::hash_of(&[]));
+    while after < end.last_event {
+        let mut entries = drafts::next_batch(client, after, end, &|_| true).await?;
+        after += entries.len() as u64;
+        if let Some(check) = &mut check {
+            let source = |_| ObjectSource::Cluster(client, ObjectRequester::Client);
+            let files = drafts::live_files(&entries, end.week);
+            let damage = check.draft_contents(&entries, files, source).await;
+            // A version may have expired while it was being read.
+            let now = if damage.is_empty() { end } else { DraftsEnd::of_cluster(client).await? };
+            let live = damage.into_iter().filter(|(week, _)| *week >= oldest_live_week(now.week));
+            check.damage.extend(live.map(|(_, line)| line));
+        }
+        // A renewal may raise a version's week between the readings of two replicas.
+        entries.iter_mut().flat_map(|it| &mut it.version).for_each(|version| version.week = 0);
+        hash = drafts::hash_of(&[&hash.0[..], &trunkline_model::codec::encode(&entries)].concat());
+    }
+    Ok(hash)
 }
 
 struct Verification<'a> {
     progress: ProgressCounter<'a>,
+    lands: u64,
     damage: Vec<String>,
-    policies_without_effect: BTreeSet<RepoPath>,
+    record: VerifyRecord,
+    /// The last land that the record's list of policies reflects.
+    policies_through: u64,
 }
 
-type Files = BTreeMap<RepoPath, FileEntry>;
-
-impl Verification<'_> {
-    async fn replica(
-        &mut self,
-        client: &Client,
-        head: Seq,
-        with_contents: bool,
-    ) -> Result<ChainEnd, BackupError> {
-        let (mut tip, mut files) = (ChainEnd::ROOT, Files::new());
-        while tip.seq < head {
-            let before = tip.seq;
-            let run = next_batch(client, &mut tip, head).await?;
-            if with_contents {
-                self.policies(&run);
-                self.contents(
-                    before,
-                    &run,
-                    ObjectSource::Cluster(client, ObjectRequester::Verifier),
-                )
-                .await;
-            }
-            compare_trees(client, before, tip.seq, replay(&mut files, &run)).await?;
-            self.progress.add_lands(run.len());
+impl<'a> Verification<'a> {
+    fn new(record: VerifyRecord, lands: &[Span], on_progress: OnProgress<'a>) -> Self {
+        let lands = lands.iter().map(Span::len).sum();
+        Verification {
+            progress: ProgressCounter::new(lands, on_progress),
+            lands,
+            damage: Vec::new(),
+            policies_through: record.lands.checked_through,
+            record,
         }
-        let whole = files.into_iter().map(|(path, file)| FileChange { path, file: Some(file) });
-        compare_trees(client, Seq::ZERO, head, whole.collect()).await?;
-        Ok(tip)
     }
 
-    /// Reads one replica's branches and tags, which must begin with the `agreed` events. For the first
-    /// replica, this sets those events and also reads the contents.
-    async fn releases(
+    /// Reads the same thing from all replicas at once, and compares their answers. Only the first
+    /// replica's `read` gets this check. A replica that fails or differs is reported and removed.
+    async fn on_each<T: PartialEq>(
         &mut self,
-        client: &Client,
-        agreed: &mut Option<Vec<ReleaseEvent>>,
-    ) -> Result<(), BackupError> {
-        let events = ClusterReleases::read(client).await?.events;
-        if agreed.as_ref().is_some_and(|agreed| !events.starts_with(agreed)) {
-            return Err(BackupError::Damaged(
-                "its branches or tags differ from those of another replica".into(),
-            ));
-        }
-        let (mut unread, mut branch_names) = (&events[..], Vec::new());
-        while !unread.is_empty() {
-            let entries = releases::next_batch(client, unread).await?;
-            unread = &unread[entries.len()..];
-            if agreed.is_none() {
-                let source = ObjectSource::Cluster(client, ObjectRequester::Verifier);
-                self.release_contents(&entries, &mut branch_names, source).await;
+        replicas: &mut Vec<(String, Client)>,
+        read: impl AsyncFn(&Client, Option<&mut Self>) -> Result<T, BackupError>,
+    ) {
+        while let [(first_name, first), others @ ..] = &std::mem::take(replicas)[..] {
+            let answers = join_all(others.iter().map(|(_, client)| read(client, None)));
+            let (agreed, answers) = join(read(first, Some(self)), answers).await;
+            let agreed = match agreed {
+                Ok(agreed) => agreed,
+                Err(error) => {
+                    self.damage.push(format!("{first_name}: {error}"));
+                    replicas.extend_from_slice(others);
+                    continue;
+                }
+            };
+            replicas.push((first_name.clone(), first.clone()));
+            for ((name, client), answer) in others.iter().zip(answers) {
+                match answer {
+                    Ok(answer) if answer == agreed => replicas.push((name.clone(), client.clone())),
+                    Ok(_) => self
+                        .damage
+                        .push(format!("{name}: its history differs from that of {first_name}")),
+                    Err(error) => self.damage.push(format!("{name}: {error}")),
+                }
             }
+            return;
         }
-        agreed.get_or_insert(events);
-        Ok(())
+    }
+
+    /// The record stops before the first damage, so that every run names it until it is repaired.
+    fn save_if_sound(&mut self, advance: impl FnOnce(&mut VerifyRecord)) -> io::Result<()> {
+        if !self.damage.is_empty() {
+            return Ok(());
+        }
+        advance(&mut self.record);
+        self.record.save()
     }
 
     /// Reads the contents of the lands on branches. `branch_names` collects the names from one call to the next.
@@ -221,36 +322,6 @@ impl Verification<'_> {
                 self.damage.push(format!("{:?} of land {land}: {error}", change.path));
             }
         }
-    }
-
-    /// Reads one replica's drafts up to `end`, and returns a hash of all their events and versions.
-    async fn drafts(
-        &mut self,
-        client: &Client,
-        end: DraftsEnd,
-        with_contents: bool,
-    ) -> Result<ContentId, BackupError> {
-        let (mut after, mut hash) = (0, drafts::hash_of(&[]));
-        while after < end.last_event {
-            let mut entries = drafts::next_batch(client, after, end, &|_| true).await?;
-            after += entries.len() as u64;
-            if with_contents {
-                let source = |_| ObjectSource::Cluster(client, ObjectRequester::Client);
-                let files = drafts::live_files(&entries, end.week);
-                let damage = self.draft_contents(&entries, files, source).await;
-                // A version may have expired while it was being read.
-                let now =
-                    if damage.is_empty() { end } else { DraftsEnd::of_cluster(client).await? };
-                let live =
-                    damage.into_iter().filter(|(week, _)| *week >= oldest_live_week(now.week));
-                self.damage.extend(live.map(|(_, line)| line));
-            }
-            // A renewal may raise a version's week between the readings of two replicas.
-            entries.iter_mut().flat_map(|it| &mut it.version).for_each(|version| version.week = 0);
-            hash =
-                drafts::hash_of(&[&hash.0[..], &trunkline_model::codec::encode(&entries)].concat());
-        }
-        Ok(hash)
     }
 
     /// Reads these files of the entries. Returns the damage, each line with its version's week.
@@ -310,7 +381,9 @@ impl Verification<'_> {
 
     /// Reads the contents of the lands that follow `before`.
     async fn contents(&mut self, before: Seq, run: &[Changeset], source: ObjectSource<'_>) {
+        self.policies(before, run);
         let failures = self.read_files(&files_of(run), source).await;
+        self.progress.add_lands(run.len());
         for (changeset, seq) in run.iter().zip(before.0 + 1..) {
             self.name_failures(&failures, changeset, seq);
         }
@@ -318,17 +391,19 @@ impl Verification<'_> {
 
     /// Follows the `POLICY` files through these lands. One is in force only if the header of its last
     /// land holds its text, which an old replica or an import of a malformed file leaves out.
-    fn policies(&mut self, run: &[Changeset]) {
+    fn policies(&mut self, before: Seq, run: &[Changeset]) {
+        // A recheck of older lands must not undo what later lands have done.
+        let through = before.0 + run.len() as u64;
+        if through <= self.policies_through {
+            return;
+        }
+        self.policies_through = through;
         for Changeset { header, changes, .. } in run {
             let edits = PolicyEdit::all_in(header).unwrap_or_default().into_iter();
             let enacted = BTreeSet::from_iter(edits.filter_map(|it| it.text.and(Some(it.folder))));
             for change in changes.iter().filter(|change| change.path.is_policy_file()) {
                 let is_in_force = change.path.parent().is_some_and(|it| enacted.contains(&it));
-                if change.file.is_some() && !is_in_force {
-                    self.policies_without_effect.insert(change.path.clone());
-                } else {
-                    self.policies_without_effect.remove(&change.path);
-                }
+                self.record.note_policy(&change.path, change.file.is_some() && !is_in_force);
             }
         }
     }
@@ -342,43 +417,8 @@ impl Verification<'_> {
             seq,
             objects: self.progress.objects_done(),
             damage: self.damage,
-            policies_without_effect: self
-                .policies_without_effect
-                .iter()
-                .map(RepoPath::to_string)
-                .collect(),
+            lands: self.lands,
+            policies_without_effect: Vec::from_iter(self.record.policies_without_effect),
         }
     }
-}
-
-/// Applies the lands to a plain map, and gives the files that now differ.
-fn replay(files: &mut Files, run: &[Changeset]) -> Vec<FileChange> {
-    let mut net = net_changes(run.iter().flat_map(|changeset| changeset.changes.iter()));
-    net.retain(|FileChange { path, file }| {
-        let old = match file {
-            Some(file) => files.insert(path.clone(), *file),
-            None => files.remove(path),
-        };
-        old != *file
-    });
-    net
-}
-
-/// The replica's trees must differ between two numbers by exactly these files.
-async fn compare_trees(
-    client: &Client,
-    since: Seq,
-    at: Seq,
-    expected: Vec<FileChange>,
-) -> Result<(), BackupError> {
-    let derived = client.manifest(at, since, &Selection::everything()).await?.items;
-    let pairs = (0..derived.len().max(expected.len())).map(|n| (derived.get(n), expected.get(n)));
-    let Some((one, other)) = pairs.into_iter().find(|(one, other)| one != other) else {
-        return Ok(());
-    };
-    let path = one.into_iter().chain(other).map(|change| &change.path).min();
-    Err(BackupError::Damaged(format!(
-        "its trees at {since} and {at} do not fit the history at {:?}; delete `derived` in its data folder",
-        path.expect("they differ, so one is there")
-    )))
 }

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde_json::json;
-use trunkline_backup::{OnProgress, VerifyReport, verify_cluster};
+use trunkline_backup::{OnProgress, VerifyRecord, VerifyReport, verify_cluster};
 use trunkline_client::{Client, Config};
 use trunkline_cluster::{open_backup, survey};
 use trunkline_protocol::Freshness;
@@ -25,6 +25,21 @@ pub struct Args {
     /// Check this backup, rather than the cluster
     #[arg(long, value_name = "SRC")]
     backup: Option<PathBuf>,
+    /// Keep the progress in this file: check what no earlier run with it has checked, and a
+    /// thirtieth of the rest in turn
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+}
+
+impl Args {
+    fn open_record(&self, subject: String) -> Result<VerifyRecord> {
+        let open = |file: &PathBuf| VerifyRecord::open(&std::path::absolute(file)?, subject);
+        Ok(self.record.as_ref().map(open).transpose().map_err(record_error)?.unwrap_or_default())
+    }
+}
+
+fn record_error(cause: std::io::Error) -> CommandError {
+    CommandError::failed(format!("cannot use the file of `--record`: {cause}"))
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
@@ -33,19 +48,21 @@ pub async fn run(context: &Context, args: Args) -> Result {
         Some(place) => {
             let backup = open_backup(place).await?;
             note_lost_files(&context.ui, &backup);
-            backup.verify(&bar).await
+            let record = args.open_record(format!("backup {:?}", std::path::absolute(place)?))?;
+            backup.verify(record, &bar).await.map_err(record_error)?
         }
-        None => cluster(context, &bar).await?,
+        None => cluster(context, &args, &bar).await?,
     };
     drop(bar);
-    let VerifyReport { seq, objects, damage, policies_without_effect } = &report;
+    let VerifyReport { seq, lands, objects, damage, policies_without_effect } = &report;
     for path in policies_without_effect {
         let advice = "if it is meant as a policy, edit it and land it again";
         context.ui.note(format!("{path} has no effect; {advice}."));
     }
     if damage.is_empty() {
+        let part = if *lands < seq.0 { format!("{lands} of ") } else { String::new() };
         let (lands, objects) = (count(seq, "land"), count(objects, "object"));
-        let text = format!("Verified {lands} and {objects}: nothing is damaged.");
+        let text = format!("Verified {part}{lands} and {objects}: nothing is damaged.");
         return context.ui.result(&report, text);
     }
     Err(CommandError::failed("there is damage")
@@ -53,7 +70,11 @@ pub async fn run(context: &Context, args: Args) -> Result {
         .hint("docs/guides/backups.md says how to repair each kind"))
 }
 
-async fn cluster(context: &Context, on_progress: OnProgress<'_>) -> Result<VerifyReport> {
+async fn cluster(
+    context: &Context,
+    args: &Args,
+    on_progress: OnProgress<'_>,
+) -> Result<VerifyReport> {
     let (client, config) = (context.client()?, context.settings()?.client_config()?);
     let head = client.head(Freshness::Confirmed).await?;
     let mut replicas = Vec::new();
@@ -65,5 +86,6 @@ async fn cluster(context: &Context, on_progress: OnProgress<'_>) -> Result<Verif
     if replicas.is_empty() {
         return Err(CommandError::failed("found no replica").hint("name the replicas with `--url`"));
     }
-    Ok(verify_cluster(&replicas, head, on_progress).await)
+    let record = args.open_record(format!("trunk {}", client.trunk()))?;
+    verify_cluster(replicas, head, record, on_progress).await.map_err(record_error)
 }

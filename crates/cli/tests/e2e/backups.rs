@@ -134,6 +134,38 @@ fn verify_names_damage_in_the_blob_store_although_caches_hold_good_copies() {
 }
 
 #[test]
+fn verify_with_a_record_checks_what_is_new_and_comes_round_to_old_damage() {
+    let cluster = Cluster::small();
+    // The last two lands leave the tree as it was.
+    for text in ["one", "two", "two", "two"] {
+        cluster.land("Edit", &[("a", text)]);
+    }
+    cluster.wait_until_only_stored(4);
+    cluster.run("backup safe").ok();
+    for (flags, store) in [("", "cluster/blobs"), ("--backup safe", "safe")] {
+        let verify = || cluster.run(&format!("verify --json --record record.json {flags}"));
+        assert_eq!(verify().json()["lands"], 4);
+        fs::write(object_file(&cluster, store, first_object("one")), "rot").unwrap();
+        for _ in 0..3 {
+            assert_eq!(verify().json()["lands"], 1);
+        }
+        for _ in 0..2 {
+            let failure = verify().to_string();
+            assert!(failure.contains("of land 1") && failure.contains("[exit 1]"), "{failure}");
+        }
+    }
+    cluster.land("New", &[("b", "new")]);
+    cluster.run("backup safe").ok();
+    fs::remove_file(object_file(&cluster, "safe", first_object("new"))).unwrap();
+    let failure = cluster.run("verify --record record.json --backup safe").to_string();
+    assert!(failure.contains("of land 5") && failure.contains("of land 1"), "{failure}");
+
+    fs::write(cluster.path("notes.txt"), "mine").unwrap();
+    assert!(cluster.run("verify --record notes.txt").to_string().contains("name another file"));
+    assert_eq!(fs::read(cluster.path("notes.txt")).unwrap(), b"mine");
+}
+
+#[test]
 fn a_damaged_backup_is_named_and_never_restored() {
     let cluster = Cluster::small();
     cluster.land("First", &[("a", "one"), ("b", "two")]);
