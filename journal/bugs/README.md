@@ -11,6 +11,7 @@ Bugs with one cause share a file.
 - [A guard that named no file let an untested tree land](guard-that-names-no-file.md)
 - [A script could take a late Git head for the head](git-late-head-without-a-notice.md)
 - [`checkout --reuse` left the next job the last job's files or modes](job-reuse-left-the-last-jobs-files-or-modes.md)
+- [A restored cluster could start on an older copy of its blob store](runs-restored-cluster-starts-on-an-older-store.md)
 - [A refused submit could land after a rebase or a save](draft-refused-submit-lands-after-a-rebase.md)
 - [A fallback of another trunk made an undecided land look refused](client-foreign-fallback-gives-a-verdict.md)
 - [A cache stopped warming up early, and reported that it was warm](read-warming-stopped-early.md)

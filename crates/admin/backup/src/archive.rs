@@ -9,15 +9,16 @@ use trunkline_model::{
     pack_content,
 };
 use trunkline_protocol::ObjectRequester;
-use trunkline_state::{DraftHistoryEntry, oldest_live_week};
+use trunkline_state::{DraftHistoryEntry, oldest_live_week, restore_receipt};
 use trunkline_store::BlobStore;
 
 use crate::chain::{ChainEnd, next_batch};
-use crate::contents::{ObjectSource, StoreArea, copy, files_of};
+use crate::contents::{ObjectSource, StoreArea, copy, copy_unlisted, files_of};
 use crate::draft_copier::DraftCopier;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::HistoryWriter;
 use crate::index::{FORMAT_WITHOUT_RELEASES, Index, Segment, is_save_due};
+use crate::listing::Listing;
 use crate::releases::{ClusterReleases, files_in};
 use crate::{BackupError, OnProgress, ProgressCounter, format_1, voided};
 
@@ -195,13 +196,18 @@ impl Backup {
         Ok(None)
     }
 
-    /// Copies every content into `target`, and writes the changesets to `history`. All is verified.
+    /// Makes `target` hold every content, and writes the verified changesets to `history`.
+    ///
+    /// The contents of the newest `lands_to_read` lands are read from `target`, and replaced if they are
+    /// damaged. An older content counts as sound if `target` lists it. The result is the last land whose
+    /// contents may not have been read.
     pub async fn restore(
         &self,
         target: &BlobStore,
+        lands_to_read: u64,
         history: &mut impl Write,
         on_progress: OnProgress<'_>,
-    ) -> Result<(), BackupError> {
+    ) -> Result<Seq, BackupError> {
         let drafts = (self.index.drafts.last_event() > 0).then_some(DraftsEnd {
             last_event: self.index.drafts.last_event(),
             week: self.index.drafts.week,
@@ -214,10 +220,21 @@ impl Backup {
         )?;
         let (source, target) = (StoreArea::permanent(&self.store), StoreArea::permanent(target));
         let (mut tip, progress) = (ChainEnd::ROOT, ProgressCounter::new(self.seq().0, on_progress));
+        let is_old =
+            |segment: &Segment| segment.through.seq.0 <= self.seq().0.saturating_sub(lands_to_read);
+        let (mut listing, mut unread_through) = (Listing::default(), Seq::ZERO);
+        if self.index.segments.first().is_some_and(is_old) {
+            listing = Listing::of(target.store).await?;
+        }
         for segment in &self.index.segments {
+            if is_old(segment) && !listing.is_empty() {
+                unread_through = segment.through.seq;
+            } else {
+                listing = Listing::default();
+            }
             let run = self.read_segment(tip, segment).await?;
-            copy(&files_of(&run), ObjectSource::Store(source), target, &|| progress.add_object())
-                .await?;
+            let (files, source) = (files_of(&run), ObjectSource::Store(source));
+            copy_unlisted(&files, &listing, source, target, &|| progress.add_object()).await?;
             run.iter().try_for_each(|changeset| history.append_land(changeset))?;
             tip = segment.through;
             progress.add_lands(run.len());
@@ -245,7 +262,9 @@ impl Backup {
             }
             after = segment.through;
         }
-        Ok(())
+        let receipt = restore_receipt(tip.id, self.draft_event_count());
+        target.store.put_named(&receipt, Default::default()).await?;
+        Ok(unread_through)
     }
 
     /// Reads a segment's entries, and checks that they lead from the event `after` to the end that

@@ -11,6 +11,7 @@ use trunkline_state::Week;
 use trunkline_store::{self as store, BlobStore};
 
 use crate::BackupError;
+use crate::listing::Listing;
 
 /// How many objects are read or written at once. Each has at most 1 MiB.
 const OBJECTS_IN_FLIGHT: usize = 128;
@@ -136,9 +137,23 @@ pub(crate) async fn copy(
     target: StoreArea<'_>,
     on_object: &(dyn Fn() + Sync),
 ) -> Result<(), BackupError> {
-    copy_objects(files.keys().copied().collect(), source, target, on_object).await?;
+    copy_unlisted(files, &Listing::default(), source, target, on_object).await
+}
+
+/// Like [`copy`], but takes the objects in `target`'s listing to be sound.
+pub(crate) async fn copy_unlisted(
+    files: &Files,
+    listing: &Listing,
+    source: ObjectSource<'_>,
+    target: StoreArea<'_>,
+    on_object: &(dyn Fn() + Sync),
+) -> Result<(), BackupError> {
+    let is_unlisted = |id: &ObjectId| !listing.has(id);
+    copy_objects(files.keys().copied().filter(is_unlisted).collect(), source, target, on_object)
+        .await?;
     for (id, file) in files.iter().filter(|(_, file)| file.is_chunked()) {
-        let chunks = chunks_of(file, &target.get(*id).await?)?;
+        let mut chunks = chunks_of(file, &target.get(*id).await?)?;
+        chunks.retain(is_unlisted);
         copy_objects(chunks, source, target, on_object).await?;
     }
     Ok(())

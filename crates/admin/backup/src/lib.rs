@@ -19,6 +19,7 @@ mod drafts;
 mod format_1;
 mod history_file;
 mod index;
+mod listing;
 mod progress;
 mod releases;
 mod verify;
@@ -33,6 +34,7 @@ pub use history_file::{empty_history, read_history};
 use progress::ProgressCounter;
 pub use progress::{BackupProgress, OnProgress};
 use trunkline_model::{Seq, VersionNumber};
+pub use trunkline_state::HistoryItem;
 pub use verify::{VerifyReport, verify_cluster};
 pub use verify_record::VerifyRecord;
 

@@ -8,10 +8,17 @@
 use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use trunkline_auth::{NodeKind, make_private_folder};
-use trunkline_backup::{empty_history, read_history};
+use trunkline_backup::{HistoryItem, empty_history, read_history};
 
 use crate::files::{ignore_not_found, read_node_config, replace_file};
 use crate::folder::{ClusterFolder, NodeFolder, RestoredHistory};
@@ -26,6 +33,7 @@ const BUILT: &str = "bootstrap-built";
 const ATTEMPT: &str = "bootstrap-attempt";
 /// A replica whose data folder has no log counts as empty, so the log moves up last.
 const LOG: &str = "log";
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The bootstrap file of the replica with this configuration file.
 fn bootstrap_file(config_file: &Path) -> PathBuf {
@@ -71,8 +79,30 @@ pub fn needs_bootstrap(config_file: &Path, data_dir: &Path) -> bool {
         && (is_half_moved || !fs::read_dir(data_dir).into_iter().flatten().flatten().any(is_data))
 }
 
+/// Creates the data of the replicas with these configuration files, side by side.
+pub async fn bootstrap(config_files: Vec<PathBuf>, on_progress: &dyn Fn(String)) -> Result<()> {
+    let (replica_count, lands) = (config_files.len() as u64, Arc::new(AtomicU64::new(0)));
+    let start = |config_file: PathBuf| {
+        let lands = lands.clone();
+        let on_land = move || _ = lands.fetch_add(1, Relaxed);
+        spawn_blocking(move || Handle::current().block_on(bootstrap_one(&config_file, &on_land)))
+    };
+    let mut all = join_all(config_files.into_iter().map(start));
+    loop {
+        if let Ok(outcomes) = timeout(PROGRESS_INTERVAL, &mut all).await {
+            return outcomes.into_iter().try_for_each(|outcome| outcome?);
+        }
+        on_progress(format!(
+            "loading the history, at land {}",
+            lands.load(Relaxed) / replica_count
+        ));
+    }
+}
+
 /// Creates the data of the replica with this configuration file. It can be repeated if it is interrupted.
-pub async fn bootstrap(config_file: &Path) -> Result<()> {
+///
+/// This blocks while it loads a restored history, and calls `on_land` for each land.
+async fn bootstrap_one(config_file: &Path, on_land: &dyn Fn()) -> Result<()> {
     let config_file = &std::path::absolute(config_file)?;
     let mut config: trunkline_node::ReplicaConfig = read_node_config(config_file)?;
     let folder = config_file.parent().context("the configuration is not a file")?;
@@ -98,7 +128,7 @@ pub async fn bootstrap(config_file: &Path) -> Result<()> {
         for store in std::iter::once(&mut config.store).chain(&mut config.second_store) {
             resolve_store_paths(store, config_file)?;
         }
-        build(&config, &bootstrap_file(config_file), attempt(&data_dir)?).await?;
+        build(&config, &bootstrap_file(config_file), attempt(&data_dir)?, on_land).await?;
         fs::rename(&config.data_dir, data_dir.join(BUILT))?;
     }
     move_up(&data_dir).with_context(|| format!("cannot finish {data_dir:?}"))?;
@@ -123,10 +153,16 @@ async fn build(
     config: &trunkline_node::ReplicaConfig,
     bootstrap_file: &Path,
     attempt: u64,
+    on_land: &dyn Fn(),
 ) -> Result<()> {
     ignore_not_found(fs::remove_dir_all(&config.data_dir))?;
     let history = File::open(bootstrap_file).map(BufReader::new).and_then(read_history);
     let history = history.context("cannot read the bootstrap file")?;
+    let history = history.inspect(|item| {
+        if let Ok(HistoryItem::Land(_)) = item {
+            on_land();
+        }
+    });
     let created = trunkline_node::create_replica(config, history, attempt).await;
     if let Err(trunkline_node::ReplicaError::AlreadyBootstrapped(_)) = created {
         // Without the file, the next `up` starts the replica on an empty disk, and it rejoins.

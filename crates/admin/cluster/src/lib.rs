@@ -38,5 +38,5 @@ pub use files::read_node_config;
 pub use folder::{ClusterFolder, FolderLock, NodeFolder};
 pub use rollout::{Rollout, RolloutReport};
 pub use status::{ClusterStatus, NodeStatus};
-pub use store_file::{read_mounted_store, read_store};
+pub use store_file::{is_of_a_cluster, read_mounted_store, read_store};
 pub use survey::{SurveyedNode, survey};

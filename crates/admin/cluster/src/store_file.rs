@@ -25,13 +25,17 @@ pub fn read_store(path: &Path) -> Result<store::Config> {
     resolve_store_paths(&mut store, path).map(|()| store)
 }
 
+/// Whether a file with a `[store]` table belongs to a cluster that exists already.
+pub fn is_of_a_cluster(path: &Path) -> bool {
+    path.with_file_name("keys").is_dir() || path.ends_with("node.toml")
+}
+
 /// Like [`read_store`], for a store that is about to be written to. If the file belongs to an
 /// existing cluster, its folder must be that cluster's blob store, and not a bare mount point.
 pub fn read_mounted_store(path: &Path) -> Result<store::Config> {
     let store = read_store(path)?;
-    let is_of_a_cluster = path.with_file_name("keys").is_dir() || path.ends_with("node.toml");
     if let store::Config::Folder(folder) = &store
-        && is_of_a_cluster
+        && is_of_a_cluster(path)
     {
         ensure!(
             folder.join(store::FOUNDERS).is_dir(),

@@ -1,11 +1,14 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use trunkline_cluster::{open_backup, read_mounted_store, restore};
+use trunkline_cluster::{is_of_a_cluster, open_backup, read_mounted_store, restore};
 
 use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
 use crate::error::Result;
+
+/// A failure that calls for a restore is likeliest to have damaged the contents that were stored last.
+const RECENT_LANDS: u64 = 100_000;
 
 /// Create a new cluster from a backup
 ///
@@ -28,9 +31,25 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
+    let is_repair = store.as_deref().is_some_and(is_of_a_cluster);
     let store = store.as_deref().map(read_mounted_store).transpose()?;
     let backup = open_backup(&src).await?;
-    restore(&backup, &dir, store, &progress_bar(&context.ui, "Restoring")).await?;
+    let lands_to_read = if is_repair { u64::MAX } else { RECENT_LANDS };
+    let unread_through =
+        restore(&backup, &dir, store, lands_to_read, &progress_bar(&context.ui, "Restoring"))
+            .await?;
+    if is_repair {
+        context.ui.note(format_args!(
+            "The blob store now holds the contents up to land {}. If it is an older copy, it may lack \
+             later ones, and its cluster refuses it; run `trunkline verify` there.",
+            backup.seq()
+        ));
+    } else if unread_through.0 > 0 {
+        context.ui.note(format_args!(
+            "Up to land {unread_through}, the contents that the blob store had were not read; run \
+             `trunkline verify` once the cluster serves."
+        ));
+    }
     note_lost_files(&context.ui, &backup);
     if let Some(damage) = backup.index_damage() {
         context.ui.note(format_args!(

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use trunkline_model::ContentId;
+use trunkline_state::{StateInfo, restore_receipt};
 use trunkline_store::{self as store, BlobStore, FOUNDERS};
 
 use crate::{ReplicaConfig, ReplicaError};
@@ -41,17 +41,14 @@ impl BootstrapRecord {
         Ok(BootstrapRecord { stores, note, text: text.into() })
     }
 
-    /// Fails unless the first blob store holds these contents of a restored history. The restore may have
-    /// written them beneath the mount point of a volume that was mounted later.
-    pub(crate) async fn check_restored(
-        &self,
-        contents: impl IntoIterator<Item = ContentId>,
-    ) -> Result<(), ReplicaError> {
-        for content in contents {
-            let found = patiently(|| self.stores[0].get(content.into())).await?;
-            found.ok_or(ReplicaError::NotRestored(content))?;
-        }
-        Ok(())
+    /// Fails unless the first blob store is the one that a restore has filled for this state. It could be an
+    /// older copy, or a volume that was mounted only after the restore had written beneath it.
+    pub(crate) async fn check_restored(&self, state: StateInfo) -> Result<(), ReplicaError> {
+        let receipt = restore_receipt(state.head_id, state.last_draft_event());
+        patiently(|| self.stores[0].get_named(&receipt))
+            .await?
+            .map(drop)
+            .ok_or(ReplicaError::NotRestored)
     }
 
     pub(crate) async fn write(self) -> Result<(), ReplicaError> {

@@ -1,6 +1,5 @@
 //! The process of a replica: creating its data folder, starting it and stopping it.
 
-use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -21,7 +20,7 @@ use trunkline_consensus::{
 use trunkline_database::DiskFolder;
 use trunkline_derived::{Derived, derived_folder};
 use trunkline_http::{Server, wait_for_previous_process};
-use trunkline_model::{ContentId, TrunkId};
+use trunkline_model::TrunkId;
 use trunkline_replica::{
     HistoryItem, Limits, Replica, ReplicaComponents, State, StoreWitness, Threads, TrunkTakeover,
     state_folder,
@@ -120,10 +119,11 @@ pub enum ReplicaError {
     StoreMissing(PathBuf),
     /// The blob store is not the one into which the history's contents were restored.
     #[error(
-        "the blob store lacks the content {0} of the restored history: mount its volume, or run \
+        "the blob store lacks the contents of the restored history, or the restore's note that it has them all: \
+         mount its volume, or run \
          `trunkline restore BACKUP --dir scratch --store cluster.toml` to copy the contents again"
     )]
-    NotRestored(ContentId),
+    NotRestored,
     /// The blob store's configuration is wrong, or the store does not answer during a bootstrap.
     #[error(transparent)]
     Store(#[from] trunkline_store::Error),
@@ -137,9 +137,6 @@ pub enum ReplicaError {
     #[error("cannot use the data folder {path}: {1}", path = .0.display())]
     DataFolder(PathBuf, io::Error),
 }
-
-/// A bootstrap looks in the blob store for one file of each of this many newest lands.
-const CHECKED_LANDS: usize = 32;
 
 /// Prepares the empty data folder of one of a new cluster's first replicas, which are `config.members`.
 ///
@@ -163,17 +160,12 @@ pub async fn create_replica(
     let record = BootstrapRecord::check_absent(config, &trunk, attempt).await?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let state = State::new(state_folder(config.data_dir.join("state")), Threads::pool());
-    let mut newest_contents = VecDeque::new();
-    let note_content = |item: &io::Result<HistoryItem>| {
-        if let Ok(HistoryItem::Land(land)) = item
-            && let Some(file) = land.changes.iter().find_map(|change| change.file)
-        {
-            newest_contents.push_front(file.content);
-            newest_contents.truncate(CHECKED_LANDS);
-        }
-    };
-    state.restore(history.into_iter().inspect(note_content)).await.map_err(in_folder)?;
-    record.check_restored(newest_contents).await?;
+    let mut history = history.into_iter().peekable();
+    let is_restored = history.peek().is_some();
+    state.restore(history).await.map_err(in_folder)?;
+    if is_restored {
+        record.check_restored(state.info()).await?;
+    }
     // Late, so that a restore which is cut short can be repeated: without a log the disk is empty.
     record.write().await?;
     let log = DiskLog::new(config.data_dir.join("log"));

@@ -4,9 +4,17 @@
 //! other rows, so a backup does not depend on how the state is laid out.
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{Changeset, DraftChange, DraftEvent, DraftVersion, ReleaseEvent};
+use trunkline_model::{
+    Changeset, ChangesetId, DraftChange, DraftEvent, DraftVersion, EventNumber, ReleaseEvent,
+};
 
 use crate::Week;
+
+/// The name of the empty file that a restore leaves in the blob store, once that store holds every
+/// content up to this land and this event of drafts.
+pub fn restore_receipt(head: ChangesetId, last_draft_event: EventNumber) -> String {
+    format!("restored/{head}-{last_draft_event}")
+}
 
 /// One step of a restore. The trunk's lands come first, then the branches and tags, then the week,
 /// and then the events of drafts.

@@ -35,10 +35,8 @@ pub struct StartedNodes {
 pub async fn start(cluster: &ClusterFolder, on_progress: &dyn Fn(String)) -> Result<StartedNodes> {
     let nodes = cluster.nodes();
     nodes.iter().filter(|node| !super::is_running(node)).try_for_each(check_startable)?;
-    for node in nodes.iter().filter(|node| needs_bootstrap(&node.config(), &node.data_dir)) {
-        on_progress(format!("creating the data of {}", node.name));
-        bootstrap(&node.config()).await?;
-    }
+    let new = nodes.iter().filter(|node| needs_bootstrap(&node.config(), &node.data_dir));
+    bootstrap(new.map(NodeFolder::config).collect(), on_progress).await?;
     let client = cluster.client()?;
     let mut children = Vec::from_iter(nodes.iter().map(|_| None));
     // A new cluster gets `cluster.json` only once it is ready. An existing file lists old pids, so

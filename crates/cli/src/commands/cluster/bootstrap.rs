@@ -18,7 +18,8 @@ pub struct Args {
 
 pub async fn run(context: &Context, args: Args) -> Result {
     let progress = context.ui.progress("Bootstrapping", None);
-    trunkline_cluster::bootstrap(&args.config).await?;
+    trunkline_cluster::bootstrap(vec![args.config], &|message| progress.set_message(message))
+        .await?;
     drop(progress);
     context.ui.result(
         &json!({"bootstrapped": true}),

@@ -9,6 +9,7 @@ mod ingestion_marker;
 mod limits;
 mod live;
 mod restore;
+mod restore_lands;
 mod row_cache;
 mod snapshot;
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use trunkline_consensus::Machine;
-use trunkline_model::{Changeset, Extensions, ReleaseEvent};
+use trunkline_model::ReleaseEvent;
 use trunkline_state::{
     Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, RELEASES_FEATURE_LEVEL,
     ReleaseHistoryEntry, TICKS_PER_WEEK, changeset_id_at,
@@ -22,11 +22,11 @@ impl State {
             let advice = "it already holds a trunk; create the new cluster in an empty folder";
             return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
         }
-        let mut is_new_trunk = true;
-        for item in history {
-            is_new_trunk = false;
+        let mut history = history.into_iter().peekable();
+        let is_new_trunk = history.peek().is_none();
+        while let Some(item) = history.next() {
             match item? {
-                HistoryItem::Land(changeset) => self.restore_land(changeset)?,
+                HistoryItem::Land(first) => self.restore_lands(first, &mut history)?,
                 HistoryItem::Release(entry) => self.restore_release(*entry)?,
                 HistoryItem::Week(week) => {
                     self.restore_command(Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL))?;
@@ -74,30 +74,5 @@ impl State {
             Some(Err(refusal)) => Err(io::Error::other(refusal)),
             _ => Ok(()),
         }
-    }
-
-    fn restore_land(&self, changeset: Changeset) -> io::Result<()> {
-        let (Changeset { parent, header, changes }, before) = (changeset, self.info());
-        let seq = before.head.next();
-        let refused = |why: &str| io::Error::other(format!("changeset {seq} is wrong: {why}"));
-        if parent != before.head_id {
-            return Err(refused("it does not follow the one before"));
-        }
-        if before.feature_level < DRAFTS_FEATURE_LEVEL
-            && header.extensions.get(Extensions::POLICY_EDITS).is_some()
-        {
-            self.apply_batch(&[Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL).encode()], None)?;
-        }
-        // The changeset met the policies when it first landed.
-        let entry = Proposal::restore_entry(before.head, header, &changes);
-        let entry = EntryHeader::judged_by(&entry, before.policy_version)?;
-        drop(changes);
-        if let Some(Err(refusal)) = self.apply_batch(&[entry], None)?.pop() {
-            return Err(refused(&refusal.to_string()));
-        }
-        if self.info().head != seq {
-            return Err(refused("its change id is used twice"));
-        }
-        Ok(())
     }
 }
