@@ -35,6 +35,9 @@ pub(crate) const HEAD_STEPS_PER_BACKFILL: u64 = 4;
 
 /// The memory for changes that wait to be applied to a tree.
 pub(crate) const PENDING_CHANGES_BYTES_MAX: usize = 96 << 20;
+/// The same for a tree that starts from nothing. This holds 3 million files, so a fast-forward through
+/// the whole history builds their tree once, and not once for every 350,000 changes.
+pub(crate) const FIRST_PENDING_CHANGES_BYTES_MAX: usize = 1 << 30;
 /// The files and folders that are applied to a tree at once. Each may rewrite a node of up to about
 /// 16 KiB, and all the new nodes are in memory together.
 pub(crate) const TREE_UPDATE_ROWS_MAX: u64 = 4096;

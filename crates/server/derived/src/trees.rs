@@ -18,7 +18,9 @@ use trunkline_state::LandRecord;
 
 use crate::checkpoints::Position;
 use crate::deriver::{Derivation, Deriver, Kind};
-use crate::limits::{PENDING_CHANGES_BYTES_MAX, TREE_UPDATE_ROWS_MAX};
+use crate::limits::{
+    FIRST_PENDING_CHANGES_BYTES_MAX, PENDING_CHANGES_BYTES_MAX, TREE_UPDATE_ROWS_MAX,
+};
 use crate::node_rows::{self, NodeWriter};
 use crate::store::{Batch, KeySpace};
 
@@ -128,7 +130,11 @@ impl Deriver for Trees {
             return Err(rows.store.mark_corrupt(damaged(format!("the tree at {after} is lost"))));
         }
         let (trees, pending) = (self.clone(), HashMap::default());
-        Ok(Box::new(TreeBuilder { trees, root, pending, pending_bytes: 0 }))
+        let pending_bytes_max = match after {
+            Seq::ZERO => FIRST_PENDING_CHANGES_BYTES_MAX,
+            _ => PENDING_CHANGES_BYTES_MAX,
+        };
+        Ok(Box::new(TreeBuilder { trees, root, pending, pending_bytes: 0, pending_bytes_max }))
     }
 }
 
@@ -139,11 +145,12 @@ struct TreeBuilder {
     root: Option<TreeId>,
     pending: HashMap<RepoPath, Option<FileEntry>>,
     pending_bytes: usize,
+    pending_bytes_max: usize,
 }
 
 impl Derivation for TreeBuilder {
     fn add(&mut self, batch: &mut Batch, _: &LandRecord, page: Vec<Change>) -> io::Result<()> {
-        if self.pending_bytes >= PENDING_CHANGES_BYTES_MAX {
+        if self.pending_bytes >= self.pending_bytes_max {
             self.apply_pending(batch)?;
         }
         for Change { path, file, .. } in page {

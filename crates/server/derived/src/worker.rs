@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use tokio::time::{sleep, timeout};
 use trunkline_database::damaged;
-use trunkline_model::Seq;
-use trunkline_state::{LandRecord, StateInfo, Tables};
+use trunkline_state::{LandRecord, StateInfo, Tables, scan_lands};
 
 use crate::checkpoints::{IntervalEnd, Position, interval_end, next_checkpoint};
 use crate::deriver::{Cursor, Derivation, Deriver, Gap, Progress};
@@ -220,12 +219,8 @@ impl Worker {
     fn extend(&self, context: &mut Context<'_>, run: &mut Run, end: Position) -> io::Result<()> {
         assert!(run.reached.seq < end.seq, "derivation moves forward");
         self.claim(context, end)?;
-        for seq in (run.reached.seq.0 + 1..=end.seq.0).map(Seq) {
-            let land = LandRecord::read_existing(context.tables, seq)?;
-            for page in land.pages(context.tables) {
-                run.derivation.add(&mut run.batch, &land, page?)?;
-            }
-        }
+        let add = |land: &LandRecord, page| run.derivation.add(&mut run.batch, land, page);
+        scan_lands(context.tables, run.reached.seq, end.seq, add)?;
         run.reached = end;
         Ok(())
     }

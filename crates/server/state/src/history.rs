@@ -88,10 +88,10 @@ pub struct LandRecord {
     pub total_weight: u64,
     /// The last path of each page except the last page.
     #[n(6)]
-    page_ends: Vec<RepoPath>,
+    pub(crate) page_ends: Vec<RepoPath>,
 }
 
-fn page_key(seq: Seq, page: usize) -> Vec<u8> {
+pub(crate) fn page_key(seq: Seq, page: usize) -> Vec<u8> {
     [&seq.0.to_be_bytes()[..], &(page as u32).to_be_bytes()].concat()
 }
 

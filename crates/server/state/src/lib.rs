@@ -39,6 +39,7 @@ mod convert;
 mod drafts;
 mod git_heads;
 mod history;
+mod history_scan;
 mod index;
 mod info;
 mod limits;
@@ -82,6 +83,7 @@ pub use drafts::{
 };
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, find_change};
+pub use history_scan::scan_lands;
 pub use index::{files_beneath, last_write, touched_since};
 pub use info::{
     Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, Seal, StateInfo,

@@ -69,6 +69,11 @@ impl KeyRange {
         KeyRange { start: prefix.min(&end).to_vec(), end }
     }
 
+    /// The keys from `start` up to `end`, which is excluded.
+    pub(crate) fn between(start: &[u8], end: &[u8]) -> Self {
+        KeyRange { start: start.min(end).to_vec(), end: end.to_vec() }
+    }
+
     /// The part of this range that follows `key`, for resuming a scan.
     #[must_use]
     pub fn after(self, key: &[u8]) -> Self {
