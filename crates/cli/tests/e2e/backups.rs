@@ -139,9 +139,9 @@ fn verify_with_a_record_checks_what_is_new_and_comes_round_to_old_damage() {
     // The last two lands leave the tree as it was.
     for text in ["one", "two", "two", "two"] {
         cluster.land("Edit", &[("a", text)]);
+        cluster.run("backup safe").ok();
     }
     cluster.wait_until_only_stored(4);
-    cluster.run("backup safe").ok();
     for (flags, store) in [("", "cluster/blobs"), ("--backup safe", "safe")] {
         let verify = || cluster.run(&format!("verify --json --record record.json {flags}"));
         assert_eq!(verify().json()["lands"], 4);
@@ -496,7 +496,7 @@ fn a_restored_cluster_does_not_start_on_a_store_that_lacks_its_contents() {
     cluster.land("Old", &[("a", "old")]);
     cluster.wait_until_stored(1);
     cluster.shell("cp -a cluster/blobs older-copy").ok();
-    cluster.land("New", &[("a", "new")]);
+    cluster.land("New", &[("a", "old"), ("b", "new")]);
     cluster.run("backup safe").ok();
     cluster.run("down --dir cluster").ok();
     fs::remove_dir_all(cluster.path("cluster")).unwrap();
@@ -509,6 +509,36 @@ fn a_restored_cluster_does_not_start_on_a_store_that_lacks_its_contents() {
     assert!(refusal.contains("lacks the content"), "{refusal}");
     cluster.shell("rm -r cluster/blobs; mv volume cluster/blobs").ok();
     cluster.start_again("").run("verify").ok();
+}
+
+#[test]
+fn a_restore_that_only_lists_old_contents_still_fills_an_older_copy_of_the_store() {
+    let cluster = Cluster::small();
+    land_variety(&cluster);
+    cluster.wait_until_stored(5);
+    cluster.shell("cp -a cluster/blobs older-copy").ok();
+    fs::remove_file(object_file(&cluster, "older-copy", first_object(&large_text()))).unwrap();
+    cluster.land("After the copy", &[("b", "later")]);
+    cluster.run("backup safe").ok();
+    cluster.land("Recent", &[("c", "one")]);
+    cluster.run("backup safe").ok();
+    fs::write(object_file(&cluster, "older-copy", first_object("one")), "rot").unwrap();
+
+    Runtime::new().unwrap().block_on(async {
+        let open =
+            |name| BlobStore::open(&trunkline_store::Config::Folder(cluster.path(name))).unwrap();
+        let (backup, store) =
+            (trunkline_backup::Backup::open(open("safe")).await.unwrap(), open("older-copy"));
+        assert_eq!(backup.restore(&store, 1, &mut Vec::new(), &|_| ()).await.unwrap().0, 6);
+        for id in ["one", "later", &large_text()].map(first_object) {
+            assert!(store.get(id).await.unwrap().is_some());
+        }
+    });
+    let repair = cluster.run("restore safe --dir scratch --store cluster/cluster.toml").to_string();
+    assert!(
+        repair.contains("If it is an older copy") && repair.contains("trunkline verify"),
+        "{repair}"
+    );
 }
 
 #[test]

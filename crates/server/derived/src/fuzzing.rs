@@ -21,7 +21,8 @@ impl NodeRows {
     /// Stores a node as its difference from `predecessor`.
     pub fn write(&self, node: &Object, predecessor: Option<Object>) -> io::Result<()> {
         let mut batch = self.0.batch();
-        NodeWriter::new(&mut batch).write(node, predecessor)?;
+        let stored = predecessor.map(|base| node_rows::read_with_depth(&self.0, base.id()));
+        NodeWriter::new(&mut batch).write(node, stored.transpose()?.flatten())?;
         batch.commit()
     }
 

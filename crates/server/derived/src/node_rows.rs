@@ -22,14 +22,18 @@ use crate::store::{Batch, KeySpace};
 /// After a year of 40,000 lands a day, about one new node in two million finds its key taken.
 type ShortId = ByteArray<6>;
 
+/// How many rows lie between a node's row and one without a base, counting the node's row.
+pub(crate) type Depth = u8;
+/// No row may build on a node under its whole id, because its short key is another node's.
+const WHOLE_KEY_DEPTH: Depth = Depth::MAX;
+
 #[derive(Encode, Decode)]
 struct NodeRow {
     /// The node's plain bytes as an LZ4 block.
     #[n(0)]
     block: ByteVec,
-    /// How many rows lie between this row and one without a base, counting this row.
     #[n(1)]
-    depth: u8,
+    depth: Depth,
     /// The node whose plain bytes are the block's dictionary. Its depth is one less.
     #[n(2)]
     base: Option<ShortId>,
@@ -49,15 +53,23 @@ pub(crate) fn whole_key(id: ObjectId) -> Vec<u8> {
 
 /// A tree node in its packed form, verified against its id.
 pub(crate) fn read(rows: &KeySpace, id: ObjectId) -> io::Result<Option<Object>> {
-    if let Some(node) = read_short(rows, short_id(id))?.filter(|node| node.id() == id) {
-        return Ok(Some(node));
+    Ok(read_with_depth(rows, id)?.map(|(node, _)| node))
+}
+
+pub(crate) fn read_with_depth(
+    rows: &KeySpace,
+    id: ObjectId,
+) -> io::Result<Option<(Object, Depth)>> {
+    if let Some(found) = read_short(rows, short_id(id))?.filter(|(node, _)| node.id() == id) {
+        return Ok(Some(found));
     }
     let verified = rows.get_bytes(&whole_key(id))?.map(|packed| Object::verify(id, packed));
-    verified.transpose().map_err(|cause| rows.store.mark_corrupt(damaged(cause)))
+    let node = verified.transpose().map_err(|cause| rows.store.mark_corrupt(damaged(cause)))?;
+    Ok(node.map(|node| (node, WHOLE_KEY_DEPTH)))
 }
 
 /// The node that has taken the key for this start of an id.
-fn read_short(rows: &KeySpace, id: ShortId) -> io::Result<Option<Object>> {
+fn read_short(rows: &KeySpace, id: ShortId) -> io::Result<Option<(Object, Depth)>> {
     let Some(row) = rows.get::<NodeRow>(&short_key(id))? else { return Ok(None) };
     let damage = || rows.store.mark_corrupt(damaged("a stored tree node is damaged"));
     let mut chain = vec![row];
@@ -76,14 +88,14 @@ fn read_short(rows: &KeySpace, id: ShortId) -> io::Result<Option<Object>> {
     if short_id(node.id()) != id {
         return Err(damage());
     }
-    Ok(Some(node))
+    Ok(Some((node, chain[0].depth)))
 }
 
 /// Adds the nodes of one new tree to a batch. All earlier nodes must have been committed.
 pub(crate) struct NodeWriter<'a> {
     batch: &'a mut Batch,
     /// The keys that this writer has taken, which reads may not show yet.
-    taken: HashMap<ShortId, ObjectId>,
+    taken: HashMap<ShortId, (ObjectId, Depth)>,
 }
 
 impl<'a> NodeWriter<'a> {
@@ -91,40 +103,39 @@ impl<'a> NodeWriter<'a> {
         NodeWriter { batch, taken: HashMap::default() }
     }
 
-    /// Stores a node, unless it is stored already. The predecessor affects only the row's size.
-    pub(crate) fn write(&mut self, node: &Object, predecessor: Option<Object>) -> io::Result<()> {
+    /// Stores a node, unless it is stored already. The predecessor affects only the row's size, and
+    /// must come with its depth in this store.
+    pub(crate) fn write(
+        &mut self,
+        node: &Object,
+        predecessor: Option<(Object, Depth)>,
+    ) -> io::Result<Depth> {
         let (id, plain) = (node.id(), node.unpack().plain);
         assert!(plain.len() <= NODE_BYTES_MAX, "a tree node has {} bytes", plain.len());
         let holder = match self.taken.get(&short_id(id)) {
             Some(holder) => Some(*holder),
-            None => read_short(&self.batch.space, short_id(id))?.map(|holder| holder.id()),
+            None => read_short(&self.batch.space, short_id(id))?
+                .map(|(holder, depth)| (holder.id(), depth)),
         };
         match holder {
             // Other rows may build on the stored row, so it must stay as it is.
-            Some(holder) if holder == id => return Ok(()),
-            Some(_) => return self.batch.put_bytes(&whole_key(id), node.packed().clone()),
-            None => self.taken.insert(short_id(id), id),
-        };
-        let row = match (self.depth_on(predecessor.as_ref())?, predecessor) {
-            (Some(depth), Some(base)) => NodeRow {
+            Some((holder, depth)) if holder == id => return Ok(depth),
+            Some(_) => {
+                self.batch.put_bytes(&whole_key(id), node.packed().clone())?;
+                return Ok(WHOLE_KEY_DEPTH);
+            }
+            None => {}
+        }
+        let row = match predecessor.filter(|(_, depth)| *depth < NODE_DELTAS_MAX) {
+            Some((base, depth)) => NodeRow {
                 block: compress(&plain, &base.unpack().plain),
-                depth,
+                depth: depth + 1,
                 base: Some(short_id(base.id())),
             },
-            _ => NodeRow { block: compress(&plain, &[]), depth: 0, base: None },
+            None => NodeRow { block: compress(&plain, &[]), depth: 0, base: None },
         };
-        self.batch.put(&short_key(short_id(id)), &row)
-    }
-
-    /// The depth of a row that builds on `base`, or `None` if no row may build on that node.
-    fn depth_on(&self, base: Option<&Object>) -> io::Result<Option<u8>> {
-        let (rows, Some(base)) = (&self.batch.space, base) else { return Ok(None) };
-        // If the base is stored whole, then the row under its short key is another node's.
-        if rows.get_bytes(&whole_key(base.id()))?.is_some() {
-            return Ok(None);
-        }
-        let row = rows.get::<NodeRow>(&short_key(short_id(base.id())))?;
-        Ok(row.filter(|row| row.depth < NODE_DELTAS_MAX).map(|row| row.depth + 1))
+        self.taken.insert(short_id(id), (id, row.depth));
+        self.batch.put(&short_key(short_id(id)), &row).map(|()| row.depth)
     }
 }
 
@@ -153,7 +164,8 @@ mod tests {
 
     fn write(rows: &KeySpace, node: &Object, predecessor: Option<&Object>) {
         let mut batch = rows.batch();
-        NodeWriter::new(&mut batch).write(node, predecessor.cloned()).unwrap();
+        let predecessor = predecessor.and_then(|base| read_with_depth(rows, base.id()).unwrap());
+        NodeWriter::new(&mut batch).write(node, predecessor).unwrap();
         batch.commit().unwrap();
     }
 

@@ -364,6 +364,18 @@ fn every_old_tree_reads_as_if_built_from_nothing_whatever_the_restarts() {
     }
 }
 
+/// The first store is derived in order and the second starts with a fast-forward, so depths differ.
+#[test]
+fn nodes_that_are_cached_from_a_replaced_store_do_not_damage_the_next() {
+    let (folder, (trunk, history)) = (TempDir::new().unwrap(), random_history(4, 80));
+    let derived = Derived::open(derived_folder(folder.path().into()), 64 << 20).unwrap();
+    run_until_idle(&derived, &random_history(4, 60).0);
+    run_until_idle(&derived, &trunk);
+    derived.current().mark_corrupt(io::Error::other("it is a test"));
+    run_until_idle(&derived, &trunk);
+    assert_every_tree_is_whole(&derived, &history, 4);
+}
+
 #[test]
 fn the_trees_of_version_1_are_served_at_once_and_built_upon() {
     let (folder, (trunk, history)) = (TempDir::new().unwrap(), random_history(5, 40));

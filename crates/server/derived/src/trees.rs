@@ -21,7 +21,7 @@ use crate::deriver::{Derivation, Deriver, Kind};
 use crate::limits::{
     FIRST_PENDING_CHANGES_BYTES_MAX, PENDING_CHANGES_BYTES_MAX, TREE_UPDATE_ROWS_MAX,
 };
-use crate::node_rows::{self, NodeWriter};
+use crate::node_rows::{self, Depth, NodeWriter};
 use crate::store::{Batch, KeySpace};
 
 /// Version 2 stores nodes as differences, and reads the whole nodes of version 1.
@@ -76,16 +76,25 @@ pub(crate) fn at_or_before(rows: &KeySpace, seq: Seq) -> io::Result<DerivedTree>
 
 /// The deriver of trees, and the cache of decoded nodes that it shares with readers.
 #[derive(Clone)]
-pub(crate) struct Trees(Arc<Cache<TreeId, Arc<TreeNode>, NodeWeight>>);
+pub(crate) struct Trees(Arc<Cache<TreeId, CachedNode, NodeWeight>>);
+
+#[derive(Clone)]
+struct CachedNode {
+    node: Arc<TreeNode>,
+    /// Saves two lookups when the node's successor is stored.
+    depth: Depth,
+    /// The store in which the node has that depth. The cache outlives a store that is replaced.
+    generation: u64,
+}
 
 #[derive(Clone)]
 struct NodeWeight;
 
-impl Weighter<TreeId, Arc<TreeNode>> for NodeWeight {
-    fn weight(&self, _: &TreeId, node: &Arc<TreeNode>) -> u64 {
+impl Weighter<TreeId, CachedNode> for NodeWeight {
+    fn weight(&self, _: &TreeId, cached: &CachedNode) -> u64 {
         // The cache's own entry is as large as the node of a folder with one file.
         const ENTRY_BYTES: usize = 192;
-        (ENTRY_BYTES + node.memory_bytes()) as u64
+        (ENTRY_BYTES + cached.node.memory_bytes()) as u64
     }
 }
 
@@ -101,17 +110,29 @@ impl Trees {
     }
 
     pub(crate) fn cached_node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
-        self.0.get(&id)
+        self.0.get(&id).map(|cached| cached.node)
     }
 
     pub(crate) fn node(&self, rows: &KeySpace, id: TreeId) -> io::Result<Option<Arc<TreeNode>>> {
-        if let Some(node) = self.cached_node(id) {
-            return Ok(Some(node));
+        match self.cached_node(id) {
+            Some(node) => Ok(Some(node)),
+            None => Ok(self.stored_node(rows, id)?.map(|stored| stored.node)),
         }
-        let Some(object) = node_rows::read(rows, id.into())? else { return Ok(None) };
+    }
+
+    /// A node with the depth that it has in these rows.
+    fn stored_node(&self, rows: &KeySpace, id: TreeId) -> io::Result<Option<CachedNode>> {
+        let generation = rows.store.database.generation();
+        if let Some(cached) = self.0.get(&id).filter(|cached| cached.generation == generation) {
+            return Ok(Some(cached));
+        }
+        let Some((object, depth)) = node_rows::read_with_depth(rows, id.into())? else {
+            return Ok(None);
+        };
         let node = Arc::new(TreeNode::decode(&object.unpack()).map_err(damaged)?);
-        self.0.insert(id, node.clone());
-        Ok(Some(node))
+        let stored = CachedNode { node, depth, generation };
+        self.0.insert(id, stored.clone());
+        Ok(Some(stored))
     }
 }
 
@@ -206,18 +227,22 @@ impl TreeBuilder {
         counter!("trunkline_tree_bytes_total").increment(tree_bytes);
         let mut writer = NodeWriter::new(batch);
         let mut predecessors = HashMap::from_iter(tree.root.zip(self.root));
+        let (generation, mut written) = (rows.store.database.generation(), Vec::new());
         // Parents come first in this order, and a parent tells which nodes its children replace.
-        for (object, node) in tree.nodes.iter().rev() {
-            let predecessor = match predecessors.remove(&TreeId(object.id().0)) {
-                Some(id) => self.trees.node(rows, id)?,
+        for (object, node) in tree.nodes.into_iter().rev() {
+            let id = TreeId(object.id().0);
+            let predecessor = match predecessors.remove(&id) {
+                Some(id) => self.trees.stored_node(rows, id)?,
                 None => None,
             };
-            predecessors.extend(predecessor.iter().flat_map(|old| replaced_children(node, old)));
-            writer.write(object, predecessor.map(|old| old.pack()))?;
+            predecessors
+                .extend(predecessor.iter().flat_map(|old| replaced_children(&node, &old.node)));
+            let depth =
+                writer.write(&object, predecessor.map(|old| (old.node.pack(), old.depth)))?;
+            written.push((id, CachedNode { node, depth, generation }));
         }
-        for (object, node) in tree.nodes {
-            self.trees.0.insert(TreeId(object.id().0), node);
-        }
+        // Only now, so that the new nodes do not evict predecessors that are still needed.
+        written.into_iter().rev().for_each(|(id, cached)| self.trees.0.insert(id, cached));
         self.root = tree.root;
         Ok(())
     }
@@ -275,7 +300,8 @@ mod tests {
     #[test]
     fn a_full_cache_keeps_the_nodes_of_one_checkpoint_until_the_next() {
         const NODES: u64 = 5000;
-        let node = Arc::new(TreeNode::Leaf(Vec::new()));
+        let node =
+            CachedNode { node: Arc::new(TreeNode::Leaf(Vec::new())), depth: 0, generation: 0 };
         let id = |number: u64| TreeId(pack_content(&number.to_be_bytes(), Mode::File).0.content.0);
         let trees = Trees::new(5 * NODES * NodeWeight.weight(&id(0), &node));
         let mut found = 0;
