@@ -7,7 +7,7 @@
 //! [`Worker`]. The worker gives the deriver the lands from one checkpoint to the next. A worker that
 //! is far behind *fast-forwards*: it derives the newest checkpoint first, and records the lands
 //! that it skipped as a [`Gap`]. It backfills the gap whenever no new checkpoint is due, and in every
-//! fifth step otherwise. The kinds do not wait for each other, so a new kind, or a new version of
+//! fifth step otherwise. Apart from the head's tree, the kinds do not wait for each other, so a new kind, or a new version of
 //! one, is backfilled alone. A fast-forward of trees also derives a checkpoint shortly before
 //! the newest, so the files at recent numbers can be read as soon as those at the head.
 //!

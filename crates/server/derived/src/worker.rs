@@ -11,7 +11,7 @@ use crate::checkpoints::{IntervalEnd, Position, interval_end, next_checkpoint};
 use crate::deriver::{Cursor, Derivation, Deriver, Gap, Progress};
 use crate::limits::{HEAD_STEPS_PER_BACKFILL, IDLE_CHECK_INTERVAL, RETRY_PAUSE};
 use crate::store::{Batch, KeySpace};
-use crate::{Derived, LandSource};
+use crate::{Derived, LandSource, trees};
 
 /// The background job of one kind of derived data.
 pub struct Worker {
@@ -108,9 +108,13 @@ impl Worker {
 
     fn derive(&mut self, mut context: Context<'_>, fast_forward: Option<Run>) -> io::Result<Step> {
         let Context { tables, head, progress: Progress { cursor, examined, .. }, .. } = context;
+        // Nothing can be read without the head's tree, which would wait behind the backfills' commits.
+        let awaits_tree = context.progress.kind != trees::KIND
+            && self.derived.current().trees().examined.is_far_behind(head);
+        let gap = cursor.gap.filter(|_| !awaits_tree);
         // A backfill in the middle of a fast-forward would make it start again.
         let is_gaps_turn = self.steps_since_backfill >= HEAD_STEPS_PER_BACKFILL
-            && cursor.gap.is_some()
+            && gap.is_some()
             && fast_forward.is_none();
         self.steps_since_backfill += u64::from(cursor.gap.is_some());
         if examined != cursor.newest && examined.matches(tables)? != Some(true) {
@@ -130,7 +134,7 @@ impl Worker {
                     self.save(batch, Cursor { newest: next, ..context.progress.cursor }, next)?;
                 }
             }
-        } else if let Some(gap) = cursor.gap {
+        } else if let Some(gap) = gap {
             self.steps_since_backfill = 0;
             return self.backfill(&mut context, gap);
         } else {
