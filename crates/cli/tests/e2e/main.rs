@@ -34,6 +34,7 @@ mod regional_cache;
 mod releases;
 mod review;
 mod slow_and_lost;
+mod tree_copy;
 mod upgrades;
 mod web;
 mod working_copy;

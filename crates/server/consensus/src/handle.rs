@@ -160,6 +160,29 @@ impl Consensus {
         }
     }
 
+    /// Sets how this replica answers its peers' calls of [`Self::ask`]. Only the first call counts.
+    pub fn answer_with<F>(&self, answer: impl Fn(Bytes) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<Bytes, String>> + Send + 'static,
+    {
+        self.node.answerer.get_or_init(|| Box::new(move |question| Box::pin(answer(question))));
+    }
+
+    /// Sends a member a question that bypasses the log. It is on its way when this returns.
+    pub fn ask(
+        &self,
+        address: &str,
+        question: Bytes,
+    ) -> impl Future<Output = Result<Bytes, Error>> + Send + use<> {
+        let call = self.node.peers.call(address, Lane::Questions, &Request::Question(question));
+        async move {
+            match call.await? {
+                Response::Reply(answer) => Ok(answer),
+                _ => Err(unexpected()),
+            }
+        }
+    }
+
     /// Adds a member. A replica started under that name, before or after, learns the state and
     /// then becomes a voter.
     ///

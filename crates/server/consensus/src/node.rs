@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -66,6 +68,9 @@ pub(crate) struct HeldTicket {
     pub confirmed_to: Option<u64>,
 }
 
+/// Answers a peer's question, or says why it cannot.
+type Answerer = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync>;
+
 pub(crate) struct Node {
     pub config: Config,
     pub machine: Arc<dyn Machine>,
@@ -84,6 +89,7 @@ pub(crate) struct Node {
     /// Held while Raft may apply to the machine.
     pub machine_turn: Arc<tokio::sync::Mutex<()>>,
     pub staging: Staging,
+    pub answerer: OnceLock<Answerer>,
     pub stop: CancellationToken,
     /// Closes the connections to the peers, which a stopping replica still needs.
     pub has_stopped: CancellationToken,
@@ -116,6 +122,7 @@ impl Node {
             held_ticket: Mutex::default(),
             machine_turn: Arc::default(),
             staging: Staging::default(),
+            answerer: OnceLock::new(),
             stop,
             has_stopped,
             stage: RwLock::new(Stage::Closed),

@@ -123,6 +123,11 @@ impl Node {
             }
             Request::ConfirmTicket { number, run } => guard::confirm_ticket(self, number, run),
             Request::Fitness => self.fitness().map(Response::Fitness),
+            Request::Question(question) => {
+                let answer =
+                    self.answerer.get().ok_or_else(|| Error::unavailable("a peer is starting"))?;
+                answer(question).await.map(Response::Reply).map_err(Error::Unavailable)
+            }
             Request::Software => Ok(Response::Software {
                 name: self.config.me.name.clone(),
                 software: self.config.software.clone(),

@@ -3,10 +3,11 @@
 use std::io;
 use std::path::PathBuf;
 
-use trunkline_model::{Object, ObjectId};
+use trunkline_model::{Object, ObjectId, TreeId};
 
 use crate::node_rows::{self, NodeWriter, short_id, short_key};
 use crate::store::{DerivedStore, KeySpace};
+use crate::tree_copy::{OfferedTree, verify_nodes};
 use crate::{derived_folder, trees};
 
 /// A store that holds only tree nodes.
@@ -39,4 +40,13 @@ impl NodeRows {
         batch.put_bytes(&key, row.into())?;
         batch.commit()
     }
+}
+
+/// Reads these bytes as a peer's question to an empty store in `folder`, and as each kind of answer.
+pub fn tree_copy(folder: PathBuf, bytes: &[u8]) -> io::Result<()> {
+    let data = crate::Derived::open(derived_folder(folder), 1 << 20)?.current();
+    let _ = data.answer_peer(&trunkline_state::MemoryTables::default(), bytes);
+    let _ = trunkline_model::codec::decode::<Vec<OfferedTree>>(bytes);
+    assert!(verify_nodes(&[TreeId([7; 32])], bytes).is_err() && !data.is_corrupt());
+    Ok(())
 }

@@ -9,7 +9,8 @@
 //! that it skipped as a [`Gap`]. It backfills the gap whenever no new checkpoint is due, and in every
 //! fifth step otherwise. Apart from the head's tree, the kinds do not wait for each other, so a new kind, or a new version of
 //! one, is backfilled alone. A fast-forward of trees also derives a checkpoint shortly before
-//! the newest, so the files at recent numbers can be read as soon as those at the head.
+//! the newest, so the files at recent numbers can be read as soon as those at the head. A replica that
+//! has no tree at all first tries to copy those checkpoints from its [`TreePeers`].
 //!
 //! To add a kind, copy `contents.rs`, which is the smallest. List the new deriver in
 //! [`Derived::open`], and give [`DerivedData`] a method that reads its rows.
@@ -26,6 +27,7 @@ mod path_history;
 mod store;
 #[cfg(test)]
 mod tests;
+mod tree_copy;
 mod trees;
 mod worker;
 
@@ -47,6 +49,7 @@ use deriver::{Deriver, Kind};
 pub use deriver::{Gap, Progress};
 pub use limits::TREE_DISTANCE_MAX;
 use store::{DerivedStore, KeySpace};
+pub use tree_copy::TreePeers;
 pub use trees::DerivedTree;
 use trees::Trees;
 pub use worker::Worker;

@@ -54,6 +54,14 @@ pub(crate) const NODE_DELTAS_MAX: u8 = 15;
 /// encoding is at most a sixth larger than its weight.
 pub(crate) const NODE_BYTES_MAX: usize = 8 << 10;
 
+/// A copy of a peer's tree asks for this many nodes at a time, which are at most 8 MiB.
+pub(crate) const COPIED_NODES_PER_QUESTION: usize = 1024;
+/// Each question keeps one thread of a peer busy.
+pub(crate) const COPY_QUESTIONS_AT_ONCE: usize = 4;
+/// The pauses before the attempts to copy. At the first, a new replica may not know its peers yet. A
+/// fast-forward runs in between.
+pub(crate) const COPY_PAUSES: [Duration; 2] = [Duration::ZERO, Duration::from_secs(2)];
+
 /// How soon a corrupt or deleted store is noticed while no checkpoint is due.
 pub(crate) const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause after a step has failed.

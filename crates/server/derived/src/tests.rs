@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::AtomicUsize;
 
+use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -397,4 +398,86 @@ fn the_trees_of_version_1_are_served_at_once_and_built_upon() {
     // Release 0.1.0 cannot read the new rows, and sees from this that it must derive its own.
     let cursor = derived.current().store.key_space(trees::KIND).cursor().unwrap();
     assert_eq!(cursor.unwrap().version, 2);
+}
+
+/// Two peers with the same data. `tamper` gets each answer, with its sender and the count of all answers.
+struct Peers<F> {
+    derived: Derived,
+    trunk: Trunk,
+    answers: AtomicUsize,
+    tamper: F,
+}
+
+impl<F: Fn(&str, usize, Vec<u8>) -> io::Result<Vec<u8>> + Send + Sync> Peers<F> {
+    fn new(derived: &Derived, trunk: &Trunk, tamper: F) -> Self {
+        Peers { derived: derived.clone(), trunk: trunk.clone(), answers: 0.into(), tamper }
+    }
+}
+
+impl<F: Fn(&str, usize, Vec<u8>) -> io::Result<Vec<u8>> + Send + Sync> TreePeers for Peers<F> {
+    fn addresses(&self) -> Vec<String> {
+        vec!["first".into(), "second".into()]
+    }
+
+    async fn ask(&self, address: String, question: Bytes) -> io::Result<Bytes> {
+        let answer = self.derived.current().answer_peer(&*self.trunk.0, &question)?;
+        let count = self.answers.fetch_add(1, Ordering::Relaxed);
+        (self.tamper)(&address, count, answer.into()).map(Bytes::from)
+    }
+}
+
+#[tokio::test]
+async fn a_copy_gives_the_same_trees_although_peers_die_or_send_damaged_bytes() {
+    let (peer_folder, (trunk, history)) = (TempDir::new().unwrap(), random_history(6, 70));
+    let peer = open(&peer_folder);
+    run_until_idle(&peer, &trunk);
+    for seed in 0..24 {
+        let (first_fault, dies, both_fail) = (seed as usize / 4, seed % 2 == 0, seed % 4 >= 2);
+        let peers = Peers::new(&peer, &trunk, |address, count, mut answer| {
+            if count >= first_fault && (both_fail || address == "first") {
+                let mut random = StdRng::seed_from_u64(seed);
+                let offset = random.random_range(0..answer.len());
+                answer[offset] ^= 1 << random.random_range(0..8);
+                return if dies { Err(io::ErrorKind::BrokenPipe.into()) } else { Ok(answer) };
+            }
+            Ok(answer)
+        });
+        let folder = TempDir::new().unwrap();
+        let derived = open(&folder);
+        let mut worker = derived.workers().remove(0);
+        worker.step(&trunk).unwrap();
+        let _ = worker.copy_if_due(&trunk, &peers).await;
+        // A damaged offer may name a root that nobody has, and the replica then derives its own trees.
+        if !both_fail && (dies || first_fault > 0) {
+            assert_eq!(
+                derived.current().newest_tree(),
+                peer.current().newest_tree(),
+                "seed {seed}"
+            );
+            for (node, _) in derive(&HashMap::new(), None, &history[69]).unwrap().nodes {
+                assert!(derived.current().packed_node(node.id()).unwrap().is_some(), "seed {seed}");
+            }
+            assert!(
+                derived.current().tree_at_or_before(Seq(12)).unwrap().checkpoint.root.is_some()
+            );
+        }
+        while worker.step(&trunk).unwrap() == Step::Worked {}
+        assert_every_tree_is_whole(&derived, &history, seed);
+    }
+}
+
+#[tokio::test]
+async fn a_copied_tree_that_the_lands_contradict_is_discarded_and_not_copied_again() {
+    let ([folder, peer_folder], (trunk, history)) =
+        ([(); 2].map(|()| TempDir::new().unwrap()), random_history(7, 70));
+    let (derived, peer) = (open(&folder), open(&peer_folder));
+    run_until_idle(&peer, &random_history(8, 70).0);
+    let (peers, mut worker) =
+        (Peers::new(&peer, &trunk, |_, _, answer| Ok(answer)), derived.workers().remove(0));
+    while !matches!(worker.step(&trunk), Ok(Step::Idle)) {
+        worker.copy_if_due(&trunk, &peers).await.unwrap();
+        assert!(derived.current().generation() <= 1);
+    }
+    assert_eq!(derived.current().generation(), 1);
+    assert_every_tree_is_whole(&derived, &history, 7);
 }

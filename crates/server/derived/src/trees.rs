@@ -70,8 +70,15 @@ pub(crate) fn put_checkpoint(
 
 /// The newest derived tree at or before `seq`.
 pub(crate) fn at_or_before(rows: &KeySpace, seq: Seq) -> io::Result<DerivedTree> {
-    let (first, last) = (checkpoint_key(Seq::ZERO), checkpoint_key(seq));
-    Ok(rows.scan_backward(&first, &last)?.next().transpose()?.unwrap_or_default())
+    Ok(newest_first(rows, seq)?.next().transpose()?.unwrap_or_default())
+}
+
+/// The derived trees at or before `seq`.
+pub(crate) fn newest_first(
+    rows: &KeySpace,
+    seq: Seq,
+) -> io::Result<impl Iterator<Item = io::Result<DerivedTree>> + use<>> {
+    rows.scan_backward(&checkpoint_key(Seq::ZERO), &checkpoint_key(seq))
 }
 
 /// The deriver of trees, and the cache of decoded nodes that it shares with readers.
@@ -185,6 +192,11 @@ impl Derivation for TreeBuilder {
 
     fn finish(&mut self, batch: &mut Batch, at: Position) -> io::Result<()> {
         self.apply_pending(batch)?;
+        let stored = batch.space.get::<DerivedTree>(&checkpoint_key(at.seq))?;
+        if stored.is_some_and(|stored| stored.checkpoint.root != self.root) {
+            let cause = format!("the tree at {} does not follow from the lands", at.seq);
+            return Err(batch.space.store.mark_corrupt(damaged(cause)));
+        }
         counter!("trunkline_checkpoints_total").increment(1);
         put_checkpoint(batch, at, self.root)
     }

@@ -1,16 +1,19 @@
 //! Drives one deriver: keeps it up with the head, and backfills its gap in between.
 
+use std::cmp::max_by_key;
 use std::io;
 use std::sync::Arc;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trunkline_database::damaged;
+use trunkline_model::Seq;
 use trunkline_state::{LandRecord, StateInfo, Tables, scan_lands};
 
 use crate::checkpoints::{IntervalEnd, Position, interval_end, next_checkpoint};
 use crate::deriver::{Cursor, Derivation, Deriver, Gap, Progress};
-use crate::limits::{HEAD_STEPS_PER_BACKFILL, IDLE_CHECK_INTERVAL, RETRY_PAUSE};
+use crate::limits::{COPY_PAUSES, HEAD_STEPS_PER_BACKFILL, IDLE_CHECK_INTERVAL, RETRY_PAUSE};
 use crate::store::{Batch, KeySpace};
+use crate::tree_copy::{TreePeers, collect_offers, copy_nodes};
 use crate::{Derived, LandSource, trees};
 
 /// The background job of one kind of derived data.
@@ -20,6 +23,11 @@ pub struct Worker {
     /// Lasts to the next step only if the current step continues it.
     fast_forward: Option<Run>,
     steps_since_backfill: u64,
+    /// How often copying has been tried for the store in use, and when last.
+    copy_attempts: (usize, Instant),
+    /// Set from a copy until the backfill has confirmed it. If the store is replaced meanwhile, the
+    /// copy may have been wrong, so it is not repeated.
+    has_unconfirmed_copy: bool,
 }
 
 /// The result of one step.
@@ -51,13 +59,23 @@ struct Context<'a> {
 
 impl Worker {
     pub(crate) fn new(derived: Derived, deriver: Arc<dyn Deriver>) -> Self {
-        Worker { derived, deriver, fast_forward: None, steps_since_backfill: 0 }
+        Worker {
+            derived,
+            deriver,
+            fast_forward: None,
+            steps_since_backfill: 0,
+            copy_attempts: (0, Instant::now()),
+            has_unconfirmed_copy: false,
+        }
     }
 
     /// Follows `source` for as long as it is polled. Polling blocks, so give it a thread.
-    pub async fn run(mut self, source: impl LandSource) {
+    pub async fn run(mut self, source: impl LandSource, peers: impl TreePeers) {
         let kind = self.deriver.kind();
         loop {
+            if let Err(cause) = self.copy_if_due(&source, &peers).await {
+                tracing::warn!(%cause, "cannot copy a peer's trees; deriving them instead");
+            }
             match self.step(&source) {
                 // A worker that always has work would otherwise never notice a shutdown.
                 Ok(Step::Worked) => tokio::task::yield_now().await,
@@ -73,6 +91,67 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// Copies the newest trees in place of a first fast-forward, if a peer has them.
+    pub(crate) async fn copy_if_due(
+        &mut self,
+        source: &impl LandSource,
+        peers: &impl TreePeers,
+    ) -> io::Result<()> {
+        let data = self.derived.current();
+        let progress = *data.progress(self.deriver.kind());
+        if progress.newest() > Seq::ZERO {
+            self.has_unconfirmed_copy &= progress.gap().is_some();
+            self.copy_attempts.0 = 0;
+            return Ok(());
+        }
+        let (attempts, last_attempt) = self.copy_attempts;
+        let is_due = progress.kind == trees::KIND
+            && !(progress.needs_reset || data.is_corrupt() || self.has_unconfirmed_copy)
+            && COPY_PAUSES.get(attempts).is_some_and(|pause| last_attempt.elapsed() >= *pause);
+        // The tables are not held across a wait, because that keeps a failed state from reopening.
+        let read_head =
+            || StateInfo::read(&*source.tables().ok()?).ok().as_ref().map(Position::from);
+        let head = is_due.then(read_head).flatten();
+        let Some(head) = head.filter(|head| progress.examined.is_far_behind(*head)) else {
+            return Ok(());
+        };
+        let mut offers = collect_offers(peers, head).await;
+        self.copy_attempts = (attempts + 1, Instant::now());
+        let is_own = |at: Position| {
+            let land =
+                source.tables().and_then(|tables| LandRecord::read_existing(&*tables, at.seq));
+            land.is_ok_and(|land| Position::from(&land) == at)
+        };
+        offers.retain(|(_, trees)| trees.iter().all(|tree| is_own(tree.at)));
+        // All the other peers have derived the oldest offer too.
+        let Some((_, trees)) = offers.iter().min_by_key(|(_, trees)| trees[0].at.seq) else {
+            return Ok(());
+        };
+        let (rows, newest) = (data.store.key_space(trees::KIND), trees[0].at);
+        let furthest = max_by_key(progress.cursor.furthest, newest, |position| position.seq);
+        let cursor = Cursor { furthest, ..progress.cursor };
+        self.save(rows.batch(), cursor, progress.examined)?;
+        // A fast-forward's uncommitted rows could take the same keys as the copied nodes.
+        self.fast_forward = None;
+        copy_nodes(
+            peers,
+            offers.iter().map(|(address, _)| address.clone()).collect(),
+            &rows,
+            trees,
+        )
+        .await?;
+
+        let mut batch = rows.batch();
+        trees.iter().try_for_each(|tree| trees::put_checkpoint(&mut batch, tree.at, tree.root))?;
+        let gap = Some(Gap { filled: Position::default(), end: newest.seq });
+        self.has_unconfirmed_copy = true;
+        // A snapshot may have replaced the state during the copy.
+        self.derived.forget_verification();
+        metrics::counter!("trunkline_tree_copies_total").increment(1);
+        tracing::info!(at = newest.seq.0, "copied the newest tree from a peer; older ones follow");
+        self.save(batch, Cursor { newest, gap, ..cursor }, newest)
     }
 
     /// Does one piece of the most urgent work: a usable store, then the head, then the gap.

@@ -34,6 +34,8 @@ pub(crate) enum Lane {
     Log,
     /// Commands, to the leader.
     Proposals,
+    /// Questions that are no concern of the log, and whose answers may be long.
+    Questions,
 }
 
 type Outcome = Result<Response, Error>;

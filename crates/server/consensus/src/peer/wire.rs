@@ -117,6 +117,9 @@ pub(crate) enum Request {
         #[n(1)]
         run: u64,
     },
+    /// For whatever runs on top of the log. It is answered with [`Response::Reply`].
+    #[n(100)]
+    Question(#[cbor(n(0), with = "codec::foreign")] Bytes),
 }
 
 #[derive(Encode, Decode)]

@@ -23,6 +23,7 @@ mod staging;
 mod stored_revocations;
 mod token_list;
 mod token_names;
+mod tree_peers;
 mod uploads;
 mod validate;
 mod views;
@@ -150,8 +151,13 @@ impl Replica {
         let (state, threads) = (&replica.state, replica.state.threads());
         let mut tasks = JoinSet::new();
         tasks.spawn(threads.clone().keep_running(state.clone().keep_flushing()));
+        tree_peers::start_answering(&replica);
         for worker in replica.derived.workers() {
-            tasks.spawn(threads.clone().keep_running(worker.run(state.clone())));
+            let peers = tree_peers::OtherReplicas {
+                log: replica.log.clone(),
+                own_name: replica.name.clone(),
+            };
+            tasks.spawn(threads.clone().keep_running(worker.run(state.clone(), peers)));
         }
         tasks.spawn(write_behind::keep_storing(replica.clone()));
         tasks.spawn(seals::keep_requiring(replica.clone()));
