@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
+use std::pin::pin;
 
-use futures::StreamExt;
-use futures::future::{OptionFuture, join, join_all, try_join};
+use futures::future::{join, join_all, try_join};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use trunkline_client::Client;
 use trunkline_model::{
@@ -23,6 +24,8 @@ use crate::{Backup, BackupError, OnProgress, ProgressCounter};
 
 /// With more damaged files than this, the whole store is probably lost or down, so the check stops.
 const DAMAGE_MAX: usize = 1000;
+/// Reading old trees takes most of a check's time, and each comparison busies one thread of a replica.
+const TREE_COMPARISONS_AT_ONCE: usize = 4;
 
 /// What a check found.
 #[derive(Debug, Default, Serialize)]
@@ -167,12 +170,24 @@ async fn read_lands(
     mut check: Option<&mut Verification<'_>>,
 ) -> Result<ChainEnd, BackupError> {
     let mut tip = ChainEnd::of_cluster(client, Seq(span.after)).await?;
-    while tip.seq.0 < span.through {
+    let batches = stream::try_unfold(tip, async |mut tip| {
+        if tip.seq.0 == span.through {
+            return Ok(None);
+        }
         let before = tip.seq;
         let run = next_batch(client, &mut tip, Seq(span.through)).await?;
-        let source = ObjectSource::Cluster(client, ObjectRequester::Verifier);
-        let contents = check.as_mut().map(|check| check.contents(before, &run, source));
-        join(compare_trees(client, before, &run), OptionFuture::from(contents)).await.0?;
+        let compare =
+            async move { compare_trees(client, before, &run).await.map(|()| (before, run, tip)) };
+        Ok(Some((compare, tip)))
+    });
+    let mut compared = pin!(batches.try_buffered(TREE_COMPARISONS_AT_ONCE));
+    while let Some((before, run, end)) = compared.try_next().await? {
+        if let Some(check) = &mut check {
+            check
+                .contents(before, &run, ObjectSource::Cluster(client, ObjectRequester::Verifier))
+                .await;
+        }
+        tip = end;
     }
     Ok(tip)
 }

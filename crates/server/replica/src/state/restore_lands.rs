@@ -48,11 +48,11 @@ impl State {
         first: Changeset,
         history: &mut Peekable<impl Iterator<Item = io::Result<HistoryItem>>>,
     ) -> io::Result<()> {
-        let as_land = |item| match item {
-            Ok(HistoryItem::Land(changeset)) => Ok(changeset),
-            other => Err(other),
+        let next_land = || match history.next_if(|item| matches!(item, Ok(HistoryItem::Land(_))))? {
+            Ok(HistoryItem::Land(changeset)) => Some(changeset),
+            _ => None,
         };
-        let lands = iter::once(first).chain(iter::from_fn(|| history.next_if_map(as_land)));
+        let lands = iter::once(first).chain(iter::from_fn(next_land));
         let mut lands = (self.info().head.0..).zip(lands);
         let ((batch_sender, batches), (flush_sender, flushes)) = (sync_channel(0), sync_channel(0));
         let live = &self.live()?;
