@@ -262,7 +262,8 @@ impl Backup {
             }
             after = segment.through;
         }
-        let receipt = restore_receipt(tip.id, self.draft_event_count());
+        let receipt =
+            restore_receipt(tip.id, self.index.release_event_count(), self.draft_event_count());
         target.store.put_named(&receipt, Default::default()).await?;
         Ok(unread_through)
     }

@@ -44,7 +44,8 @@ impl BootstrapRecord {
     /// Fails unless the first blob store is the one that a restore has filled for this state. It could be an
     /// older copy, or a volume that was mounted only after the restore had written beneath it.
     pub(crate) async fn check_restored(&self, state: StateInfo) -> Result<(), ReplicaError> {
-        let receipt = restore_receipt(state.head_id, state.last_draft_event());
+        let receipt =
+            restore_receipt(state.head_id, state.releases().event_count, state.last_draft_event());
         patiently(|| self.stores[0].get_named(&receipt))
             .await?
             .map(drop)

@@ -8,9 +8,10 @@ use std::io;
 
 use bytes::Bytes;
 use trunkline_model::{
-    ChangeId, Changes, Extensions, Header, LandCost, LandTooLarge, RepoPath, Seq, codec,
+    ChangeId, Changes, Changeset, Extensions, Header, LandCost, LandTooLarge, RepoPath, Seq, codec,
 };
 
+use crate::command::PreparedChangeset;
 use crate::limits::{ENTRY_BYTES, HEADER_BYTES_MAX, MESSAGE_BYTES_MAX};
 use crate::rule::{self, Verdict};
 use crate::{
@@ -83,8 +84,17 @@ impl Proposal {
     /// No limit applies. The changeset has landed before, perhaps under other limits, and the entry
     /// is applied directly and never enters the log.
     pub fn restore_entry(head: Seq, header: Header, changes: &Changes) -> Bytes {
-        let token = TokenId::new(header.landed_by.clone(), 0);
-        let stack = vec![history::prepare(header, changes)];
+        Self::restore_prepared(head, vec![history::prepare(header, changes)])
+    }
+
+    /// Like [`Self::restore_entry`], for one or more consecutive changesets.
+    pub fn restore_stack_entry(head: Seq, stack: Vec<Changeset>) -> Bytes {
+        let prepare = |changeset: Changeset| history::prepare(changeset.header, &changeset.changes);
+        Self::restore_prepared(head, stack.into_iter().map(prepare).collect())
+    }
+
+    fn restore_prepared(head: Seq, stack: Vec<PreparedChangeset>) -> Bytes {
+        let token = TokenId::new(stack[0].header.landed_by.clone(), 0);
         let land = PreparedLand::new(token, head, stack);
         Command::Land { land, objects: Vec::new() }.encode()
     }

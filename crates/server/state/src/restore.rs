@@ -11,9 +11,13 @@ use trunkline_model::{
 use crate::Week;
 
 /// The name of the empty file that a restore leaves in the blob store, once that store holds every
-/// content up to this land and this event of drafts.
-pub fn restore_receipt(head: ChangesetId, last_draft_event: EventNumber) -> String {
-    format!("restored/{head}-{last_draft_event}")
+/// content up to this land, this event of branches and tags, and this event of drafts.
+pub fn restore_receipt(
+    head: ChangesetId,
+    release_events: u64,
+    last_draft_event: EventNumber,
+) -> String {
+    format!("restored/{head}-{release_events}-{last_draft_event}")
 }
 
 /// One step of a restore. The trunk's lands come first, then the branches and tags, then the week,

@@ -11,33 +11,38 @@ use trunkline_state::{Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, P
 use super::State;
 use super::limits::FLUSH_EARLY_BYTES;
 
-const BATCH_BYTES: usize = 1 << 20;
+/// A batch lands as one stack, which reads and writes the index row of each folder only once. It ends at
+/// this weight. Each land and each path weighs 1, and so does each 100 bytes of a header.
+/// The state's digest depends on this limit, and all first replicas must have the same digest.
+const BATCH_WEIGHT: usize = 16_384;
 
 /// Consecutive lands, of which only the last may change a policy.
 struct LandBatch {
     parent: ChangesetId,
-    entries: Vec<Bytes>,
+    last: Seq,
+    entry: Bytes,
     changes_a_policy: bool,
 }
 
 impl LandBatch {
-    fn next(lands: &mut impl Iterator<Item = (u64, Changeset)>) -> Option<Self> {
-        let (mut batch, mut bytes) = (None, 0);
-        for (base, Changeset { parent, header, changes }) in lands {
-            let batch = batch.get_or_insert(LandBatch {
-                parent,
-                entries: Vec::new(),
-                changes_a_policy: false,
-            });
-            batch.changes_a_policy = header.extensions.get(Extensions::POLICY_EDITS).is_some();
-            let entry = Proposal::restore_entry(Seq(base), header, &changes);
-            bytes += entry.len();
-            batch.entries.push(entry);
-            if batch.changes_a_policy || bytes >= BATCH_BYTES {
-                break;
-            }
+    fn next(lands: &mut impl Iterator<Item = Changeset>, head: &mut Seq) -> Option<Self> {
+        let (mut stack, mut weight, mut changes_a_policy) = (Vec::new(), 0, false);
+        while !changes_a_policy
+            && weight < BATCH_WEIGHT
+            && let Some(land) = lands.next()
+        {
+            changes_a_policy = land.header.extensions.get(Extensions::POLICY_EDITS).is_some();
+            weight += 1 + land.changes.len() + land.header.variable_bytes() / 100;
+            stack.push(land);
         }
-        batch
+        let (parent, base) = (stack.first()?.parent, *head);
+        head.0 += stack.len() as u64;
+        Some(LandBatch {
+            parent,
+            last: *head,
+            entry: Proposal::restore_stack_entry(base, stack),
+            changes_a_policy,
+        })
     }
 }
 
@@ -52,8 +57,8 @@ impl State {
             Ok(HistoryItem::Land(changeset)) => Some(changeset),
             _ => None,
         };
-        let lands = iter::once(first).chain(iter::from_fn(next_land));
-        let mut lands = (self.info().head.0..).zip(lands);
+        let mut lands = iter::once(first).chain(iter::from_fn(next_land));
+        let mut head = self.info().head;
         let ((batch_sender, batches), (flush_sender, flushes)) = (sync_channel(0), sync_channel(0));
         let live = &self.live()?;
         std::thread::scope(|scope| {
@@ -69,7 +74,7 @@ impl State {
                 Ok(())
             });
             // Sending fails only if applying has failed.
-            let _ = iter::from_fn(|| LandBatch::next(&mut lands))
+            let _ = iter::from_fn(|| LandBatch::next(&mut lands, &mut head))
                 .try_for_each(move |batch| batch_sender.send(batch));
             applying.join().expect("applying does not panic")
         })
@@ -77,23 +82,22 @@ impl State {
 
     fn restore_batch(&self, batch: LandBatch) -> io::Result<()> {
         let before = self.info();
-        let (first, last) = (before.head.0 + 1, before.head.0 + batch.entries.len() as u64);
-        let refused = |seq, why: &str| io::Error::other(format!("changeset {seq} is wrong: {why}"));
+        let (first, last) = (before.head.next(), batch.last);
+        let refused =
+            |why: &str| io::Error::other(format!("changesets {first} to {last} are wrong: {why}"));
         if batch.parent != before.head_id {
-            return Err(refused(first, "it does not follow the one before"));
+            return Err(refused("they do not follow the one before"));
         }
         if before.feature_level < DRAFTS_FEATURE_LEVEL && batch.changes_a_policy {
             self.apply_batch(&[Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL).encode()], None)?;
         }
         // Each changeset met the policies when it first landed.
-        let judged =
-            batch.entries.iter().map(|entry| EntryHeader::judged_by(entry, before.policy_version));
-        let replies = self.apply_batch(&judged.collect::<io::Result<Vec<_>>>()?, None)?;
-        for (seq, reply) in (first..).zip(replies) {
-            reply.map_err(|refusal| refused(seq, &refusal.to_string()))?;
+        let entry = EntryHeader::judged_by(&batch.entry, before.policy_version)?;
+        if let Some(Err(refusal)) = self.apply_batch(&[entry], None)?.pop() {
+            return Err(refused(&refusal.to_string()));
         }
-        if self.info().head.0 != last {
-            return Err(refused(last, "its change id, or an earlier one, is used twice"));
+        if self.info().head != last {
+            return Err(refused("a change id is used twice"));
         }
         Ok(())
     }
