@@ -8,7 +8,7 @@ use crate::harness::{Cluster, wait_until};
 #[test]
 fn a_replica_without_trees_copies_them_from_the_only_peer_that_is_up() {
     let cluster = Cluster::with("--caches 1 --git-gateways 0");
-    for land in 1..=70 {
+    for land in 1..=72 {
         let change =
             |file| json!({"path": format!("d{}/f{file}", land % 9), "text": land.to_string()});
         cluster.land_changes("Edit", (0..256).map(change).collect());

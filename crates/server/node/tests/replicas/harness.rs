@@ -60,6 +60,10 @@ impl Cluster {
         for (_, contents) in history {
             BlobStore::open(&store).unwrap().put_all(contents.clone()).await.unwrap();
         }
+        if let Some((last, _)) = history.last() {
+            let receipt = trunkline_state::restore_receipt(last.id(), 0, 0);
+            BlobStore::open(&store).unwrap().put_named(&receipt, "".into()).await.unwrap();
+        }
 
         let mut configs = Vec::new();
         for (at, Member { name, .. }) in members.iter().enumerate() {
