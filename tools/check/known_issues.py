@@ -7,7 +7,7 @@ PAGE = Path(__file__).resolve().parents[2] / "docs/known-issues.md"
 
 # For each open bug, the promises that it breaks, and words that only its violations have.
 SIGNS = {
-    "log-restart-beside-a-dead-replica-stops-lands": ("P35", "had restarted beside a dead replica"),
+    "log-crash-beside-a-dead-replica-stops-lands": ("P35", "had restarted beside a dead replica"),
     "log-restart-without-the-blob-store-stops-lands": ("P40", "restarted without the blob store"),
     "log-rename-waits-for-the-blob-store": ("P40", "submits of a rename succeeded without the blob store"),
     "read-cache-cannot-start-without-a-replica": ("P33", "a cache that restarted without the replicas"),

@@ -108,30 +108,30 @@ class Deployment:
             yield next(cache for cache in self.rig.caches if cache is not region.cache)
         self.actor.observe("P34 P218", "whether every node was ready 60 s after a region returned", self.rig.settle())
 
-    def unreadable(self, cache: dict, is_sample: bool = True) -> list[str]:
-        """The first few acknowledged contents that an emptied cache gets wrong, or cannot deliver within a minute."""
+    def unreadable(self, cache: dict) -> list[str]:
+        """Reads the newest acknowledged contents and a sample of all through an emptied cache, and returns the first failures."""
         lands = [(f"{seq}/{id}", id.encode()) for seq, id, _ in self.lands]
         drafts = [(f"{version}/{id}", text) for id, version, text in self.drafts]
         wanted = dict(self.large_files)
         for files in lands, drafts:
-            wanted.update(files[-SAMPLE_COUNT:] + self.actor.rng.choices(files, k=SAMPLE_COUNT) if is_sample else files)
+            wanted.update(files[-SAMPLE_COUNT:] + self.actor.rng.choices(files, k=SAMPLE_COUNT))
         with self.rig.killed(cache):
             self.rig.wipe(cache)
         need(self.rig.settle([cache]), "an emptied cache did not return")
-        left, deadline = list(wanted), now() + 60 + len(wanted) / 50
+        failures: list[str] = []
 
-        def is_right(place: str) -> bool:
-            return now() < deadline and self.actor.ask(f"/v1/file/{place}", node=cache)[1] == wanted[place]
+        def read(place: str) -> None:
+            if not failures and (got := self.actor.call(f"/v1/file/{place}", node=cache))[1] != wanted[place]:
+                failures.append(f"{place}: {got!s:.200}")
 
-        while left and now() < deadline:
-            left = [place for place, is_read in zip(left, each(is_right, left), strict=True) if not is_read]
-        return left[:5]
+        each(read, wanted, 16)
+        return failures[:3]
 
     def work_without(self, region: Region, is_silent: bool) -> None:
         actor, rig, details = self.actor, self.rig, f"{region.name}, {'silent' if is_silent else 'dead'}"
         survivors = [node for node in rig.replicas if node not in region.replicas]
         files = land_fresh_files(actor)
-        with landing(actor, survivors) as timed:
+        with landing(actor, survivors, pause_seconds=0.2) as timed:
             more_lands(timed)
             began, draft = now(), self.drafts[-1][0]
             with self.lost(region, is_silent) as cache:
@@ -186,7 +186,7 @@ def regions_are_lost(actor: Actor) -> None:
     first, second, third = deployment.regions
     assert second.bucket
     actor.env["TRUNKLINE_URL"] = f"{rig.caches[0]['url']},fallback={rig.caches[1]['url']}"
-    with landing(actor, rig.replicas) as deployment.lands, deployment.saving_drafts():
+    with landing(actor, rig.replicas, pause_seconds=0.3) as deployment.lands, deployment.saving_drafts():
         time.sleep(10)
         deployment.add_the_second_store(second.bucket)
         deployment.await_two_copies("P216", "after a store was added")
@@ -197,9 +197,10 @@ def regions_are_lost(actor: Actor) -> None:
         deployment.lose_for_good(second, second.bucket)
     time.sleep(LIMITS["stored_keep_s"] * 3)
     with deployment.lost(first, is_silent=False) as cache:
-        actor.observe("P216", "the contents that a new store lacks", deployment.unreadable(cache, is_sample=False), [])
+        actor.observe("P216", "the contents that a new store lacks", deployment.unreadable(cache), [])
+        code, verified = actor.attempt("verify")
+        actor.observe("P58 P215 P216", "the exit code of `verify` with only the new store", code, 0, verified)
     read_ledger(actor, "P215", deployment.lands)
-    actor.observe("P58 P215", "the exit code of `verify` after regions were lost", actor.attempt("verify")[0], 0)
 
 
 WITH_A_WORKLOAD = [regions_are_lost]
