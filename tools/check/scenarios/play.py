@@ -36,6 +36,7 @@ from scenarios import (
     rival_operators,
     servers,
     slow_nodes,
+    snapshots,
     stores,
     upgrades,
     views,
@@ -71,6 +72,7 @@ MODULES = (
     copied_trees,
     queue_steps,
     release_steps,
+    snapshots,
 )
 UNDER_FAULTS = [scenario for module in MODULES for scenario in getattr(module, "UNDER_FAULTS", [])]
 ALONE = [scenario for module in MODULES for scenario in getattr(module, "ALONE", [])]

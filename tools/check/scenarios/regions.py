@@ -198,8 +198,11 @@ def regions_are_lost(actor: Actor) -> None:
     time.sleep(LIMITS["stored_keep_s"] * 3)
     with deployment.lost(first, is_silent=False) as cache:
         actor.observe("P216", "the contents that a new store lacks", deployment.unreadable(cache), [])
-        code, verified = actor.attempt("verify")
-        actor.observe("P58 P215 P216", "the exit code of `verify` with only the new store", code, 0, verified)
+        # `verify` also lists the replicas that it could not check.
+        damage = [
+            line for line in actor.attempt("verify")[1]["damage"] if not any(node["url"] in line for node in first.replicas)
+        ]
+        actor.observe("P58 P215 P216", "the damage that `verify` finds with only the new store", damage[:3], [])
     read_ledger(actor, "P215", deployment.lands)
 
 

@@ -1,4 +1,4 @@
-"""Scenarios of branches and tags: bad names, and attempts to get past a release owner."""
+"""Scenarios of branches and tags: bad names, a pick, and attempts to get past a release owner."""
 
 import time
 from collections.abc import Callable
@@ -185,5 +185,18 @@ def pushes_move_no_tag(actor: Actor) -> None:
         actor.observe("P262 P266 P268", rule, [is_refused, names], [True, [[tag, str(seq)]]], refspec)
 
 
-UNDER_FAULTS = [names_are_refused]
+def pick_a_fix(actor: Actor) -> None:
+    branch = f"{actor.folder}.x"
+    need(create(actor, "branch", branch, at=actor.put({"file": numbered()})) == "ok", "a branch was refused")
+    actor.put({"file": numbered(l2="a feature")})
+    fix = actor.put({"file": numbered(l2="a feature", l20="the fix")})
+    actor.do("checkout", folder := actor.rig.tmp / actor.mark(), actor.folder, "--at", branch, "--method", "plain")
+    actor.do("pick", fix, cwd=folder)
+    landed = actor.do("land", cwd=folder)
+    found = [landed.get("branch"), landed["seq"], actor.trunk(branch)]
+    actor.observe("P261 P267", "the land of a picked fix", found, [branch, 1, {"file": numbered(l20="the fix")}])
+    actor.attempt("release", folder)
+
+
+UNDER_FAULTS = [names_are_refused, pick_a_fix]
 ALONE = [ways_past_a_release_owner, pushes_move_no_tag]
