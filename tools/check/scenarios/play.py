@@ -166,15 +166,11 @@ class Stage:
     def start(self):
         """Returns the processes that play the scenarios."""
         chosen = list(filter(self.is_chosen, ALONE))
-        taken = multiprocessing.Value("i", 0)
-
-        def take_the_next():
-            with taken.get_lock():
-                taken.value += 1
-                return chosen[-taken.value] if taken.value <= len(chosen) else None
-
-        # The last scenarios take longest, so they start first.
-        jobs = [lambda: [self.alone(scenario) for scenario in iter(take_the_next, None)]] * ALONE_AT_ONCE
+        # The last scenarios take longest, so they start first. Each process ends at the first None that it takes.
+        places = multiprocessing.SimpleQueue()
+        for place in [*reversed(range(len(chosen))), *[None] * ALONE_AT_ONCE]:
+            places.put(place)
+        jobs = [lambda: [self.alone(chosen[place]) for place in iter(places.get, None)]] * ALONE_AT_ONCE
         jobs += [functools.partial(self.with_a_workload, scenario) for scenario in filter(self.is_chosen, WITH_A_WORKLOAD)]
         processes = [
             multiprocessing.Process(target=it)
