@@ -2,7 +2,6 @@
 
 import os
 import time
-from pathlib import Path
 
 from harness import files_in, need, run
 from scenarios.actor import METHODS, Actor, numbered
@@ -149,14 +148,12 @@ def attributes_forbid_a_merge(actor: Actor) -> None:
 def revert_keeps_new_files(actor: Actor) -> None:
     actor.put({"folder/old": "old\n"})
     with actor.copy() as work:
-        work.write({"folder/old": "edited\n", "folder/deep/new": (text := actor.mark() + "\n")})
+        work.write(edits := {"folder/old": "edited\n", "folder/deep/new": actor.mark() + "\n"})
         target = actor.rng.choice([work.top / "folder", work.top / "folder/deep/new", "--all"])
         said = work.attempt("revert", target)[1]
-        places = [*work.top.rglob("*"), *Path(said.get("kept_in") or work.top).rglob("*")]
-        is_kept = any(place.is_file() and place.read_bytes() == text.encode() for place in places)
-        actor.observe(
-            "P154", "whether a new file or a copy of it is left after `revert`", is_kept, True, f"{work.method}, {target}: {said}"
-        )
+        if work.texts() != edits:
+            work.do("undo")
+        actor.observe("P154", "the files after `revert` and `undo`", work.texts(), edits, f"{work.method}, {target}: {said}")
 
 
 def list_paths_as_people_save_them(actor: Actor) -> None:
