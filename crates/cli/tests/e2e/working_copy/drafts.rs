@@ -557,6 +557,7 @@ fn every_read_takes_a_draft_and_names_the_paths_that_keep_it_off_a_number() {
     [exit 3]
     $ trunkline draft rebase d2
     Error: the draft no longer fits the trunk: "new/c" lies beneath the file "new"; delete that too
+      new/c
     Hint: in a working copy, run `trunkline draft take <id>` and `trunkline pull`, resolve the conflicts that each reports, and run `trunkline draft save`
     [exit 3]
     $ trunkline draft rebase d1; trunkline cat a --at d3 | paste -s
@@ -571,7 +572,7 @@ fn every_read_takes_a_draft_and_names_the_paths_that_keep_it_off_a_number() {
     Error: there is no version d99
     [exit 1]
     $ trunkline log --at d1
-    error: invalid value 'd1' for '--at <N>': only the trunk has a history; write a trunk number or `head`
+    error: invalid value 'd1' for '--at <N>': a draft has not landed; write a trunk number, `head`, a branch or a tag
 
     For more information, try '--help'.
     [exit 2]
