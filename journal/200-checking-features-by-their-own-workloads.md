@@ -33,3 +33,6 @@ The first runs had 32 and 33 faults, 167 candidates and 55 landed drafts in the 
 Two alarms were false. Git says "Authentication failed" when a gateway dies just after it has asked for the password. And the check itself gave one port to two nodes, because it reserved ranges of different sizes that could overlap. All its ranges now have one size.
 
 Two first rules for regions were wrong. One deadline for reading 10,000 contents ran out on a busy machine, so each read now has its own. And `verify` exits 1 for a replica that it cannot reach, as its help says, so the rule now reads its list of damage.
+
+Starting the scenarios beside the mixed load showed two more faults of the check. The judge took the numbers that the scenarios saw on their own clusters for numbers of its trunk, and reported 548 false violations.
+And a counter in shared memory was freed and reused, so scenarios were skipped without a word. A pipe now hands them out.
