@@ -53,6 +53,21 @@ fn git_alone_cuts_a_release_fixes_it_through_review_and_tags_it() {
     );
 }
 
+#[test]
+fn a_push_brings_along_no_commit_of_another_branch() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let history = "git branch rel; git push -q origin rel; save b feature; git push -q; save a fix
+        git switch -q rel; save version 1.1; git push -q origin rel; save c other-fix";
+    cluster.in_app(history).ok();
+    for refspec in ["main:rel", "main:refs/for/rel", "rel:main", "rel:refs/for/main"] {
+        expect_refusal(cluster.in_app(&format!("git push origin {refspec}")), "of another branch");
+    }
+    assert_eq!(cluster.head_seq(), 2);
+    cluster.in_app("git cherry-pick main; git push -q origin rel").ok();
+    assert_eq!([cluster.cat("app/a --at rel"), cluster.cat("app/b --at rel")], ["fix\n", "b\n"]);
+}
+
 /// Two branches share a commit, one has a merge, one shares nothing, and two tags are on no branch.
 const SOURCE: &str = r#"
     git init -q -b master source; cd source; clock=1700000000

@@ -189,6 +189,13 @@ fn find_new_commits(
             base = Some(repository.commit(*position)?);
             break;
         }
+        // A fix that was written on `main` would otherwise bring along every land since the release was cut.
+        if id != update.new && !positions.is_empty() {
+            return Err(Error::invalid(format!(
+                "this push builds on commit {id} of another branch, and would bring that branch's changes \
+                 along; switch to the branch that you push to, and `git cherry-pick` the commits that you want"
+            )));
+        }
         let raw = &match (objects.get(&id), positions.first()) {
             (Some((GitKind::Commit, raw)), _) => raw.clone(),
             // A client does not send a commit that it has fetched from another branch.
