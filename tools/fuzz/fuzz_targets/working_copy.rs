@@ -23,6 +23,7 @@ static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         let selection = Selection::from_iter(["b".parse().unwrap()]);
         let origin = Origin {
             draft: None,
+            branch: None,
             trunk: TrunkId([1; 16]),
             base: Seq(1),
             selection,

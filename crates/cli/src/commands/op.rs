@@ -28,7 +28,7 @@ pub fn run(context: &Context, Args { command: Command::Log }: Args) -> Result {
         (
             entry.number,
             humantime::format_rfc3339_seconds(time).to_string(),
-            command_text(entry.command),
+            command_text(entry.command, working_copy.origin()),
         )
     });
     if ui.is_json() {

@@ -11,6 +11,7 @@ use trunkline_working_copy::{
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::named_revision::NamedRevision;
 use crate::render::named;
 use crate::ui::Ui;
 use crate::working_copy::{
@@ -44,6 +45,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         doubtful_moves,
     } = working_copy.status(&current.select_known(&working_copy, &args.paths)?)?;
     let (base, revision) = (working_copy.origin().base, working_copy.origin().revision());
+    let named = NamedRevision::new(revision, working_copy.origin().branch.as_ref());
     let draft = |commit: &NewChangeset| working_copy.draft_status(commit);
     let displaced = working_copy.displaced();
     for folder in working_copy.sole_copies()? {
@@ -85,7 +87,7 @@ pub fn run(context: &Context, args: Args) -> Result {
                 "set_aside": paths_json(&pull.set_aside),
             })),
         });
-        return ui.json(&context.named(revision)?.add_names_to(body));
+        return ui.json(&named.add_names_to(body));
     }
     let is_plain =
         |it: &FileEdit| !unresolved.contains_key(&it.path) && !resolutions.contains(&it.path);
@@ -94,7 +96,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         format!("{}: {}", style(shown(path)).red(), advice(*trouble))
     };
     ui.page();
-    ui.line(format_args!("Based on {}.", style(context.named(revision)?).yellow().bold()))?;
+    ui.line(format_args!("Based on {}.", style(named).yellow().bold()))?;
     if let Some(layer) = revision.layer() {
         ui.line(format_args!(
             "This copy of the {} {layer} is for reading and testing.",

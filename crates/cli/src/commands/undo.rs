@@ -28,7 +28,11 @@ pub fn run(context: &Context, args: Args) -> Result {
             let undone = working_copy.undo()?;
             (
                 undone.number,
-                format!("Undid operation {}, {}.", undone.number, command_text(undone.command)),
+                format!(
+                    "Undid operation {}, {}.",
+                    undone.number,
+                    command_text(undone.command, working_copy.origin())
+                ),
             )
         }
     };

@@ -14,8 +14,8 @@ use trunkline_client::{Client, Staging};
 use trunkline_daemon::calls::{self, Call};
 use trunkline_daemon::{DaemonClient, Failure};
 use trunkline_model::{
-    BranchNumber, Change, ChangeId, ChangesetId, FileChange, FileEntry, Layer, Object, RepoPath,
-    Revision, RevisionName, Selection, Seq, TrunkId, VersionNumber,
+    BranchNumber, Change, ChangeId, ChangesetId, FileChange, FileEntry, Layer, Object, RefName,
+    RepoPath, Revision, RevisionName, Selection, Seq, TrunkId, VersionNumber,
 };
 use trunkline_protocol::{
     Draft, ErrorCode, Freshness, LandRequest, LogRequest, Manifest, PackedObject, PathRevision,
@@ -224,6 +224,10 @@ fn local(error: CommandError) -> Error {
 impl WorkingCopyHost for NodeHost<'_> {
     fn head(&self, base: Seq, freshness: Freshness) -> Result<Seq> {
         Ok(self.call(calls::GetHead { base, freshness })?.seq)
+    }
+
+    fn branch_of(&self, seq: Seq) -> Result<Option<RefName>> {
+        Ok(self.context.block_on(self.client()?.branch_of(seq))?)
     }
 
     fn manifest_between(

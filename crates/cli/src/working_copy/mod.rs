@@ -217,7 +217,10 @@ impl<'a> CurrentWorkingCopy<'a> {
         ) {
             let why = "an earlier `land` was cut short, and must be settled with the trunk first";
             self.context.ui.note(match working_copy.settle_land() {
-                Ok(Some(seq)) => format!("The land that was cut short has landed as {seq}."),
+                Ok(Some(seq)) => format!(
+                    "The land that was cut short has landed as {}.",
+                    working_copy.origin().number_text(seq)
+                ),
                 Ok(None) => "The land that was cut short has not landed.".to_owned(),
                 Err(refused @ WorkingCopyError::ResentLandRefused(_)) => {
                     format!("warning: {}", harmless(&refused.to_string()))

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use trunkline_model::{ChangeId, Layer, RepoPath};
 use trunkline_protocol::{ErrorCode, NewChangeset};
 use trunkline_working_copy::{
-    Command, DoubtfulMove, Error, NeededConversion, UnfinishedPull, short_id,
+    Command, DoubtfulMove, Error, NeededConversion, Origin, UnfinishedPull, short_id,
 };
 
 use crate::error::{CommandError, Result};
@@ -282,7 +282,7 @@ impl From<Error> for CommandError {
             }
             Error::Damaged(_) => "your files are intact: copy your edits to a new working copy",
             Error::NewerVersion(_) => "upgrade trunkline; nothing in the working copy was changed",
-            Error::BaseNotOnTrunk(_, copies) => {
+            Error::BaseNotOnTrunk(_, copies) | Error::BranchNotOnTrunk(_, copies) => {
                 let error = CommandError::failed(message).hint(
                     "your files are intact: make a new working copy, and copy your edits to it",
                 );
@@ -368,7 +368,7 @@ impl From<Error> for CommandError {
 }
 
 /// Names what made an operation.
-pub fn command_text(command: Command) -> String {
+pub fn command_text(command: Command, origin: &Origin) -> String {
     let text = match command {
         Command::Start => "start of the log",
         Command::Commit => "commit",
@@ -379,7 +379,7 @@ pub fn command_text(command: Command) -> String {
         Command::Pull => "pull",
         Command::Backout => "backout",
         Command::Pick => "pick",
-        Command::Landed(seq) => return format!("land as {seq}"),
+        Command::Landed(seq) => return format!("land as {}", origin.number_text(seq)),
         Command::Shelve => "shelve",
         Command::Unshelve => "unshelve",
         Command::Undo(number) => return format!("undo of {number}"),

@@ -268,6 +268,7 @@ fn a_working_copy_of_a_branch_pulls_lands_and_saves_drafts_there() {
         );
     }
     cluster.run("down --dir cluster").ok();
+    assert!(cluster.run_in("copy-0", "op log").ok().contains("land as release/1.0@2\n"));
     assert!(cluster.run_in("copy-0", "status").ok().starts_with("Based on release/1.0@3."));
 }
 
@@ -323,7 +324,7 @@ fn a_pick_merges_a_land_of_another_history_and_follows_renames_on_both_sides() {
         TWO
         =======
         2
-        >>>>>>> theirs (land @2 by admin: Fix; also land @1)
+        >>>>>>> theirs (land release/1.0@2 by admin: Fix; also land release/1.0@1)
         3
         4
         $ trunkline undo > /dev/null; trunkline status
@@ -342,5 +343,30 @@ fn a_pick_merges_a_land_of_another_history_and_follows_renames_on_both_sides() {
         $ trunkline show 6 | grep Picked
             Picked-from: release/1.0@3
         "); }
+    }
+}
+
+#[test]
+fn a_working_copy_of_a_lost_branch_does_not_join_the_branch_that_gets_its_number() {
+    crate::harness::hide_mounts_from_other_tests();
+    for maker in ["checkout"].into_iter().chain(needs::fuse().then_some("mount")) {
+        let cluster = cluster_with_branch(Cluster::small());
+        let work = format!(
+            "trunkline backup safe; trunkline branch create lost
+            trunkline {maker} kept --at {BRANCH}; trunkline {maker} lost --at lost
+            for copy in kept lost; do (cd $copy; echo fix > fix; trunkline commit -m Fix); done
+            trunkline daemon stop"
+        );
+        cluster.shell(&work).ok();
+        let cluster = destroy_and_restore(cluster, "safe");
+        for before in ["branch list", "branch create other"] {
+            cluster.run(before).ok();
+            let refusal = cluster.run_in("lost", "pull --reattach").to_string();
+            assert!(refusal.contains("has lost this working copy's branch, lost"), "{refusal}");
+            assert!(refusal.contains("the files of each local commit are in"), "{refusal}");
+        }
+        assert_ne!(cluster.run_in("lost", "land").code(), 0);
+        cluster.run_in("kept", "pull --reattach").ok();
+        assert_eq!(cluster.run_in("kept", "land").ok(), "Landed as release/1.0@1.\n");
     }
 }

@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use trunkline_checkout::Method;
 use trunkline_model::codec::foreign;
 use trunkline_model::{
-    ChangesetId, FileChange, FileEntry, Layer, RepoPath, Selection, Seq, TrunkId,
+    ChangesetId, FileChange, FileEntry, Layer, RefName, RepoPath, Selection, Seq, TrunkId,
 };
 use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Freshness, Manifest};
@@ -174,6 +174,8 @@ messages! {
         #[n(5)] umask: Option<u32>,
         /// The attributes in and above the checkout that would make Git convert files.
         #[n(6)] conversions: Option<Vec<String>>,
+        /// The release branch that `base` is on.
+        #[n(7)] branch: Option<RefName>,
     }
     /// Waits until the layers of the overlay are ready.
     FetchLayers {}

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 use trunkline_git_format::attributes::NeededConversion;
-use trunkline_model::{ChangeId, DraftVersion, InvalidChanges, InvalidPath, Layer, RepoPath, Seq};
+use trunkline_model::{
+    ChangeId, DraftVersion, InvalidChanges, InvalidPath, Layer, RefName, RepoPath, Seq,
+};
 use trunkline_protocol::NewChangeset;
 
 use crate::limits::{NEW_FILE_BYTES_MAX, RULES_BYTES_MAX};
@@ -116,6 +118,9 @@ pub enum Error {
     /// The working copy cannot join another trunk. Holds the base, and where its commits were copied.
     #[error("that trunk does not have this working copy's base, land {0}")]
     BaseNotOnTrunk(Seq, Option<PathBuf>),
+    /// The trunk has lost the working copy's branch. The folder holds copies of the commits' files.
+    #[error("that trunk has lost this working copy's branch, {0}")]
+    BranchNotOnTrunk(RefName, Option<PathBuf>),
     /// A file of the state exists, but is empty.
     #[error("{} is empty, as happens if the power fails just after a checkout", .0.display())]
     Unwritten(PathBuf),

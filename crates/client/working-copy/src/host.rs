@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use trunkline_model::{
-    Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RepoPath, Revision, Selection,
-    Seq, VersionNumber,
+    Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RefName, RepoPath, Revision,
+    Selection, Seq, VersionNumber,
 };
 use trunkline_protocol::{
     Draft, Freshness, LandRequest, Manifest, PackedObject, PathRevision, SaveRequest,
@@ -31,6 +31,9 @@ pub enum ChangedPaths {
 pub trait WorkingCopyHost: Sync {
     /// The number of the newest land. Fails if the trunk now ends before `base`.
     fn head(&self, base: Seq, freshness: Freshness) -> Result<Seq>;
+
+    /// The name of the branch that a number is on, or `None` for the trunk.
+    fn branch_of(&self, seq: Seq) -> Result<Option<RefName>>;
 
     /// The selected files that differ between two numbers, as they are at `at`, in path order.
     fn manifest(&self, at: Seq, since: Seq, selection: &Selection) -> Result<Manifest> {

@@ -145,6 +145,7 @@ impl Machine {
         self.roots.lock().push(target.root().to_owned());
         let origin = Origin {
             draft: None,
+            branch: None,
             trunk: TRUNK,
             base: Seq(1),
             selection: Selection::everything(),

@@ -322,7 +322,14 @@ impl<'a> Session<'a> {
     /// Waits for the reply to `call`. Also returns whether the daemon is making an overlay.
     fn listing(&mut self, call: BeginCheckout) -> Result<(Origin, Listing, bool)> {
         let CheckoutListing {
-            trunk, base, manifest, is_overlay, fetched_bytes, conversions, ..
+            trunk,
+            base,
+            manifest,
+            is_overlay,
+            fetched_bytes,
+            conversions,
+            branch,
+            ..
         } = self.receive::<BeginCheckout>()?;
         (self.fetched_bytes, self.conversions) = (fetched_bytes, conversions.unwrap_or_default());
         let (manifest, selection) = (manifest.decode()?, call.selection);
@@ -333,6 +340,7 @@ impl<'a> Session<'a> {
             layout: Layout::Checkout,
             base_id: manifest.at_id,
             draft: call.draft,
+            branch,
         };
         let present = |change: FileChange| Some((change.path, change.file?));
         Ok((origin, manifest.items.into_iter().filter_map(present).collect(), is_overlay))

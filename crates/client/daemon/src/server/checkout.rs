@@ -99,6 +99,7 @@ impl Request<'_> {
             fetched_bytes,
             umask,
             conversions,
+            branch: remote.client.branch_of(base).await?,
         };
         let _memory = std::mem::replace(&mut self.memory, quotas.memory_bytes.permit(self.peer));
         *self.checkout = Some(PendingCheckout { remote, files, overlay, _memory });

@@ -223,8 +223,9 @@ impl Mounts {
         let shown = Revision::with_layer(mount.base(), mount.draft());
         let is_asked_for = at.is_some() || draft.is_some();
         if is_asked_for && Revision::with_layer(at.unwrap_or(mount.base()), draft) != shown {
+            let line = if mount.base().is_on_branch() { "a branch at" } else { "trunk" };
             return Err(Failure::local(
-                format!("{} is a mount of trunk {shown} already", root.display()),
+                format!("{} is a mount of {line} {shown} already", root.display()),
                 "leave out --at to use it, or name a new folder",
             ));
         }
@@ -246,8 +247,9 @@ impl Mounts {
         };
         let (trunk, selection) = (source.client.trunk(), Selection::everything());
         let view = source.client.view(Revision::with_layer(base, draft)).await?;
+        let (base_id, branch) = (view.id(), source.client.branch_of(base).await?);
         let origin =
-            Origin { trunk, base, selection, layout: Layout::Mount, base_id: view.id(), draft };
+            Origin { trunk, base, selection, layout: Layout::Mount, base_id, draft, branch };
         block_in_place(|| target.fill_with_state_only(origin))?;
         let started = self.start(root, source, Some(view)).await;
         if started.is_err() {

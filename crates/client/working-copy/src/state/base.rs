@@ -271,6 +271,7 @@ mod tests {
         let (trunk, selection) = (TrunkId([1; 16]), Selection::everything());
         Origin {
             draft: None,
+            branch: None,
             trunk,
             base: Seq(5),
             selection,

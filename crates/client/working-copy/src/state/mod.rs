@@ -21,8 +21,8 @@ use std::path::Path;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    ChangesetId, FileChange, FileEntry, Layer, RepoPath, Revision, Selection, Seq, TrunkId, codec,
-    net_changes,
+    ChangesetId, FileChange, FileEntry, Layer, RefName, RepoPath, Revision, Selection, Seq,
+    TrunkId, codec, net_changes,
 };
 use trunkline_protocol::{Freshness, NewChangeset};
 
@@ -90,6 +90,9 @@ pub struct Origin {
     /// has no commits, and its base never moves.
     #[n(5)]
     pub draft: Option<Layer>,
+    /// The release branch that `base` is on. After a loss of data, another branch may have its number.
+    #[n(6)]
+    pub branch: Option<RefName>,
 }
 
 /// How the base's files reach the working copy's folder.
@@ -356,6 +359,11 @@ impl Origin {
     /// The tree that the working files are compared with.
     pub fn revision(&self) -> Revision {
         Revision::with_layer(self.base, self.draft)
+    }
+
+    /// A number of the base's history as users write it, such as `41` or `release/1.56@2`.
+    pub fn number_text(&self, seq: Seq) -> String {
+        Revision::from(seq).text_on(self.branch.as_ref().filter(|_| seq.is_on_branch()))
     }
 
     /// Fails unless `id`, which the trunk has just given for the base's number, is the base's id.

@@ -103,6 +103,7 @@ impl<'b> Reader<'b> {
     fn origin(&mut self) -> Option<Origin> {
         Some(Origin {
             draft: None,
+            branch: None,
             trunk: TrunkId(self.id()?),
             base: Seq(self.take()?),
             selection: self.list(Self::path)?.into(),

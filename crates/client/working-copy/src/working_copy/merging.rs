@@ -111,20 +111,24 @@ impl WorkMerger<'_> {
     fn labels(&self, path: &RepoPath, ours: &str) -> Labels {
         let since = self.base_before_pull.unwrap_or(self.old_base);
         let line = if self.new_base.is_on_branch() { "branch" } else { "trunk" };
+        let text = |seq| self.working_copy.origin().number_text(seq);
         if since == self.new_base {
-            return [ours.to_owned(), format!("{line} {} and the commits beneath", self.new_base)];
+            return [
+                ours.to_owned(),
+                format!("{line} {} and the commits beneath", text(self.new_base)),
+            ];
         }
         let path = self.names_in_base.get(path).unwrap_or(path);
         let history =
             self.working_copy.host.history(path, self.new_base, LABEL_LANDS_MAX as u32 + 1);
         let history = history.unwrap_or_default();
         let Some(PathRevision { summary: newest, .. }) = history.first() else {
-            return [ours.to_owned(), format!("{line} {}", self.new_base)];
+            return [ours.to_owned(), format!("{line} {}", text(self.new_base))];
         };
         let (author, message) = (&newest.header.author, &newest.header.message);
-        let mut theirs = format!("land {} by {author}: {}", newest.seq, subject(message));
+        let mut theirs = format!("land {} by {author}: {}", text(newest.seq), subject(message));
         let earlier = history[1..].iter().map(|revision| revision.summary.seq);
-        for (index, seq) in earlier.filter(|seq| *seq > since).enumerate() {
+        for (index, seq) in earlier.filter(|seq| *seq > since).map(text).enumerate() {
             theirs += &match index + 1 {
                 1 => format!("; also land {seq}"),
                 LABEL_LANDS_MAX => " and earlier lands".to_owned(),

@@ -127,11 +127,18 @@ pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
 ///
 /// Otherwise the files of each local commit are copied out for the user. A mount then moves to the
 /// head, and replays its work when it is next opened. A checkout stays as it is, and can use
-/// [`WorkingCopy::pull_from_lost_base`].
+/// [`WorkingCopy::pull_from_lost_base`]. Neither moves if the trunk has lost its whole branch.
 pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Result<()> {
     let (_lock, disk, mut state) = lock_and_load(root)?;
     let base = state.head.origin.base;
-    let has_base = state.head.origin.fetch_head(host)? >= base
+    let present_name = match host.branch_of(base) {
+        Err(Error::Trunk(cause)) if cause.code == trunkline_protocol::ErrorCode::NotFound => None,
+        found => found?,
+    };
+    let lost_branch =
+        state.head.origin.branch.clone().filter(|name| Some(name) != present_name.as_ref());
+    let has_base = lost_branch.is_none()
+        && state.head.origin.fetch_head(host)? >= base
         && host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id == state.head.origin.base_id;
     if !has_base {
         // If the lost base was never listed, its files count as added, and conflict where the trunk's differ.
@@ -145,10 +152,13 @@ pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Resu
                 contents.copy_displaced(&disk, base, &short_id(commit), &change.path, file)?;
             }
         }
+        let copies = Some(displaced_folder(&disk, base)).filter(|folder| folder.exists());
+        if let Some(name) = lost_branch {
+            return Err(Error::BranchNotOnTrunk(name, copies.as_deref().map(display_path)));
+        }
         if state.head.origin.layout == Layout::Mount && state.can_leave_lost_base() {
             return lost_base::move_mount_to_head(&mut state, &disk, trunk, host);
         }
-        let copies = Some(displaced_folder(&disk, base)).filter(|folder| folder.exists());
         return Err(Error::BaseNotOnTrunk(base, copies.as_deref().map(display_path)));
     }
     state.head.origin.trunk = trunk;

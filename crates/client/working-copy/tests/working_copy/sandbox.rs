@@ -46,6 +46,7 @@ impl Sandbox {
             layout: Layout::Checkout,
             base_id: history.id(base),
             draft: None,
+            branch: None,
         };
         create(sandbox.root(), origin, &history.tree(base)).unwrap();
         trunkline_working_copy::mark_unsynced(sandbox.root()).unwrap();

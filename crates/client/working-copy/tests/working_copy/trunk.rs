@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 use trunkline_model::{
     Change, ChangeId, Changes, ChangesetId, ContentId, FileChange, FileEntry, Header, Mode, Object,
-    RepoPath, Revision, Selection, Seq, Timestamp, VersionNumber, pack_content,
+    RefName, RepoPath, Revision, Selection, Seq, Timestamp, VersionNumber, pack_content,
 };
 use trunkline_protocol::{
     Draft, Error, ErrorCode, Freshness, LandRequest, Manifest, NewChangeset, PackedObject,
@@ -148,6 +148,10 @@ impl History {
 impl WorkingCopyHost for MemoryTrunk {
     fn head(&self, _: Seq, _: Freshness) -> Result<Seq> {
         Ok(self.call()?.head())
+    }
+
+    fn branch_of(&self, _: Seq) -> Result<Option<RefName>> {
+        Ok(None)
     }
 
     fn stage_drafts(
