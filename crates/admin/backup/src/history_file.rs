@@ -203,6 +203,7 @@ mod tests {
                 actor: Actor { name: "ada".into(), acts_for: None },
                 time: Timestamp(7),
                 kind: DraftEventKind::Abandoned,
+                is_by_administrator: None,
             },
             version: None,
             changes: Vec::new(),

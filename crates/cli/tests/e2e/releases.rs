@@ -370,3 +370,23 @@ fn a_working_copy_of_a_lost_branch_does_not_join_the_branch_that_gets_its_number
         assert_eq!(cluster.run_in("kept", "land").ok(), "Landed as release/1.0@1.\n");
     }
 }
+
+#[test]
+fn a_restore_keeps_an_administrators_approval_and_promotes_nobody_else() {
+    let cluster = cluster_with_branch(Cluster::small());
+    cluster.land("Policy", &[("POLICY", "release_owners = ['rita']")]);
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    let admin = Person::admin(&cluster);
+    for (id, voter) in [("approved", &admin), ("liked", &olga)] {
+        let saved = ada.save_with(id, &[(id, id)], on_branch(0)).ok();
+        voter.vote(id, saved["version"].as_str().unwrap(), "approve");
+    }
+    admin.save_with("own", &[("own", "own")], on_branch(0)).ok();
+    cluster.run("backup safe").ok();
+
+    let cluster = destroy_and_restore(cluster, "safe");
+    let ada = Person::named(&cluster, "ada");
+    assert_eq!(ada.submit("liked").needs(), ["approval of liked from rita"]);
+    expect_landed(ada.submit("approved"), 1);
+    assert_eq!(ada.own_needs("own"), NONE);
+}

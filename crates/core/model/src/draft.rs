@@ -347,6 +347,11 @@ pub struct DraftEvent {
     #[cbor(n(5), with = "renewal_as_save")]
     #[serde(flatten)]
     pub kind: DraftEventKind,
+    /// Set if the draft is for a branch, and the actor last saved it or voted with an administrator's token.
+    /// A restore needs this, because a backup holds no tokens.
+    #[n(6)]
+    #[serde(skip)]
+    pub is_by_administrator: Option<bool>,
 }
 
 impl DraftEvent {

@@ -249,6 +249,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         DraftEventKind::Abandoned,
     ];
     let events = kinds.map(|kind| DraftEvent {
+        is_by_administrator: None,
         number: 1,
         draft: id(),
         version: number,
@@ -460,6 +461,7 @@ fn queue_samples() -> Vec<Sample> {
         },
     ];
     let event = |kind| DraftEvent {
+        is_by_administrator: None,
         number: 8,
         draft: id(),
         version,

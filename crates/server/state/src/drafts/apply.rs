@@ -83,8 +83,10 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     }
     let mut edit = Edit::begin(state, existing.unwrap_or_else(|| new_record(id)), actor, time);
     edit.token = token;
-    if branch.is_some() {
-        edit.note_administrator(&operation, is_by_administrator == Some(true));
+    let is_save_or_vote =
+        matches!(operation, DraftOperation::Save(_) | DraftOperation::Review { vote: Some(_), .. });
+    if branch.is_some() && is_save_or_vote {
+        edit.note_administrator(is_by_administrator == Some(true));
     }
     edit.perform(operation)?;
     let receipt = edit.finish();
@@ -326,16 +328,11 @@ impl<'a, 'b> Edit<'a, 'b> {
         };
     }
 
-    fn note_administrator(&mut self, operation: &DraftOperation, is_administrator: bool) {
-        if matches!(
-            operation,
-            DraftOperation::Save(_) | DraftOperation::Review { vote: Some(_), .. }
-        ) {
-            let names = self.record.administrators.get_or_insert_default();
-            match is_administrator {
-                true => names.insert(self.actor.name.clone()),
-                false => names.remove(&self.actor.name),
-            };
+    pub(super) fn note_administrator(&mut self, is_administrator: bool) {
+        if is_administrator {
+            self.record.administrators.get_or_insert_default().insert(self.actor.name.clone());
+        } else if let Some(names) = &mut self.record.administrators {
+            names.remove(&self.actor.name);
         }
     }
 
@@ -404,7 +401,17 @@ impl<'a, 'b> Edit<'a, 'b> {
         totals.last_event += 1;
         let (number, draft, actor) =
             (totals.last_event, self.record.id.clone(), self.actor.clone());
-        let event = DraftEvent { number, draft, version, actor, time: self.time, kind };
+        let mut administrators = self.record.administrators.iter().flatten();
+        let is_by_administrator = administrators.any(|name| *name == actor.name).then_some(true);
+        let event = DraftEvent {
+            number,
+            draft,
+            version,
+            actor,
+            time: self.time,
+            kind,
+            is_by_administrator,
+        };
         self.record.events.push(number);
         self.count_bytes(codec::encoded_len(&event).max(EVENT_BYTES_MIN));
         self.state.put(Table::History, &event_key(number), &event);

@@ -56,6 +56,7 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         let token = Some(restored_token(&actor));
         let mut edit = Edit::begin(state, record, actor, time);
         (edit.token, edit.notes_tokens) = (token, true);
+        edit.note_administrator(event.is_by_administrator == Some(true));
         let is_newest = edit.record.versions.last() == Some(&version);
         match (kind, new_version) {
             (DraftEventKind::Renewed { week }, _) if is_newest => {
