@@ -6,6 +6,7 @@ use trunkline_model::{RepoPath, Revision, RevisionName, Seq};
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::working_copy::current_root;
 
 /// Which trunk number to read history from.
 #[derive(clap::Args)]
@@ -66,8 +67,14 @@ impl AtRevision {
 }
 
 /// The revision that a name stands for. `head` covers every land acknowledged so far.
+///
+/// No name means the head of the current working copy's branch, or else of the trunk.
 pub async fn resolve(name: Option<RevisionName>, client: &Client) -> Result<Revision> {
-    Ok(client.resolve(name.unwrap_or_default()).await?)
+    let own_branch = || {
+        let origin = trunkline_working_copy::origin(current_root().ok()?).ok()?;
+        Some(RevisionName::Named(origin.branch?, None, None))
+    };
+    Ok(client.resolve(name.or_else(own_branch).unwrap_or_default()).await?)
 }
 
 /// The number that a name from [`landed_revision`] stands for.

@@ -255,6 +255,11 @@ fn a_working_copy_of_a_branch_pulls_lands_and_saves_drafts_there() {
         );
     }
     assert_eq!(cluster.run("head").ok(), "2\n");
+    let reads = ["cat lib/a", "ls -R", "diff --from release/1.0"];
+    assert_eq!(
+        reads.map(|command| cluster.run_in("copy-0", command).ok()),
+        ["one\ntwo\n", "lib/a\nold/run\nours\nreviewed\ntheirs\n", ""]
+    );
     assert_eq!(cluster.run_in("copy-0", "tag create unclear").code(), 2);
     assert!(cluster.run_in("copy-0", "backout 2").to_string().contains("not in the history"));
     let script = "trunkline checkout trunk >&2; cd trunk; touch open; trunkline commit -m Open >&2; trunkline draft save";
@@ -389,4 +394,18 @@ fn a_restore_keeps_an_administrators_approval_and_promotes_nobody_else() {
     assert_eq!(ada.submit("liked").needs(), ["approval of liked from rita"]);
     expect_landed(ada.submit("approved"), 1);
     assert_eq!(ada.own_needs("own"), NONE);
+}
+
+#[test]
+fn picking_or_backing_out_a_rename_moves_the_branchs_own_edits_along() {
+    let cluster = Cluster::small();
+    let history = "trunkline checkout trunk; cd trunk; seq 30 > old; trunkline land -m Start
+        trunkline branch create rel; mv old new; sed -i s/^2$/trunk/ new; trunkline land -m Rename
+        cd ..; trunkline checkout hotfix --at rel; cd hotfix; sed -i s/^10$/branch/ old; trunkline land -m Own";
+    cluster.shell(history).ok();
+    let pick = "cd hotfix; trunkline pick 2 >&2; grep -H [a-z] *";
+    assert_eq!(cluster.shell(pick).ok(), "new:trunk\nnew:branch\n");
+    let backout = "cd hotfix; sed -i s/^20$/later/ new; trunkline land -m Later >&2
+        trunkline backout rel@2 >&2; grep -H [a-z] *";
+    assert_eq!(cluster.shell(backout).ok(), "old:branch\nold:later\n");
 }

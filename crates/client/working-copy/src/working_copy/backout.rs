@@ -65,7 +65,10 @@ impl WorkingCopy<'_> {
         self.refuse_ignored_files_at(&steps, &paths)?;
         self.note_taken_from_cluster(steps.iter().filter_map(|step| step.new))?;
         let mut transaction = self.begin()?;
-        transaction.after.work.stack.push(Commit::new(new_change_id(), message, layer_of(steps)));
+        // With the renames known, later edits under an old name move to the new name.
+        let mut edits = layer_of(steps);
+        self.record_renames(&mut edits);
+        transaction.after.work.stack.push(Commit::new(new_change_id(), message, edits));
         self.replay_with(&mut transaction, Renames::new(), |merger| {
             merger.for_work_written_on(seq)
         })?;
