@@ -41,7 +41,7 @@ pub(crate) struct Landed {
     pub id: ChangesetId,
     /// Its land's place in the record, unless it is a reviewer's.
     land: Option<usize>,
-    changes: Vec<Change>,
+    pub changes: Vec<Change>,
 }
 
 /// The changesets from number 1 on. A gap is a panic.

@@ -439,17 +439,23 @@ impl World {
         self.check_contents()?;
         if self.options.has_regions {
             self.run_until("nothing is retained", all(|own, _| own.retained().bytes == 0))?;
+            let trunk = check::read_trunk(&running[0]);
+            let files =
+                trunk.iter().flat_map(|land| land.changes.iter()).filter_map(|change| change.file);
+            let contents = Vec::from_iter(files.map(|file| file.content.into()));
             self.run_until("each store has every content", |world| {
                 let has_all = |store| {
                     check::check_contents(&world.clients.record, &running[0], store).is_ok()
                 };
-                world.now.subsec_millis() == 0 && world.stores.chunks(1).all(has_all)
+                world.now.subsec_millis() == 0
+                    && world.stores.chunks(1).all(has_all)
+                    && world.stores.iter().all(|store| contents.iter().all(|id| store.holds(*id)))
             })?;
         }
         self.run_until("the states are equal", all(|own, first| own == first))?;
         // A waiting submit may have landed meanwhile.
         self.run_until("its contents are stored", all(|own, _| own.objects_to_store() == 0))?;
-        let check = |state| reviews::check(&self.reviewers.record, state, &self.stores[0]);
+        let check = |state| reviews::check(&self.reviewers.record, state, &self.stores);
         running.first().filter(|_| self.options.has_reviews).map_or(Ok(()), check)
     }
 }

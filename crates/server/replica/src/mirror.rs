@@ -20,12 +20,12 @@ use tokio::time::{sleep, timeout};
 use trunkline_model::ObjectId;
 use trunkline_protocol::{Result, new_retry_id};
 use trunkline_state::{
-    RETENTION_FEATURE_LEVEL, RetainedNumber, StagedReceipt, StateInfo, disk_error,
+    RETENTION_FEATURE_LEVEL, RetainedNumber, StagedReceipt, StateInfo, Tables, disk_error,
+    unstored_object,
 };
 use trunkline_store::{self as store, Area, BlobStore, FOUNDERS, Section};
 
 use crate::service::{Replica, will_be_stored};
-use crate::state::LiveState;
 use crate::{read_back, seals};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -202,11 +202,14 @@ async fn copy_section(replica: &Replica, pair: &Pair, section: Section) -> Resul
 }
 
 /// Leaves out the contents that are still to be read back, which puts them into both stores.
-fn without_pending(live: &LiveState, area: Area, ids: Vec<ObjectId>) -> io::Result<Vec<ObjectId>> {
+fn without_pending(live: &dyn Tables, area: Area, ids: Vec<ObjectId>) -> io::Result<Vec<ObjectId>> {
     let (mut named, mut released) = (None, Vec::new());
     for id in ids {
         let is_pending = match area {
-            Area::Permanent => will_be_stored(live, id, &mut named)?,
+            // An upload still lists a content that was dropped with an earlier upload.
+            Area::Permanent => {
+                will_be_stored(live, id, &mut named)? && unstored_object(live, id)?.is_some()
+            }
             Area::Staging(week) => {
                 StagedReceipt::read(live, id)?.is_some_and(|receipt| receipt.week == week)
             }
@@ -214,4 +217,35 @@ fn without_pending(live: &LiveState, area: Area, ids: Vec<ObjectId>) -> io::Resu
         released.extend((!is_pending).then_some(id));
     }
     Ok(released)
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{Mode, pack_content};
+    use trunkline_state::{Command, MemoryTables};
+
+    use super::*;
+
+    #[test]
+    fn a_dropped_content_is_copied_although_a_later_upload_lists_it() {
+        let object = &pack_content(b"text", Mode::File).1[0];
+        let (upload, mut state) =
+            (Command::NamedUpload(vec![object.into()]), MemoryTables::default());
+        let mut to_copy_after = |commands: &[Command]| {
+            state.apply(&Vec::from_iter(commands.iter().map(Command::encode))).unwrap();
+            without_pending(&state, Area::Permanent, vec![object.id()]).unwrap()
+        };
+        assert_eq!(
+            to_copy_after(&[
+                Command::RaiseFeatureLevel(RETENTION_FEATURE_LEVEL),
+                upload.clone(),
+                upload
+            ]),
+            []
+        );
+        assert_eq!(
+            to_copy_after(&[Command::UploadsStored(vec![1]), Command::Release(1)]),
+            [object.id()]
+        );
+    }
 }

@@ -29,16 +29,16 @@ struct History {
 }
 
 /// Call this once every request has an outcome, and the blob store holds every landed content.
-pub(crate) fn check(record: &[Request], state: &State, store: &Store) -> Result<(), Violation> {
+pub(crate) fn check(record: &[Request], state: &State, stores: &[Store]) -> Result<(), Violation> {
     let history = History::read(state).map_err(|gap| Violation::LostRecord(gap.to_string()))?;
     history.check_outcomes(record)?;
     for (seq, (id, changes)) in (1..).map(Seq).zip(&history.trunk) {
         if id.as_str().parse::<usize>().is_ok() {
             continue;
         }
-        if let Some(lost) =
-            changes.iter().find(|it| it.file.is_some_and(|file| !store.holds(file.content.into())))
-        {
+        if let Some(lost) = changes.iter().find(|it| {
+            it.file.is_some_and(|file| !stores.iter().any(|store| store.holds(file.content.into())))
+        }) {
             return Err(Violation::LostContent(format!(
                 "{lost:?} of {seq} is not stored for good"
             )));

@@ -22,7 +22,7 @@ use trunkline_derived::DerivedData;
 use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Upload, backlog_object, is_retained};
+use trunkline_state::{Tables, Upload, backlog_object, is_retained};
 use trunkline_store::ReadResult;
 
 use super::views::still_deriving;
@@ -246,7 +246,7 @@ impl Search {
 /// Whether write-behind is still to put this object in the blob store, or to read it back. `named` keeps the ids in all
 /// named uploads from one call to the next.
 pub(crate) fn will_be_stored(
-    live: &LiveState,
+    live: &dyn Tables,
     id: ObjectId,
     named: &mut Option<HashSet<ObjectId>>,
 ) -> io::Result<bool> {
