@@ -24,3 +24,14 @@ The queue of writes that let a retried save join the first attempt is gone, with
 ## The price
 
 Each replica writes a draft's new contents to its log and its state, as it does for a land. A draft that is submitted passes through the log twice. A submit within ten minutes reads nothing from the store.
+
+## Measured
+
+Three replicas and three Garage nodes with LMDB shared four cores. Lands kept Garage at least 22,000 objects behind, while about 260 drafts of five files were saved in 15 s. The two versions ran alternately.
+
+| | Saves that failed | p99 |
+|---|---|---|
+| Before | All, after 3 s | 3,081, 3,072 and 3,068 ms |
+| After | None | 56, 39 and 38 ms |
+
+The effect of many saves on the rate of lands was not measured.

@@ -34,6 +34,17 @@ A node whose configuration lacks the second store reads only the first. So the g
 Replicas have no region, and a setting for it would be one more thing to get wrong. Each node probes both stores twice a second, and reads the one that answers sooner.
 The probes also tell when to stop waiting for a store. A read moves after 750 ms of silence, and a write gives the store up after 1.5 s. Without them, the circuit breaker would have made some reads wait 3 s every 23 s, for as long as the outage lasted.
 
+## Measured
+
+[Performance](../docs/reference/performance.md#three-regions) has the figures. With the first region lost, none of 420 cold reads failed, in each of four runs. A machine that named only the lost region failed all its jobs in the first run, and none in the three runs that gave it a fallback.
+Two more runs ended before any fault, because the script could not move the leader into the first region.
+
+## A wrong guess
+
+The comparison skips contents that are still to be read back, and I counted every content that a waiting upload lists as one of those. But the replicas keep one row for a content in many uploads.
+If an earlier upload had dropped that row with a single copy, nobody copied the content, and both stores were called complete. After 450 seeds with lost regions had passed, two of the next 2,000 showed it.
+`a_dropped_content_is_copied_although_a_later_upload_lists_it` now covers it.
+
 ## The switch `checksums`
 
 A bucket with Object Lock, which is a natural choice for a second copy, refuses uploads without a checksum. Some other stores refuse uploads with one. No request tells which kind a bucket is, so this stays a switch that is off.
@@ -42,4 +53,6 @@ A bucket with Object Lock, which is a natural choice for a second copy, refuses 
 
 - A listing does not show damage. A damaged copy is passed over when it is read, but only a content that the replicas still hold is repaired from the other store. `verify` passes if either copy is intact.
 - A comparison that a change of leader interrupts lists everything again. It copies nothing twice.
+- If one store is swapped for another that never answers, `cluster status` calls that one down, but believes the other's stamp about the copies.
+- A cache asks a replica before it asks a store, and that replica confirms with a majority. So a cold read beside the second store still takes two round trips between regions.
 - A restore fills only the first store.
