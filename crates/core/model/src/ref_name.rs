@@ -9,8 +9,8 @@ use crate::{encode_as, is_deceptive};
 
 /// Git stores a ref as a file, whose name must leave room for a suffix.
 const NAME_BYTES_MAX: usize = 200;
-/// The Git gateway gives these names, and all beneath them, a meaning of its own.
-const RESERVED_BY_GATEWAY: [&str; 4] = ["main", "land", "review", "refs"];
+/// The Git gateway and its clones give these names, and all beneath them, a meaning of their own.
+const RESERVED_BY_GATEWAY: [&str; 5] = ["main", "land", "review", "origin", "refs"];
 
 /// The name of a release branch or of a tag. Git accepts it, and it cannot be read as another revision.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]

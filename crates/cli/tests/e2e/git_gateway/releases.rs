@@ -46,6 +46,8 @@ fn git_alone_cuts_a_release_fixes_it_through_review_and_tags_it() {
     cluster.in_app("git switch -q main; git reset -q --hard origin/main; git push -q origin main:refs/heads/two
         save d both; git push -q origin HEAD:two; git fetch -q; git push -q origin HEAD:main").ok();
     assert_eq!((cluster.head_seq(), cluster.cat("app/d --at two@1")), (4, "both\n".into()));
+    expect_refusal(cluster.in_app("git push origin HEAD:refs/tags/v2"), "on several branches");
+    expect_refusal(cluster.in_app("git push origin HEAD~:refs/tags/origin/main"), "are reserved");
     cluster.run("tag delete v1.2").ok();
     assert_eq!(
         cluster.shell("git clone -q $GIT/trunk.git:/app.git new; git -C new tag").ok(),

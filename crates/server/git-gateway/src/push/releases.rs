@@ -46,7 +46,8 @@ impl GitGateway {
         name: RefName,
         commit: GitId,
     ) -> Result<String> {
-        let Some(base) = land_of(push, repository, commit).await?.filter(|seq| !seq.is_on_branch())
+        let Some(base) =
+            lands_of(push, repository, commit).await?.into_iter().find(|seq| !seq.is_on_branch())
         else {
             return Err(Error::invalid(format!(
                 "there is no branch {name}; land with `git push origin HEAD:main`, ask for review with \
@@ -88,7 +89,15 @@ impl GitGateway {
             Error::invalid(format!("the tag cannot be created, because {reason}"))
         })?;
         let commit = annotation.as_ref().map_or(update.new, |tag| tag.commit);
-        let at = land_of(push, &repository, commit).await?.ok_or_else(|| {
+        let lands = lands_of(push, &repository, commit).await?;
+        // A tag covers the whole repository for good, and these lands may differ outside the folder.
+        if lands.len() > 1 && !push.name.folder().is_root() {
+            return Err(Error::invalid(format!(
+                "commit {commit} has landed on several branches, whose other folders may differ; push the tag \
+                 from a clone of the whole trunk, or use `trunkline tag create NAME --at BRANCH`"
+            )));
+        }
+        let at = *lands.first().ok_or_else(|| {
             Error::invalid(format!(
                 "{commit} is no commit that has landed under that id; push it, run `git pull --rebase`, and make the tag again"
             ))
@@ -101,20 +110,16 @@ impl GitGateway {
     }
 }
 
-/// The land that has made a commit, on the trunk or else on the oldest branch that has the commit.
-async fn land_of(
+/// The lands that have made a commit: the trunk's first, and then from the oldest branch on.
+async fn lands_of(
     push: &ReceivedPush<'_>,
     repository: &Arc<Repository>,
     commit: GitId,
-) -> Result<Option<Seq>> {
+) -> Result<Vec<Seq>> {
     let repository = repository.clone();
     let find = move || {
-        repository
-            .positions(commit)?
-            .first()
-            .filter(|at| !is_candidate(**at))
-            .map(|at| Ok(repository.commit(*at)?.seq))
-            .transpose()
+        let landed = repository.positions(commit)?.into_iter().filter(|at| !is_candidate(*at));
+        landed.map(|at| Ok(repository.commit(at)?.seq)).collect()
     };
     push.payer.compute(find).await
 }
