@@ -52,9 +52,12 @@ class Policies:
         name = path.rpartition("/")[2]
         return not is_policy(path) and any(fnmatchcase(name, pattern) for pattern in self.inherited(path, "merge"))
 
+    def needs_a_draft(self, place: str) -> bool:
+        return bool(self.inherited(place, "owners")) or any("check" in policy for policy in self.above(place).values())
+
     def may_land_directly(self, who: str, paths: set[str]) -> bool:
         return all(
-            who in self.inherited(place, "direct") or not (self.inherited(place, "owners") or self.checks({place}))
+            who in self.inherited(place, "direct") or not self.needs_a_draft(place)
             for path in paths
             if not (who == "admin" and is_policy(path))
             for place in self.places(path)
@@ -98,7 +101,7 @@ def is_policy(path: str) -> bool:
     return path.rpartition("/")[2] == "POLICY"
 
 
-def differences(left: Tree, right: Tree, guard: list[str] | None = None) -> list[str]:
+def differences(left: dict, right: dict, guard: list[str] | None = None) -> list[str]:
     paths = sorted(path for path in left.keys() | right.keys() if left.get(path) != right.get(path))
     return [path for path in paths if guard is None or any(part == "." or related(path, part) for part in guard)]
 

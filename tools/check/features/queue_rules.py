@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from functools import reduce
 
 from features.policies import Findings, Policies, Run, Tree, changed, differences
 
@@ -71,6 +72,16 @@ class QueueRun(Run):
     def passes(self, id: str, check: str) -> list[dict]:
         last = {event["at"]: event for event in self.events(id, "checked") if (event["name"], event["by"]) == (check, "ci")}
         return [result for result in last.values() if result["passed"] and not self.is_void(result)]
+
+    def holds_at(self, result: dict, head: int) -> bool:
+        """Whether the tested tree equals, within the result's guard, its stack alone on that head."""
+        stack = [result["version"]]
+        while (parent := self.versions[stack[0]]["parent"]) and self.landed.get(self.versions[parent]["id"], head + 1) > head:
+            stack.insert(0, parent)
+        paths = {path for version in stack for path in self.save_of(version)["files"]}
+        guard = [*paths, *(result.get("guard") or self.policies_at(head).checks(paths)[result["name"]])]
+        alone = reduce(self.with_edit, stack, self.lines(self.trunk_at(head)))
+        return not differences(self.lines(self.event["tested"][result["link"]]), alone, guard)
 
     def covers(self, approval: dict, path: str, may_merge: bool) -> bool:
         version, seq = approval["version"], self.landed[approval["id"]]
@@ -157,14 +168,23 @@ def candidates_in_test_have_a_run(run: QueueRun) -> Findings:
 
 
 def ejections_have_their_failure(run: QueueRun) -> Findings:
-    newest, failed = {}, set()
-    for event in run.feed:
+    """The failure is on the newest candidate, or on an older one that equals the entry at the head within its guard."""
+    newest, failures, head = {}, defaultdict(list), 1
+    for place, event in enumerate(run.feed):
+        id = event["id"]
+        head = max(head, event.get("seq", 0), event.get("base", 0))
         if event["kind"] == "candidate":
-            newest[event["id"]] = event["candidate"]
-        elif event["kind"] == "checked" and not event["passed"]:
-            failed.add(event["at"])
+            newest[id] = event["candidate"]
+        elif event["kind"] == "checked" and not event["passed"] and event["at"].startswith("c"):
+            failures[id].append(event)
         elif event.get("cause") == "failed":
-            yield newest.get(event["id"]) in failed, str(event)
+            # Lands from outside have no event, so the head is known only within these bounds.
+            next_land = next((later["seq"] for later in run.feed[place:] if later["kind"] == "landed"), len(run.trunk) + 1)
+            is_justified = any(
+                failure["at"] == newest[id] or any(run.holds_at(failure, seq) for seq in range(head, next_land))
+                for failure in failures[id]
+            )
+            yield is_justified, str(event)
 
 
 def strangers_save_no_entry(run: QueueRun) -> Findings:
