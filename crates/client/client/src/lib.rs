@@ -41,6 +41,7 @@ mod fallback;
 mod feed;
 mod files;
 mod floor;
+mod groups;
 mod hedging;
 mod node;
 mod objects;

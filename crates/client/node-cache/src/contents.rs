@@ -22,6 +22,11 @@ use crate::{NodeCache, PinnedFiles};
 pub trait Upstream: Send + Sync + 'static {
     /// Sends each of these distinct objects, in batches and in any order. They need not be verified.
     fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>>;
+
+    /// Like [`Self::objects`], but consecutive objects of a batch may share a blob group as their packed form.
+    fn objects_or_groups(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
+        self.objects(ids)
+    }
 }
 
 /// Limits how many segments a caller pins at once. Each is an open file of this process.

@@ -14,7 +14,9 @@ use futures::future::{join_all, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
-use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject};
+use trunkline_model::{
+    Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject, Unpacker,
+};
 use trunkline_protocol::{Error, PackedObject, Result};
 
 use crate::CachedContents;
@@ -230,7 +232,7 @@ impl CachedContents {
     /// Returns the blobs whose copies turned out to be damaged or gone.
     async fn deliver_cached(
         &self,
-        cached: Vec<(Blob, Option<BundledObject>)>,
+        mut cached: Vec<(Blob, Option<BundledObject>)>,
         sink: &Sink,
     ) -> Delivered<Vec<Blob>> {
         let (contents, sink) = (self.clone(), sink.clone());
@@ -238,7 +240,16 @@ impl CachedContents {
             let (contents, sink) = (contents.clone(), sink.clone());
             compute(move || contents.unpack_cached(batch, &sink))
         };
-        let batches = stream::iter(batches(cached, |(blob, _)| blob.size));
+        // A group's members follow its first member, in the same batch, so that it is decompressed once.
+        let group_of = |(_, object): &(Blob, Option<BundledObject>)| object.as_ref()?.group();
+        let mut first_files = HashMap::default();
+        cached.sort_by_cached_key(|item| {
+            let file = item.0.place.file;
+            group_of(item).map_or(file, |group| *first_files.entry(group).or_insert(file))
+        });
+        let is_same_group =
+            |one: &_, next: &_| group_of(one).is_some() && group_of(one) == group_of(next);
+        let batches = stream::iter(batches(cached, |(blob, _)| blob.size, is_same_group));
         batches.map(unpack).buffer_unordered(BATCHES_AT_ONCE).try_concat().boxed().await
     }
 
@@ -274,7 +285,7 @@ impl CachedContents {
     }
 
     async fn deliver_fetched(&self, blobs: Vec<Blob>, sink: &Sink) -> Delivered {
-        let mut left = batches(blobs, |blob| blob.size);
+        let mut left = batches(blobs, |blob| blob.size, |_, _| false);
         while !left.is_empty() {
             let batch_bytes = |batch: &Vec<Blob>| batch.iter().map(|blob| blob.size).sum();
             let room = reserve(self, left.iter().map(batch_bytes).collect()).await;
@@ -295,12 +306,15 @@ impl CachedContents {
             }
         }
         let (mut batch, mut batch_bytes, mut writes) = (Vec::new(), 0, Vec::new());
-        let mut download = Download::start(self, ids);
+        let mut download =
+            Download::start_with(self, ids, |ids| self.upstream.objects_or_groups(ids));
         while let Some(objects) = download.next().await? {
-            for object in objects {
-                let Some(blob) = awaited.remove(&object.id) else { continue };
-                batch_bytes += blob.size;
-                batch.push((blob, object));
+            for unit in objects.chunk_by(PackedObject::shares_group_with) {
+                for object in unit {
+                    let Some(blob) = awaited.remove(&object.id) else { continue };
+                    batch_bytes += blob.size;
+                    batch.push((blob, object.clone()));
+                }
                 if batch_bytes >= BATCH_BYTES || awaited.is_empty() {
                     let (contents, sink) = (self.clone(), sink.clone());
                     let full = std::mem::take(&mut batch);
@@ -317,13 +331,13 @@ impl CachedContents {
 
     fn unpack_arrived(&self, batch: Vec<(Blob, PackedObject)>, sink: &Sink) -> Delivered {
         BUFFERS.with_borrow_mut(|[plain, scratch]| {
-            let mut kept = Vec::with_capacity(batch.len());
-            for (blob, object) in batch {
+            let (mut kept, mut unpacker) = (Vec::with_capacity(batch.len()), Unpacker::default());
+            for (blob, object) in &batch {
                 check_size(blob.id, UnpackedObject::stated_len(&object.packed), Some(blob.size))?;
                 plain.clear();
-                let kind = UnpackedObject::verify_onto(blob.id, &object.packed, plain);
+                let kind = unpacker.verify_onto(blob.id, &object.packed, plain);
                 blob.hand_over(kind.map_err(arrived_damaged)?, plain, sink)?;
-                kept.extend(blob.is_worth_keeping.then_some(object));
+                kept.extend(blob.is_worth_keeping.then(|| object.clone()));
             }
             self.cache.write_bundle(self.trunk, &kept, scratch);
             Ok(())
@@ -341,11 +355,18 @@ impl Blob {
     }
 }
 
-/// Cuts the items into runs of about [`BATCH_BYTES`].
-fn batches<T>(items: Vec<T>, size_of: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
+/// Cuts the items into runs of about [`BATCH_BYTES`], but never between two that belong together.
+fn batches<T>(
+    items: Vec<T>,
+    size_of: impl Fn(&T) -> u64,
+    belong_together: impl Fn(&T, &T) -> bool,
+) -> Vec<Vec<T>> {
     let (mut batches, mut batch_bytes) = (Vec::<Vec<T>>::new(), BATCH_BYTES);
     for item in items {
-        if batch_bytes >= BATCH_BYTES {
+        let previous = batches.last().and_then(|batch| batch.last());
+        if batch_bytes >= BATCH_BYTES
+            && !previous.is_some_and(|previous| belong_together(previous, &item))
+        {
             batches.push(Vec::new());
             batch_bytes = 0;
         }

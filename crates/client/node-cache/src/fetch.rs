@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use futures::future::{BoxFuture, join, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
-use trunkline_model::{DamagedObject, ObjectId, UnpackedObject};
+use trunkline_model::{DamagedObject, ObjectId, UnpackedObject, Unpacker};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
 use crate::bundles::BundledObject;
@@ -231,7 +231,7 @@ fn write(contents: &CachedContents, segment: IncomingSegment) -> Result<()> {
                 PackedBytes::Arrived(packed) => {
                     check_size(id, UnpackedObject::stated_len(packed), expected_size)?;
                     arrived.push(PackedObject { id, packed: packed.clone() });
-                    UnpackedObject::verify_onto(id, packed, plain).map_err(arrived_damaged)?
+                    Unpacker::default().verify_onto(id, packed, plain).map_err(arrived_damaged)?
                 }
                 PackedBytes::Bundled(_) => {
                     batch_index += 1;
@@ -316,9 +316,16 @@ pub(crate) struct Download {
 
 impl Download {
     pub fn start(contents: &CachedContents, ids: Vec<ObjectId>) -> Self {
+        Self::start_with(contents, ids, |ids| contents.upstream.objects(ids))
+    }
+
+    pub fn start_with(
+        contents: &CachedContents,
+        ids: Vec<ObjectId>,
+        request: impl FnOnce(Vec<ObjectId>) -> Stream<Vec<PackedObject>>,
+    ) -> Self {
         metrics::counter!("trunkline_cache_misses_total").increment(ids.len() as u64);
-        let batches =
-            if ids.is_empty() { stream::empty().boxed() } else { contents.upstream.objects(ids) };
+        let batches = if ids.is_empty() { stream::empty().boxed() } else { request(ids) };
         let _pauses_prewarming = Some(contents.cache.0.prewarm_gate.pause());
         Download { batches, received_bytes: 0, _pauses_prewarming }
     }
@@ -329,7 +336,8 @@ impl Download {
 
     pub async fn next(&mut self) -> Result<Option<Vec<PackedObject>>> {
         let Some(batch) = self.batches.try_next().await? else { return Ok(None) };
-        let bytes: usize = batch.iter().map(|object| object.packed.len() + FRAMING_BYTES).sum();
+        let sent = batch.chunk_by(PackedObject::shares_group_with);
+        let bytes: usize = sent.map(|objects| objects[0].packed.len() + FRAMING_BYTES).sum();
         self.received_bytes += bytes as u64;
         metrics::counter!("trunkline_cache_upstream_objects_total", "source" => "region")
             .increment(batch.len() as u64);

@@ -13,6 +13,7 @@
 //! There are two encodings. Ids, tree nodes and chunk lists use a positional encoding (serde and
 //! postcard) that can never change, because it is hashed. Everything else uses [`codec`].
 
+mod blob_group;
 mod change;
 mod changeset;
 pub mod codec;
@@ -36,6 +37,7 @@ mod similarity;
 mod tree;
 mod view;
 
+pub use blob_group::{BlobGroup, Unpacker};
 pub use change::{Change, Changes, FileEntry, InvalidChanges, Mode, SYMLINK_BYTES_MAX};
 pub use changeset::{Changeset, Extensions, Header, Timestamp};
 pub use content::{

@@ -245,6 +245,14 @@ impl PackedObject {
     }
 }
 
+impl PackedObject {
+    /// Whether both objects arrived as members of one blob group.
+    pub fn shares_group_with(&self, other: &Self) -> bool {
+        std::ptr::eq(&*self.packed, &*other.packed)
+            && trunkline_model::BlobGroup::parse(&self.packed).is_some()
+    }
+}
+
 impl From<Object> for PackedObject {
     fn from(object: Object) -> Self {
         PackedObject { id: object.id(), packed: object.packed().clone() }

@@ -54,7 +54,9 @@ impl FolderCount {
     }
 }
 
-pub(crate) struct RankedFolder {
+/// A folder that jobs have read.
+pub struct RankedFolder {
+    /// Its path, and how popular it is.
     pub rank: PopularityRank,
     /// The most files that one job has read in the folder.
     pub files_max: u32,
@@ -107,7 +109,7 @@ impl Popularity {
     }
 
     /// The folders, the most popular first. This blocks.
-    pub(crate) fn ranking(&self) -> Arc<[RankedFolder]> {
+    pub fn ranking(&self) -> Arc<[RankedFolder]> {
         let mut ranking = self.ranking.lock();
         let counts = self.counts.lock();
         let report_count = counts.report_count;

@@ -109,6 +109,16 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         requester: ObjectRequester,
     ) -> Stream<Vec<PackedObject>>;
 
+    /// Blob groups that are a cheaper way to get some of these objects. Only a regional cache has any.
+    fn groups(
+        &self,
+        _: &RequestContext,
+        _: &[ObjectId],
+        _: ObjectRequester,
+    ) -> Stream<Vec<PackedObject>> {
+        Box::pin(futures::stream::empty())
+    }
+
     /// What this node's clients read most. Only a regional cache counts that.
     fn popularity(&self) -> Option<&Popularity> {
         None

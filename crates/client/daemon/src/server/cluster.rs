@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
+use futures::TryStreamExt;
 use quick_cache::sync::Cache;
 use trunkline_client::{Client, Config};
 use trunkline_model::{ObjectId, Seq, TrunkId};
 use trunkline_node_cache::{CachedContents, Upstream};
-use trunkline_protocol::{Error, PackedObject, Stream};
+use trunkline_protocol::{Error, ObjectRequester, PackedObject, Stream};
 
 use super::Daemon;
 use super::peer::Peer;
@@ -161,5 +162,11 @@ struct Owners(Client);
 impl Upstream for Owners {
     fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
         self.0.landed_objects(ids)
+    }
+
+    fn objects_or_groups(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
+        Box::pin(
+            self.0.objects_or_groups(ids, ObjectRequester::Client).map_err(Error::of_landed_object),
+        )
     }
 }

@@ -53,4 +53,11 @@ impl Upstream for LowPriority {
     fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
         self.0.objects(ids, ObjectRequester::Prewarm).map_err(Error::of_landed_object).boxed()
     }
+
+    fn objects_or_groups(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
+        self.0
+            .objects_or_groups(ids, ObjectRequester::Prewarm)
+            .map_err(Error::of_landed_object)
+            .boxed()
+    }
 }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use trunkline_model::{ObjectKind, UnpackedObject};
+use trunkline_model::{ObjectKind, Unpacker};
 
 use super::tag::Tag;
 use super::{BundledObject, Bundles};
@@ -18,6 +18,9 @@ pub(crate) struct BundledBatch<'a> {
     /// Where each object starts in `bytes`, or `None` if it could not be read.
     starts: Vec<Option<usize>>,
     scratch: Vec<u8>,
+    unpacker: Unpacker<'a>,
+    /// The start and the tag of the last object, which the next member of its group shares.
+    last_tag: Option<(usize, Tag)>,
 }
 
 impl Bundles {
@@ -53,7 +56,8 @@ impl Bundles {
                 self.discard(&of_bundle[0].1.bundle);
             }
         }
-        BundledBatch { bundles: self, objects, bytes: buffer, starts, scratch: Vec::new() }
+        let (scratch, unpacker, last_tag) = Default::default();
+        BundledBatch { bundles: self, objects, bytes: buffer, starts, scratch, unpacker, last_tag }
     }
 }
 
@@ -62,12 +66,17 @@ impl BundledBatch<'_> {
     /// and the object's bundle has been dropped, so the object must be fetched.
     pub fn unpack_onto(&mut self, index: usize, plain: &mut Vec<u8>) -> Option<ObjectKind> {
         let (object, length_before) = (self.objects[index], plain.len());
-        let packed = &self.bytes[self.starts[index]?..][..object.range.len()];
-        let tag = self.bundles.tag_key.tag(object.id, packed, &mut self.scratch);
+        let start = self.starts[index]?;
+        let packed = &self.bytes[start..][..object.range.len()];
+        let tag = match self.last_tag {
+            Some((last_start, tag)) if last_start == start => tag,
+            _ => self.bundles.tag_key.tag(packed, &mut self.scratch),
+        };
+        self.last_tag = Some((start, tag));
         let unpacked = if tag == object.tag && tag != Tag::UNVERIFIED {
-            UnpackedObject::unpack_verified_onto(object.id, packed, plain)
+            self.unpacker.unpack_verified_onto(object.id, packed, plain)
         } else {
-            let verified = UnpackedObject::verify_onto(object.id, packed, plain);
+            let verified = self.unpacker.verify_onto(object.id, packed, plain);
             verified.inspect(|_| self.bundles.index.lock().set_tag(object, tag))
         };
         if unpacked.is_err() {
