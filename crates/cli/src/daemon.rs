@@ -9,7 +9,7 @@ use trunkline_daemon::calls::Access;
 use trunkline_daemon::{Address, DaemonClient, Failure};
 
 use crate::error::{CommandError, Result};
-use crate::settings::{CACHE_MEMORY_VARIABLE, Settings};
+use crate::settings::{CACHE_MEMORY_VARIABLE, PEER_ADDRESS_VARIABLE, Settings};
 
 /// All that a daemon takes from the environment of the command that starts it: where to find
 /// `fusermount3`, and the system's certificates. Each call brings its own token and cluster.
@@ -40,7 +40,7 @@ pub fn local_client(settings: &Settings) -> DaemonClient {
 
 fn client_with(settings: &Settings, access: Option<Access>) -> DaemonClient {
     let (cache_dir, cache_bytes) = (settings.cache_dir.clone(), settings.cache_bytes);
-    let memory_bytes = settings.cache_memory_bytes;
+    let (memory_bytes, peer_address) = (settings.cache_memory_bytes, settings.peer_address);
     let launcher = move || {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["daemon", "serve", "--cache-dir"]).arg(&cache_dir);
@@ -48,6 +48,7 @@ fn client_with(settings: &Settings, access: Option<Access>) -> DaemonClient {
         let inherited = INHERITED_VARIABLES.map(|name| Some((name, std::env::var_os(name)?)));
         command.env_clear().envs(inherited.into_iter().flatten());
         command.envs(memory_bytes.map(|bytes| (CACHE_MEMORY_VARIABLE, bytes.to_string())));
+        command.envs(peer_address.map(|address| (PEER_ADDRESS_VARIABLE, address.to_string())));
         command.env("TRUNKLINE_CONFIG", "/dev/null");
         Ok(command)
     };

@@ -1,5 +1,6 @@
 //! Where a client finds its cluster: flags, then the environment, then a configuration file.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
@@ -33,6 +34,8 @@ pub struct SettingsFlags {
 
 /// Sets [`Settings::cache_memory_bytes`], which has no flag.
 pub const CACHE_MEMORY_VARIABLE: &str = "TRUNKLINE_CACHE_MEMORY_BYTES";
+/// Sets [`Settings::peer_address`], which has no flag.
+pub const PEER_ADDRESS_VARIABLE: &str = "TRUNKLINE_PEER_ADDRESS";
 
 /// The configuration file: `$TRUNKLINE_CONFIG`, or `~/.config/trunkline/config.toml`.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,6 +46,7 @@ pub struct SettingsFile {
     pub cache_dir: Option<PathBuf>,
     pub cache_bytes: Option<u64>,
     pub cache_memory_bytes: Option<u64>,
+    pub peer_address: Option<String>,
     pub daemon: Option<PathBuf>,
     pub ca: Option<PathBuf>,
 }
@@ -57,6 +61,8 @@ pub struct Settings {
     pub cache_bytes: Option<u64>,
     /// How much memory a node cache that starts now may use for contents, unless its default is to be used.
     pub cache_memory_bytes: Option<u64>,
+    /// Where a node cache that starts now serves those of other machines.
+    pub peer_address: Option<SocketAddr>,
     /// The socket of a shared node cache. If it is set, all requests to the cluster go through it.
     pub daemon: Option<PathBuf>,
     /// The authority that signed the servers' certificates.
@@ -109,6 +115,10 @@ impl Settings {
                 .or(bytes_variable("TRUNKLINE_CACHE_BYTES")?)
                 .or(file.cache_bytes),
             cache_memory_bytes: bytes_variable(CACHE_MEMORY_VARIABLE)?.or(file.cache_memory_bytes),
+            peer_address: variable(PEER_ADDRESS_VARIABLE)
+                .or(file.peer_address)
+                .map(parse_peer_address)
+                .transpose()?,
             ca: ca.map(std::path::absolute).transpose()?,
             config_dir: config.and_then(|path| Some(path.canonicalize().ok()?.parent()?.into())),
         })
@@ -193,6 +203,15 @@ fn variable(name: &str) -> Option<String> {
 
 fn path_variable(name: &str) -> Option<PathBuf> {
     env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from)
+}
+
+fn parse_peer_address(text: String) -> Result<SocketAddr> {
+    let address =
+        text.trim().parse().ok().filter(|address: &SocketAddr| !address.ip().is_unspecified());
+    address.ok_or_else(|| {
+        CommandError::usage(format!("the peer address is {text:?}"))
+            .hint("give the IP address at which other machines reach this one, and a port, as in 10.1.2.3:7410")
+    })
 }
 
 fn bytes_variable(name: &str) -> Result<Option<u64>> {

@@ -7,7 +7,7 @@ use crate::error::Result;
 ///
 /// A flag overrides an environment variable, which overrides the configuration file. That file is
 /// `$TRUNKLINE_CONFIG`, or else `~/.config/trunkline/config.toml`. Its keys are `url`, `token`,
-/// `ca`, `cache_dir`, `cache_bytes`, `cache_memory_bytes` and `daemon`.
+/// `ca`, `cache_dir`, `cache_bytes`, `cache_memory_bytes`, `peer_address` and `daemon`.
 ///
 /// If no setting names a cluster, commands use the cluster that `trunkline up` creates by default.
 #[derive(clap::Args)]
@@ -22,6 +22,7 @@ pub fn run(context: &Context, _args: Args) -> Result {
         "cache_dir": settings.cache_dir.to_string_lossy(),
         "cache_bytes": settings.cache_bytes,
         "cache_memory_bytes": settings.cache_memory_bytes,
+        "peer_address": settings.peer_address,
         "daemon": settings.daemon.as_ref().map(|path| path.to_string_lossy()),
     });
     let fields = shown.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null());

@@ -57,6 +57,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         let limits = CacheLimits {
             capacity_bytes: settings.cache_bytes,
             memory_bytes: settings.cache_memory_bytes,
+            peer_address: settings.peer_address,
         };
         Ok(trunkline_daemon::serve(&settings.cache_dir, limits, listeners)?)
     };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
-use trunkline_model::{BlobGroup, ObjectId};
+use trunkline_model::ObjectId;
 use trunkline_protocol::wire::{Frame, GroupsCall};
 use trunkline_protocol::{ObjectRequester, PackedObject, RequestId, Result, Stream};
 
@@ -22,7 +22,7 @@ use crate::request::{EncodedCall, ResponseBody};
 const GROUPED_IDS_MIN: usize = 256;
 
 impl Client {
-    /// Like [`Self::objects`], but an object's packed form may be a [`BlobGroup`] that has it as a
+    /// Like [`Self::objects`], but an object's packed form may be a blob group that has it as a
     /// member. The members of one group are consecutive in one batch, and share the group's bytes.
     pub fn objects_or_groups(
         &self,
@@ -80,13 +80,7 @@ impl GroupFetch {
             () = sleep(STALL_TIMEOUTS[0]) => return None,
         };
         let Frame::Objects(groups) = frame else { return None };
-        let mut batch = Vec::new();
-        for PackedObject { packed, .. } in groups {
-            let wanted =
-                BlobGroup::parse(&packed)?.members().filter(|(id, _)| self.missing.remove(id));
-            batch.extend(wanted.map(|(id, _)| PackedObject { id, packed: packed.clone() }));
-        }
-        Some(batch)
+        Some(PackedObject::take_wanted(groups, &mut self.missing))
     }
 
     async fn next_frame(&mut self) -> Result<Option<Frame>> {

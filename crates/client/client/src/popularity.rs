@@ -1,4 +1,4 @@
-//! Telling the region's caches what is read, and asking them what is read most.
+//! Telling the region's caches what is read, and asking them what is read most and by whom.
 
 use std::time::Duration;
 
@@ -7,7 +7,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::timeout;
 use trunkline_model::FileEntry;
-use trunkline_protocol::{CountedJobsCall, Error, PopularFilesRequest, ReadReport, Result, Stream};
+use trunkline_protocol::{
+    CountedJobsCall, Error, FindPeersCall, PeerOffer, PopularFilesRequest, ReadReport, Result,
+    Stream,
+};
 
 use crate::Client;
 
@@ -23,6 +26,11 @@ impl Client {
         // A client may be unable to reach the caches by the names that they use among themselves.
         let cache = self.only(url)?;
         if cache.is_cut_off() { self } else { &cache }.call_in_bulk(report).await
+    }
+
+    /// Offers a download to other node caches, and gives those that have offered the same objects.
+    pub async fn find_peers(&self, call: FindPeersCall) -> Result<Vec<PeerOffer>> {
+        self.call(call).await
     }
 
     /// The head's files that the region reads most, in pages, the most popular first.

@@ -103,6 +103,14 @@ struct Plan {
     joined: Vec<(Blob, OtherFetch)>,
 }
 
+/// How an attempt fetches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    /// What arrives damaged may be a peer's lie, and is left to the next attempt.
+    Cheapest,
+    Direct,
+}
+
 /// Another caller's fetch.
 enum OtherFetch {
     Delivery(Arc<SetOnce<()>>),
@@ -130,13 +138,16 @@ impl CachedContents {
         let mut left = self.blobs_of(files).await?;
         for attempt in 0..ATTEMPTS_MAX {
             let Plan { cached, requests, joined } = self.plan(left, attempt);
+            let route = if attempt == 0 { Route::Cheapest } else { Route::Direct };
             let fetches = requests.into_iter().map(|(claim, blobs)| async move {
                 let _claim = claim;
-                self.deliver_fetched(blobs, sink).await
+                self.deliver_fetched(blobs, sink, route).await
             });
             let fetches = Vec::from_iter(fetches.map(FutureExt::boxed));
-            let fetched = stream::iter(fetches).buffer_unordered(REQUESTS_AT_ONCE).try_collect();
-            (left, ()) = try_join(self.deliver_cached(cached, sink), fetched).await?;
+            let fetched = stream::iter(fetches).buffer_unordered(REQUESTS_AT_ONCE).try_concat();
+            let damaged;
+            (left, damaged) = try_join(self.deliver_cached(cached, sink), fetched).await?;
+            left.extend(damaged);
 
             let (awaited, others): (Vec<_>, Vec<_>) = joined.into_iter().unzip();
             wait_for(others, awaited.iter().map(|blob| blob.size).sum()).await;
@@ -284,20 +295,27 @@ impl CachedContents {
         })
     }
 
-    async fn deliver_fetched(&self, blobs: Vec<Blob>, sink: &Sink) -> Delivered {
+    /// Returns the blobs that arrived damaged.
+    async fn deliver_fetched(
+        &self,
+        blobs: Vec<Blob>,
+        sink: &Sink,
+        route: Route,
+    ) -> Delivered<Vec<Blob>> {
+        let mut damaged = Vec::new();
         let mut left = batches(blobs, |blob| blob.size, |_, _| false);
         while !left.is_empty() {
             let batch_bytes = |batch: &Vec<Blob>| batch.iter().map(|blob| blob.size).sum();
             let room = reserve(self, left.iter().map(batch_bytes).collect()).await;
             let blobs = left.drain(..room.count).flatten().collect();
-            self.download(blobs, sink).await?;
+            damaged.extend(self.download(blobs, sink, route).await?);
             self.cache.evict();
         }
-        Ok(())
+        Ok(damaged)
     }
 
     /// Each batch is unpacked as soon as it is full, while the later ones are still on their way.
-    async fn download(&self, blobs: Vec<Blob>, sink: &Sink) -> Delivered {
+    async fn download(&self, blobs: Vec<Blob>, sink: &Sink, route: Route) -> Delivered<Vec<Blob>> {
         let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
         let mut awaited = HashMap::default();
         for blob in blobs {
@@ -306,8 +324,10 @@ impl CachedContents {
             }
         }
         let (mut batch, mut batch_bytes, mut writes) = (Vec::new(), 0, Vec::new());
-        let mut download =
-            Download::start_with(self, ids, |ids| self.upstream.objects_or_groups(ids));
+        let mut download = Download::start_with(self, ids, |ids| match route {
+            Route::Cheapest => self.upstream.objects_cheaply(ids),
+            Route::Direct => self.upstream.objects(ids),
+        });
         while let Some(objects) = download.next().await? {
             for unit in objects.chunk_by(PackedObject::shares_group_with) {
                 for object in unit {
@@ -318,7 +338,7 @@ impl CachedContents {
                 if batch_bytes >= BATCH_BYTES || awaited.is_empty() {
                     let (contents, sink) = (self.clone(), sink.clone());
                     let full = std::mem::take(&mut batch);
-                    writes.push(compute(move || contents.unpack_arrived(full, &sink)));
+                    writes.push(compute(move || contents.unpack_arrived(full, &sink, route)));
                     batch_bytes = 0;
                 }
             }
@@ -326,21 +346,39 @@ impl CachedContents {
         if let Some(id) = awaited.keys().next() {
             return Err(left_out(*id).into());
         }
-        join_all(writes).await.into_iter().collect()
+        let damaged: Delivered<Vec<_>> = join_all(writes).await.into_iter().collect();
+        Ok(damaged?.into_iter().flatten().collect())
     }
 
-    fn unpack_arrived(&self, batch: Vec<(Blob, PackedObject)>, sink: &Sink) -> Delivered {
+    fn unpack_arrived(
+        &self,
+        batch: Vec<(Blob, PackedObject)>,
+        sink: &Sink,
+        route: Route,
+    ) -> Delivered<Vec<Blob>> {
+        let (blobs, objects): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         BUFFERS.with_borrow_mut(|[plain, scratch]| {
-            let (mut kept, mut unpacker) = (Vec::with_capacity(batch.len()), Unpacker::default());
-            for (blob, object) in &batch {
-                check_size(blob.id, UnpackedObject::stated_len(&object.packed), Some(blob.size))?;
+            let (mut kept, mut damaged, mut unpacker) =
+                (Vec::new(), Vec::new(), Unpacker::default());
+            for (blob, object) in blobs.into_iter().zip(&objects) {
                 plain.clear();
-                let kind = unpacker.verify_onto(blob.id, &object.packed, plain);
-                blob.hand_over(kind.map_err(arrived_damaged)?, plain, sink)?;
+                let verified = check_size(
+                    blob.id,
+                    UnpackedObject::stated_len(&object.packed),
+                    Some(blob.size),
+                )
+                .and_then(|()| {
+                    unpacker.verify_onto(blob.id, &object.packed, plain).map_err(arrived_damaged)
+                });
+                if verified.is_err() && route == Route::Cheapest {
+                    damaged.push(blob);
+                    continue;
+                }
+                blob.hand_over(verified?, plain, sink)?;
                 kept.extend(blob.is_worth_keeping.then(|| object.clone()));
             }
             self.cache.write_bundle(self.trunk, &kept, scratch);
-            Ok(())
+            Ok(damaged)
         })
     }
 }

@@ -336,15 +336,22 @@ impl Download {
 
     pub async fn next(&mut self) -> Result<Option<Vec<PackedObject>>> {
         let Some(batch) = self.batches.try_next().await? else { return Ok(None) };
-        let sent = batch.chunk_by(PackedObject::shares_group_with);
-        let bytes: usize = sent.map(|objects| objects[0].packed.len() + FRAMING_BYTES).sum();
-        self.received_bytes += bytes as u64;
-        metrics::counter!("trunkline_cache_upstream_objects_total", "source" => "region")
-            .increment(batch.len() as u64);
-        metrics::counter!("trunkline_cache_upstream_bytes_total", "source" => "region")
-            .increment(bytes as u64);
+        self.received_bytes += wire_bytes(&batch);
         Ok(Some(batch))
     }
+}
+
+/// Adds a batch that has arrived from this source to the metrics.
+pub fn count_download(source: &'static str, batch: &[PackedObject]) {
+    metrics::counter!("trunkline_cache_upstream_objects_total", "source" => source)
+        .increment(batch.len() as u64);
+    metrics::counter!("trunkline_cache_upstream_bytes_total", "source" => source)
+        .increment(wire_bytes(batch));
+}
+
+fn wire_bytes(batch: &[PackedObject]) -> u64 {
+    let sent = batch.chunk_by(PackedObject::shares_group_with);
+    sent.map(|objects| (objects[0].packed.len() + FRAMING_BYTES) as u64).sum()
 }
 
 pub(crate) fn arrived_damaged(cause: DamagedObject) -> Error {

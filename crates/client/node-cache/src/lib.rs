@@ -38,6 +38,7 @@ mod tree;
 
 pub use cache::NodeCache;
 pub use contents::{CachedContents, PinQuota, Upstream};
+pub use fetch::count_download;
 pub use limits::{BLOCK_BYTES, SMALL_OBJECT_BYTES_MAX};
 pub use memory::{MemoryFile, MemoryFileName, default_memory_bytes};
 pub use pinned::{FileCopier, FileLocation, PinnedFiles};

@@ -180,8 +180,7 @@ impl Prewarm<'_> {
         if missing.is_empty() {
             return Ok(());
         }
-        let mut download =
-            Download::for_prewarming(self.upstream.objects_or_groups(missing.clone()));
+        let mut download = Download::for_prewarming(self.upstream.objects_cheaply(missing.clone()));
         let mut arrived = Vec::new();
         while let Some(batch) = download.next().await? {
             let bytes = std::mem::take(&mut download.received_bytes);

@@ -24,5 +24,8 @@ pub use cipher::TokenCipher;
 pub use file::KeyError;
 pub use folder::{make_private_folder, make_trusted_folder, trusted_folder};
 pub use key::{PublicKey, SigningKey};
-pub use tls::{ListenConfig, TlsFiles, client_tls, replica_server_name};
+pub use tls::{
+    ListenConfig, TlsFiles, client_tls, replica_server_name, self_signed_dialer,
+    self_signed_listener,
+};
 pub use token::{TokenVerifier, VerifiedToken, claimed_actor, claimed_trunk, now};

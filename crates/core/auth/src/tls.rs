@@ -4,6 +4,7 @@
 //! so a cache cannot dial a replica's peer port. Only it holds [`REPLICA_NAME`], which a dialling
 //! replica asks for, so a cache cannot pose as that port either.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use crate::file::{KeyError, read};
 use crate::renewal::RenewableCertificate;
 
 pub(crate) const REPLICA_NAME: &str = "replica.trunkline.invalid";
+const SELF_SIGNED_NAME: &str = "peer.trunkline.invalid";
 const VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13];
 
 /// Where and how a node listens.
@@ -100,6 +102,31 @@ pub fn client_tls(ca: Option<&Path>) -> Result<Arc<ClientConfig>, KeyError> {
     let mut config = trusting(ca.map_or_else(system_roots, roots)?).with_no_client_auth();
     config.alpn_protocols = vec![b"h2".to_vec()];
     Ok(Arc::new(config))
+}
+
+/// A new certificate, and the configuration to listen with. Its key never leaves this process.
+pub fn self_signed_listener() -> io::Result<(Vec<u8>, Arc<ServerConfig>)> {
+    let made = rcgen::generate_simple_self_signed([SELF_SIGNED_NAME.to_owned()])
+        .map_err(io::Error::other)?;
+    let config = ServerConfig::builder_with_provider(ring())
+        .with_protocol_versions(VERSIONS)
+        .expect("ring supports TLS 1.3")
+        .with_no_client_auth()
+        .with_single_cert(
+            vec![made.cert.der().clone()],
+            PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into()),
+        );
+    Ok((made.cert.der().to_vec(), Arc::new(config.map_err(io::Error::other)?)))
+}
+
+/// For dialling the listener that has this certificate, and no other.
+pub fn self_signed_dialer(
+    certificate: &[u8],
+) -> io::Result<(Arc<ClientConfig>, ServerName<'static>)> {
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.into()).map_err(io::Error::other)?;
+    let name = ServerName::try_from(SELF_SIGNED_NAME).expect("it is a valid host name");
+    Ok((Arc::new(trusting(roots).with_no_client_auth()), name))
 }
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]

@@ -12,6 +12,7 @@ mod git_head;
 mod history;
 mod history_name;
 mod land;
+mod peers;
 mod popularity;
 mod queue;
 mod read;
@@ -40,6 +41,7 @@ pub use git_head::GitHeadOffer;
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;
 pub use land::{Authorship, LandRequest, NewChangeset};
+pub use peers::{FindPeersCall, PEER_OFFER_LIFETIME, PeerOffer, PeerRequest, PeerSecret};
 pub use popularity::{
     CountedJobsCall, PopularFiles, PopularFilesRequest, PopularityRank, ReadReport,
 };

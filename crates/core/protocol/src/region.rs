@@ -42,7 +42,7 @@ impl Region {
     }
 }
 
-fn prefix(id: ObjectId) -> u64 {
+pub(crate) fn prefix(id: ObjectId) -> u64 {
     u64::from_le_bytes(*id.0.first_chunk().expect("an id has 32 bytes"))
 }
 

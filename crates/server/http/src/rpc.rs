@@ -19,10 +19,10 @@ use trunkline_protocol::wire::{
     RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, GitHeadOffer,
-    LandRequest, LandsByRequest, LogRequest, ManifestRequest, ObjectRequester, PackedObject,
-    PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result, SaveRequest,
-    Stream, SubmitRequest,
+    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, FindPeersCall,
+    GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ManifestRequest, ObjectRequester,
+    PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result,
+    SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -73,6 +73,9 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         )
         .call(RoutePolicy::HISTORY, |repo, request: PopularFilesRequest| async move {
             repo.popular_files(request).await
+        })
+        .write(RoutePolicy::READ, |node, context, call: FindPeersCall| async move {
+            Ok(node.find_peers(&context, call))
         })
         .raw(RoutePolicy::WATCH, feed)
         .call(

@@ -10,6 +10,7 @@
 //! - `prefetch` fetches new contents as they are uploaded or land, and `warm` fetches the whole head
 //!   when the cache starts.
 //! - `groups` holds the most popular files once more, compressed together with their neighbours.
+//! - `peer_directory` directs node caches to others that have fetched the same objects.
 //! - `send_queue` orders the responses while `congestion` finds that the network link is full.
 //! - `prewarm_lane` sends to machines that are prewarming, while no job needs the link.
 //! - Writes, and reads that need a quorum, are forwarded to the `replicas`.
@@ -25,6 +26,7 @@ mod groups;
 mod limits;
 mod memory;
 mod objects;
+mod peer_directory;
 mod prefetch;
 mod prewarm_lane;
 mod replicas;
@@ -60,6 +62,7 @@ pub struct RegionalCache {
     prefetcher: prefetch::Prefetcher,
     prewarm_lane: prewarm_lane::PrewarmLane,
     popularity: Arc<trunkline_repo::Popularity>,
+    peer_directory: peer_directory::PeerDirectory,
     groups: Arc<groups::Groups>,
     background: trunkline_admission::BackgroundPriority,
     /// The requests for events of drafts that wait at a replica.

@@ -13,9 +13,9 @@ use trunkline_model::{
     TreeSource,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, FeedEvent, Freshness, GitHeadOffer, LandRequest, LandsByRequest,
-    LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, ReleaseQuery, ReleaseUpdate,
-    Releases, Result, Revocations, Status, Stream, Summary,
+    AdminReply, AdminRequest, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, LandRequest,
+    LandsByRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, PeerOffer,
+    ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{
     AdminService, HeldView, PieceCache, Popularity, ReadService, RequestContext, WriteService,
@@ -146,6 +146,10 @@ impl ReadService for RegionalCache {
             }
             _ => self.send_queues.schedule(account, batches.boxed()),
         }
+    }
+
+    fn find_peers(&self, context: &RequestContext, call: FindPeersCall) -> Vec<PeerOffer> {
+        self.peer_directory.find(context.caller().account(), call)
     }
 
     fn popularity(&self) -> Option<&Popularity> {

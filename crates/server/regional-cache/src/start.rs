@@ -20,6 +20,7 @@ use crate::limits::{
     NEW_ITEMS_SHARE, POPULARITY_MEMORY_DIVISOR, READY_WAIT, REGION_RETRY_FOR, USUAL_PIECE_BYTES,
 };
 use crate::objects::{LocalObjects, ObjectCache, Origin, Peers};
+use crate::peer_directory::PeerDirectory;
 use crate::prefetch::Prefetcher;
 use crate::prewarm_lane::PrewarmLane;
 use crate::replicas::Replicas;
@@ -122,6 +123,7 @@ async fn assemble(
         popularity: Arc::new(Popularity::new(
             (config.memory_bytes / POPULARITY_MEMORY_DIVISOR) as usize,
         )),
+        peer_directory: PeerDirectory::new(),
         groups: Arc::default(),
         manifest_pieces: crate::memory::bounded(pieces_bytes, USUAL_PIECE_BYTES, PieceWeight),
         send_queues,

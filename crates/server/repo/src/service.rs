@@ -13,10 +13,10 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
-    FeedEvent, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ObjectRequester,
-    PackedObject, PathRevision, QueuePage, QueueQuery, ReleaseQuery, ReleaseUpdate, Releases,
-    Result, Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary,
-    VoidedEvents,
+    FeedEvent, FindPeersCall, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest,
+    ObjectRequester, PackedObject, PathRevision, PeerOffer, QueuePage, QueueQuery, ReleaseQuery,
+    ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest,
+    Submitted, Summary, VoidedEvents,
 };
 
 use crate::{PieceCache, Popularity, RequestContext};
@@ -117,6 +117,11 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         _: ObjectRequester,
     ) -> Stream<Vec<PackedObject>> {
         Box::pin(futures::stream::empty())
+    }
+
+    /// Records a node cache's offer, and names its peers. Only a regional cache knows any.
+    fn find_peers(&self, _: &RequestContext, _: FindPeersCall) -> Vec<PeerOffer> {
+        Vec::new()
     }
 
     /// What this node's clients read most. Only a regional cache counts that.

@@ -5,15 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use futures::TryStreamExt;
 use quick_cache::sync::Cache;
 use trunkline_client::{Client, Config};
-use trunkline_model::{ObjectId, Seq, TrunkId};
-use trunkline_node_cache::{CachedContents, Upstream};
-use trunkline_protocol::{Error, ObjectRequester, PackedObject, Stream};
+use trunkline_model::{Seq, TrunkId};
+use trunkline_node_cache::CachedContents;
+use trunkline_protocol::{Error, ObjectRequester};
 
 use super::Daemon;
 use super::peer::Peer;
+use super::upstream::Sources;
 use crate::Result;
 use crate::calls::Access;
 use crate::limits::CLUSTERS_MAX;
@@ -71,8 +71,13 @@ impl Daemon {
         };
         let meter = Arc::<AtomicU64>::default();
         let client = client.with_token_of_any_trunk(&access.token)?.metered(meter.clone());
+        let sources = Sources {
+            client: client.clone(),
+            requester: ObjectRequester::Client,
+            peers: self.peers.clone(),
+        };
         // Contents are kept under the token's trunk, which the token's signature covers.
-        let contents = self.cache.contents(client.trunk(), Arc::new(Owners(client.clone())));
+        let contents = self.cache.contents(client.trunk(), Arc::new(sources));
         let (user, container) = (peer.user.to_string(), peer.mount_namespace.to_string());
         let mut contents = contents.for_caller(user.into(), container.into());
         if !peer.is_trusted() {
@@ -153,20 +158,5 @@ impl Clusters {
         let client =
             Client::new(Config { urls, token: token.to_owned(), ca_file, floor_folder: None })?;
         Ok(self.shared_client.get_or_init(|| client).clone())
-    }
-}
-
-/// The regional caches, each asked for the keys that it owns.
-struct Owners(Client);
-
-impl Upstream for Owners {
-    fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
-        self.0.landed_objects(ids)
-    }
-
-    fn objects_or_groups(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
-        Box::pin(
-            self.0.objects_or_groups(ids, ObjectRequester::Client).map_err(Error::of_landed_object),
-        )
     }
 }

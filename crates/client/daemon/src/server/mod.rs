@@ -13,9 +13,11 @@ mod read_report;
 mod reads;
 mod session;
 mod subordinate;
+mod upstream;
 
 use std::fs::{self, Permissions};
 use std::io;
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
@@ -31,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use trunkline_checkout::Overlays;
 use trunkline_node_cache::{NodeCache, default_memory_bytes};
+use trunkline_peers::Peers;
 
 use self::cluster::Clusters;
 pub use self::cluster::SharedCluster;
@@ -70,12 +73,17 @@ pub struct CacheLimits {
     pub capacity_bytes: Option<u64>,
     /// How much of its contents may be in memory, including the files of running jobs.
     pub memory_bytes: Option<u64>,
+    /// Where it serves other machines' node caches. With an address it also fetches from them, which takes
+    /// most of a burst's bytes off the regional caches. There is none by default, because it opens a port.
+    /// Set it on fleets with many new machines. See journal entry 177.
+    pub peer_address: Option<SocketAddr>,
 }
 
 /// What all connections share.
 struct Daemon {
     cache: NodeCache,
     clusters: Clusters,
+    peers: Option<Arc<Peers>>,
     overlays: Arc<Overlays>,
     mounts: Mounts,
     quotas: Quotas,
@@ -145,7 +153,13 @@ impl Daemon {
         if let Err(cause) = cache.start_janitor() {
             tracing::warn!(%cause, "cannot arrange for the memory to be freed after a crash");
         }
+        // Jobs must run even if the address is not this machine's.
+        let peers = limits.peer_address.and_then(|address| {
+            let warn = |cause: &io::Error| tracing::warn!(%address, %cause, "cannot listen for peers; check `peer_address`");
+            Peers::start(address, cache.clone()).inspect_err(warn).ok()
+        });
         Ok(Daemon {
+            peers,
             cache,
             inherited: shared.is_none().then(Resources::own),
             clusters: Clusters::new(cache_folder.join("heads"), shared)?,

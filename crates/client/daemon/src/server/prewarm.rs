@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
-use trunkline_client::Client;
-use trunkline_model::ObjectId;
-use trunkline_node_cache::{PrewarmEnd, PrewarmLimits, Prewarmed, Upstream};
-use trunkline_protocol::{Error, ErrorCode, ObjectRequester, PackedObject, Stream};
+use trunkline_node_cache::{PrewarmEnd, PrewarmLimits, Prewarmed};
+use trunkline_protocol::{Error, ErrorCode, ObjectRequester};
 
 use super::cluster::Remote;
 use super::session::Request;
+use super::upstream::Sources;
 use crate::Result;
 use crate::calls::{Prewarm, PrewarmOutcome};
 
@@ -20,7 +18,8 @@ impl Request<'_> {
     ) -> Result<PrewarmOutcome> {
         let Remote { client, contents, .. } = self.remote().await?;
         let limits = PrewarmLimits { bytes, time: Duration::from_millis(timeout_ms) };
-        let (pages, upstream) = (client.popular_files(), LowPriority(client));
+        let (pages, peers) = (client.popular_files(), self.daemon.peers.clone());
+        let upstream = Sources { client, requester: ObjectRequester::Prewarm, peers };
         // A job may be waiting for this daemon to make way for another.
         let prewarm =
             self.daemon.stopping.run_until_cancelled(contents.prewarm(pages, &upstream, limits));
@@ -43,21 +42,5 @@ impl Request<'_> {
             PrewarmEnd::Time => "timeout",
         };
         Ok(PrewarmOutcome { held_bytes, fetched_bytes, end: end.into() })
-    }
-}
-
-/// The regional caches, which answer when no job is waiting for them.
-struct LowPriority(Client);
-
-impl Upstream for LowPriority {
-    fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
-        self.0.objects(ids, ObjectRequester::Prewarm).map_err(Error::of_landed_object).boxed()
-    }
-
-    fn objects_or_groups(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
-        self.0
-            .objects_or_groups(ids, ObjectRequester::Prewarm)
-            .map_err(Error::of_landed_object)
-            .boxed()
     }
 }

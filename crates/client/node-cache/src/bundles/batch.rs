@@ -4,11 +4,12 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use trunkline_model::{ObjectKind, Unpacker};
+use trunkline_model::{ObjectId, ObjectKind, TrunkId, Unpacker};
+use trunkline_protocol::PackedObject;
 
 use super::tag::Tag;
 use super::{BundledObject, Bundles};
-use crate::limits::READ_GAP_BYTES_MAX;
+use crate::limits::{READ_GAP_BYTES_MAX, SENT_GROUP_DIVISOR};
 
 /// The packed bytes of some objects. They are yet to be verified.
 pub(crate) struct BundledBatch<'a> {
@@ -24,6 +25,33 @@ pub(crate) struct BundledBatch<'a> {
 }
 
 impl Bundles {
+    /// The objects that the bundles hold, with one member for each group, in the order of the disk.
+    pub fn worth_sending(&self, trunk: TrunkId, ids: Vec<ObjectId>) -> Vec<BundledObject> {
+        let mut found = Vec::from_iter(self.peek(trunk, ids).into_iter().flatten());
+        let place = |object: &BundledObject| (object.bundle.number, object.range.start);
+        found.sort_unstable_by_key(place);
+        let is_worth_it = |wanted: &&[BundledObject]| {
+            let wanted_bytes = wanted.len() as u64 * wanted[0].packed_bytes();
+            wanted_bytes >= wanted[0].stored_bytes() as u64 / SENT_GROUP_DIVISOR
+        };
+        let units = found.chunk_by(|one, next| place(one) == place(next));
+        units.filter(is_worth_it).map(|wanted| wanted[0].clone()).collect()
+    }
+
+    /// The objects' packed bytes, unverified. Those that cannot be read are left out.
+    pub fn read_as_stored(&self, objects: &[BundledObject]) -> Vec<PackedObject> {
+        let mut buffer = Vec::new();
+        let starts = self.read(&Vec::from_iter(objects), &mut buffer).starts;
+        let buffer = bytes::Bytes::from(buffer);
+        let read = objects.iter().zip(starts).filter_map(|(object, start)| {
+            Some(PackedObject {
+                id: object.id,
+                packed: buffer.slice(start?..start? + object.stored_bytes()),
+            })
+        });
+        read.collect()
+    }
+
     /// Reads the objects into `buffer`. Those that lie near each other take one read.
     pub fn read<'a>(
         &'a self,

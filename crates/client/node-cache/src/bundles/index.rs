@@ -36,6 +36,11 @@ impl BundledObject {
         (self.range.len() as u32 / self.sharer_count).into()
     }
 
+    /// All of a group's bytes count.
+    pub fn stored_bytes(&self) -> usize {
+        self.range.len()
+    }
+
     /// Names the group whose bytes the object shares with others, if there is one.
     pub fn group(&self) -> Option<(u32, u32)> {
         (self.sharer_count > 1).then_some((self.bundle.number, self.range.start))

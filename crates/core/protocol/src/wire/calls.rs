@@ -12,10 +12,11 @@ use super::{Call, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, CountedJobsCall, Draft, DraftEvents, DraftPage,
-    DraftQuery, DraftUpdate, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest,
-    Manifest, ManifestRequest, ObjectRequester, PackedObject, PathRevision, PopularFiles,
-    PopularFilesRequest, QueuePage, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Releases,
-    Result, SaveRequest, Status, SubmitRequest, Submitted, Summary, VoidedEvents,
+    DraftQuery, DraftUpdate, FindPeersCall, Freshness, GitHeadOffer, LandRequest, LandsByRequest,
+    LogRequest, Manifest, ManifestRequest, ObjectRequester, PackedObject, PathRevision, PeerOffer,
+    PeerRequest, PopularFiles, PopularFilesRequest, QueuePage, QueueQuery, ReadReport,
+    ReleaseQuery, ReleaseUpdate, Releases, Result, SaveRequest, Status, SubmitRequest, Submitted,
+    Summary, VoidedEvents,
 };
 
 /// The most objects that one call may ask for.
@@ -245,6 +246,7 @@ calls! {
     "feed": FeedCall => Frame;
     "find-change": FindChangeCall => Option<Seq>;
     "find-git-commit": FindGitCommitCall => Option<Seq>;
+    "find-peers": FindPeersCall => Vec<PeerOffer>;
     "groups": GroupsCall => Frame, up to ObjectsCall::BYTES_MAX;
     "head": HeadCall => Seq;
     "land": LandRequest => Seq, up to 1 << 30;
@@ -295,7 +297,7 @@ as_message! {
     StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     CountedJobsCall, PopularFilesRequest, PopularFiles,
-    GroupsCall,
+    GroupsCall, FindPeersCall, PeerRequest,
     AuthorsCall, LandsByRequest,
     QueuePage, QueueQuery,
     ReleaseQuery, ReleaseUpdate, Releases,
@@ -321,7 +323,7 @@ macro_rules! as_single_field {
     )*};
 }
 
-as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, }
+as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, Vec<PeerOffer>, }
 as_single_field! { bool, u64, Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
 
 impl Wire for () {
