@@ -6,9 +6,9 @@ use trunkline_model::{
     Change, ChangeId, Chunk, ObjectId, Page, RepoPath, Revision, Selection, Seq, View,
 };
 use trunkline_protocol::wire::{
-    AuthorsCall, ChangesCall, ConfirmRevocationsCall, DraftUploadCall, FindChangeCall,
-    FindGitCommitCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall, RevisionsCall,
-    RevocationNews, RevocationNewsCall, StatusCall, UploadCall, ViewCall,
+    AuthorsCall, ChangesCall, CompressedManifestCall, ConfirmRevocationsCall, DraftUploadCall,
+    FindChangeCall, FindGitCommitCall, HeadCall, MissingBlobsCall, MissingDraftBlobsCall,
+    RevisionsCall, RevocationNews, RevocationNewsCall, StatusCall, UploadCall, ViewCall,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
@@ -93,6 +93,15 @@ impl Client {
 
     /// One page of the selected files that differ between two numbers.
     pub async fn manifest_page(&self, request: ManifestRequest) -> Result<Manifest> {
+        // Fewer paths take under 100 KB as they are.
+        const COMPRESSED_PATHS_MIN: usize = 1024;
+        if request.selection.paths().len() >= COMPRESSED_PATHS_MIN {
+            match self.call_in_bulk(CompressedManifestCall::new(&request)?).await {
+                // A node of 0.1.0 lacks this call.
+                Err(error) if error.code == trunkline_protocol::ErrorCode::Unsupported => {}
+                answer => return self.note_seen(request.at.trunk_seq(), answer),
+            }
+        }
         self.note_seen(request.at.trunk_seq(), self.call(request).await)
     }
 

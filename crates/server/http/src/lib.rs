@@ -27,6 +27,7 @@ mod frame_meter;
 mod input_buffers;
 mod listener;
 mod load_shedder;
+mod manifests;
 mod poll_throttle;
 mod previous_process;
 mod read_pacer;

@@ -28,6 +28,7 @@ use trunkline_repo::{Repo, RequestContext, Service};
 
 use crate::api_error::ApiResult;
 use crate::app::App;
+use crate::manifests::ManifestQueue;
 use crate::response_body::charge_events;
 use crate::route_policy::RoutePolicy;
 
@@ -37,6 +38,8 @@ const INLINE_BYTES_MAX: usize = 64 << 10;
 const BYTES_PER_REQUESTED_ID: usize = 128;
 
 pub(crate) fn routes(app: &Arc<App>) -> Router {
+    let manifests = ManifestQueue::new();
+    let same_queue = manifests.clone();
     Routes { app, router: Router::new() }
         .call(RoutePolicy::STATUS, |repo, StatusCall| async move { Ok(repo.status()) })
         .call(RoutePolicy::READ.prompt(), |repo, HeadCall(min, freshness)| async move {
@@ -45,9 +48,10 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .raw(RoutePolicy::READ, |repo, ViewCall(at)| async move {
             Ok(repo.view(at).await?.encode().into())
         })
-        .raw(RoutePolicy::READ, |repo, request: ManifestRequest| async move {
-            Ok(repo.manifest(request).await?.into())
+        .raw(RoutePolicy::READ, move |repo, request: ManifestRequest| {
+            manifests.clone().answer(repo, request)
         })
+        .raw(RoutePolicy::READ, move |repo, call| same_queue.clone().answer_compressed(repo, call))
         .call(RoutePolicy::READ, |repo, DraftBaseCall(number)| async move {
             Ok(repo.overlay(Layer::Draft(number)).await?.base)
         })

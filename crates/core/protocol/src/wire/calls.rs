@@ -8,7 +8,7 @@ use trunkline_model::{
 };
 
 use super::reader::{ListLength, NoFields, Reader, put_objects};
-use super::{Call, Frame, Wire};
+use super::{Call, CompressedManifestCall, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, CountedJobsCall, Draft, DraftEvents, DraftPage,
@@ -231,6 +231,7 @@ calls! {
     "authors": AuthorsCall => Option<Vec<String>>;
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
+    "compressed-manifest": CompressedManifestCall => Manifest, up to ManifestRequest::BYTES_MAX;
     "confirm-revocations": ConfirmRevocationsCall => bool, up to 4 << 20;
     "counted-jobs": CountedJobsCall => u64;
     "draft": DraftCall => Draft;
@@ -297,7 +298,7 @@ as_message! {
     StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     CountedJobsCall, PopularFilesRequest, PopularFiles,
-    GroupsCall, FindPeersCall, PeerRequest,
+    CompressedManifestCall, GroupsCall, FindPeersCall, PeerRequest,
     AuthorsCall, LandsByRequest,
     QueuePage, QueueQuery,
     ReleaseQuery, ReleaseUpdate, Releases,

@@ -1,13 +1,13 @@
 //! Manifests on the wire. Paths are sorted, so each is sent as its difference from the one before.
 
 use bytes::Bytes;
-use minicbor::Decode;
+use minicbor::{Decode, Encode};
 use trunkline_model::{FileChange, RepoPath, codec};
 
 use super::reader::{ListLength, Reader, check_count, malformed};
-use super::{ManifestWriter, Wire};
+use super::{Call, ManifestWriter, Wire};
 use crate::land::list_bytes;
-use crate::{Manifest, ManifestRequest, Result};
+use crate::{Error, Manifest, ManifestRequest, Result};
 
 const PATHS_MAX: usize = 1 << 20;
 
@@ -33,6 +33,30 @@ impl Wire for ManifestRequest {
         let RequestCounts { selection } = Reader::all(bytes, Reader::fields)?;
         check_count("paths", selection.0, PATHS_MAX)?;
         Ok(bytes.len() + list_bytes(selection.0))
+    }
+}
+
+/// A [`ManifestRequest`], encoded and then compressed with zstd. A long list of paths shrinks to a tenth.
+#[derive(Debug, Encode, Decode)]
+pub struct CompressedManifestCall(#[cbor(n(0), with = "minicbor::bytes")] pub Vec<u8>);
+
+impl CompressedManifestCall {
+    /// Encodes and compresses a request.
+    pub fn new(request: &ManifestRequest) -> Result<Self> {
+        let failed = |cause| Error::unavailable(format!("cannot compress a request: {cause}"));
+        zstd::bulk::compress(&Wire::encode(request), 1).map(Self).map_err(failed)
+    }
+
+    /// The size of the encoded request, which is within the limit of an uncompressed one.
+    pub fn encoded_bytes(&self) -> Result<usize> {
+        let stated = zstd::zstd_safe::get_frame_content_size(&self.0).map_err(malformed)?;
+        let bytes = stated.ok_or_else(|| malformed("it states no size"))? as usize;
+        check_count("bytes of paths", bytes, ManifestRequest::BYTES_MAX).map(|()| bytes)
+    }
+
+    /// The encoded request.
+    pub fn decompress(&self) -> Result<Bytes> {
+        Ok(zstd::bulk::decompress(&self.0, self.encoded_bytes()?).map_err(malformed)?.into())
     }
 }
 

@@ -23,6 +23,7 @@ pub use calls::{
     RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
+pub use manifest::CompressedManifestCall;
 pub use manifest_writer::{ManifestPiece, ManifestPosition, ManifestWriter};
 
 use crate::{Result, VersionRange};
