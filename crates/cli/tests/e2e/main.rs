@@ -28,6 +28,7 @@ mod local_cluster;
 mod main_job;
 mod node_cache;
 mod operations;
+mod peers;
 mod prewarm;
 mod proxies;
 mod queue;

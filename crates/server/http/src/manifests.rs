@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::body::Body;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-use trunkline_admission::{Budget, FairPool};
+use trunkline_admission::{Budget, CallerName, FairPool};
 use trunkline_protocol::wire::{CompressedManifestCall, Wire};
 use trunkline_protocol::{ManifestRequest, Result};
 use trunkline_repo::Repo;
@@ -29,7 +29,7 @@ impl ManifestQueue {
     }
 
     pub(crate) async fn answer(self, repo: Repo, request: ManifestRequest) -> Result<Body> {
-        let turn = self.wait_for_turn(&repo).await;
+        let turn = self.wait_for_turn(repo.context().budget.caller()).await;
         Ok(Budget::attach(repo.manifest(request).await?, turn).into())
     }
 
@@ -39,7 +39,10 @@ impl ManifestQueue {
         repo: Repo,
         call: CompressedManifestCall,
     ) -> Result<Body> {
-        let (turn, budget) = (self.wait_for_turn(&repo).await, repo.context().budget.clone());
+        let (turn, budget) = (
+            self.wait_for_turn(repo.context().budget.caller()).await,
+            repo.context().budget.clone(),
+        );
         let encoded_memory = budget.reserve(call.encoded_bytes()?).await?;
         let encoded = repo.context().compute(move || call.decompress()).await?;
         budget.keep(budget.reserve(ManifestRequest::decoded_bytes(&encoded)?).await?);
@@ -49,10 +52,31 @@ impl ManifestQueue {
     }
 
     /// The turn ends when the result is dropped.
-    async fn wait_for_turn(&self, repo: &Repo) -> oneshot::Sender<()> {
-        let permit = self.0.acquire(repo.context().budget.caller(), 1).await;
+    async fn wait_for_turn(&self, caller: &CallerName) -> oneshot::Sender<()> {
+        let permit = self.0.acquire(caller, 1).await;
         let (turn, ended) = oneshot::channel();
         tokio::spawn(async move { drop((timeout(TURN_TIME_MAX, ended).await, permit)) });
         turn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_queue_delays_only_its_own_caller_and_stalled_readers_lose_their_turns() {
+        let (queue, fleet, started) = (ManifestQueue::new(), "ci".into(), Instant::now());
+        let mut turns =
+            join_all((0..TURNS_FOR_EACH_CALLER).map(|_| queue.wait_for_turn(&fleet))).await;
+        queue.wait_for_turn(&"ada".into()).await;
+        turns.pop();
+        turns.push(queue.wait_for_turn(&fleet).await);
+        assert_eq!(started.elapsed(), Duration::ZERO);
+        queue.wait_for_turn(&fleet).await;
+        assert_eq!(started.elapsed(), TURN_TIME_MAX);
     }
 }

@@ -159,6 +159,21 @@ pub fn samples() -> Vec<Sample> {
         ),
         message("DraftUploadCall", DraftUploadCall(UploadCall(objects()))),
         message("MissingBlobsReply", vec![ObjectId([7; 32])]),
+        message("CompressedManifestCall", CompressedManifestCall(vec![1])),
+        message("GroupsCall", GroupsCall(Vec::new(), ObjectRequester::Prewarm)),
+        message("PeerRequest", PeerRequest { offer: 3, ids: Vec::new() }),
+        message(
+            "FindPeersCall",
+            FindPeersCall {
+                own: PeerOffer {
+                    address: ([10, 0, 0, 1], 7).into(),
+                    certificate: vec![1],
+                    secret: [2; 32],
+                    number: 3,
+                },
+                samples: vec![4],
+            },
+        ),
         message("CountedJobsCall", CountedJobsCall),
         message("CountedJobsReply", 7_u64),
         message("ObjectsCall to prewarm", ObjectsCall(Vec::new(), ObjectRequester::Prewarm)),
