@@ -207,7 +207,7 @@ mod tests {
             (TreeLevel::top(view.checkpoint().root, selection), HashSet::new());
         while level.ids().len() > 0 {
             ids.extend(level.ids());
-            level = level.next(nodes, usize::MAX);
+            level = level.next(nodes, usize::MAX, |_, _| false);
         }
         ids.len()
     }

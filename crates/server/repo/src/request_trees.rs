@@ -36,6 +36,8 @@ pub(crate) struct RequestTrees {
     failed_attempts: usize,
     page_paths_max: usize,
     attempt: Attempt,
+    /// Whether the attempt need not find all missing nodes, because the levels will.
+    ends_at_a_miss: bool,
 }
 
 /// How far the current attempt has come.
@@ -58,6 +60,7 @@ impl RequestTrees {
             failed_attempts: 0,
             page_paths_max: usize::MAX,
             attempt: Attempt::default(),
+            ends_at_a_miss: false,
         }
     }
 
@@ -71,6 +74,8 @@ impl RequestTrees {
         let Attempt { nodes_read, has_missed_a_node, certain_paths } = &self.attempt;
         if !has_missed_a_node.load(Relaxed) {
             certain_paths.fetch_add(count, Relaxed);
+        } else if self.ends_at_a_miss {
+            return false;
         }
         nodes_read.load(Relaxed) < PAGE_NODES_MAX
     }
@@ -106,7 +111,16 @@ impl RequestTrees {
                 self.charge()?;
             }
             nodes_left -= level.ids().len();
-            level = level.next(self, nodes_left);
+            let pieces = self.repo.service().manifest_pieces();
+            let has_piece = |id, prefix_len| {
+                pieces.is_some_and(|pieces| pieces.contains_key(&(id, prefix_len)))
+            };
+            level = level.next(self, nodes_left, has_piece);
+            if level.ids().len() == 0 {
+                break;
+            }
+            // A level takes milliseconds, on a thread that also forwards lands.
+            tokio::task::yield_now().await;
         }
         Ok(())
     }
@@ -182,6 +196,7 @@ impl Repo {
         let mut state = (walk, RequestTrees { may_block: true, ..RequestTrees::new(self) });
         loop {
             let outcome;
+            state.1.ends_at_a_miss = top.is_some();
             (outcome, state) = self.context().compute(|| Ok((state.0(&state.1), state))).await?;
             match outcome {
                 Ok(found) => return Ok(found),

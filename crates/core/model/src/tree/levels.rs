@@ -13,7 +13,7 @@ struct SelectedNode<'s> {
     id: TreeId,
     /// The selected paths beneath the node. If there are none, all of the node is selected.
     paths: &'s [RepoPath],
-    /// Where the name of this folder's entry starts in those paths.
+    /// Where the name of this folder's entry starts in a path.
     name_start: usize,
 }
 
@@ -34,13 +34,22 @@ impl<'s> TreeLevel<'s> {
     }
 
     /// The first `nodes_max` nodes of the next level. Nodes that `source` lacks are not followed.
-    pub fn next(&self, source: &dyn TreeSource, nodes_max: usize) -> Self {
+    ///
+    /// A folder that is selected whole is left out if `is_known` holds for its id and the length of its
+    /// path with the final `/`.
+    pub fn next(
+        &self,
+        source: &dyn TreeSource,
+        nodes_max: usize,
+        is_known: impl Fn(TreeId, usize) -> bool,
+    ) -> Self {
         let mut next = Vec::new();
         for selected in &self.0 {
             if let Some(node) = source.node(selected.id).filter(|_| next.len() < nodes_max) {
                 selected.add_children(&node, &mut next);
             }
         }
+        next.retain(|node| !(node.paths.is_empty() && is_known(node.id, node.name_start)));
         next.truncate(nodes_max);
         TreeLevel(next)
     }
@@ -49,10 +58,7 @@ impl<'s> TreeLevel<'s> {
 impl<'s> SelectedNode<'s> {
     fn add_children(&self, node: &TreeNode, level: &mut Vec<SelectedNode<'s>>) {
         let SelectedNode { mut paths, name_start, .. } = *self;
-        let whole = |id| SelectedNode { id, paths: &[], name_start: 0 };
-        if paths.is_empty() {
-            return level.extend(node.children().into_iter().map(whole));
-        }
+        let is_whole = paths.is_empty();
         match node {
             TreeNode::Index { shards, .. } => {
                 for shard in shards {
@@ -60,7 +66,7 @@ impl<'s> SelectedNode<'s> {
                     let inside;
                     (inside, paths) =
                         paths.split_at(paths.partition_point(|path| self.name(path) <= last));
-                    if !inside.is_empty() {
+                    if is_whole || !inside.is_empty() {
                         level.push(SelectedNode { id: shard.node, paths: inside, name_start });
                     }
                 }
@@ -71,11 +77,13 @@ impl<'s> SelectedNode<'s> {
                     let name = entry.name.as_bytes();
                     paths = &paths[paths.partition_point(|path| self.name(path) < name)..];
                     let name_end = name_start + name.len();
-                    match &paths[..paths.partition_point(|path| self.name(path) == name)] {
-                        [] => {}
-                        [folder] if folder.as_bytes().len() == name_end => level.push(whole(id)),
-                        paths => level.push(SelectedNode { id, paths, name_start: name_end + 1 }),
-                    }
+                    let inside =
+                        match &paths[..paths.partition_point(|path| self.name(path) == name)] {
+                            [] if !is_whole => continue,
+                            [folder] if folder.as_bytes().len() == name_end => &[],
+                            inside => inside,
+                        };
+                    level.push(SelectedNode { id, paths: inside, name_start: name_end + 1 });
                 }
             }
         }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use trunkline_model::{ChangesetId, FileEntry, RepoPath, codec, shared_prefix_len};
 
 use super::reader::put;
+use super::reused_buffer::ReusedBuffer;
 use crate::Manifest;
 
 /// The fields precede the files, and are known only after them. This holds two ids, a path of 4,096
@@ -14,7 +15,7 @@ const ENTRY_BYTES_MAX: usize = 64;
 
 /// Builds the binary form of a [`Manifest`] from files that arrive in path order.
 pub struct ManifestWriter {
-    out: Vec<u8>,
+    out: ReusedBuffer,
     /// The last path, or after a piece only the path of its folder.
     previous: Vec<u8>,
     files: usize,
@@ -65,7 +66,8 @@ impl ManifestPiece {
 
 impl Default for ManifestWriter {
     fn default() -> Self {
-        let out = vec![0; HEADER_BYTES_MAX];
+        let mut out = ReusedBuffer::take();
+        out.bytes.resize(HEADER_BYTES_MAX, 0);
         ManifestWriter { out, previous: Vec::new(), files: 0, path_bytes: 0 }
     }
 }
@@ -73,14 +75,14 @@ impl Default for ManifestWriter {
 impl ManifestWriter {
     /// How much has been written.
     pub fn position(&self) -> ManifestPosition {
-        let encoded_bytes = self.out.len() - HEADER_BYTES_MAX;
+        let encoded_bytes = self.out.bytes.len() - HEADER_BYTES_MAX;
         ManifestPosition { files: self.files, encoded_bytes, path_bytes: self.path_bytes }
     }
 
     /// Adds a file, or with `None` its deletion.
     pub fn push(&mut self, path: &[u8], file: Option<FileEntry>) {
         self.start_path(path, path.len());
-        put_small(&mut self.out, &file);
+        put_small(&mut self.out.bytes, &file);
         self.files += 1;
         self.path_bytes += path.len();
     }
@@ -88,7 +90,7 @@ impl ManifestWriter {
     /// Adds all files of the folder whose path, with its final `/`, is `prefix`.
     pub fn push_piece(&mut self, prefix: &[u8], piece: &ManifestPiece) {
         self.start_path(prefix, prefix.len() + piece.first_path_len);
-        self.out.extend_from_slice(&piece.encoded);
+        self.out.bytes.extend_from_slice(&piece.encoded);
         self.files += piece.files;
         self.path_bytes += piece.path_bytes;
     }
@@ -96,8 +98,8 @@ impl ManifestWriter {
     /// Writes the `start` of a path that has `path_len` bytes in all.
     fn start_path(&mut self, start: &[u8], path_len: usize) {
         let shared = shared_prefix_len(&self.previous, start);
-        put_small(&mut self.out, &(shared, path_len - shared));
-        self.out.extend_from_slice(&start[shared..]);
+        put_small(&mut self.out.bytes, &(shared, path_len - shared));
+        self.out.bytes.extend_from_slice(&start[shared..]);
         self.previous.truncate(shared);
         self.previous.extend_from_slice(&start[shared..]);
     }
@@ -105,7 +107,7 @@ impl ManifestWriter {
     /// Copies the files between two positions. They must be all files of one folder, whose path has
     /// `prefix_len` bytes with its final `/`.
     pub fn piece(&self, [start, end]: [ManifestPosition; 2], prefix_len: usize) -> ManifestPiece {
-        let files = &self.out[HEADER_BYTES_MAX..][start.encoded_bytes..end.encoded_bytes];
+        let files = &self.out.bytes[HEADER_BYTES_MAX..][start.encoded_bytes..end.encoded_bytes];
         let ((shared, rest_len), rest): ((usize, usize), _) =
             postcard::take_from_bytes(files).expect("a file begins at every position");
         ManifestPiece {
@@ -129,10 +131,8 @@ impl ManifestWriter {
         let mut header = codec::encode(fields);
         put(&mut header, &self.files);
         let start = HEADER_BYTES_MAX - header.len();
-        self.out[start..HEADER_BYTES_MAX].copy_from_slice(&header);
-        // A response is charged for its length, so it must not hold spare capacity.
-        self.out.shrink_to_fit();
-        Bytes::from(self.out).slice(start..)
+        self.out.bytes[start..HEADER_BYTES_MAX].copy_from_slice(&header);
+        self.out.freeze().slice(start..)
     }
 }
 

@@ -13,6 +13,7 @@ mod land;
 mod manifest;
 mod manifest_writer;
 mod reader;
+mod reused_buffer;
 
 use bytes::Bytes;
 pub use calls::{
