@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use trunkline_client::Client;
@@ -20,7 +20,7 @@ use trunkline_protocol::{FindPeersCall, PackedObject, PeerOffer, PeerRequest, St
 use crate::Peers;
 use crate::limits::{
     ASKED_IDS_MAX, ASKED_IDS_MIN, BATCH_BYTES, CONNECT_TIMEOUT, DIRECTORY_TIMEOUT, FAILURE_MEMORY,
-    PEERS_TIMEOUT, RECEIVED_BYTES_MAX,
+    PEERS_TIMEOUT, RECEIVED_BYTES_MAX, SILENCE_TIMEOUT,
 };
 
 type Batches = Stream<Vec<PackedObject>>;
@@ -101,7 +101,6 @@ impl PeerFetch {
         while Instant::now() < self.deadline {
             let (offer, mut answer) =
                 self.current.take().or_else(|| Some((self.next_offer()?, None)))?;
-            let deadline = self.deadline;
             let read = async {
                 let answer = match &mut answer {
                     Some(answer) => answer,
@@ -111,7 +110,7 @@ impl PeerFetch {
                 };
                 answer.next_objects(&mut self.received_bytes).await
             };
-            match timeout_at(deadline, read).await.unwrap_or_else(|late| Err(late.into())) {
+            match timeout(SILENCE_TIMEOUT, read).await.unwrap_or_else(|late| Err(late.into())) {
                 Ok(Some(objects)) => {
                     self.current = Some((offer, answer));
                     let batch = PackedObject::take_wanted(objects, &mut self.missing);

@@ -11,19 +11,25 @@ pub(crate) const ASKED_IDS_MAX: usize = 1 << 16;
 pub(crate) const REQUEST_BYTES_MAX: u32 = 34 * ASKED_IDS_MAX as u32 + 1024;
 /// No download has more, so a peer that sends more is lying.
 pub(crate) const RECEIVED_BYTES_MAX: usize = 80 << 20;
-/// Without an answer from the regional cache by then, a download does without peers.
-pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Without an answer from the regional cache by then, a download does without peers. A cache is slow
+/// when peers are needed most, so this is long.
+pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
 /// A machine that has gone may not even refuse the connection.
-pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(250);
-/// How long a peer waits for its offered download, before it sends what it has.
-pub(crate) const OFFER_WAIT: Duration = Duration::from_secs(4);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a peer waits for its offered download, before it sends what it has. If that download waits for
+/// a busy regional cache, giving up on it only adds to that cache's load.
+pub(crate) const OFFER_WAIT: Duration = Duration::from_secs(15);
+/// A peer that waits sends an empty frame this often.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A peer that sends nothing for this long is frozen or gone.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most time that all peers together can cost one download.
-pub(crate) const PEERS_TIMEOUT: Duration = Duration::from_secs(6);
+pub(crate) const PEERS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A peer that has failed is not asked for this long.
 pub(crate) const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 pub(crate) const FAILED_PEERS_MAX: usize = 1024;
 /// Further callers are turned away at once, and ask somebody else.
-pub(crate) const CONNECTIONS_MAX: usize = 64;
+pub(crate) const CONNECTIONS_MAX: usize = 256;
 /// A caller must have shown a valid secret by then.
 pub(crate) const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bytes that are read from the bundles, or from the network, at a time.

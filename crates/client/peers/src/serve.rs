@@ -4,6 +4,7 @@
 //! of objects, until the connection ends.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -18,8 +19,8 @@ use trunkline_protocol::wire::{Frame, Wire};
 
 use crate::Peers;
 use crate::limits::{
-    BATCH_BYTES, CONNECT_TIMEOUT, CONNECTIONS_MAX, GREETING_TIMEOUT, OFFER_WAIT, PEERS_TIMEOUT,
-    REQUEST_BYTES_MAX,
+    BATCH_BYTES, CONNECT_TIMEOUT, CONNECTIONS_MAX, GREETING_TIMEOUT, HEARTBEAT_INTERVAL,
+    OFFER_WAIT, PEERS_TIMEOUT, REQUEST_BYTES_MAX,
 };
 
 impl Peers {
@@ -70,7 +71,11 @@ impl Peers {
         stream.read_exact(&mut request).await?;
         let PeerRequest { offer, ids } =
             PeerRequest::decode(request.into()).map_err(io::Error::other)?;
-        let _ = timeout(OFFER_WAIT, self.offers.until_ended(offer)).await;
+        let mut wait = pin!(timeout(OFFER_WAIT, self.offers.until_ended(offer)));
+        while timeout(HEARTBEAT_INTERVAL, &mut wait).await.is_err() {
+            stream.write_all(&Frame::Objects(Vec::new()).encode()).await?;
+            stream.flush().await?;
+        }
 
         let mut batches = cache.stored_objects(trunk, ids, BATCH_BYTES);
         loop {
