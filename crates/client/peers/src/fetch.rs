@@ -15,12 +15,14 @@ use trunkline_client::Client;
 use trunkline_model::ObjectId;
 use trunkline_node_cache::count_download;
 use trunkline_protocol::wire::{Frame, FrameReader, Wire};
-use trunkline_protocol::{FindPeersCall, PackedObject, PeerOffer, PeerRequest, Stream};
+use trunkline_protocol::{
+    FindPeersCall, ObjectRequester, PackedObject, PeerOffer, PeerRequest, Stream,
+};
 
 use crate::Peers;
 use crate::limits::{
     ASKED_IDS_MAX, ASKED_IDS_MIN, BATCH_BYTES, CONNECT_TIMEOUT, DIRECTORY_TIMEOUT, FAILURE_MEMORY,
-    PEERS_TIMEOUT, RECEIVED_BYTES_MAX, SILENCE_TIMEOUT,
+    PEERS_TIMEOUT, PREWARM_REST_DIVISOR, RECEIVED_BYTES_MAX, SILENCE_TIMEOUT,
 };
 
 type Batches = Stream<Vec<PackedObject>>;
@@ -28,9 +30,12 @@ type Batches = Stream<Vec<PackedObject>>;
 impl Peers {
     /// Fetches distinct objects as [`Client::objects_or_groups`] does. Those that no peer sends come from
     /// `fetch_rest`. Peers wait for the objects until the result is dropped, so store them before that.
+    ///
+    /// Prewarming pauses for as long as a burst lasts. So no peer waits for it, and it does without a small rest.
     pub fn fetch(
         self: &Arc<Self>,
         client: Client,
+        requester: ObjectRequester,
         ids: Vec<ObjectId>,
         fetch_rest: impl FnOnce(Vec<ObjectId>) -> Batches + Send + 'static,
     ) -> Batches {
@@ -38,6 +43,8 @@ impl Peers {
             return fetch_rest(ids);
         }
         let (peers, (number, under_way)) = (self.clone(), self.offers.begin());
+        let is_prewarm = requester == ObjectRequester::Prewarm;
+        let under_way = (!is_prewarm).then_some(under_way);
         let (address, certificate) = (self.address, self.certificate.clone());
         let own = PeerOffer {
             address,
@@ -54,10 +61,15 @@ impl Peers {
             }
             let Ok(Ok(Ok(offers))) = found.await else { return fetch_rest(ids) };
             let fetch = PeerFetch::new(peers, offers, ids);
-            let parts = stream::unfold(Some((fetch, fetch_rest)), async |state| {
+            let parts = stream::unfold(Some((fetch, fetch_rest)), move |state| async move {
                 let (mut fetch, fetch_rest) = state?;
                 Some(match fetch.next_batch().await {
                     Some(batch) => (stream::iter([Ok(batch)]).boxed(), Some((fetch, fetch_rest))),
+                    None if is_prewarm
+                        && fetch.missing.len() < fetch.ids.len() / PREWARM_REST_DIVISOR =>
+                    {
+                        return None;
+                    }
                     None => (fetch_rest(fetch.missing_in_order()), None),
                 })
             });

@@ -9,6 +9,8 @@ pub(crate) const ASKED_IDS_MIN: usize = 64;
 /// The most ids in one request to a peer. A larger download uses no peers.
 pub(crate) const ASKED_IDS_MAX: usize = 1 << 16;
 pub(crate) const REQUEST_BYTES_MAX: u32 = 34 * ASKED_IDS_MAX as u32 + 1024;
+/// Prewarming leaves it to the jobs if peers lack less than this fraction of a download.
+pub(crate) const PREWARM_REST_DIVISOR: usize = 4;
 /// No download has more, so a peer that sends more is lying.
 pub(crate) const RECEIVED_BYTES_MAX: usize = 80 << 20;
 /// Without an answer from the regional cache by then, a download does without peers. A cache is slow

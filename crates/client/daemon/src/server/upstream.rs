@@ -25,7 +25,7 @@ impl Upstream for Sources {
         let (client, requester) = (self.client.clone(), self.requester);
         let fetch_rest = move |ids| from_region(client.objects_or_groups(ids, requester));
         match &self.peers {
-            Some(peers) => peers.fetch(self.client.clone(), ids, fetch_rest),
+            Some(peers) => peers.fetch(self.client.clone(), requester, ids, fetch_rest),
             None => fetch_rest(ids),
         }
     }
