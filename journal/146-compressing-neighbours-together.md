@@ -2,7 +2,7 @@
 
 ## What holds today
 
-**This is not built.** Each content is compressed alone, on the wire and in every cache. This entry has the measurements of a prototype, and the design that they favour.
+[Entry 176](176-blob-groups.md) has what was built. This entry has the measurements of a prototype, and the first design.
 
 ## The problem
 
