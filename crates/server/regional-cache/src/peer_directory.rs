@@ -12,7 +12,7 @@ use quick_cache::unsync::Cache;
 use tokio::time::Instant;
 use trunkline_protocol::{FindPeersCall, PEER_OFFER_LIFETIME, PeerOffer};
 
-/// The samples of 3 million files, five times over, take about 80 MB.
+/// The samples of 3 million files, five times over, take about 170 MB.
 const SAMPLES_MAX: usize = 500_000;
 const MACHINES_MAX: usize = 16_384;
 const CERTIFICATE_BYTES_MAX: usize = 1024;
@@ -22,6 +22,9 @@ const HOLDERS_MAX: usize = 8;
 const PEERS_IN_ANSWER: usize = 4;
 /// A machine that was named to a caller counts as that much busier, and half as much after this time.
 const LOAD_HALF_LIFE: Duration = Duration::from_millis(250);
+/// About how long a download takes once its sources are ready, and how long a peer takes to serve one.
+const DOWNLOAD_TIME: Duration = Duration::from_secs(1);
+const SERVING_TIME: Duration = Duration::from_millis(100);
 
 pub(crate) struct PeerDirectory {
     hasher: std::hash::RandomState,
@@ -45,6 +48,8 @@ struct Machine {
 struct Download {
     machine: u64,
     number: u64,
+    /// When it will probably have ended. Without this, a burst forms long chains of waiting downloads.
+    ready_at: Instant,
 }
 
 impl Machine {
@@ -71,12 +76,12 @@ impl PeerDirectory {
         }
         let samples = samples.iter().take(FindPeersCall::SAMPLES_MAX);
         let keys = Vec::from_iter(samples.map(|sample| self.hasher.hash_one((token_name, sample))));
-        let download = Download {
-            machine: self.hasher.hash_one((token_name, &own.certificate)),
-            number: own.number,
-        };
+        let machine = self.hasher.hash_one((token_name, &own.certificate));
         let (mut tables, now) = (self.tables.lock(), Instant::now());
-        let offers = tables.choose(download.machine, &keys, now);
+        let (sources_ready_at, offers): (Vec<_>, Vec<_>) =
+            tables.choose(machine, &keys, now).into_iter().unzip();
+        let ready_at = sources_ready_at.into_iter().fold(now, Instant::max) + DOWNLOAD_TIME;
+        let download = Download { machine, number: own.number, ready_at };
 
         let load = tables.machines.peek(&download.machine).map_or(0.0, |known| known.load(now));
         tables.machines.insert(
@@ -84,7 +89,9 @@ impl PeerDirectory {
             Machine { newest_offer: own, offered_at: now, load, load_at: now },
         );
         // All samples of a download replace the same position, so that neighbours keep the same holders.
-        let position = self.hasher.hash_one(download) as usize % HOLDERS_MAX;
+        // The older half stays, because it is ready first.
+        let position =
+            HOLDERS_MAX / 2 + self.hasher.hash_one(download) as usize % (HOLDERS_MAX / 2);
         for key in keys {
             let mut holders = tables.live_holders(key, download.machine, now);
             match holders.len() {
@@ -107,8 +114,8 @@ impl Tables {
         self.holders.get(&key).into_iter().flatten().copied().filter(is_live).collect()
     }
 
-    /// Takes the download that covers most of the samples that are left, for its machine's load, again and again.
-    fn choose(&mut self, caller: u64, keys: &[u64], now: Instant) -> Vec<PeerOffer> {
+    /// Takes the download that covers most of the samples that are left, for the wait that it costs, again and again.
+    fn choose(&mut self, caller: u64, keys: &[u64], now: Instant) -> Vec<(Instant, PeerOffer)> {
         let mut uncovered =
             Vec::from_iter(keys.iter().map(|key| self.live_holders(*key, caller, now)));
         let next = || {
@@ -118,13 +125,17 @@ impl Tables {
                 .flatten()
                 .for_each(|holder| *covered.entry(*holder).or_default() += 1.0);
             let scores = covered.into_iter().filter_map(|(holder, count)| {
-                Some((holder, count / (1.0 + self.machines.peek(&holder.machine)?.load(now))))
+                let wait = (holder.ready_at - now).div_duration_f64(SERVING_TIME);
+                Some((
+                    holder,
+                    count / (1.0 + wait + self.machines.peek(&holder.machine)?.load(now)),
+                ))
             });
             let (best, _) = scores.max_by(|one, other| one.1.total_cmp(&other.1))?;
             uncovered.retain(|holders| !holders.contains(&best));
             let mut machine = self.machines.get_mut(&best.machine)?;
             (machine.load, machine.load_at) = (machine.load(now) + 1.0, now);
-            Some(PeerOffer { number: best.number, ..machine.newest_offer.clone() })
+            Some((best.ready_at, PeerOffer { number: best.number, ..machine.newest_offer.clone() }))
         };
         std::iter::from_fn(next).take(PEERS_IN_ANSWER).collect()
     }
@@ -157,7 +168,9 @@ mod tests {
         assert!(find(&directory, "ci", 2, 10..30).is_empty());
         assert!(find(&directory, "stranger", 9, 0..40).is_empty());
         assert_eq!(find(&directory, "ci", 3, 0..40), [2, 1]);
-        assert_eq!(find(&directory, "ci", 4, 0..10), [3], "the first machine has just been named");
+        let sources = Vec::from_iter((10..30).flat_map(|port| find(&directory, "ci", port, 0..10)));
+        assert_eq!(sources[..8], [1; 8], "the first machine is ready soonest");
+        assert!(sources.iter().any(|port| *port != 1), "it has become busy");
         tokio::time::advance(PEER_OFFER_LIFETIME).await;
         assert!(find(&directory, "ci", 5, 0..40).is_empty());
     }
