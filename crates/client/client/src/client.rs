@@ -289,7 +289,8 @@ impl Client {
         }
     }
 
-    pub(crate) fn count_received(&self, bytes: usize) {
+    /// Adds to the count of a [metered](Self::metered) client.
+    pub fn count_received(&self, bytes: usize) {
         if let Some(meter) = &self.meter {
             meter.fetch_add(bytes as u64, Ordering::Relaxed);
         }

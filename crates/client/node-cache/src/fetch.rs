@@ -341,12 +341,13 @@ impl Download {
     }
 }
 
-/// Adds a batch that has arrived from this source to the metrics.
-pub fn count_download(source: &'static str, batch: &[PackedObject]) {
+/// Adds a batch that has arrived from this source to the metrics, and gives its bytes.
+pub fn count_download(source: &'static str, batch: &[PackedObject]) -> u64 {
+    let bytes = wire_bytes(batch);
     metrics::counter!("trunkline_cache_upstream_objects_total", "source" => source)
         .increment(batch.len() as u64);
-    metrics::counter!("trunkline_cache_upstream_bytes_total", "source" => source)
-        .increment(wire_bytes(batch));
+    metrics::counter!("trunkline_cache_upstream_bytes_total", "source" => source).increment(bytes);
+    bytes
 }
 
 fn wire_bytes(batch: &[PackedObject]) -> u64 {

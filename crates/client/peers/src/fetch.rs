@@ -52,15 +52,17 @@ impl Peers {
             secret: self.offers.secret_for(client.trunk()),
             number,
         };
-        let call = FindPeersCall::new(own, &ids);
+        let (call, directory) = (FindPeersCall::new(own, &ids), client.clone());
         let found =
-            tokio::spawn(async move { timeout(DIRECTORY_TIMEOUT, client.find_peers(call)).await });
+            tokio::spawn(
+                async move { timeout(DIRECTORY_TIMEOUT, directory.find_peers(call)).await },
+            );
         let start = async move {
             if ids.len() < ASKED_IDS_MIN {
                 return fetch_rest(ids);
             }
             let Ok(Ok(Ok(offers))) = found.await else { return fetch_rest(ids) };
-            let fetch = PeerFetch::new(peers, offers, ids);
+            let fetch = PeerFetch::new(peers, client, offers, ids);
             let parts = stream::unfold(Some((fetch, fetch_rest)), move |state| async move {
                 let (mut fetch, fetch_rest) = state?;
                 Some(match fetch.next_batch().await {
@@ -86,6 +88,7 @@ impl Peers {
 
 struct PeerFetch {
     peers: Arc<Peers>,
+    client: Client,
     unasked: std::vec::IntoIter<PeerOffer>,
     current: Option<(PeerOffer, Option<PeerAnswer>)>,
     ids: Vec<ObjectId>,
@@ -95,10 +98,11 @@ struct PeerFetch {
 }
 
 impl PeerFetch {
-    fn new(peers: Arc<Peers>, offers: Vec<PeerOffer>, ids: Vec<ObjectId>) -> Self {
+    fn new(peers: Arc<Peers>, client: Client, offers: Vec<PeerOffer>, ids: Vec<ObjectId>) -> Self {
         let (missing, deadline) = (HashSet::from_iter(ids.clone()), Instant::now() + PEERS_TIMEOUT);
         PeerFetch {
             peers,
+            client,
             unasked: offers.into_iter(),
             current: None,
             ids,
@@ -126,7 +130,7 @@ impl PeerFetch {
                 Ok(Some(objects)) => {
                     self.current = Some((offer, answer));
                     let batch = PackedObject::take_wanted(objects, &mut self.missing);
-                    count_download("peer", &batch);
+                    self.client.count_received(count_download("peer", &batch) as usize);
                     return Some(batch);
                 }
                 Ok(None) => {}

@@ -33,7 +33,7 @@ impl Upstream for Sources {
 
 fn from_region(batches: Stream<Vec<PackedObject>>) -> Stream<Vec<PackedObject>> {
     batches
-        .inspect_ok(|batch| count_download("region", batch))
+        .inspect_ok(|batch| _ = count_download("region", batch))
         .map_err(Error::of_landed_object)
         .boxed()
 }
