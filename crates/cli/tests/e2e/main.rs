@@ -18,7 +18,6 @@ mod garage;
 mod garbage;
 mod git;
 mod git_gateway;
-mod groups;
 mod house_rules;
 mod http_api;
 mod http_history;

@@ -41,7 +41,6 @@ mod fallback;
 mod feed;
 mod files;
 mod floor;
-mod groups;
 mod hedging;
 mod node;
 mod objects;

@@ -26,7 +26,7 @@ const OWNERS_LIFETIME: Duration = Duration::from_secs(10);
 /// for the second, and for all later ones. Such
 /// a node may have a stuck disk, or only a long queue for the blob store, so the timeout starts
 /// short and grows.
-pub(crate) const STALL_TIMEOUTS: [Duration; 3] =
+const STALL_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(3), Duration::from_secs(9), Duration::from_secs(30)];
 
 /// The nodes to fetch from.

@@ -227,10 +227,6 @@ impl ResponseBody {
 
     /// The next frame of a stream that is not over. Nothing is lost if the wait is cancelled.
     pub(crate) async fn frame(&mut self) -> Result<Frame> {
-        self.frame_or_end().await?.ok_or_else(|| bad_response(&self.node, "it ends early"))
-    }
-
-    pub(crate) async fn frame_or_end(&mut self) -> Result<Option<Frame>> {
         loop {
             match self
                 .frames
@@ -238,11 +234,11 @@ impl ResponseBody {
                 .map_err(|cause| bad_response(&self.node, cause))?
             {
                 Some(Frame::Failed(error)) => return Err(error),
-                Some(frame) => return Ok(Some(frame)),
+                Some(frame) => return Ok(frame),
                 None => {}
             }
-            let Some(piece) = self.piece().await? else { return Ok(None) };
-            self.unread = piece;
+            let piece = self.piece().await?;
+            self.unread = piece.ok_or_else(|| bad_response(&self.node, "it ends early"))?;
         }
     }
 }

@@ -221,21 +221,20 @@ impl NodeCache {
     }
 
     /// Those of the objects that the bundles hold, as they are stored and unverified, in batches of about
-    /// `batch_bytes`. A group is given once. Taking a batch blocks.
+    /// `batch_bytes`. Taking a batch blocks.
     pub fn stored_objects(
         &self,
         trunk: TrunkId,
         ids: Vec<trunkline_model::ObjectId>,
         batch_bytes: usize,
     ) -> impl Iterator<Item = Vec<PackedObject>> + use<> {
-        let (cache, mut left) =
-            (self.clone(), self.0.bundles.worth_sending(trunk, ids).into_iter());
+        let (cache, mut left) = (self.clone(), self.0.bundles.peek(trunk, ids).into_iter());
         std::iter::from_fn(move || {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while bytes < batch_bytes
                 && let Some(object) = left.next()
             {
-                bytes += object.stored_bytes();
+                bytes += object.packed_bytes() as usize;
                 batch.push(object);
             }
             (!batch.is_empty()).then(|| cache.0.bundles.read_as_stored(&batch))

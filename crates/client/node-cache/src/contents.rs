@@ -23,9 +23,9 @@ pub trait Upstream: Send + Sync + 'static {
     /// Sends each of these distinct objects, in batches and in any order. They need not be verified.
     fn objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>>;
 
-    /// Like [`Self::objects`], but consecutive objects of a batch may share a blob group as their packed form,
-    /// and they may come from machines that lie. Store the objects before dropping the stream.
-    fn objects_cheaply(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
+    /// Like [`Self::objects`], but they may come from other machines, which can lie. Store the objects
+    /// before dropping the stream, because other machines may be waiting for them.
+    fn objects_from_anywhere(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
         self.objects(ids)
     }
 }

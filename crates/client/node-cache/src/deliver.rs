@@ -14,14 +14,14 @@ use futures::future::{join_all, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
-use trunkline_model::{
-    Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject, Unpacker,
-};
+use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject};
 use trunkline_protocol::{Error, PackedObject, Result};
 
 use crate::CachedContents;
 use crate::bundles::BundledObject;
-use crate::fetch::{Download, arrived_damaged, check_size, compute, left_out, reserve, wrong_size};
+use crate::fetch::{
+    Download, Route, arrived_damaged, check_size, compute, left_out, reserve, wrong_size,
+};
 use crate::limits::{
     ATTEMPTS_MAX, BATCH_BYTES, BATCHES_AT_ONCE, JOIN_BYTES_PER_SECOND, JOIN_WAIT,
     REQUEST_BYTES_MAX, REQUESTS_AT_ONCE,
@@ -103,14 +103,6 @@ struct Plan {
     joined: Vec<(Blob, OtherFetch)>,
 }
 
-/// How an attempt fetches.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Route {
-    /// What arrives damaged may be a peer's lie, and is left to the next attempt.
-    Cheapest,
-    Direct,
-}
-
 /// Another caller's fetch.
 enum OtherFetch {
     Delivery(Arc<SetOnce<()>>),
@@ -138,7 +130,8 @@ impl CachedContents {
         let mut left = self.blobs_of(files).await?;
         for attempt in 0..ATTEMPTS_MAX {
             let Plan { cached, requests, joined } = self.plan(left, attempt);
-            let route = if attempt == 0 { Route::Cheapest } else { Route::Direct };
+            // What a peer has lied about is left to the next attempt.
+            let route = if attempt == 0 { Route::PeersFirst } else { Route::Direct };
             let fetches = requests.into_iter().map(|(claim, blobs)| async move {
                 let _claim = claim;
                 self.deliver_fetched(blobs, sink, route).await
@@ -243,7 +236,7 @@ impl CachedContents {
     /// Returns the blobs whose copies turned out to be damaged or gone.
     async fn deliver_cached(
         &self,
-        mut cached: Vec<(Blob, Option<BundledObject>)>,
+        cached: Vec<(Blob, Option<BundledObject>)>,
         sink: &Sink,
     ) -> Delivered<Vec<Blob>> {
         let (contents, sink) = (self.clone(), sink.clone());
@@ -251,16 +244,7 @@ impl CachedContents {
             let (contents, sink) = (contents.clone(), sink.clone());
             compute(move || contents.unpack_cached(batch, &sink))
         };
-        // A group's members follow its first member, in the same batch, so that it is decompressed once.
-        let group_of = |(_, object): &(Blob, Option<BundledObject>)| object.as_ref()?.group();
-        let mut first_files = HashMap::default();
-        cached.sort_by_cached_key(|item| {
-            let file = item.0.place.file;
-            group_of(item).map_or(file, |group| *first_files.entry(group).or_insert(file))
-        });
-        let is_same_group =
-            |one: &_, next: &_| group_of(one).is_some() && group_of(one) == group_of(next);
-        let batches = stream::iter(batches(cached, |(blob, _)| blob.size, is_same_group));
+        let batches = stream::iter(batches(cached, |(blob, _)| blob.size));
         batches.map(unpack).buffer_unordered(BATCHES_AT_ONCE).try_concat().boxed().await
     }
 
@@ -303,7 +287,7 @@ impl CachedContents {
         route: Route,
     ) -> Delivered<Vec<Blob>> {
         let mut damaged = Vec::new();
-        let mut left = batches(blobs, |blob| blob.size, |_, _| false);
+        let mut left = batches(blobs, |blob| blob.size);
         while !left.is_empty() {
             let batch_bytes = |batch: &Vec<Blob>| batch.iter().map(|blob| blob.size).sum();
             let room = reserve(self, left.iter().map(batch_bytes).collect()).await;
@@ -324,17 +308,12 @@ impl CachedContents {
             }
         }
         let (mut batch, mut batch_bytes, mut writes) = (Vec::new(), 0, Vec::new());
-        let mut download = Download::start_with(self, ids, |ids| match route {
-            Route::Cheapest => self.upstream.objects_cheaply(ids),
-            Route::Direct => self.upstream.objects(ids),
-        });
+        let mut download = Download::start_on(self, ids, route);
         while let Some(objects) = download.next().await? {
-            for unit in objects.chunk_by(PackedObject::shares_group_with) {
-                for object in unit {
-                    let Some(blob) = awaited.remove(&object.id) else { continue };
-                    batch_bytes += blob.size;
-                    batch.push((blob, object.clone()));
-                }
+            for object in objects {
+                let Some(blob) = awaited.remove(&object.id) else { continue };
+                batch_bytes += blob.size;
+                batch.push((blob, object));
                 if batch_bytes >= BATCH_BYTES || awaited.is_empty() {
                     let (contents, sink) = (self.clone(), sink.clone());
                     let full = std::mem::take(&mut batch);
@@ -356,26 +335,26 @@ impl CachedContents {
         sink: &Sink,
         route: Route,
     ) -> Delivered<Vec<Blob>> {
-        let (blobs, objects): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         BUFFERS.with_borrow_mut(|[plain, scratch]| {
-            let (mut kept, mut damaged, mut unpacker) =
-                (Vec::new(), Vec::new(), Unpacker::default());
-            for (blob, object) in blobs.into_iter().zip(&objects) {
+            let (mut kept, mut damaged) = (Vec::with_capacity(batch.len()), Vec::new());
+            for (blob, object) in batch {
                 plain.clear();
-                let verified = check_size(
-                    blob.id,
-                    UnpackedObject::stated_len(&object.packed),
-                    Some(blob.size),
-                )
-                .and_then(|()| {
-                    unpacker.verify_onto(blob.id, &object.packed, plain).map_err(arrived_damaged)
-                });
-                if verified.is_err() && route == Route::Cheapest {
+                let mut verify = || {
+                    check_size(
+                        blob.id,
+                        UnpackedObject::stated_len(&object.packed),
+                        Some(blob.size),
+                    )?;
+                    UnpackedObject::verify_onto(blob.id, &object.packed, plain)
+                        .map_err(arrived_damaged)
+                };
+                let verified = verify();
+                if verified.is_err() && route == Route::PeersFirst {
                     damaged.push(blob);
                     continue;
                 }
                 blob.hand_over(verified?, plain, sink)?;
-                kept.extend(blob.is_worth_keeping.then(|| object.clone()));
+                kept.extend(blob.is_worth_keeping.then_some(object));
             }
             self.cache.write_bundle(self.trunk, &kept, scratch);
             Ok(damaged)
@@ -393,18 +372,11 @@ impl Blob {
     }
 }
 
-/// Cuts the items into runs of about [`BATCH_BYTES`], but never between two that belong together.
-fn batches<T>(
-    items: Vec<T>,
-    size_of: impl Fn(&T) -> u64,
-    belong_together: impl Fn(&T, &T) -> bool,
-) -> Vec<Vec<T>> {
+/// Cuts the items into runs of about [`BATCH_BYTES`].
+fn batches<T>(items: Vec<T>, size_of: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
     let (mut batches, mut batch_bytes) = (Vec::<Vec<T>>::new(), BATCH_BYTES);
     for item in items {
-        let previous = batches.last().and_then(|batch| batch.last());
-        if batch_bytes >= BATCH_BYTES
-            && !previous.is_some_and(|previous| belong_together(previous, &item))
-        {
+        if batch_bytes >= BATCH_BYTES {
             batches.push(Vec::new());
             batch_bytes = 0;
         }

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use futures::future::{BoxFuture, join, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
-use trunkline_model::{DamagedObject, ObjectId, UnpackedObject, Unpacker};
+use trunkline_model::{DamagedObject, ObjectId, UnpackedObject};
 use trunkline_protocol::{Error, PackedObject, Result, Stream};
 
 use crate::bundles::BundledObject;
@@ -231,7 +231,7 @@ fn write(contents: &CachedContents, segment: IncomingSegment) -> Result<()> {
                 PackedBytes::Arrived(packed) => {
                     check_size(id, UnpackedObject::stated_len(packed), expected_size)?;
                     arrived.push(PackedObject { id, packed: packed.clone() });
-                    Unpacker::default().verify_onto(id, packed, plain).map_err(arrived_damaged)?
+                    UnpackedObject::verify_onto(id, packed, plain).map_err(arrived_damaged)?
                 }
                 PackedBytes::Bundled(_) => {
                     batch_index += 1;
@@ -307,6 +307,13 @@ pub(crate) async fn reserve(contents: &CachedContents, part_bytes: Vec<u64>) -> 
     contents.cache.0.in_flight_bytes.reserve(&contents.caller, part_bytes).await
 }
 
+/// Whether a download may use other machines' node caches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    PeersFirst,
+    Direct,
+}
+
 /// The objects that upstream sends for one request. They are counted as they arrive.
 pub(crate) struct Download {
     batches: Stream<Vec<PackedObject>>,
@@ -316,16 +323,16 @@ pub(crate) struct Download {
 
 impl Download {
     pub fn start(contents: &CachedContents, ids: Vec<ObjectId>) -> Self {
-        Self::start_with(contents, ids, |ids| contents.upstream.objects(ids))
+        Self::start_on(contents, ids, Route::Direct)
     }
 
-    pub fn start_with(
-        contents: &CachedContents,
-        ids: Vec<ObjectId>,
-        request: impl FnOnce(Vec<ObjectId>) -> Stream<Vec<PackedObject>>,
-    ) -> Self {
+    pub fn start_on(contents: &CachedContents, ids: Vec<ObjectId>, route: Route) -> Self {
         metrics::counter!("trunkline_cache_misses_total").increment(ids.len() as u64);
-        let batches = if ids.is_empty() { stream::empty().boxed() } else { request(ids) };
+        let batches = match route {
+            _ if ids.is_empty() => stream::empty().boxed(),
+            Route::PeersFirst => contents.upstream.objects_from_anywhere(ids),
+            Route::Direct => contents.upstream.objects(ids),
+        };
         let _pauses_prewarming = Some(contents.cache.0.prewarm_gate.pause());
         Download { batches, received_bytes: 0, _pauses_prewarming }
     }
@@ -351,8 +358,7 @@ pub fn count_download(source: &'static str, batch: &[PackedObject]) -> u64 {
 }
 
 fn wire_bytes(batch: &[PackedObject]) -> u64 {
-    let sent = batch.chunk_by(PackedObject::shares_group_with);
-    sent.map(|objects| (objects[0].packed.len() + FRAMING_BYTES) as u64).sum()
+    batch.iter().map(|object| (object.packed.len() + FRAMING_BYTES) as u64).sum()
 }
 
 pub(crate) fn arrived_damaged(cause: DamagedObject) -> Error {

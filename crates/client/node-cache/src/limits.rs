@@ -55,8 +55,6 @@ pub(crate) const NEW_BUNDLES_DIVISOR: u64 = 8;
 pub(crate) const INDEXED_OBJECT_BYTES: u64 = 2400;
 /// A small cache may hold this many objects all the same.
 pub(crate) const INDEXED_OBJECTS_FLOOR: usize = 1 << 20;
-/// A peer gets a group only if it wants this fraction of the members.
-pub(crate) const SENT_GROUP_DIVISOR: u64 = 4;
 /// Reading past a gap of this size costs less than another system call.
 pub(crate) const READ_GAP_BYTES_MAX: u32 = 4 << 10;
 

@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 use trunkline_model::{Content, FileEntry, ObjectId, PACKED_HEADER_BYTES};
-use trunkline_protocol::{PackedObject, Result, Stream};
+use trunkline_protocol::{Result, Stream};
 
 use crate::bundles::Verified;
 use crate::fetch::{Download, compute};
@@ -81,8 +81,6 @@ struct Prewarm<'a> {
     upstream: &'a dyn Upstream,
     bytes_max: u64,
     progress: Prewarmed,
-    /// This can run ahead of the held bytes, because a group brings files that are listed only later.
-    written_bytes: u64,
     /// The first bytes of each id that has been counted. A file is listed again if it has a twin, or if
     /// its folder has fallen in the ranking between two pages.
     seen: HashSet<[u8; 8]>,
@@ -98,9 +96,8 @@ impl CachedContents {
     ) -> Result<Prewarmed> {
         let room_bytes = self.cache.bundle_capacity_bytes() / 100 * PREWARM_CAPACITY_PERCENT;
         let bytes_max = limits.bytes.min(room_bytes);
-        let (progress, written_bytes, seen) = Default::default();
-        let mut prewarm =
-            Prewarm { contents: self, upstream, bytes_max, progress, written_bytes, seen };
+        let (progress, seen) = Default::default();
+        let mut prewarm = Prewarm { contents: self, upstream, bytes_max, progress, seen };
         let end = timeout(limits.time, prewarm.run(pages)).await.unwrap_or(Ok(PrewarmEnd::Time));
         // The new bundles may have taken room from idle segments.
         self.cache.evict();
@@ -148,8 +145,7 @@ impl Prewarm<'_> {
         while !objects.is_empty() {
             // The compressed sizes are not known yet, so a request keeps within the limit even if
             // nothing is compressed.
-            let room_bytes =
-                self.bytes_max.saturating_sub(self.progress.held_bytes.max(self.written_bytes));
+            let room_bytes = self.bytes_max.saturating_sub(self.progress.held_bytes);
             let mut left_bytes = room_bytes.min(PREWARM_REQUEST_BYTES);
             let fits = |(_, size): &&(ObjectId, u64)| {
                 left_bytes
@@ -180,20 +176,18 @@ impl Prewarm<'_> {
         if missing.is_empty() {
             return Ok(());
         }
-        let mut download = Download::for_prewarming(self.upstream.objects_cheaply(missing.clone()));
-        let mut arrived = Vec::new();
+        let mut download =
+            Download::for_prewarming(self.upstream.objects_from_anywhere(missing.clone()));
+        let mut arrived = HashMap::default();
         while let Some(batch) = download.next().await? {
             let bytes = std::mem::take(&mut download.received_bytes);
             self.progress.fetched_bytes += bytes;
             metrics::counter!("trunkline_cache_prewarm_bytes_total").increment(bytes);
-            arrived.extend(batch);
+            arrived.extend(batch.into_iter().map(|object| (object.id, object)));
         }
         // The region's caches answer in any order, but jobs read neighbours together.
-        let order = HashMap::from_iter(missing.iter().zip(0..));
-        let mut units = Vec::from_iter(arrived.chunk_by(PackedObject::shares_group_with));
-        units.sort_by_cached_key(|unit| order.get(&unit[0].id).copied());
-        self.written_bytes += units.iter().map(|unit| unit[0].packed.len() as u64).sum::<u64>();
-        let objects = units.concat();
+        let objects = Vec::from_iter(missing.iter().filter_map(|id| arrived.remove(id)));
+        let bytes: u64 = objects.iter().map(|object| object.packed.len() as u64).sum();
         let write = move || {
             let write =
                 || cache.0.bundles.write(trunk, &objects, Verified::NotYet, &mut Vec::new());
@@ -201,8 +195,7 @@ impl Prewarm<'_> {
             cache.in_folder(write).map_err(|cause| cache.unusable(&cause))
         };
         compute(write).await?;
-        let written = self.contents.cache.0.bundles.peek(trunk, missing).into_iter().flatten();
-        self.progress.held_bytes += written.map(|object| object.packed_bytes()).sum::<u64>();
+        self.progress.held_bytes += bytes;
         Ok(())
     }
 }

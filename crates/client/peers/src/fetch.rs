@@ -28,7 +28,7 @@ use crate::limits::{
 type Batches = Stream<Vec<PackedObject>>;
 
 impl Peers {
-    /// Fetches distinct objects as [`Client::objects_or_groups`] does. Those that no peer sends come from
+    /// Fetches distinct objects as [`Client::objects`] does. Those that no peer sends come from
     /// `fetch_rest`. Peers wait for the objects until the result is dropped, so store them before that.
     ///
     /// Prewarming pauses for as long as a burst lasts. So no peer waits for it, and it does without a small rest.
@@ -127,9 +127,9 @@ impl PeerFetch {
                 answer.next_objects(&mut self.received_bytes).await
             };
             match timeout(SILENCE_TIMEOUT, read).await.unwrap_or_else(|late| Err(late.into())) {
-                Ok(Some(objects)) => {
+                Ok(Some(mut batch)) => {
                     self.current = Some((offer, answer));
-                    let batch = PackedObject::take_wanted(objects, &mut self.missing);
+                    batch.retain(|object| self.missing.remove(&object.id));
                     self.client.count_received(count_download("peer", &batch) as usize);
                     return Some(batch);
                 }

@@ -13,7 +13,6 @@
 //! There are two encodings. Ids, tree nodes and chunk lists use a positional encoding (serde and
 //! postcard) that can never change, because it is hashed. Everything else uses [`codec`].
 
-mod blob_group;
 mod change;
 mod changeset;
 pub mod codec;
@@ -37,7 +36,6 @@ mod similarity;
 mod tree;
 mod view;
 
-pub use blob_group::{BlobGroup, Unpacker};
 pub use change::{Change, Changes, FileEntry, InvalidChanges, Mode, SYMLINK_BYTES_MAX};
 pub use changeset::{Changeset, Extensions, Header, Timestamp};
 pub use content::{

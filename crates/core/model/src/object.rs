@@ -44,7 +44,7 @@ impl Compression {
         }
     }
 
-    pub(crate) fn compress(self, plain: &[u8]) -> Option<Vec<u8>> {
+    fn compress(self, plain: &[u8]) -> Option<Vec<u8>> {
         /// A compressor takes a few MiB of memory, and a server packs on hundreds of threads.
         /// Compressors are therefore pooled, and a pool grows only to the number in use at once.
         static IDLE: [Mutex<Vec<zstd::bulk::Compressor<'static>>>; 2] =
@@ -202,36 +202,45 @@ impl UnpackedObject {
         header(packed).ok().map(|(_, length)| length)
     }
 
-    /// Appends the plain bytes to `buffer`, without checking them against the id.
-    pub(crate) fn unpack_onto(
+    /// Like [`Self::verify`], but appends the plain bytes to `buffer`. After an error, the appended
+    /// bytes must not be used.
+    pub fn verify_onto(
+        id: ObjectId,
+        packed: &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> Result<ObjectKind, DamagedObject> {
+        let start = buffer.len();
+        let kind = Self::unpack_verified_onto(id, packed, buffer)?;
+        if kind.id_of(&buffer[start..]) != id {
+            return Err(DamagedObject { id, reason: "its bytes do not match its hash" });
+        }
+        Ok(kind)
+    }
+
+    /// Like [`Self::verify_onto`] without the hash, for packed bytes that have passed it before.
+    pub fn unpack_verified_onto(
         id: ObjectId,
         packed: &[u8],
         buffer: &mut Vec<u8>,
     ) -> Result<ObjectKind, DamagedObject> {
         let damaged = |reason| DamagedObject { id, reason };
         let (kind, length, payload) = parts(packed).map_err(damaged)?;
+        let start = buffer.len();
         if payload.len() == length {
             buffer.extend_from_slice(payload);
         } else {
-            decompress_onto(payload, length, buffer).map_err(damaged)?;
+            // zstd writes only into the spare capacity, which does not need to be zeroed.
+            buffer.reserve(length);
+            let mut end = std::io::Cursor::new(&mut *buffer);
+            end.set_position(start as u64);
+            let written =
+                DECOMPRESSOR.with_borrow_mut(|z| z.decompress_to_buffer(payload, &mut end));
+            if written.ok() != Some(length) {
+                return Err(damaged("it does not decompress"));
+            }
         }
         Ok(kind)
     }
-}
-
-/// Appends exactly `length` bytes to `buffer`, or fails.
-pub(crate) fn decompress_onto(
-    payload: &[u8],
-    length: usize,
-    buffer: &mut Vec<u8>,
-) -> Result<(), &'static str> {
-    // zstd writes only into the spare capacity, which does not need to be zeroed.
-    buffer.reserve(length);
-    let start = buffer.len() as u64;
-    let mut end = std::io::Cursor::new(buffer);
-    end.set_position(start);
-    let written = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(payload, &mut end));
-    if written.ok() == Some(length) { Ok(()) } else { Err("it does not decompress") }
 }
 
 fn share(plain: Cow<'_, [u8]>, packed: &Bytes) -> Bytes {

@@ -1,15 +1,13 @@
 //! Requests and answers for reading.
 
-use std::collections::HashSet;
-
 use std::convert::Infallible;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    BlobGroup, ChangesetId, DamagedObject, FileChange, Object, ObjectId, RepoPath, Revision,
-    Selection, Seq, TrunkId, UnpackedObject, codec, encode_as,
+    ChangesetId, DamagedObject, FileChange, Object, ObjectId, RepoPath, Revision, Selection, Seq,
+    TrunkId, UnpackedObject, codec, encode_as,
 };
 
 /// How new a head must be.
@@ -244,27 +242,6 @@ impl PackedObject {
     /// Verifies and decompresses the object.
     pub fn unpack(&self) -> Result<UnpackedObject, DamagedObject> {
         UnpackedObject::verify(self.id, &self.packed)
-    }
-}
-
-impl PackedObject {
-    /// Gives the objects and the groups' members that are among `missing`, and removes them from it.
-    pub fn take_wanted(sent: Vec<Self>, missing: &mut HashSet<ObjectId>) -> Vec<Self> {
-        let mut wanted = Vec::new();
-        for PackedObject { id, packed } in sent {
-            let mut take =
-                |id| wanted.extend(missing.take(&id).map(|id| Self { id, packed: packed.clone() }));
-            match BlobGroup::parse(&packed) {
-                Some(group) => group.members().for_each(|(member, _)| take(member)),
-                None => take(id),
-            }
-        }
-        wanted
-    }
-
-    /// Whether both objects arrived as members of one blob group.
-    pub fn shares_group_with(&self, other: &Self) -> bool {
-        std::ptr::eq(&*self.packed, &*other.packed) && BlobGroup::parse(&self.packed).is_some()
     }
 }
 

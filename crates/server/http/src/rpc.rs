@@ -10,19 +10,19 @@ use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
-use trunkline_model::{Layer, ObjectId, Seq};
+use trunkline_model::{Layer, Seq};
 use trunkline_protocol::wire::{
     AuthorsCall, Call, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall,
     DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall,
-    FeedCall, FindChangeCall, Frame, GroupsCall, HeadCall, LayerBaseCall, MissingBlobsCall,
+    FeedCall, FindChangeCall, Frame, HeadCall, LayerBaseCall, MissingBlobsCall,
     MissingDraftBlobsCall, ObjectsCall, OverlayCall, RevisionsCall, RevocationNews,
     RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, FindPeersCall,
-    GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ManifestRequest, ObjectRequester,
-    PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result,
-    SaveRequest, Stream, SubmitRequest,
+    GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ManifestRequest, PackedObject,
+    PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result, SaveRequest,
+    Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -62,12 +62,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .call(RoutePolicy::READ, |repo, LayerBaseCall(layer)| async move {
             Ok(repo.overlay(layer).await?.base)
         })
-        .raw(RoutePolicy::READ, |repo, ObjectsCall(ids, asker)| {
-            objects(repo, ids, asker, Repo::objects)
-        })
-        .raw(RoutePolicy::READ, |repo, GroupsCall(ids, asker)| {
-            objects(repo, ids, asker, Repo::groups)
-        })
+        .raw(RoutePolicy::READ, objects)
         .call(RoutePolicy::HISTORY, |repo, report: ReadReport| async move {
             repo.report_reads(report).await
         })
@@ -187,12 +182,7 @@ async fn overlay(repo: Repo, layer: Layer) -> Result<Body> {
     Ok(repo.context().compute(move || Ok(overlay.encode())).await?.into())
 }
 
-async fn objects(
-    repo: Repo,
-    mut ids: Vec<ObjectId>,
-    asker: ObjectRequester,
-    read: impl FnOnce(&Repo, Vec<ObjectId>, ObjectRequester) -> Stream<Vec<PackedObject>>,
-) -> Result<Body> {
+async fn objects(repo: Repo, ObjectsCall(mut ids, asker): ObjectsCall) -> Result<Body> {
     let budget = repo.context().budget.clone();
     budget.keep(budget.reserve(ids.len() * BYTES_PER_REQUESTED_ID).await?);
     let mut seen = std::collections::HashSet::with_capacity(ids.len());
@@ -207,7 +197,7 @@ async fn objects(
             Ok(stream::iter(encode_objects(batch).map(charge)))
         }
     };
-    Ok(framed(read(&repo, ids, asker).and_then(encode).try_flatten().boxed()))
+    Ok(framed(repo.objects(ids, asker).and_then(encode).try_flatten().boxed()))
 }
 
 async fn feed(repo: Repo, FeedCall(from): FeedCall) -> Result<Body> {

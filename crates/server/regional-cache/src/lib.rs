@@ -9,7 +9,6 @@
 //!   the key's standby. It keeps a copy, and takes over if the owner fails.
 //! - `prefetch` fetches new contents as they are uploaded or land, and `warm` fetches the whole head
 //!   when the cache starts.
-//! - `groups` holds the most popular files once more, compressed together with their neighbours.
 //! - `peer_directory` directs node caches to others that have fetched the same objects.
 //! - `send_queue` orders the responses while `congestion` finds that the network link is full.
 //! - `prewarm_lane` sends to machines that are prewarming, while no job needs the link.
@@ -22,7 +21,6 @@ mod config;
 mod congestion;
 mod drafts;
 mod follow;
-mod groups;
 mod limits;
 mod memory;
 mod objects;
@@ -61,9 +59,8 @@ pub struct RegionalCache {
     send_queues: Arc<send_queue::SendQueues>,
     prefetcher: prefetch::Prefetcher,
     prewarm_lane: prewarm_lane::PrewarmLane,
-    popularity: Arc<trunkline_repo::Popularity>,
+    popularity: trunkline_repo::Popularity,
     peer_directory: peer_directory::PeerDirectory,
-    groups: Arc<groups::Groups>,
     background: trunkline_admission::BackgroundPriority,
     /// The requests for events of drafts that wait at a replica.
     draft_polls: Arc<trunkline_admission::FairPool>,

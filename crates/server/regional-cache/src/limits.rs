@@ -84,23 +84,6 @@ pub(crate) const POPULARITY_MEMORY_DIVISOR: u64 = 32;
 /// link's queue when a job arrives, so there are few.
 pub(crate) const PREWARM_RESPONSES_AT_ONCE: usize = 2;
 
-// Blob groups.
-
-/// Groups may take this fraction of the configured memory from the objects. By default that holds
-/// about 450,000 source files.
-pub(crate) const GROUP_MEMORY_DIVISOR: u64 = 4;
-/// Groups of source code compress at least this well.
-pub(crate) const GROUP_RATIO: u64 = 4;
-/// A group has twice this on average. Groups of 1 MiB would be 3% smaller, but reading one member
-/// decompresses them all.
-pub(crate) const GROUP_PLAIN_BYTES_MIN: u64 = 256 << 10;
-/// A group is built again once its lacking and its outdated members make up this fraction of it.
-pub(crate) const GROUP_CHANGE_DIVISOR: usize = 5;
-/// After a pass over the popular files, the builder pauses for so many times as long as the pass took,
-/// but for at most the next limit.
-pub(crate) const GROUP_PASS_PAUSE_FACTOR: u32 = 30;
-pub(crate) const GROUP_PASS_PAUSE: Duration = Duration::from_secs(60);
-
 // Views and trees.
 
 /// How long a read waits for a number that the cache does not know to exist.

@@ -129,25 +129,6 @@ impl ReadService for RegionalCache {
         batches.map_ok(|batch| batch.into_iter().map(Into::into).collect()).boxed()
     }
 
-    fn groups(
-        &self,
-        context: &RequestContext,
-        ids: &[ObjectId],
-        requester: ObjectRequester,
-    ) -> Stream<Vec<PackedObject>> {
-        // A slow reader holds only numbers, and so keeps no dropped group in memory.
-        let (groups, account) = (self.groups.clone(), context.caller().account());
-        let selected = groups.select(ids, requester).into_iter();
-        let batches =
-            stream::iter(selected.filter_map(move |number| Some(Ok(vec![groups.get(number)?]))));
-        match requester {
-            ObjectRequester::Prewarm => {
-                self.prewarm_lane.schedule(&account.into(), batches.boxed())
-            }
-            _ => self.send_queues.schedule(account, batches.boxed()),
-        }
-    }
-
     fn find_peers(&self, context: &RequestContext, call: FindPeersCall) -> Vec<PeerOffer> {
         self.peer_directory.find(context.caller().account(), call)
     }

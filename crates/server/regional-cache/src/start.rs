@@ -16,8 +16,8 @@ use trunkline_store::{BlobStore, DiskCache, StoredRevocations};
 
 use crate::congestion::CongestionProbe;
 use crate::limits::{
-    DOWNLOAD_WINDOW_BYTES, DRAFT_POLLS_MAX, FLUSH_WAIT, GROUP_MEMORY_DIVISOR, MEMORY_SIXTEENTHS,
-    NEW_ITEMS_SHARE, POPULARITY_MEMORY_DIVISOR, READY_WAIT, REGION_RETRY_FOR, USUAL_PIECE_BYTES,
+    DOWNLOAD_WINDOW_BYTES, DRAFT_POLLS_MAX, FLUSH_WAIT, MEMORY_SIXTEENTHS, NEW_ITEMS_SHARE,
+    POPULARITY_MEMORY_DIVISOR, READY_WAIT, REGION_RETRY_FOR, USUAL_PIECE_BYTES,
 };
 use crate::objects::{LocalObjects, ObjectCache, Origin, Peers};
 use crate::peer_directory::PeerDirectory;
@@ -50,10 +50,6 @@ impl RegionalCache {
             let [objects_bytes, ..] = memory_parts(config);
             // The disk also holds trees, and evicts an eighth of the smallest capacity at once.
             tasks.spawn(cache.clone().warm(objects_bytes.max(config.disk_bytes / 8 * 7)));
-            // Any other cache would have to fetch files that no job has asked for.
-            tasks.spawn(
-                cache.clone().keep_building_groups(config.memory_bytes / GROUP_MEMORY_DIVISOR),
-            );
         }
         let ready = async {
             while !cache.trunk.is_ready() {
@@ -120,11 +116,8 @@ async fn assemble(
         trunk,
         trees: Arc::new(TreeCache::new(objects.clone(), trees_bytes)),
         prewarm_lane: PrewarmLane::new(send_queues.clone(), background.clone()),
-        popularity: Arc::new(Popularity::new(
-            (config.memory_bytes / POPULARITY_MEMORY_DIVISOR) as usize,
-        )),
+        popularity: Popularity::new((config.memory_bytes / POPULARITY_MEMORY_DIVISOR) as usize),
         peer_directory: PeerDirectory::new(),
-        groups: Arc::default(),
         manifest_pieces: crate::memory::bounded(pieces_bytes, USUAL_PIECE_BYTES, PieceWeight),
         send_queues,
         draft_polls: FairPool::new(DRAFT_POLLS_MAX),

@@ -15,7 +15,6 @@ use trunkline_model::{
     TreeNode, TreeSource, View, resolve,
 };
 use trunkline_protocol::{Error, Freshness, Result};
-use trunkline_repo::HeldView;
 
 use crate::RegionalCache;
 use crate::limits::{WARM_BATCH_CHUNKS, WARM_BATCH_OBJECTS, WARM_BATCHES_AT_ONCE, WARM_PAGE_FILES};
@@ -33,7 +32,15 @@ impl RegionalCache {
     /// Stops, and does not report the cache as warm, if its share takes more than `capacity_bytes`.
     pub(crate) async fn warm(self: Arc<Self>, capacity_bytes: u64) {
         gauge!("trunkline_cache_warm").set(0);
-        let head = || self.head_view();
+        let head = || async {
+            self.trunk
+                .view(
+                    || Ok(self.replicas.client()),
+                    &Budget::unlimited(),
+                    self.trunk.head(Seq::ZERO, Freshness::Known).await?,
+                )
+                .await
+        };
         let view = retry_for_ever("find the head to warm up with", head).await;
         self.wait_for_peers().await;
         let (mut after, mut size) = (Some(RepoPath::root()), HeadSize::default());
@@ -58,11 +65,6 @@ impl RegionalCache {
             return;
         }
         tracing::info!(head = %view.seq(), bytes = size.bytes, "warmed up");
-    }
-
-    pub(crate) async fn head_view(&self) -> Result<HeldView> {
-        let head = self.trunk.head(Seq::ZERO, Freshness::Known).await?;
-        self.trunk.view(|| Ok(self.replicas.client()), &Budget::unlimited(), head).await
     }
 
     /// Returns the objects of this cache's share, and the cursor for the next page.

@@ -29,7 +29,7 @@ pub use diff::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, diff_lines};
 pub use files::FileDifference;
 pub use layer_views::FETCHES_PER_VIEW;
 pub use manifest_pieces::{PieceCache, PieceWeight};
-pub use popularity::{Popularity, RankedFolder};
+pub use popularity::Popularity;
 pub use repo::{Repo, RepoFactory};
 pub use revocation_lease::RevocationLease;
 pub use service::{AdminService, DraftService, HeldView, ReadService, Service, WriteService};

@@ -1,6 +1,6 @@
 //! The calls with which node caches report what they read, and list what to prewarm with.
 
-use trunkline_model::{FileEntry, MissingNodes, Page, Seq, TreeSource, View};
+use trunkline_model::{FileEntry, MissingNodes, Page, Seq, View};
 use trunkline_protocol::{Error, Freshness, PopularFiles, PopularFilesRequest, ReadReport, Result};
 
 use crate::popularity::RankedFolder;
@@ -71,8 +71,11 @@ fn list_folders(
     let (mut files, mut missing, mut count) = (Vec::new(), Vec::new(), 0);
     // Jobs may have read only a part of each folder, so the page can fill sooner than planned.
     while let Some(folder) = folders.get(count).filter(|_| files.len() < 2 * PAGE_FILES) {
-        match folder.files(view, trees) {
-            Ok(own) => files.extend(own),
+        match view.list(trees, &folder.rank.folder, None, entry_limit(folder)) {
+            Ok(Some(Page { items, next: None })) => {
+                files.extend(items.into_iter().filter_map(|(_, entry)| entry.file()));
+            }
+            Ok(_) => {}
             // All folders' missing nodes are fetched together.
             Err(MissingNodes(ids)) => missing.extend(ids),
         }
@@ -81,19 +84,6 @@ fn list_folders(
     missing.sort_unstable();
     missing.dedup();
     if missing.is_empty() { Ok((files, count)) } else { Err(MissingNodes(missing)) }
-}
-
-impl RankedFolder {
-    /// The folder's own files, or none if jobs read only a small part of a large folder.
-    pub fn files(
-        &self,
-        view: &View,
-        trees: &dyn TreeSource,
-    ) -> Result<Vec<FileEntry>, MissingNodes> {
-        let page = view.list(trees, &self.rank.folder, None, entry_limit(self))?;
-        let whole = page.filter(|page| page.next.is_none()).into_iter().flat_map(|page| page.items);
-        Ok(whole.filter_map(|(_, entry)| entry.file()).collect())
-    }
 }
 
 fn entry_limit(folder: &RankedFolder) -> usize {

@@ -54,9 +54,7 @@ impl FolderCount {
     }
 }
 
-/// A folder that jobs have read.
-pub struct RankedFolder {
-    /// Its path, and how popular it is.
+pub(crate) struct RankedFolder {
     pub rank: PopularityRank,
     /// The most files that one job has read in the folder.
     pub files_max: u32,
@@ -109,7 +107,7 @@ impl Popularity {
     }
 
     /// The folders, the most popular first. This blocks.
-    pub fn ranking(&self) -> Arc<[RankedFolder]> {
+    pub(crate) fn ranking(&self) -> Arc<[RankedFolder]> {
         let mut ranking = self.ranking.lock();
         let counts = self.counts.lock();
         let report_count = counts.report_count;

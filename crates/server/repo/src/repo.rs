@@ -117,15 +117,6 @@ impl Repo {
         self.while_authorized(self.service().objects(&self.context, ids, requester))
     }
 
-    /// See [`ReadService::groups`]. The stream ends early if the token stops being valid.
-    pub fn groups(
-        &self,
-        ids: Vec<ObjectId>,
-        requester: ObjectRequester,
-    ) -> Stream<Vec<PackedObject>> {
-        self.while_authorized(self.service().groups(&self.context, &ids, requester))
-    }
-
     /// See [`ReadService::log`].
     pub async fn log(&self, request: LogRequest) -> Result<Vec<Summary>> {
         let _page = self.reserve_log_page(&request).await?;

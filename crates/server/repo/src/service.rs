@@ -109,16 +109,6 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         requester: ObjectRequester,
     ) -> Stream<Vec<PackedObject>>;
 
-    /// Blob groups that are a cheaper way to get some of these objects. Only a regional cache has any.
-    fn groups(
-        &self,
-        _: &RequestContext,
-        _: &[ObjectId],
-        _: ObjectRequester,
-    ) -> Stream<Vec<PackedObject>> {
-        Box::pin(futures::stream::empty())
-    }
-
     /// Records a node cache's offer, and names its peers. Only a regional cache knows any.
     fn find_peers(&self, _: &RequestContext, _: FindPeersCall) -> Vec<PeerOffer> {
         Vec::new()

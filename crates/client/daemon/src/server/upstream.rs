@@ -21,9 +21,9 @@ impl Upstream for Sources {
         from_region(self.client.objects(ids, self.requester))
     }
 
-    fn objects_cheaply(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
+    fn objects_from_anywhere(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
         let (client, requester) = (self.client.clone(), self.requester);
-        let fetch_rest = move |ids| from_region(client.objects_or_groups(ids, requester));
+        let fetch_rest = move |ids| from_region(client.objects(ids, requester));
         match &self.peers {
             Some(peers) => peers.fetch(self.client.clone(), requester, ids, fetch_rest),
             None => fetch_rest(ids),

@@ -4,12 +4,12 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use trunkline_model::{ObjectId, ObjectKind, TrunkId, Unpacker};
+use trunkline_model::{ObjectKind, UnpackedObject};
 use trunkline_protocol::PackedObject;
 
 use super::tag::Tag;
 use super::{BundledObject, Bundles};
-use crate::limits::{READ_GAP_BYTES_MAX, SENT_GROUP_DIVISOR};
+use crate::limits::READ_GAP_BYTES_MAX;
 
 /// The packed bytes of some objects. They are yet to be verified.
 pub(crate) struct BundledBatch<'a> {
@@ -19,25 +19,9 @@ pub(crate) struct BundledBatch<'a> {
     /// Where each object starts in `bytes`, or `None` if it could not be read.
     starts: Vec<Option<usize>>,
     scratch: Vec<u8>,
-    unpacker: Unpacker<'a>,
-    /// The start and the tag of the last object, which the next member of its group shares.
-    last_tag: Option<(usize, Tag)>,
 }
 
 impl Bundles {
-    /// The objects that the bundles hold, with one member for each group, in the order of the disk.
-    pub fn worth_sending(&self, trunk: TrunkId, ids: Vec<ObjectId>) -> Vec<BundledObject> {
-        let mut found = Vec::from_iter(self.peek(trunk, ids).into_iter().flatten());
-        let place = |object: &BundledObject| (object.bundle.number, object.range.start);
-        found.sort_unstable_by_key(place);
-        let is_worth_it = |wanted: &&[BundledObject]| {
-            let wanted_bytes = wanted.len() as u64 * wanted[0].packed_bytes();
-            wanted_bytes >= wanted[0].stored_bytes() as u64 / SENT_GROUP_DIVISOR
-        };
-        let units = found.chunk_by(|one, next| place(one) == place(next));
-        units.filter(is_worth_it).map(|wanted| wanted[0].clone()).collect()
-    }
-
     /// The objects' packed bytes, unverified. Those that cannot be read are left out.
     pub fn read_as_stored(&self, objects: &[BundledObject]) -> Vec<PackedObject> {
         let mut buffer = Vec::new();
@@ -46,7 +30,7 @@ impl Bundles {
         let read = objects.iter().zip(starts).filter_map(|(object, start)| {
             Some(PackedObject {
                 id: object.id,
-                packed: buffer.slice(start?..start? + object.stored_bytes()),
+                packed: buffer.slice(start?..start? + object.range.len()),
             })
         });
         read.collect()
@@ -84,8 +68,7 @@ impl Bundles {
                 self.discard(&of_bundle[0].1.bundle);
             }
         }
-        let (scratch, unpacker, last_tag) = Default::default();
-        BundledBatch { bundles: self, objects, bytes: buffer, starts, scratch, unpacker, last_tag }
+        BundledBatch { bundles: self, objects, bytes: buffer, starts, scratch: Vec::new() }
     }
 }
 
@@ -94,17 +77,12 @@ impl BundledBatch<'_> {
     /// and the object's bundle has been dropped, so the object must be fetched.
     pub fn unpack_onto(&mut self, index: usize, plain: &mut Vec<u8>) -> Option<ObjectKind> {
         let (object, length_before) = (self.objects[index], plain.len());
-        let start = self.starts[index]?;
-        let packed = &self.bytes[start..][..object.range.len()];
-        let tag = match self.last_tag {
-            Some((last_start, tag)) if last_start == start => tag,
-            _ => self.bundles.tag_key.tag(packed, &mut self.scratch),
-        };
-        self.last_tag = Some((start, tag));
+        let packed = &self.bytes[self.starts[index]?..][..object.range.len()];
+        let tag = self.bundles.tag_key.tag(object.id, packed, &mut self.scratch);
         let unpacked = if tag == object.tag && tag != Tag::UNVERIFIED {
-            self.unpacker.unpack_verified_onto(object.id, packed, plain)
+            UnpackedObject::unpack_verified_onto(object.id, packed, plain)
         } else {
-            let verified = self.unpacker.verify_onto(object.id, packed, plain);
+            let verified = UnpackedObject::verify_onto(object.id, packed, plain);
             verified.inspect(|_| self.bundles.index.lock().set_tag(object, tag))
         };
         if unpacked.is_err() {

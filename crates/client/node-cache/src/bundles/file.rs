@@ -1,8 +1,7 @@
 //! A bundle's two files in the cache's folder.
 //!
 //! The file `N` holds packed objects back to back. The file `N.table` holds a header, and then the id
-//! and the packed size of each object. The members of a blob group share its bytes, so all but the
-//! first have the size [`SHARED`]. Both files only grow, and only in the process that made them. They
+//! and the packed size of each object. Both only grow, and only in the process that made them. They
 //! are never synced and have no checksum, because every object that is read from them is verified.
 
 use std::fs::{self, File};
@@ -11,37 +10,20 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use trunkline_model::{BlobGroup, OBJECT_BYTES_MAX, ObjectId, TrunkId};
+use trunkline_model::{OBJECT_BYTES_MAX, ObjectId, TrunkId};
+use trunkline_protocol::PackedObject;
 
-use super::tag::Tag;
 use crate::file_stamp::FileStamp;
 use crate::limits::{BUNDLE_OBJECTS_MAX, PAGE_BYTES};
 
 /// A table starts with this and the trunk id. A bundle of another version is dropped.
-const MAGIC: &[u8; 16] = b"trunkline v5 tab";
+const MAGIC: &[u8; 16] = b"trunkline v4 tab";
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<TrunkId>();
 const ROW_BYTES: usize = size_of::<ObjectId>() + size_of::<u32>();
 const TABLE_EXTENSION: &str = "table";
 
-/// Stands for the size of an object that has the same bytes as the one before it.
-pub(super) const SHARED: u32 = u32::MAX;
-
 /// An object's id and packed size.
 pub(super) type Row = (ObjectId, u32);
-
-/// An object that is about to be written.
-pub(super) struct StoredObject<'a> {
-    pub id: ObjectId,
-    /// `None` if it is in the same group as the object before it.
-    pub bytes: Option<&'a [u8]>,
-    pub tag: Tag,
-}
-
-impl StoredObject<'_> {
-    pub fn row(&self) -> Row {
-        (self.id, self.bytes.map_or(SHARED, |bytes| bytes.len() as u32))
-    }
-}
 
 #[derive(Debug)]
 pub(crate) struct Bundle {
@@ -77,8 +59,7 @@ impl Bundle {
         let path = folder.join(number.to_string());
         let read = || {
             let stamp = FileStamp::from(fs::metadata(&path)?);
-            let table_bytes_max =
-                HEADER_BYTES + (BUNDLE_OBJECTS_MAX + BlobGroup::MEMBERS_MAX) * ROW_BYTES;
+            let table_bytes_max = HEADER_BYTES + BUNDLE_OBJECTS_MAX * ROW_BYTES;
             let (file, mut table) = (File::open(table_path(&path))?, Vec::new());
             table.reserve(file.metadata()?.len().min(table_bytes_max as u64) as usize + 1);
             file.take(table_bytes_max as u64).read_to_end(&mut table)?;
@@ -91,7 +72,7 @@ impl Bundle {
     }
 
     /// Adds objects, using `buffer` as scratch space. After an error, nothing more may be added.
-    pub(super) fn append(&self, objects: &[StoredObject], buffer: &mut Vec<u8>) -> io::Result<()> {
+    pub(super) fn append(&self, objects: &[PackedObject], buffer: &mut Vec<u8>) -> io::Result<()> {
         let mut stamp = self.stamp.lock();
         let open = |path: &Path| File::options().append(true).open(path);
         let mut file = open(&self.path)?;
@@ -99,17 +80,14 @@ impl Bundle {
             return Err(io::Error::other("another program has changed the file"));
         }
         buffer.clear();
-        objects
-            .iter()
-            .filter_map(|object| object.bytes)
-            .for_each(|bytes| buffer.extend_from_slice(bytes));
+        objects.iter().for_each(|object| buffer.extend_from_slice(&object.packed));
         let written = file.write_all(buffer);
         *stamp = Some(file.metadata()?.into());
         written?;
         buffer.clear();
-        for (id, size) in objects.iter().map(StoredObject::row) {
-            buffer.extend(id.0);
-            buffer.extend(size.to_le_bytes());
+        for object in objects {
+            buffer.extend(object.id.0);
+            buffer.extend((object.packed.len() as u32).to_le_bytes());
         }
         open(&table_path(&self.path))?.write_all(buffer)
     }
@@ -146,10 +124,6 @@ fn decode_table(table: &[u8], file_bytes: u64) -> Option<(TrunkId, Vec<Row>)> {
     let (mut decoded, mut end) = (Vec::with_capacity(rows.len()), 0);
     for [id @ .., a, b, c, d] in rows {
         let size = u32::from_le_bytes([*a, *b, *c, *d]);
-        if size == SHARED && end > 0 {
-            decoded.push((ObjectId(*id), size));
-            continue;
-        }
         end += u64::from(size);
         if size == 0 || size as usize > OBJECT_BYTES_MAX || end > file_bytes.min(u32::MAX.into()) {
             break;

@@ -12,7 +12,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use trunkline_model::{ObjectId, TrunkId};
 
-use super::file::{Bundle, Row, SHARED};
+use super::file::{Bundle, Row};
 use super::tag::Tag;
 use crate::limits::{
     BUNDLE_HALF_LIFE_CAPACITIES, INDEXED_OBJECT_BYTES, INDEXED_OBJECTS_FLOOR, NEW_BUNDLES_DIVISOR,
@@ -25,32 +25,19 @@ pub(crate) struct BundledObject {
     pub(super) id: ObjectId,
     pub(super) position: u32,
     pub(super) range: Range<u32>,
-    /// How many objects share that range. Only the members of a group do.
-    sharer_count: u32,
     pub(super) tag: Tag,
 }
 
 impl BundledObject {
-    /// A group's bytes are divided equally among its members.
     pub fn packed_bytes(&self) -> u64 {
-        (self.range.len() as u32 / self.sharer_count).into()
-    }
-
-    /// All of a group's bytes count.
-    pub fn stored_bytes(&self) -> usize {
-        self.range.len()
-    }
-
-    /// Names the group whose bytes the object shares with others, if there is one.
-    pub fn group(&self) -> Option<(u32, u32)> {
-        (self.sharer_count > 1).then_some((self.bundle.number, self.range.start))
+        self.range.len() as u64
     }
 }
 
 /// One object of a bundle. There are millions of these, so it is kept at 44 bytes.
 struct Entry {
     id: ObjectId,
-    /// The object starts where the last one with another end ends.
+    /// The object starts where the one before it ends.
     end: u32,
     tag: Tag,
 }
@@ -66,7 +53,7 @@ struct IndexedBundle {
 }
 
 /// Names an [`Entry`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Address {
     bundle: u32,
     position: u32,
@@ -78,7 +65,6 @@ pub(super) struct BundleIndex {
     /// Hashed by id. The ids stay in the entries, so that the table's empty slots are small.
     addresses: HashTable<Address>,
     hasher: RandomState,
-    last_found: Address,
     bundles: HashMap<u32, IndexedBundle>,
     disk_bytes: u64,
     object_count: usize,
@@ -116,7 +102,7 @@ impl BundleIndex {
         let mut end = start;
         indexed.entries.reserve_exact(objects.len());
         for ((id, size), tag) in objects {
-            end += if size == SHARED { 0 } else { size };
+            end += size;
             indexed.entries.push(Entry { id, end, tag });
         }
         self.disk_bytes = self.disk_bytes - indexed.disk_bytes + disk_bytes;
@@ -136,24 +122,12 @@ impl BundleIndex {
 
     /// Finding an object counts as so many reads.
     pub fn find(&mut self, trunk: TrunkId, id: ObjectId, reads: u64) -> Option<BundledObject> {
-        self.last_found = self.address(trunk, id)?;
-        let Address { bundle: number, position } = self.last_found;
+        let Address { bundle: number, position } = self.address(trunk, id)?;
         let IndexedBundle { bundle, entries, .. } = &self.bundles[&number];
         let Entry { end, tag, .. } = entries[position as usize];
-        let (before, from) = entries.split_at(position as usize);
-        let is_sharer = |entry: &&Entry| entry.end == end;
-        let sharers_before = before.iter().rev().take_while(is_sharer).count();
-        let sharer_count = (sharers_before + from.iter().take_while(is_sharer).count()) as u32;
-        let start = before.iter().nth_back(sharers_before).map_or(0, |earlier| earlier.end);
-        let object = BundledObject {
-            bundle: bundle.clone(),
-            id,
-            position,
-            range: start..end,
-            sharer_count,
-            tag,
-        };
-        self.record_use(number, reads * object.packed_bytes());
+        let start = entries[..position as usize].last().map_or(0, |before| before.end);
+        let object = BundledObject { bundle: bundle.clone(), id, position, range: start..end, tag };
+        self.record_use(number, reads * u64::from(end - start));
         Some(object)
     }
 
@@ -202,18 +176,7 @@ impl BundleIndex {
             let IndexedBundle { bundle, entries, .. } = &self.bundles[&address.bundle];
             entries[address.position as usize].id == id && bundle.trunk == trunk
         };
-        // Of several copies, the one beside the last object is probably in a group that is read anyway.
-        let distance = |address: &Address| {
-            (
-                address.bundle != self.last_found.bundle,
-                address.position.abs_diff(self.last_found.position),
-            )
-        };
-        self.addresses
-            .iter_hash(self.hasher.hash_one(id))
-            .copied()
-            .filter(is_wanted)
-            .min_by_key(distance)
+        self.addresses.find(self.hasher.hash_one(id), is_wanted).copied()
     }
 
     fn record_use(&mut self, number: u32, bytes: u64) {

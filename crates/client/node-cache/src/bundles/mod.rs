@@ -17,12 +17,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use trunkline_model::{BlobGroup, ObjectId, TrunkId};
+use trunkline_model::{ObjectId, TrunkId};
 use trunkline_protocol::PackedObject;
 
 use crate::limits::{BUNDLE_BYTES, BUNDLE_OBJECTS_MAX, BUNDLES_MIN, COUNTED_READS_MAX};
 pub(crate) use file::Bundle;
-use file::StoredObject;
 use index::BundleIndex;
 pub(crate) use index::BundledObject;
 use tag::{Tag, TagKey};
@@ -99,10 +98,13 @@ impl Bundles {
         ids.into_iter().map(|id| index.find(trunk, id, 1)).collect()
     }
 
-    /// Like [`Self::find`], but counts no read.
-    pub fn peek(&self, trunk: TrunkId, ids: Vec<ObjectId>) -> Vec<Option<BundledObject>> {
+    /// Those of the objects that are here, in the order of the disk. This counts no read.
+    pub fn peek(&self, trunk: TrunkId, ids: Vec<ObjectId>) -> Vec<BundledObject> {
         let mut index = self.index.lock();
-        ids.into_iter().map(|id| index.find(trunk, id, 0)).collect()
+        let mut found = Vec::from_iter(ids.into_iter().filter_map(|id| index.find(trunk, id, 0)));
+        drop(index);
+        found.sort_unstable_by_key(|object| (object.bundle.number, object.position));
+        found
     }
 
     /// Counts a read of objects that a caller may get from an uncompressed copy. Otherwise the most
@@ -119,27 +121,24 @@ impl Bundles {
     pub fn write(
         &self,
         trunk: TrunkId,
-        objects: &[PackedObject],
+        mut objects: &[PackedObject],
         verified: Verified,
         buffer: &mut Vec<u8>,
     ) -> io::Result<Option<Arc<Bundle>>> {
         if objects.is_empty() {
             return Ok(None);
         }
-        let objects = self.to_store(objects, verified, buffer);
-        let mut objects = &objects[..];
         let full_bytes = BUNDLE_BYTES.min(self.index.lock().capacity_bytes / BUNDLES_MIN);
         let mut last_bundle = None;
         while !objects.is_empty() {
             let UnfilledBundle { bundle, mut object_count } = self.take_unfilled(trunk)?;
             let mut room_bytes = full_bytes as i64;
-            let fitting = objects.iter().zip(object_count..).take_while(|(object, position)| {
-                // A group is never split.
-                let Some(bytes) = object.bytes else { return true };
-                let has_room = room_bytes >= 0 && *position < BUNDLE_OBJECTS_MAX;
-                room_bytes -= bytes.len() as i64;
-                has_room
-            });
+            let fitting =
+                objects.iter().take(BUNDLE_OBJECTS_MAX - object_count).take_while(|object| {
+                    let has_room = room_bytes >= 0;
+                    room_bytes -= object.packed.len() as i64;
+                    has_room
+                });
             let part = objects.split_off(..fitting.count()).expect("they were counted");
             let appended = bundle.append(part, buffer);
             if appended.is_err() {
@@ -148,10 +147,16 @@ impl Bundles {
                 bundle.remove();
             }
             appended?;
-            let entries = part.iter().map(|object| (object.row(), object.tag));
+            let entries = Vec::from_iter(part.iter().map(|PackedObject { id, packed }| {
+                let tag = match verified {
+                    Verified::Yes => self.tag_key.tag(*id, packed, buffer),
+                    Verified::NotYet => Tag::UNVERIFIED,
+                };
+                ((*id, packed.len() as u32), tag)
+            }));
             object_count += part.len();
             let disk_bytes = bundle.disk_bytes(object_count);
-            self.index.lock().extend(bundle.number, entries, disk_bytes);
+            self.index.lock().extend(bundle.number, entries.into_iter(), disk_bytes);
             last_bundle = Some(bundle.clone());
             if disk_bytes < full_bytes && object_count < BUNDLE_OBJECTS_MAX {
                 self.unfilled.lock().push(UnfilledBundle { bundle, object_count });
@@ -159,37 +164,6 @@ impl Bundles {
         }
         self.evict();
         Ok(last_bundle)
-    }
-
-    /// A group is stored once, with all its members. Those that are not among `objects` are unverified.
-    fn to_store<'a>(
-        &self,
-        objects: &'a [PackedObject],
-        verified: Verified,
-        buffer: &mut Vec<u8>,
-    ) -> Vec<StoredObject<'a>> {
-        let mut stored = Vec::with_capacity(objects.len());
-        for arrived in objects.chunk_by(PackedObject::shares_group_with) {
-            let PackedObject { id, packed } = &arrived[0];
-            let tag = match verified {
-                Verified::Yes => self.tag_key.tag(packed, buffer),
-                Verified::NotYet => Tag::UNVERIFIED,
-            };
-            let mut bytes = Some(&packed[..]);
-            let Some(group) = BlobGroup::parse(packed) else {
-                stored.push(StoredObject { id: *id, bytes, tag });
-                continue;
-            };
-            stored.extend(group.members().map(|(id, _)| {
-                let is_checked = arrived.iter().any(|object| object.id == id);
-                StoredObject {
-                    id,
-                    bytes: bytes.take(),
-                    tag: if is_checked { tag } else { Tag::UNVERIFIED },
-                }
-            }));
-        }
-        stored
     }
 
     /// Removes the least popular bundles until the rest fit the capacity.

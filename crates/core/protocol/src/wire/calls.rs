@@ -38,11 +38,6 @@ pub struct ViewCall(#[n(0)] pub Revision);
 #[derive(Debug, Encode, Decode)]
 pub struct ObjectsCall(#[n(0)] pub Vec<ObjectId>, #[n(1)] pub ObjectRequester);
 
-/// Asks a regional cache for blob groups that hold some of these objects. Each group arrives as the
-/// packed form of its first member. The answer may be empty.
-#[derive(Debug, Encode, Decode)]
-pub struct GroupsCall(#[n(0)] pub Vec<ObjectId>, #[n(1)] pub ObjectRequester);
-
 /// Asks for the lands that touched a path, up to and including its newest rename.
 #[derive(Debug, Encode, Decode)]
 pub struct RevisionsCall(#[n(0)] pub LogRequest);
@@ -248,7 +243,6 @@ calls! {
     "find-change": FindChangeCall => Option<Seq>;
     "find-git-commit": FindGitCommitCall => Option<Seq>;
     "find-peers": FindPeersCall => Vec<PeerOffer>;
-    "groups": GroupsCall => Frame, up to ObjectsCall::BYTES_MAX;
     "head": HeadCall => Seq;
     "land": LandRequest => Seq, up to 1 << 30;
     "lands-by": LandsByRequest => Option<Vec<Summary>>, up to 256 << 10;
@@ -298,7 +292,7 @@ as_message! {
     StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     CountedJobsCall, PopularFilesRequest, PopularFiles,
-    CompressedManifestCall, GroupsCall, FindPeersCall, PeerRequest,
+    CompressedManifestCall, FindPeersCall, PeerRequest,
     AuthorsCall, LandsByRequest,
     QueuePage, QueueQuery,
     ReleaseQuery, ReleaseUpdate, Releases,

@@ -19,9 +19,9 @@ use bytes::Bytes;
 pub use calls::{
     AuthorsCall, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall, DraftChangesCall,
     DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall,
-    FindGitCommitCall, GroupsCall, HeadCall, LayerBaseCall, MissingBlobsCall,
-    MissingDraftBlobsCall, OBJECT_IDS_MAX, ObjectsCall, OverlayCall, RevisionsCall, RevocationNews,
-    RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall,
+    FindGitCommitCall, HeadCall, LayerBaseCall, MissingBlobsCall, MissingDraftBlobsCall,
+    OBJECT_IDS_MAX, ObjectsCall, OverlayCall, RevisionsCall, RevocationNews, RevocationNewsCall,
+    StatusCall, UploadCall, ViewCall, VoidedEventsCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 pub use manifest::CompressedManifestCall;

@@ -160,7 +160,6 @@ pub fn samples() -> Vec<Sample> {
         message("DraftUploadCall", DraftUploadCall(UploadCall(objects()))),
         message("MissingBlobsReply", vec![ObjectId([7; 32])]),
         message("CompressedManifestCall", CompressedManifestCall(vec![1])),
-        message("GroupsCall", GroupsCall(Vec::new(), ObjectRequester::Prewarm)),
         message("PeerRequest", PeerRequest { offer: 3, ids: Vec::new() }),
         message(
             "FindPeersCall",

@@ -12,7 +12,6 @@ const OVERHEAD_BYTES: usize = 192;
 
 pub(crate) struct LocalObjects {
     memory: Cache<ObjectId, Object, ObjectWeight>,
-    memory_bytes_max: u64,
     disk: DiskCache,
 }
 
@@ -29,14 +28,8 @@ impl LocalObjects {
     pub(crate) fn new(memory_bytes: u64, disk: DiskCache) -> Self {
         LocalObjects {
             memory: crate::memory::bounded(memory_bytes, USUAL_OBJECT_BYTES, ObjectWeight),
-            memory_bytes_max: memory_bytes,
             disk,
         }
-    }
-
-    /// Leaves this much of the objects' memory to the blob groups.
-    pub(crate) fn set_lent_memory(&self, bytes: u64) {
-        self.memory.set_capacity(self.memory_bytes_max.saturating_sub(bytes));
     }
 
     pub(crate) fn is_in_memory(&self, id: ObjectId) -> bool {
