@@ -2,7 +2,7 @@
 
 ## What holds today
 
-[Entry 176](176-blob-groups.md) has what was built. This entry has the measurements of a prototype, and the first design.
+Each content is compressed alone. [Entry 176](176-blob-groups.md) tells how this was built and why it was removed. This entry has the measurements of a prototype, and the first design.
 
 ## The problem
 

@@ -56,7 +56,7 @@ section "What holds today", and leave the rest.
 | 170 | [Where a busy host's time goes](170-where-a-busy-hosts-time-goes.md) |
 | 171 | [Overlays on kernels before Linux 6.16](171-overlays-on-older-kernels.md) |
 | 175 | [`halyard` on separate machines](175-halyard-on-separate-machines.md) |
-| 176 | [Blob groups: popular neighbours are compressed together](176-blob-groups.md) |
+| 176 | [Blob groups were built, and removed](176-blob-groups.md) |
 | 177 | [Node caches that fetch from each other](177-peers.md) |
 | 178 | [Manifests under overload](178-manifests-under-overload.md) |
 | 180 | [The contents of drafts go through the log](180-drafts-go-through-the-log.md) |
