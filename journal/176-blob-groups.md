@@ -2,7 +2,7 @@
 
 ## What holds today
 
-Each content is still compressed alone. The commit GROUPS_COMMIT built the other design, with its tests, and REMOVAL_COMMIT removed it.
+Each content is still compressed alone. The commit b1c9d91c built the other design, with its tests, and 0845186b removed it.
 
 ## The problem
 
@@ -29,7 +29,7 @@ Manifests did not change. A group stood in for each member's packed form, bundle
 
 ## What it gained
 
-These are from [the runs on separate machines](175-halyard-on-separate-machines.md), seven minutes after the caches had started.
+These are from [the runs on separate machines](175-halyard-on-separate-machines.md), seven minutes after the caches had started. The lone jobs without groups were plain checkouts, which never asked for any.
 
 | | With groups | Without |
 |---|---|---|
