@@ -29,38 +29,6 @@ def draw(name, x_label, panels):
     figure.savefig(ROOT / "docs" / "images" / f"{name}.svg", metadata={"Date": None})
 
 
-def burst():
-    seconds = report("fleet/burst-1")["timeline"]
-    line = lambda label, key: (label, [s["second"] for s in seconds], [s.get(key) for s in seconds])
-    draw(
-        "burst",
-        "seconds",
-        [
-            ("land-to-checkout, ms", [line("p99", "job_p99_ms"), line("p50", "job_p50_ms")]),
-            ("busy cores", [line("regional caches, of 24", "cache_cores"), line("replicas, of 12", "replica_cores")]),
-        ],
-    )
-
-
-def scaling():
-    machines = [24, 48, 95]
-    runs = [report(f"fleet/828af61/{name}") for name in ["machines-24", "machines-48", "burst-1"]]
-    jobs = lambda key: (key[:3], machines, [run["jobs"][key] for run in runs])
-
-    def cores(label, key):
-        busy = [[s[key] for s in run["timeline"] if s["jobs"] > 10 and s.get(key)] for run in runs]
-        return (label, machines, [sum(seconds) / len(seconds) for seconds in busy])
-
-    draw(
-        "scaling",
-        "CI machines",
-        [
-            ("land-to-checkout, ms", [jobs("p99_ms"), jobs("p50_ms")]),
-            ("busy cores during a burst", [cores("regional caches", "cache_cores"), cores("replicas", "replica_cores")]),
-        ],
-    )
-
-
 def load():
     steps = report("load")
     line = lambda label, key: (label, [s["offered_per_s"] for s in steps], [s[key] for s in steps])
@@ -75,6 +43,4 @@ def load():
 
 
 if __name__ == "__main__":
-    burst()
-    scaling()
     load()
