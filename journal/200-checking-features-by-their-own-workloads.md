@@ -39,3 +39,5 @@ And the judge asked a change of the root's `POLICY` for a subfolder's check, alt
 
 Starting the scenarios beside the mixed load showed two more faults of the check. The judge took the numbers that the scenarios saw on their own clusters for numbers of its trunk, and reported 548 false violations.
 And a counter in shared memory was freed and reused, so scenarios were skipped without a word. A pipe now hands them out.
+
+One plant was missed on every record of the short form. It delayed answers by 6 s, and that form allows 60 s. It now exceeds the limit of the record that it spoils.
