@@ -62,6 +62,8 @@ section "What holds today", and leave the rest.
 | 180 | [The contents of drafts go through the log](180-drafts-go-through-the-log.md) |
 | 181 | [A second blob store](181-a-second-blob-store.md) |
 | 182 | [Restarting beside dead replicas](182-restarting-beside-dead-replicas.md) |
+| 185 | [Recovery of a long history: copied trees, a record for `verify`, and a faster restore](185-recovery-of-a-long-history.md) |
+| 186 | [A new Git gateway still starts at the first land](186-a-new-git-gateway.md) |
 | 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
 | 196 | [Release branches and tags](196-branches-and-tags.md) |
 

@@ -57,8 +57,8 @@ struct Writer {
 impl LongHistory {
     /// Creates the files if the trunk is empty, and then lands edits until the head is reached.
     pub async fn land(self, address: &Address) -> Result<()> {
-        let files_min = FILES_PER_FOLDER * WRITERS;
-        ensure!(self.files >= files_min, "--files must be at least {files_min}");
+        // Edits name the reused contents without sending them, so the first files must land them all.
+        ensure!(self.files >= REUSED_CONTENTS, "--files must be at least {REUSED_CONTENTS}");
         let config =
             Config { ca_file: address.ca.clone(), ..Config::new(&address.url, &address.token) };
         let (client, mut objects) = (Client::new(config)?, Vec::new());
