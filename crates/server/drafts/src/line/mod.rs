@@ -117,6 +117,10 @@ impl Line {
         self.entries.get(&place)
     }
 
+    pub(crate) fn first_from(&self, place: Place) -> Option<&Arc<QueueEntry>> {
+        self.entries.range(place..).next().map(|(_, entry)| entry)
+    }
+
     pub(crate) fn get(&self, id: &ChangeId) -> Option<&Arc<QueueEntry>> {
         self.at(*self.places.get(id)?)
     }

@@ -8,6 +8,7 @@ mod agenda;
 mod look;
 mod news;
 mod schedule;
+mod sweep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,26 +19,21 @@ use tokio::time::{Instant, sleep, sleep_until};
 use trunkline_admission::Budget;
 use trunkline_model::ChangeId;
 use trunkline_protocol::{Error, Result};
-use trunkline_state::{StateInfo, Tables, disk_error, waiting_drafts};
+use trunkline_state::{Tables, disk_error};
 
 use self::look::look_at;
-use self::news::News;
+use self::news::{News, last_old_land};
 use self::schedule::Schedule;
+use self::sweep::{Sweep, rules_version};
 use crate::Host;
 use crate::line::Line;
 use crate::queue::Wake;
 
-/// A change of policy or a revocation starts a thorough sweep, but no more often than this.
-const POLICY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// Conflicts and expiry cause no event, so a sweep starts this often.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
-/// A sweep takes this many drafts in each tick, so that a long queue does not slow down other lands.
-const SWEPT_DRAFTS_PER_TICK: usize = 4;
 /// Deadlines, and lands from outside the queue, are also noticed within a tick.
 const TICK: Duration = Duration::from_millis(25);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// A new leader also goes back by this many events and lands, which its predecessor may have left
-/// unanswered. Its first sweep finds anything older.
+/// A new leader also goes back by up to this many events and lands, which its predecessor may have
+/// left unanswered. Its first sweep finds anything older.
 const EVENTS_AT_ONCE: u64 = 1024;
 const LANDS_AT_ONCE: u64 = 256;
 
@@ -47,7 +43,8 @@ pub async fn land_waiting_drafts(shared_host: Arc<dyn Host>) -> Result<()> {
     let start = host.reach(move |info| info.drafts.is_some()).await;
     let mut schedule = read(host, |live| Line::read(live).map(Schedule::new)).await?;
     let mut last_event = start.last_draft_event().saturating_sub(EVENTS_AT_ONCE);
-    let mut last_land = start.head.0.saturating_sub(LANDS_AT_ONCE);
+    let mut last_land =
+        read(host, move |live| last_old_land(live, start.head.0, LANDS_AT_ONCE)).await?;
     let (mut sweep, mut next_tick) = (Sweep::default(), Instant::now());
     let mut running = JoinSet::new();
     // For each draft whose looks fail: since when, and whether for a lost content.
@@ -60,7 +57,9 @@ pub async fn land_waiting_drafts(shared_host: Arc<dyn Host>) -> Result<()> {
         if Instant::now() >= next_tick {
             next_tick = Instant::now() + TICK;
             schedule.note_time(trunkline_auth::now());
-            swept = sweep.next_drafts(host, &schedule).await?;
+            if !schedule.agenda.is_behind() {
+                swept = sweep.next_drafts(host, &schedule.line).await?;
+            }
         }
         let events = last_event + 1..=info.last_draft_event().min(last_event + EVENTS_AT_ONCE);
         let lands = last_land + 1..=info.head.0.min(last_land + LANDS_AT_ONCE);
@@ -80,8 +79,8 @@ pub async fn land_waiting_drafts(shared_host: Arc<dyn Host>) -> Result<()> {
             });
         }
 
-        let is_idle = schedule.line.entries().len() == 0 && sweep.left.is_empty();
-        let wake_at = if is_idle { sweep.next_start(&info).max(next_tick) } else { next_tick };
+        let is_idle = schedule.line.entries().len() == 0;
+        let wake_at = if is_idle { sweep.due_at(&info).max(next_tick) } else { next_tick };
         let news = host.reach(move |now| {
             now.last_draft_event() > last_event || rules_version(now) != rules_version(&info)
         });
@@ -117,49 +116,4 @@ async fn read<T: Send + 'static>(
     read: impl FnOnce(&dyn Tables) -> std::io::Result<T> + Send + 'static,
 ) -> Result<T> {
     host.compute(&Budget::unlimited(), |_, live| read(live).map_err(disk_error)).await
-}
-
-/// Rises whenever a policy changes or a token is revoked.
-fn rules_version(info: &StateInfo) -> u64 {
-    info.policy_version.unwrap_or(0) + info.revocations_version
-}
-
-/// A slow pass over all waiting submits, which finds what causes no event.
-#[derive(Default)]
-struct Sweep {
-    /// The drafts that the pass has yet to take, with the next one last.
-    left: Vec<ChangeId>,
-    /// When the last pass began, and under which [`rules_version`].
-    last_start: Option<(Instant, u64)>,
-    /// Whether the pass is the first under those rules.
-    is_thorough: bool,
-}
-
-impl Sweep {
-    fn next_start(&self, info: &StateInfo) -> Instant {
-        match self.last_start {
-            None => Instant::now(),
-            Some((start, swept)) if swept == rules_version(info) => start + SWEEP_INTERVAL,
-            Some((start, _)) => start + POLICY_SWEEP_INTERVAL,
-        }
-    }
-
-    async fn next_drafts(&mut self, host: &dyn Host, schedule: &Schedule) -> Result<Vec<ChangeId>> {
-        let info = host.info();
-        if schedule.agenda.is_behind() {
-            return Ok(Vec::new());
-        }
-        if self.left.is_empty() && self.next_start(&info) <= Instant::now() {
-            let earlier = self.last_start.replace((Instant::now(), rules_version(&info)));
-            self.is_thorough = earlier.is_none_or(|(_, swept)| swept != rules_version(&info));
-            self.left = read(host, waiting_drafts).await?;
-            // A new leader knows least about the submits that are no entries, so those come first.
-            self.left.sort_by_cached_key(|id| schedule.line.get(id).is_none());
-        }
-        let drafts = std::iter::from_fn(|| self.left.pop()).take(EVENTS_AT_ONCE as usize);
-        Ok(drafts
-            .filter(|id| !schedule.may_skip(id, self.is_thorough))
-            .take(SWEPT_DRAFTS_PER_TICK)
-            .collect())
-    }
 }

@@ -60,3 +60,17 @@ impl News {
         Ok(news)
     }
 }
+
+/// The land after which a new leader starts to read, going back by `lands_max` at most. An old land
+/// would make it look at every entry that was tested on that land since.
+pub(super) fn last_old_land(live: &dyn Tables, head: u64, lands_max: u64) -> io::Result<u64> {
+    /// A change of leader takes far less time than this.
+    const RECENT_SECONDS: i64 = 20;
+    let (mut last, recent) = (head, trunkline_auth::now().0 - RECENT_SECONDS);
+    while last > head.saturating_sub(lands_max)
+        && LandRecord::read_existing(live, Seq(last))?.header.time.0 >= recent
+    {
+        last -= 1;
+    }
+    Ok(last)
+}

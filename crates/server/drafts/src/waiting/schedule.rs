@@ -84,19 +84,6 @@ impl Schedule {
         }
     }
 
-    /// Whether a sweep may leave a draft out, because the draft is looked at when other entries have
-    /// moved. Only a thorough sweep checks the plans of all entries.
-    pub(super) fn may_skip(&self, id: &ChangeId, is_thorough: bool) -> bool {
-        self.line.get(id).is_some_and(|entry| match entry.state {
-            EntryState::Held => self.line.must_stay_outside(entry),
-            EntryState::Waiting => {
-                self.parked_behind.contains_key(&entry.place)
-                    && (!is_thorough || self.line.unplanned_writer(entry).is_some())
-            }
-            _ => !is_thorough && !self.line.waits_for(entry, 1).is_empty(),
-        })
-    }
-
     /// The next draft to look at, with what the line says of it. The line has followed the events up
     /// to `last_event`.
     pub(super) fn start_next(
