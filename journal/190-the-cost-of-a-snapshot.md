@@ -1,6 +1,6 @@
 # 190. The cost of a snapshot
 
-**What holds today.** Scans read folders in parallel. In a checkout of over 2,000 files, a pull that meets no local work takes no snapshot. Every other command that changes files takes one.
+**What holds today.** Scans read folders in parallel. Every command that changes files takes a snapshot, in a checkout of any size.
 
 ## The problem
 
@@ -11,12 +11,12 @@ The least that a scan can cost is one `statx` for each file, and the parallel sc
 
 | Option | Verdict |
 |---|---|
-| Always scan | The strongest promise, and a pull that is 6.5 times slower |
+| **Always scan** | Chosen in the end. The strongest promise, and a pull that is 6.5 times slower |
 | Never scan for a pull, and treat each edit as a late edit | Not built. An uncommitted rename would not be followed |
-| **Scan unless every incoming path holds the trunk's file** | Chosen. Such a pull replaces only versions that the trunk has, so nothing can be lost |
+| Scan unless every incoming path holds the trunk's file | Built in 24494b44 for checkouts of over 2,000 files, and removed. Such a pull replaces only versions that the trunk has, so it seemed safe |
 
-The price is that `undo --to` such a pull gives the other edits as the next snapshot found them. A version that the user overwrote in between is not kept. Plain `undo` is not affected.
-Small checkouts and mounts are always scanned, because the stronger promise costs them about 10 ms.
+But `undo --to` such a pull gave the other edits as the next snapshot had found them, and a version that the user had overwritten in between was gone.
+That [breaks the promise](bugs/wc-undo-could-not-reach-some-files.md), and an independent search met it within 1,000 steps. So `pull` in a large plain checkout misses its target of being no slower than in 0.1.0.
 
 ## Measurements
 

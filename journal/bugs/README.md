@@ -14,6 +14,7 @@ Bugs with one cause share a file.
 - [A restore lost an administrator's approval of a draft for a branch](restore-loses-an-administrators-approval.md)
 - [A picked rename left the branch's edits behind, and `cat` read the trunk](picked-rename-leaves-edits-behind.md)
 - [A pushed tag named another branch](git-tag-names-another-branch.md)
+- [`undo --to` could not bring back some files](wc-undo-could-not-reach-some-files.md)
 - [A script could take a late Git head for the head](git-late-head-without-a-notice.md)
 - [`checkout --reuse` left the next job the last job's files or modes](job-reuse-left-the-last-jobs-files-or-modes.md)
 - [A restored cluster could start on an older copy of its blob store](runs-restored-cluster-starts-on-an-older-store.md)

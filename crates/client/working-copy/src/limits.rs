@@ -35,7 +35,3 @@ pub(crate) const OPERATION_COUNT_MAX: usize = 1000;
 /// This many operations are kept whatever their size and age, so the last command can always be
 /// undone, even if it had to merge late edits at every attempt.
 pub(crate) const OPERATION_COUNT_MIN: usize = FILE_ATTEMPTS_MAX + 2;
-
-/// Scanning this many files takes about 10 ms. In a larger checkout, a pull that meets no local work takes
-/// no snapshot, which would make it several times slower (journal 190).
-pub(crate) const ALWAYS_SCANNED_FILES_MAX: usize = 2000;

@@ -61,6 +61,30 @@ fn a_commit_on_a_lost_land_does_not_overwrite_its_successor() {
 }
 
 #[test]
+fn files_from_before_the_loss_come_back_as_conflicts() {
+    let mut cluster = before_a_loss();
+    elsewhere(&cluster, "echo lost > c");
+    for kind in Kind::all() {
+        kind.make(&cluster, &format!("{kind:?}"));
+        let work = "echo reverted | tee a b > notes; trunkline revert --all
+            echo mine > a; trunkline commit -m Mine";
+        cluster.shell(&format!("cd {kind:?}; {work}")).ok();
+    }
+    cluster.run("daemon stop").ok();
+    cluster.lose_all_but_the_survivor();
+    cluster.land("New", &[("a", "new\n"), ("b", "new\n")]);
+
+    for folder in Kind::all().iter().map(|kind| format!("{kind:?}")) {
+        assert_eq!(cluster.run_in(&folder, "pull --reattach").code(), 3);
+        cluster.run_in(&folder, "undo --to 2").ok();
+        let files = cluster.shell(&format!("cd {folder}; cat a b notes")).ok();
+        assert_eq!(files, "reverted\n".repeat(3));
+        let refusal = cluster.run_in(&folder, "land -m Old --json").error_json(3);
+        assert_eq!(refusal["paths"], serde_json::json!(["a", "b", "notes"]));
+    }
+}
+
+#[test]
 fn a_lost_land_that_its_working_copy_has_not_moved_past_lands_again() {
     if !crate::harness::needs::programs(&["strace"]) {
         return;

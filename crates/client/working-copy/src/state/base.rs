@@ -114,11 +114,6 @@ impl BaseFiles {
         self.lists.first().filter(|list| list.generation == 0).map(|_| list_path(folder, 0))
     }
 
-    /// No less than the number of files.
-    pub(crate) fn entry_count(&self) -> usize {
-        self.lists.iter().map(|list| list.change_count).sum::<usize>() + self.changes.len()
-    }
-
     pub(crate) fn load(&self, folder: &Path) -> Result<FileList> {
         let mut lists = self.lists.iter().map(|list| list.read_all(folder));
         let oldest = FileList::of_manifest(lists.next().transpose()?.unwrap_or_default());
@@ -261,8 +256,7 @@ mod tests {
 
     fn save_changing_base(state: &mut State, folder: &Path, changes: Vec<FileChange>) {
         let (before, after) = (state.view.clone(), state.view.clone());
-        let operation =
-            Operation { before, after, base_edits: None, asides: Vec::new(), has_snapshot: true };
+        let operation = Operation { before, after, base_edits: None, asides: Vec::new() };
         state.begin_log(folder).unwrap();
         state.append(folder, Command::Pull, operation, changes).unwrap();
     }

@@ -387,6 +387,12 @@ impl Origin {
         host.head(self.base.with_number(0), Freshness::Confirmed)
     }
 
+    /// Whether the trunk still has the base, which it may not after a loss of data.
+    pub(crate) fn is_on_trunk(&self, host: &dyn WorkingCopyHost) -> Result<bool> {
+        Ok(self.fetch_head(host)? >= self.base
+            && host.manifest(self.base, Seq::ZERO, &Vec::new().into())?.at_id == self.base_id)
+    }
+
     /// Fails if the trunk has another land under the base's number.
     pub(crate) fn confirm_base(&self, host: &dyn WorkingCopyHost) -> Result<()> {
         self.fetch_base(host, &Vec::new().into()).map(drop)

@@ -135,9 +135,6 @@ pub(crate) struct Operation {
     /// The untracked files and folders that were in the way, and where they went.
     #[n(3)]
     pub(crate) asides: Vec<Rename>,
-    /// Otherwise the views have the uncommitted edits of an earlier snapshot, none of which the command touched.
-    #[n(4)]
-    pub(crate) has_snapshot: bool,
 }
 
 /// One line of `op log`.

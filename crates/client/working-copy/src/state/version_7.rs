@@ -288,17 +288,7 @@ impl StoredState {
             has_lost_base: self.lost_base_id.is_some(),
             substitute_base: None,
         };
-        (
-            head,
-            command,
-            Operation {
-                before,
-                after,
-                base_edits: None,
-                asides,
-                has_snapshot: command == Command::Pull,
-            },
-        )
+        (head, command, Operation { before, after, base_edits: None, asides })
     }
 }
 

@@ -142,6 +142,12 @@ impl Edit {
         self.conflict.is_some() && !self.is_waiting
     }
 
+    /// Whether our side deletes the file, even if a conflict shows markers in its place.
+    fn is_our_deletion(&self) -> bool {
+        let merge = self.conflict.as_ref().and_then(|conflict| conflict.failed_merge);
+        self.new.is_none() || merge.is_some_and(|merge| merge.ours.is_none())
+    }
+
     /// Whether the working file is gone, although our side of the conflict has the file.
     pub(crate) fn has_lost_its_file(&self) -> bool {
         let merge = self.conflict.as_ref().and_then(|conflict| conflict.failed_merge);

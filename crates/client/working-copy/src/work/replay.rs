@@ -102,7 +102,7 @@ impl Replay<'_> {
         // Deletions go first, because they may clear the way for the layer's other files.
         let renamed = BTreeSet::from_iter(sources.iter().flat_map(|(to, from)| [to, from]));
         let is_deletion =
-            |path: &RepoPath, edit: &mut Edit| edit.new.is_none() && !renamed.contains(path);
+            |path: &RepoPath, edit: &mut Edit| edit.is_our_deletion() && !renamed.contains(path);
         let mut deletions = Layer::from_iter(left.extract_if(.., is_deletion));
         self.hold_back(&mut deletions, &sources, &mut replayed);
         let mut aside_names = Renames::new();

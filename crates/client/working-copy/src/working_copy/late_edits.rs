@@ -144,12 +144,20 @@ impl WorkingCopy<'_> {
 
     /// Appends the operation that deals with what a move has left.
     fn merge_leftovers(&mut self, leftovers: Leftovers) -> Result<()> {
-        let Leftovers { late_edits, is_uncertain, raced, postponed, obstacles } = leftovers;
-        let mut late_edits = self.store_contents(late_edits)?;
+        let Leftovers { mut late_edits, is_uncertain, raced, mut postponed, mut obstacles } =
+            leftovers;
         let mut transaction = Transaction::on(self.state.view.clone());
         let head = &self.state.head;
         let cause = head.log.iter().rfind(|entry| entry.command != Command::LateEdits);
         let cause = *cause.unwrap_or(&head.log[0]);
+        if matches!(cause.command, Command::Restore(_)) && !is_uncertain {
+            // Going back must give the logged file exactly, so an ignored file in its place moves aside.
+            for untracked in late_edits.extract_if(.., |edit| edit.old.is_none()) {
+                obstacles.insert(untracked.path.clone());
+                postponed.push(untracked);
+            }
+        }
+        let mut late_edits = self.store_contents(late_edits)?;
         let start = head.read(&self.disk.state_folder(), cause.number)?.before;
         if cause.command == Command::Revert && start.work.is_settled() {
             // Such a move brings nobody's change, so a file that the user is still editing stays as it is.

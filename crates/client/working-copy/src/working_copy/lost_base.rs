@@ -7,7 +7,7 @@
 //! which gives it the right version of every file without local work. Its work is then replayed. The
 //! logged edits name their ancestors. Any other file conflicts if the trunk's differs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use trunkline_model::{FileChange, Mode, RepoPath, Selection, Seq, TrunkId};
@@ -19,7 +19,7 @@ use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::WorkingCopyHost;
 use crate::state::{Command, LandStatus, Origin, State};
-use crate::work::{ConflictCause, Renames};
+use crate::work::{ConflictCause, Edit, Layer, Renames, Work};
 
 /// The name of the folder of displaced files that holds the lost base's versions.
 const LOST_BASE: &str = "lost-base";
@@ -168,6 +168,33 @@ impl WorkingCopy<'_> {
             unresolved: self.unresolved()?,
             ..PullOutcome::default()
         })
+    }
+
+    /// Begins a transaction that brings back the files of `work`, whose own base is lost. They may lack
+    /// what the new trunk has, so each one that differs from the working file becomes a conflict.
+    pub(super) fn begin_rescue(&self, work: &Work) -> Result<Transaction> {
+        let mut transaction = self.begin()?;
+        let base = self.bases(&transaction, &work.paths())?.new;
+        let present = transaction.after.work.shown(&base);
+        let shown = work.layers().flatten().filter(|(_, edit)| !edit.is_waiting);
+        let mut rescued = Layer::new();
+        for (path, edit) in BTreeMap::from_iter(shown) {
+            if edit.new.is_some() && edit.new != present.get(path) {
+                let edit = Edit::between(present.get(path), edit.new);
+                rescued.insert(path.clone(), edit.disputed(ConflictCause::Unconfirmed));
+            }
+        }
+        // Otherwise a conflict would count as resolved, because the rescued file has no markers.
+        for (path, edit) in transaction.after.work.layers_mut().flatten() {
+            if edit.is_open_conflict() && rescued.contains_key(path) {
+                *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
+            }
+        }
+        transaction.after.work.add_edits(rescued);
+        self.replay_with(&mut transaction, Renames::new(), |merger| {
+            merger.without_needing_the_trunk()
+        })?;
+        Ok(transaction)
     }
 
     /// A commit holds no copy of a file that it has only moved, and the trunk may have lost that file.

@@ -137,10 +137,7 @@ pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Resu
     };
     let lost_branch =
         state.head.origin.branch.clone().filter(|name| Some(name) != present_name.as_ref());
-    let has_base = lost_branch.is_none()
-        && state.head.origin.fetch_head(host)? >= base
-        && host.manifest(base, Seq::ZERO, &Vec::new().into())?.at_id == state.head.origin.base_id;
-    if !has_base {
+    if lost_branch.is_some() || !state.head.origin.is_on_trunk(host)? {
         // If the lost base was never listed, its files count as added, and conflict where the trunk's differ.
         state.list_base_if_missing(&disk.state_folder(), |_| Ok(Vec::new()))?;
         let contents = ContentStore::of(host, &disk);

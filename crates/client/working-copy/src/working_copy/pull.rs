@@ -9,12 +9,9 @@ use super::WorkingCopy;
 use super::transaction::Transaction;
 use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
-use crate::ignores::is_rules_path;
-use crate::limits::ALWAYS_SCANNED_FILES_MAX;
 use crate::lineage::names_on_trunk;
-use crate::parallel;
 use crate::state::{Command, Layout, Origin};
-use crate::work::{Edit, Layer, Renames};
+use crate::work::{Edit, Renames};
 
 /// The outcome of a pull.
 #[derive(Debug, Clone, Default)]
@@ -110,14 +107,8 @@ impl WorkingCopy<'_> {
         };
         from.check_base(manifest.since_id)?;
         let file_count = manifest.items.len();
-        let begun = match changes_outer_rules || self.needs_snapshot(&manifest.items, command)? {
-            true => self.begin()?,
-            false => {
-                Transaction { has_snapshot: false, ..Transaction::on(self.state.view.clone()) }
-            }
-        };
         let mut transaction =
-            Transaction { changes_outer_rules, base_changes: manifest.items, ..begun };
+            Transaction { changes_outer_rules, base_changes: manifest.items, ..self.begin()? };
         transaction.after.origin = Origin { base: to, base_id: manifest.at_id, ..from };
         let mut remainders = BTreeSet::new();
         if !landed.is_empty() {
@@ -138,29 +129,6 @@ impl WorkingCopy<'_> {
             unresolved: self.unresolved()?,
             ..PullOutcome::default()
         })
-    }
-
-    /// A large checkout is spared the scan if the `incoming` changes replace only files of the trunk.
-    fn needs_snapshot(&self, incoming: &[FileChange], command: Command) -> Result<bool> {
-        let (head, work) = (&self.state.head, &self.state.view.work);
-        let paths = BTreeSet::from_iter(incoming.iter().map(|change| change.path.clone()));
-        let has_landed = matches!(command, Command::Landed(_))
-            && head.sent.as_ref().is_some_and(|sent| sent.stack == self.state.stack);
-        let unlanded = work.layers().skip(if has_landed { work.stack.len() } else { 0 });
-        let unlanded = Selection::from_iter(unlanded.flat_map(Layer::keys).cloned());
-        if head.base.entry_count() <= ALWAYS_SCANNED_FILES_MAX
-            || !work.is_settled()
-            || !self.state.view.tracked.is_empty()
-            || paths.iter().any(|path| is_rules_path(path) || unlanded.overlaps(path))
-        {
-            return Ok(true);
-        }
-        let base = self.base_at(&paths)?;
-        let shown = work.shown(&base);
-        // A file may also have taken the place of a folder above an incoming path.
-        let near = Vec::from_iter(&folders_above(paths.iter()) | &paths);
-        let is_edited = |path: &RepoPath| Ok(self.disk.file(path).ok() != Some(shown.get(path)));
-        Ok(parallel::map(&near, 32, is_edited)?.contains(&true))
     }
 
     /// Replays the transaction's work on its new base, following the renames of both sides.

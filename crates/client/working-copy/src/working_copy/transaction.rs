@@ -40,8 +40,6 @@ pub(super) struct Transaction {
     pub(super) changes_outer_rules: bool,
     /// The parts of the move that do not follow from the views.
     pub(super) disk_move: DiskMove,
-    /// See [`Operation::has_snapshot`].
-    pub(super) has_snapshot: bool,
 }
 
 /// The two bases of a transaction. A mount's have only the files near its work.
@@ -56,15 +54,7 @@ impl Transaction {
     pub(super) fn on(view: View) -> Self {
         let (base_changes, ignored, changes_outer_rules, disk_move) = Default::default();
         let (before, after) = (view.clone(), view);
-        Transaction {
-            before,
-            after,
-            base_changes,
-            ignored,
-            changes_outer_rules,
-            disk_move,
-            has_snapshot: true,
-        }
+        Transaction { before, after, base_changes, ignored, changes_outer_rules, disk_move }
     }
 }
 
@@ -116,22 +106,12 @@ impl WorkingCopy<'_> {
         transaction: &Transaction,
         further: impl IntoIterator<Item = &'p RepoPath>,
     ) -> Result<Bases> {
-        let (mut changes, mut further) = (transaction.base_changes.clone(), further.into_iter());
-        let listed = if transaction.has_snapshot {
-            self.listed_base()?
-        } else {
-            // Nothing can be in the way of anything, so most of the list need not be read.
-            let mut paths = &transaction.before.work.paths() | &transaction.after.work.paths();
-            paths.extend(
-                further.by_ref().cloned().chain(changes.iter().map(|change| change.path.clone())),
-            );
-            Some(Arc::new(self.base_at(&paths)?))
-        };
-        let old = match listed {
+        let mut changes = transaction.base_changes.clone();
+        let old = match self.listed_base()? {
             Some(listed) => listed,
             None => {
                 let mut paths = &transaction.before.work.paths() | &transaction.after.work.paths();
-                paths.extend(further.cloned());
+                paths.extend(further.into_iter().cloned());
                 // A file of the base may be in the way of an edit that has not been shown yet.
                 for folder in folders_above(paths.iter()) {
                     let is_file = matches!(self.disk.stat(&folder)?, Some(DiskEntry::File(_)));
@@ -259,7 +239,7 @@ impl WorkingCopy<'_> {
         }
         self.note_outcome(command, &mut transaction, &planned, number);
 
-        let Transaction { before, after, base_changes, has_snapshot, .. } = transaction;
+        let Transaction { before, after, base_changes, .. } = transaction;
         let asides = planned.asides.clone();
         let is_needed = changes_rules
             || !planned.move_back.is_empty()
@@ -267,23 +247,17 @@ impl WorkingCopy<'_> {
             || !planned.raced.is_empty()
             || planned.mount_move.is_some();
         self.state.head.pending = is_needed.then_some(planned);
-        let is_known = is_on_same_base || !is_mount && !self.state.head.has_lost_base;
+        let is_known = (is_on_same_base || !is_mount) && !self.state.head.has_lost_base;
         self.state.head.has_lost_base &= command != Command::Repair;
-        let operation = Operation {
-            before,
-            after,
-            base_edits: is_known.then_some(bases.edits),
-            asides,
-            has_snapshot,
-        };
+        let operation =
+            Operation { before, after, base_edits: is_known.then_some(bases.edits), asides };
         self.state.append(
             &folder,
             command,
             operation,
             if is_mount { Vec::new() } else { base_changes },
         )?;
-        self.listed =
-            (!is_mount && has_snapshot).then_some(bases.new).map(Into::into).unwrap_or_default();
+        self.listed = (!is_mount).then_some(bases.new).map(Into::into).unwrap_or_default();
         Ok(())
     }
 

@@ -51,25 +51,22 @@ impl WorkingCopy<'_> {
     /// Commits that have landed since stay on the trunk, and the next pull takes them off the stack.
     pub fn restore(&mut self, number: u64) -> Result<()> {
         self.state.begin_log(&self.disk.state_folder())?;
-        let read = |number| self.state.head.read(&self.disk.state_folder(), number);
-        let operation = read(number)?;
-        let mut transaction = self.begin_going_back(number, operation.before)?;
-        if !operation.has_snapshot {
-            // No command has touched the uncommitted edits between this operation and the next snapshot.
-            let later = self
-                .operations()
-                .iter()
-                .filter(|entry| entry.number > number && entry.command != Command::LateEdits);
-            let mut later = later.map(|entry| read(entry.number));
-            let next = later
-                .find(|later| !later.as_ref().is_ok_and(|later| !later.has_snapshot))
-                .transpose()?;
-            transaction.after.work.edits =
-                next.as_ref().map_or(&transaction.before, |next| &next.before).work.edits.clone();
-            self.replay_with(&mut transaction, Renames::new(), |merger| {
-                merger.without_needing_the_trunk()
-            })?;
+        let head = &self.state.head;
+        if head.entry(number).is_some_and(|entry| entry.command == Command::Start) {
+            // The start of the log has no snapshot of its own, so it shares the first one.
+            return match head.newest() > number {
+                true => self.restore(number + 1),
+                false => self.finish(Command::Restore(number), self.begin()?),
+            };
         }
+        let view = head.read(&self.disk.state_folder(), number)?.before;
+        let has_base = view.origin.base_id == self.origin().base_id
+            || self.logged_since(number)?.0.is_some()
+            || view.origin.is_on_trunk(self.host)?;
+        let transaction = match has_base {
+            true => self.begin_going_back(number, view)?,
+            false => self.begin_rescue(&view.work)?,
+        };
         self.finish(Command::Restore(number), transaction)
     }
 
@@ -81,15 +78,8 @@ impl WorkingCopy<'_> {
         let pull = self.state.head.read(&self.disk.state_folder(), number)?;
         let mut transaction = self.begin_going_back(number, pull.before)?;
         let incoming = transaction.base_changes.iter().map(|change| change.path.clone());
-        let mut involved = Selection::from_iter(incoming);
-        if pull.has_snapshot {
-            let work = &transaction.after.work.paths() | &pull.after.work.paths();
-            involved = self
-                .state
-                .with_stack_paths(&involved.paths().iter().cloned().chain(work).collect());
-        } else {
-            transaction.after.work.edits.clear();
-        }
+        let work = &transaction.after.work.paths() | &pull.after.work.paths();
+        let involved = self.state.with_stack_paths(&incoming.chain(work).collect());
         let mut kept = transaction.before.work.edits.clone();
         kept.retain(|path, _| !involved.overlaps(path) && !is_aside_name(path));
         transaction.after.work.edits.extend(kept);

@@ -270,6 +270,35 @@ fn a_shelf_follows_the_trunk_and_leaves_build_outputs() {
 }
 
 #[test]
+fn a_file_that_replaces_a_conflicted_folder_still_waits_after_another_replay() {
+    let sandbox = Sandbox::new(&[("name/inner", "old\n")]);
+    fs::remove_dir_all(sandbox.path("name")).unwrap();
+    sandbox.write("name", "ours\n");
+    sandbox.trunk.land_texts(&[("name/inner", Some("theirs\n"), None)]);
+    let conflicts = sandbox.open().pull().unwrap().unresolved;
+    sandbox.open().shelve("task").unwrap();
+    assert_eq!(sandbox.open().unshelve("task").unwrap(), conflicts);
+
+    fs::remove_dir_all(sandbox.path("name")).unwrap();
+    sandbox.open().continue_pull().unwrap();
+    assert_eq!(sandbox.texts(), [("name".into(), "ours\n".into())].into());
+}
+
+#[test]
+fn going_back_moves_an_ignored_file_out_of_the_way() {
+    let sandbox = Sandbox::new(&[(".gitignore", "")]);
+    sandbox.write("data", "\0reverted");
+    sandbox.open().revert(&Selection::everything()).unwrap();
+    sandbox.write(".gitignore", "data\n");
+    sandbox.write("data", "\0built");
+    let revert = newest_operation(&sandbox);
+    sandbox.open().restore(revert).unwrap();
+    let texts = sandbox.texts();
+    assert_eq!([&texts["data"], &texts["data~local"]], ["\0reverted", "\0built"]);
+    assert_eq!(sandbox.open().edits(&Selection::everything()).unwrap().len(), 1);
+}
+
+#[test]
 fn conflicts_in_several_commits_are_resolved_in_any_order() {
     let sandbox = Sandbox::new(&[("a", "old\n"), ("b", "old\n")]);
     for path in ["a", "b"] {
@@ -322,7 +351,7 @@ fn old_operations_expire_with_the_contents_that_only_they_needed() {
 }
 
 #[test]
-fn a_pull_that_scans_no_large_checkout_keeps_its_edits_and_can_be_undone() {
+fn a_pull_in_a_large_checkout_keeps_the_edits_that_it_does_not_meet() {
     let (names, text) =
         (Vec::from_iter((0..2100).map(|number| format!("many/{number}"))), numbers(1));
     let sandbox = Sandbox::new(&Vec::from_iter(names.iter().map(|name| (&name[..], &text[..]))));
@@ -334,7 +363,7 @@ fn a_pull_that_scans_no_large_checkout_keeps_its_edits_and_can_be_undone() {
         assert_eq!([read("many/0"), read("many/1")], ["unseen", "theirs"]);
         let number = sandbox.open().operations().last().unwrap().number;
         if goes_by_number {
-            sandbox.open().revert(&Selection::everything()).unwrap();
+            sandbox.write("many/0", "overwritten");
             sandbox.open().restore(number).unwrap();
         } else {
             sandbox.open().undo().unwrap();
