@@ -150,10 +150,12 @@ impl WorkingCopy<'_> {
         let head = &self.state.head;
         let cause = head.log.iter().rfind(|entry| entry.command != Command::LateEdits);
         let cause = *cause.unwrap_or(&head.log[0]);
+        let mut ignored = Vec::new();
         if matches!(cause.command, Command::Restore(_)) && !is_uncertain {
             // Going back must give the logged file exactly, so an ignored file in its place moves aside.
             for untracked in late_edits.extract_if(.., |edit| edit.old.is_none()) {
                 obstacles.insert(untracked.path.clone());
+                ignored.push(untracked.path.clone());
                 postponed.push(untracked);
             }
         }
@@ -191,6 +193,9 @@ impl WorkingCopy<'_> {
                 self.plan_aside(&mut transaction, &merged, path)?;
             }
         }
+        // The restored rules may no longer hide such a file.
+        let hidden = transaction.disk_move.asides.iter().filter(|(path, _)| ignored.contains(path));
+        self.state.head.formerly_ignored.extend(hidden.map(|(_, aside)| aside.clone()));
         transaction.disk_move.raced = raced;
 
         // Going back to before this operation gives the files as they were found. They lack what the
