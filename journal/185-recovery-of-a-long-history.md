@@ -11,7 +11,7 @@ The machine's load average was 100 to 300 on 32 cores, so measure again on a qui
 | Large: a replica's disk for each land | 6.4 KB | 2.1 KB, of which 0.6 KB is state | 2.5 KB |
 | Large: an empty replica serves the head after it votes | 22 minutes at 15 million lands, extrapolated | 36 s. Two more runs, beside another benchmark, took 50 and 49 s | 30 s |
 | Small: a daily `verify` | 723 s | 48, 41 and 43 s. Beside another benchmark, 54 to 58 s | 30 s |
-| Small: a restore serves the head | 426 s | 147 s: 32 s to restore, 93 s to bootstrap, 21 s for the tree. On busier cores, 246 s | 120 s |
+| Small: a restore serves the head | 426 s | 147 s: 32 s to restore, 93 s to bootstrap, 21 s for the tree. On busier cores, 246 and 157 s | 120 s |
 
 ## The head's tree
 
