@@ -23,7 +23,7 @@ With two stores, the ticket goes to either. It is voided in both, so the one sto
 
 ## Is each part needed?
 
-Each part was removed in turn.
+Each part was removed in turn, except where the table says otherwise.
 
 | Removed | Caught by the simulation's test |
 |---|---|
@@ -31,7 +31,7 @@ Each part was removed in turn.
 | The leader drops its ticket after a marker | `a_ticket_is_void_after_a_marker` |
 | A holder confirms to one run only | `a_ticket_is_void_after_its_use` |
 | A holder compares its term and membership | `a_ticket_is_void_once_one_holder_is_in_a_later_term` |
-| The blob store must show no later term | `a_ticket_is_void_after_an_accepted_loss` |
+| The blob store must show no later term | `a_ticket_is_void_after_an_accepted_loss` is meant to, but was never run without this part |
 | A listing needs both stores | `an_old_disk_does_not_trust_the_one_store_that_it_reaches`, and random seeds |
 
 Thirty random seeds caught only the last. No test covers the connection from a program of 0.1.0.
