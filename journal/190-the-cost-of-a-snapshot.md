@@ -39,3 +39,14 @@ One land of 16,000 new files of 2 KB took 8.6 s there.
 
 Reading an overlay's upper folders in parallel was built and taken out again: `commit` took 162 ms with it, 169 ms without, and 168 ms in 0.1.0. In that noisier run, `pull` took 721 ms (242-973) against 527 ms (209-735).
 So an overlay's `commit` and `pull` may be 10 to 35% slower than in 0.1.0, which needs a run on a quiet machine.
+
+## What removing the exception costs
+
+Release builds with and without the exception ran alternately for seven rounds, with the same numbers of files, on tmpfs and four cores of a machine with a load of about 110. Each cell has the median and the range in ms.
+
+| Kind | `pull` with the exception | `pull` without it | `status` in the same run |
+|---|---|---|---|
+| Plain | 88 (76-183) | 931 (643-1,480) | 1,010 (699-1,928) |
+| Overlay | 67 (48-77) | 158 (141-172) | 69 (60-97) |
+
+A plain checkout's pull now costs one scan, like `status`. Only a watcher that knows the changed paths could avoid that scan.
