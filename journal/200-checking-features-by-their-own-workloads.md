@@ -34,8 +34,9 @@ Two alarms were false. Git says "Authentication failed" when a gateway dies just
 
 Two first rules for regions were wrong. One deadline for reading 10,000 contents ran out on a busy machine, so each read now has its own. And `verify` exits 1 for a replica that it cannot reach, as its help says, so the rule now reads its list of damage.
 
-Later runs corrected two more rules. An entry was ejected for a failure on a candidate that had been replaced, but that candidate's tree again equalled the entry at the head, so the ejection was right.
-And the judge asked a change of the root's `POLICY` for a subfolder's check, although that subfolder listed the author under `direct`.
+Later runs corrected three more rules. An entry was ejected for a failure on a candidate that had been replaced, but that candidate's tree again equalled the entry at the head, so the ejection was right.
+The judge asked a change of the root's `POLICY` for a subfolder's check, although that subfolder listed the author under `direct`.
+And it took the answer to a waiting submit for the last moment at which that draft could land. The draft had rightly landed after that answer, when its approver became a release owner.
 
 Starting the scenarios beside the mixed load showed two more faults of the check. The judge took the numbers that the scenarios saw on their own clusters for numbers of its trunk, and reported 548 false violations.
 And a counter in shared memory was freed and reused, so scenarios were skipped without a word. A pipe now hands them out.
