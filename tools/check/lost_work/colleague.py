@@ -23,7 +23,7 @@ class Colleague:
         if on_branch:
             self.branch, self.trees = "release", self.trees[-1:]
             cluster.cli("branch", "create", self.branch)
-        self.copy = Copy(cluster, "colleague", "plain", *TOP_FOLDERS, "--at", self.branch or "1")
+        self.copy = Copy(cluster, "colleague", None)
 
     @property
     def head(self) -> int:
@@ -47,7 +47,8 @@ class Colleague:
 
     def rename(self) -> None:
         """Only a working copy records a rename, which the user's pulls then follow."""
-        self.copy("pull")
+        # The last rename may have been refused, and have left an ignored file or a conflict behind.
+        self.cluster.cli("checkout", self.copy.root, *TOP_FOLDERS, "--method", "plain", "--reuse", "--at", self.branch or "head")
         old, target = read_tree(self.copy.root), self.author.path()
         if not (paths := editable(old)):
             return
@@ -55,8 +56,6 @@ class Colleague:
         others = {path: file for path, file in old.items() if path != source}
         write_tree(self.copy.root, old, with_file(others, target, old[source]), in_place=False)
         print("colleague renames", source, target, self.copy("land", "--pull", "-m", "Theirs", code=None).said)
-        # A rename to an ignored name is refused.
-        self.copy("revert", "--all", code=None)
 
     def read_new_lands(self) -> None:
         newest = json.loads(self.cluster.get(self.node, f"/v1/log/{self.branch or 'head'}/?limit=1"))["lands"][0]
