@@ -15,21 +15,24 @@ def undo_after_killed_commands(actor: Actor) -> None:
     actor.put(dict.fromkeys(NAMES, "first\n"))
     with actor.copy() as work:
         written: set[tuple[str, str]] = set()
+        only_refused: set[tuple[str, str]] = set()
         for _ in range(12):
             actor.put({actor.rng.choice(NAMES): f"{actor.mark()}\n"})
             work.write(edits := {name: f"{actor.mark()}\n" for name in actor.rng.sample([*NAMES, "new", "sub/new"], 2)})
-            written |= edits.items()
             command = actor.rng.choice(["pull", "pull", "commit -m x", "commit --amend", "revert .", "drop", "shelve", "undo"])
-            if work.attempt(*command.split(), kill=0.7)[0] in ("killed", 3):
-                work.attempt("pull", "--abort")
-            # A killed or refused command promises no snapshot, but must have left the edits for the next one.
-            work.attempt("commit", "-m", "kept")
+            codes = [work.attempt(*command.split(), kill=0.7)[0]]
+            if codes[0] in ("killed", 3):
+                codes.append(work.attempt("pull", "--abort")[0])
+            # A killed command may have taken no snapshot, but must have left the edits for the next one.
+            codes.append(work.attempt("commit", "-m", "kept")[0])
+            (only_refused if 0 not in codes and codes[-1] == 3 else written).update(edits.items())
         operations = [operation["number"] for operation in work.do("op", "log")["operations"]]
-        lost = written - work.texts().items()
+        lost = (written | only_refused) - work.texts().items()
         for number in operations:
             work.do("undo", "--to", number)
             lost -= work.texts().items()
-        actor.observe("P227", "the texts that no `undo --to` brings back", sorted(lost), [], work.method)
+        actor.observe("P227", "the texts that no `undo --to` brings back", sorted(lost & written), [], work.method)
+        actor.observe("P227", "the overwritten texts that a refused commit did not keep", sorted(lost - written), [], work.method)
 
 
 def undo_each_command(actor: Actor) -> None:
