@@ -52,3 +52,11 @@ A warm job now spends 1.2 s reading through its overlay, 0.6 s in the node cache
 
 A profile of `checkout --reuse --method plain` on ext4, with the checkouts and releases around it, puts 42% of the command's time into `unlinkat`, 40% into making files and 4% into listing and `stat`.
 Its cost is therefore the file system's own. With 95% of the bytes held, a job took 3.3 s for folders and 5.6 s for a graph, in one run.
+
+## On a quiet machine
+
+`dense` then ran three times with 3 million files, at commit 1d556ab3. [The performance page](../docs/reference/performance.md#three-million-files) has the figures.
+With 60 jobs the scaled p99 was 3.6 to 8.3 s, against 6.2 to 8.9 s at commit c4d664a8 with other seeds. So removing the serial steps gained nothing that these runs can show.
+
+The standard burst ran at commit 68cd39a0 and release 0.1.0 alternately, as `run burst --scale 0.05 --bursts 3 --regions 3` on one machine. No answer was wrong.
+A job cost 324, 386 and 298 ms of CPU time, against 458, 378 and 365 ms.
