@@ -61,3 +61,8 @@ The best rate did not suffer in `ceiling` with 50,000 files, on the overloaded m
 1. Age a trunk with `NODE_DELTAS_MAX` at 7. That halves the lookups that dominate both the copy and `verify`, for an estimated 0.26 KB a land.
 2. Decode a backup's segments on several threads, which `restore` does on one.
 3. Make [the run with 15 million lands](../docs/design/benchmarks.md#a-long-history). At 5 million, the replica had used at most 0.9 GiB of memory, and an empty one voted after 23 s, so step 6 is not urgent.
+
+## The best rate of lands, on a quiet machine
+
+Release 0.1.0 and commit 608050d9 ran `ceiling --files 50000 --rate 14000 --seconds 10` alternately on 32 cores, with the same three seeds.
+Release 0.1.0 accepted 6,795, 4,961 and 5,878 lands a second. The newer code accepted 6,267, 6,013 and 4,751. The medians are within 3%, but the runs vary by more than a tenth.

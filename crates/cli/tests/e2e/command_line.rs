@@ -143,7 +143,7 @@ fn flags_beat_variables_which_beat_the_file() {
     sandbox.write("home/.config/trunkline/config.toml", "ulr = 1");
     assert_snapshot!(sandbox.run("config"), @"
     [stderr]
-    Error: cannot use the settings in $ROOT/home/.config/trunkline/config.toml: unknown field `ulr`, expected one of `url`, `token`, `cache_dir`, `cache_bytes`, `cache_memory_bytes`, `daemon`, `ca`
+    Error: cannot use the settings in $ROOT/home/.config/trunkline/config.toml: unknown field `ulr`, expected one of `url`, `token`, `cache_dir`, `cache_bytes`, `cache_memory_bytes`, `peer_address`, `daemon`, `ca`
     [exit 2]
     ");
 }

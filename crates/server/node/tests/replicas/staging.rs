@@ -173,5 +173,6 @@ async fn every_replica_stages_a_content_again_that_the_store_has_damaged() {
     let blobs = vec![Chunk { blob: id, size: 800_000 }];
     assert_eq!(replicas[0].missing_draft_blobs(blobs).await, Ok(vec![id]));
     replicas[1].upload_for_draft(objects()).await.unwrap();
-    assert_eq!(cluster.store().find_staged(0..1, vec![id]).await.unwrap().len(), 1);
+    // The log has the content now, and the leader stages it in the background.
+    until(async || cluster.store().find_staged(0..1, vec![id]).await.unwrap().pop()).await;
 }
