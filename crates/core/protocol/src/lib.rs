@@ -4,6 +4,7 @@
 //! `http` answers them.
 
 mod admin;
+mod audit;
 mod draft;
 mod error;
 mod error_body;
@@ -27,6 +28,7 @@ pub use admin::{
     AdminReply, AdminRequest, Caller, DiskInfo, Grant, Issuer, MemberInfo, Revocations, Role,
     TokenCursor, TokenInfo,
 };
+pub use audit::{AuditEntry, AuditEvent, AuditKind};
 pub use draft::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, Need,
     NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,

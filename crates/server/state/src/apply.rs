@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
-    StateInfo, Tables, UploadEvent, Writes, attempts, backlog, check_feature_level, drafts,
-    git_heads, policies, quotas, releases, retained, rule, staging, tokens, uploads, weeks,
+    StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, check_feature_level,
+    drafts, git_heads, policies, quotas, releases, retained, rule, staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -122,6 +122,16 @@ fn execute(
         }
         Command::ChangeReleases(command) => return releases::apply(state, *command),
         Command::RestoreReleaseEvent(event) => return releases::perform(state, *event),
+        Command::Audited { entry, command } => {
+            let receipt_key = audit::receipt_key(&entry, &command);
+            if state.get(Table::History, &receipt_key)?.is_none() {
+                if let Err(refusal) = execute(state, header, Command::decode(&command)?)? {
+                    return Ok(Err(refusal));
+                }
+                state.put(Table::History, &receipt_key, &true);
+                audit::append(state, *entry);
+            }
+        }
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,

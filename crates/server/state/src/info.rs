@@ -68,6 +68,9 @@ pub struct StateInfo {
     /// The newest seal that a leader has left in a blob store that is a folder.
     #[n(22)]
     pub seal: Option<Seal>,
+    /// The newest event of the audit stream, once there is one.
+    #[n(23)]
+    pub last_audit_event: Option<u64>,
     /// The last numbers of branches and of their events, once there is a branch or a tag.
     #[n(80)]
     pub releases: Option<ReleaseTotals>,
@@ -176,6 +179,7 @@ impl Default for StateInfo {
             ticks: None,
             retained: None,
             seal: None,
+            last_audit_event: None,
             releases: None,
         }
     }
@@ -222,6 +226,7 @@ impl StateInfo {
         assert!(self.feature_level >= before.feature_level, "the feature level fell");
         assert!(self.policy_version >= before.policy_version, "a stale judgement would hold again");
         assert!(self.last_draft_event() >= before.last_draft_event(), "an event would be repeated");
+        assert!(self.last_audit_event >= before.last_audit_event, "an audit event would be lost");
         assert!(self.backlog.last >= before.backlog.last, "a backlog batch number would be reused");
         assert!(self.backlog.stored_through >= before.backlog.stored_through);
         assert!(self.ticks >= before.ticks, "a closed week would be reopened");

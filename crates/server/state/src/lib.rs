@@ -33,6 +33,7 @@
 
 mod apply;
 mod attempts;
+mod audit;
 mod backlog;
 mod command;
 mod convert;
@@ -64,6 +65,7 @@ mod weeks;
 
 pub use apply::{Applied, apply};
 pub use attempts::{REFUSED_ATTEMPTS_FEATURE_LEVEL, is_attempt_refused};
+pub use audit::{AUDIT_FEATURE_LEVEL, audit_events_after};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation,

@@ -99,6 +99,14 @@ impl Proposal {
         Command::Land { land, objects: Vec::new() }.encode()
     }
 
+    /// Gives the time for the audit stream, which records changes and overrides of policies.
+    #[must_use]
+    pub fn proposed_at(mut self, time: trunkline_model::Timestamp) -> Self {
+        let mut headers = self.land.stack.iter().map(|changeset| &changeset.header);
+        self.land.audit_time = headers.any(crate::audit::concerns).then_some(time);
+        self
+    }
+
     /// Names the uploads that hold contents of the land. They are kept if the land is accepted.
     #[must_use]
     pub fn with_uploads(mut self, uploads: Vec<UploadNumber>) -> Self {

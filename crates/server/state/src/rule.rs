@@ -16,7 +16,7 @@ use crate::index::{IndexUpdate, touched_since};
 use crate::transaction::Transaction;
 use crate::{
     BRANCH_WEIGHT_MAX, DraftRecord, InlineObject, Outcome, PathConflict, PreparedLand, Refusal,
-    Reply, StateInfo, Tables, Tip, backlog, drafts, history, policies, tokens, uploads,
+    Reply, StateInfo, Tables, Tip, audit, backlog, drafts, history, policies, tokens, uploads,
 };
 
 pub(crate) enum Verdict {
@@ -98,6 +98,9 @@ pub(crate) fn land(
     for changeset in land.stack {
         if !head.is_on_branch() {
             policies::enact(state, &changeset.header)?;
+        }
+        if let Some(time) = land.audit_time {
+            audit::append_land(state, time, &land.token, tip.head.next(), &changeset.header)?;
         }
         history::append(state, &mut tip, changeset)?;
     }

@@ -277,6 +277,7 @@ fn validate(
     let changesets = headers.collect::<Result<Vec<_>>>()?;
     let known_base = base_id.filter(|_| base > Seq::ZERO).map(|id| (base, id));
     let proposal = Proposal::new(token_id(caller), base, changesets).map_err(proposal_error)?;
+    let proposal = proposal.proposed_at(trunkline_auth::now());
     let proposal = gate.bind_drafts(proposal.with_unchanged(unchanged));
     Ok(Candidate { proposal, known_base, contents, to_store: Vec::new() })
 }

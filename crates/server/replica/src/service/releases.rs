@@ -154,6 +154,7 @@ pub(super) async fn update(
             retry_id,
             policy_version,
             event: event.clone(),
+            time: trunkline_auth::now(),
         };
         let entry = Command::ChangeReleases(Box::new(command)).encode();
         replica.charge(budget, QuotaPurpose::Land, entry.len().max(NAME_BYTES_MIN) as u64)?;

@@ -274,6 +274,17 @@ pub enum Command {
     /// list grants nothing. A duplicate writes the same row again.
     #[n(30)]
     RecordToken(#[n(0)] TokenRecord),
+    /// Applies another command, and appends an event to the audit stream unless that command is
+    /// refused. A duplicate finds its receipt, and changes nothing.
+    #[n(130)]
+    Audited {
+        /// The event.
+        #[n(0)]
+        entry: Box<trunkline_protocol::AuditEntry>,
+        /// The log entry of a command whose only outcome is [`Done`](crate::Outcome::Done).
+        #[cbor(n(1), with = "codec::foreign")]
+        command: Bytes,
+    },
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -351,6 +362,9 @@ pub struct PreparedLand {
     /// Of a submit: for each changeset, the revision of its draft's record that the proposer judged.
     #[n(5)]
     pub(crate) draft_revisions: Option<Vec<u64>>,
+    /// When the land was proposed, if it belongs in the audit stream. A header's time can be chosen.
+    #[n(6)]
+    pub(crate) audit_time: Option<Timestamp>,
     /// Of a land on a branch: how it fails to fit the files at its base.
     #[n(80)]
     pub(crate) misfit_at_base: Option<String>,
@@ -365,6 +379,7 @@ impl PreparedLand {
             uploads: Vec::new(),
             unchanged: None,
             draft_revisions: None,
+            audit_time: None,
             misfit_at_base: None,
         }
     }
@@ -418,6 +433,14 @@ impl TokenId {
     /// A token that only a revocation of its own name revokes.
     pub fn new(name: String, serial: u64) -> Self {
         TokenId { name, serial, issuer: None }
+    }
+
+    /// The name by which policies and the audit stream know the token.
+    pub fn actor_name(&self) -> String {
+        match &self.issuer {
+            Some(issuer) => format!("{}/{}", issuer.name, self.name),
+            None => self.name.clone(),
+        }
     }
 
     /// The form in which one replica asks another about the token.
@@ -560,6 +583,7 @@ impl Command {
             Command::ChangeReleases(_) | Command::RestoreReleaseEvent(_) => {
                 crate::RELEASES_FEATURE_LEVEL
             }
+            Command::Audited { .. } => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
             Command::OfferGitHead { .. } => GIT_HEADS_FEATURE_LEVEL,

@@ -3,12 +3,13 @@
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{Branch, BranchNumber, RefName, ReleaseEvent, RetryId};
+use trunkline_model::{Branch, BranchNumber, RefName, ReleaseEvent, RetryId, Timestamp};
+use trunkline_protocol::AuditEntry;
 
 use super::rows::{ALL_KINDS, NameKind, Named, branch_key, event_key, existing_branch, find_name};
 use crate::transaction::Transaction;
 use crate::{
-    KeyRange, Outcome, Refusal, Reply, Table, Tables, Tip, TokenId, changeset_id_at, tokens,
+    KeyRange, Outcome, Refusal, Reply, Table, Tables, Tip, TokenId, audit, changeset_id_at, tokens,
 };
 
 /// Changes the branches or the tags. The proposer has checked that the token may do so.
@@ -26,10 +27,13 @@ pub struct ReleaseCommand {
     /// What is to happen. Only a land makes a [`ReleaseEvent::Landed`].
     #[n(3)]
     pub event: ReleaseEvent,
+    /// When the command was proposed.
+    #[n(4)]
+    pub time: Timestamp,
 }
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: ReleaseCommand) -> io::Result<Reply> {
-    let ReleaseCommand { token, retry_id, policy_version, event } = command;
+    let ReleaseCommand { token, retry_id, policy_version, event, time } = command;
     let receipt_key = [&b"rr"[..], &retry_id.0].concat();
     if tokens::is_revoked(state, &token)? {
         return Ok(Err(Refusal::TokenRevoked));
@@ -38,7 +42,12 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: ReleaseCommand) -> io:
     } else if policy_version != state.info.policy_version {
         return Ok(Err(Refusal::PolicyChanged));
     }
+    let (kind, before) = (audit::release_kind(&event), state.info.releases());
     let reply = perform(state, event)?;
+    // Closing a closed branch succeeds, and changes nothing.
+    if let Some(kind) = kind.filter(|_| state.info.releases() != before) {
+        audit::append(state, AuditEntry { time, by: token.actor_name(), kind });
+    }
     if reply.is_ok() {
         state.put(Table::History, &receipt_key, &true);
     }

@@ -1,5 +1,6 @@
 //! The land rule: its fine points one by one, and random histories against a naive model.
 
+mod audit;
 mod drafts;
 mod fine_points;
 mod histories;

@@ -47,6 +47,7 @@ impl Trunk {
     fn release(&mut self, retry_id: &str, event: ReleaseEvent) -> Reply {
         let (token, retry_id) = (token(0), RetryId::of(retry_id));
         self.command(Command::ChangeReleases(Box::new(ReleaseCommand {
+            time: Default::default(),
             token,
             retry_id,
             policy_version: None,

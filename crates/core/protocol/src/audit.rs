@@ -1,0 +1,116 @@
+//! The audit stream: who changed access or the rules, and when.
+
+use minicbor::{Decode, Encode};
+use serde::Serialize;
+use trunkline_model::Timestamp;
+
+use crate::Grant;
+
+/// An entry with its place in the stream. As JSON, it is one line of `trunkline audit`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Encode, Decode)]
+pub struct AuditEvent {
+    /// Events are numbered from 1, with no gaps.
+    #[n(0)]
+    #[serde(rename = "event")]
+    pub number: u64,
+    /// What happened.
+    #[n(1)]
+    #[serde(flatten)]
+    pub entry: AuditEntry,
+}
+
+/// Who did what, and when.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Encode, Decode)]
+pub struct AuditEntry {
+    /// By the clock of the replica that took the request.
+    #[n(0)]
+    pub time: Timestamp,
+    /// The name on the caller's token, as policies know it.
+    #[n(1)]
+    pub by: String,
+    /// What the caller did.
+    #[n(2)]
+    #[serde(flatten)]
+    pub kind: AuditKind,
+}
+
+/// What an event records. No kind may hold a token or any other secret.
+///
+/// `docs/reference/audit.md` explains each field. No field may be named `event`, `time`, `by` or `kind`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Encode, Decode)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the reference explains the fields")]
+pub enum AuditKind {
+    /// An administrator created a token.
+    #[n(0)]
+    TokenCreated {
+        #[n(0)]
+        #[serde(flatten)]
+        grant: Grant,
+        #[n(1)]
+        serial: u64,
+        #[n(2)]
+        expires: Timestamp,
+    },
+    /// Every token of a name was revoked.
+    #[n(1)]
+    NameRevoked {
+        #[n(0)]
+        name: String,
+    },
+    /// A land changed the policies of these folders.
+    #[n(10)]
+    PolicyChanged {
+        #[n(0)]
+        at: String,
+        #[n(1)]
+        folders: Vec<String>,
+    },
+    /// An administrator landed a change without what the policy asks for.
+    #[n(11)]
+    PolicyOverridden {
+        #[n(0)]
+        at: String,
+        #[n(1)]
+        reason: String,
+    },
+    #[n(20)]
+    BranchCreated {
+        #[n(0)]
+        name: String,
+        #[n(1)]
+        at: String,
+    },
+    #[n(21)]
+    BranchClosed {
+        #[n(0)]
+        name: String,
+    },
+    #[n(22)]
+    TagCreated {
+        #[n(0)]
+        name: String,
+        #[n(1)]
+        at: String,
+    },
+    #[n(23)]
+    TagDeleted {
+        #[n(0)]
+        name: String,
+    },
+    /// An administrator asked to add a replica. Raft changes its members outside the state machine,
+    /// so the request is recorded first, and the change may then fail.
+    #[n(30)]
+    ReplicaAdditionRequested {
+        #[n(0)]
+        name: String,
+        #[n(1)]
+        address: String,
+    },
+    /// Likewise for removing a replica.
+    #[n(31)]
+    ReplicaRemovalRequested {
+        #[n(0)]
+        name: String,
+    },
+}
