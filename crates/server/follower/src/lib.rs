@@ -3,6 +3,10 @@
 //! A regional cache and a Git gateway each hold a [`Follower`], and implement [`FeedConsumer`]. The
 //! follower delivers every land once and in order, across failures and changes of source. It also
 //! keeps the revoked tokens, which only ever grow. It stores no land, and confirms no head.
+//!
+//! A [`Relay`] passes the calls of such a node on to the regional caches.
+
+mod relay;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,6 +15,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::RwLock;
+pub use relay::{Relay, RelayingNode};
 use tokio::time::sleep;
 use trunkline_client::Client;
 use trunkline_model::{ChangesetId, Seq};

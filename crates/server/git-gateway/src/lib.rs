@@ -13,7 +13,7 @@
 //! - `store` keeps the commits, the trees and the ids of the blobs. It holds no file contents, and
 //!   all of it can be deleted.
 //! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
-//! - `routes` is Git's HTTP protocol, and `service` is what every node offers beside it.
+//! - `routes` is Git's HTTP protocol, and `status` is what the gateway says about itself.
 
 mod candidates;
 mod clone_origin;
@@ -30,8 +30,8 @@ mod push;
 mod releases;
 mod repository;
 mod routes;
-mod service;
 mod stand_in;
+mod status;
 mod store;
 mod trunk;
 

@@ -6,10 +6,6 @@ use std::time::Duration;
 pub(crate) const QUEUE_WAIT_MS_MIN: u64 = 30_000;
 /// For the same reason, the gateway retries the nodes behind it for several elections.
 pub(crate) const UPSTREAM_RETRY_FOR: Duration = Duration::from_secs(15);
-/// Calls of Trunkline's own API are only passed on, and their callers retry by themselves.
-pub(crate) const RELAY_RETRY_FOR: Duration = Duration::from_secs(3);
-/// A stream that is passed on can buffer this much in its connection to a cache.
-pub(crate) const RELAYED_STREAM_BYTES: usize = 8 << 20;
 /// How many callers keep their connections to the caches between requests.
 pub(crate) const CALLER_CLIENTS_MAX: usize = 1024;
 /// The pause before background work tries again after an error.

@@ -1,11 +1,13 @@
 //! The process of a Git gateway.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use trunkline_auth::PublicKey;
+use trunkline_follower::Relay;
 use trunkline_git_gateway::{Config, GitGateway};
 use trunkline_http::Server;
 
@@ -40,7 +42,7 @@ pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> any
         let served = gateway.clone();
         port = Some(server.keep_port_open()?);
         let server = server.merge(move |auth| served.routes(auth));
-        let mut serving = pin!(server.serve(gateway, key, stop_or_restart));
+        let mut serving = pin!(server.serve(Arc::new(Relay(gateway)), key, stop_or_restart));
         if shutdown.run_until_cancelled(&mut serving).await.is_none() {
             // No server will follow, so new connections must not wait for the last requests.
             port = None;

@@ -1,7 +1,8 @@
-//! What every node offers. The gateway reports its own status, and passes every other call to the
-//! regional caches with the caller's token.
+//! What every node offers, for a node that is a client of the regional caches. The node reports its own
+//! status, and every other call is passed to the caches with the caller's token.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -11,8 +12,8 @@ use trunkline_model::{
     Page, RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource, VersionNumber,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, FeedEvent,
-    Freshness, GitHeadOffer, LandRequest, LogRequest, NodeRole, ObjectRequester, PackedObject,
+    AdminReply, AdminRequest, Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate,
+    FeedEvent, Freshness, GitHeadOffer, LandRequest, LogRequest, ObjectRequester, PackedObject,
     PathRevision, QueuePage, QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result,
     Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
@@ -20,12 +21,29 @@ use trunkline_repo::{
     AdminService, DraftService, HeldView, ReadService, RequestContext, WriteService,
 };
 
-use crate::GitGateway;
-use crate::limits::{RELAY_RETRY_FOR, RELAYED_STREAM_BYTES};
+/// Calls are only passed on, and their callers retry by themselves.
+const RELAY_RETRY_FOR: Duration = Duration::from_secs(3);
+/// A stream that is passed on can buffer this much in its connection to a cache.
+const RELAYED_STREAM_BYTES: usize = 8 << 20;
 
-impl GitGateway {
+/// What a [`Relay`] needs of its node.
+pub trait RelayingNode: Send + Sync + 'static {
+    /// See [`ReadService::status`].
+    fn status(&self) -> Status;
+
+    /// See [`ReadService::revocations`].
+    fn revocations(&self) -> Option<Arc<Revocations>>;
+
+    /// A client of the regional caches that shows the caller's token.
+    fn upstream(&self, caller: &Caller) -> Result<Client>;
+}
+
+/// The [`Service`](trunkline_repo::Service) of a node that stores no history itself.
+pub struct Relay(pub Arc<dyn RelayingNode>);
+
+impl Relay {
     fn relay(&self, context: &RequestContext) -> Result<Client> {
-        Ok(self.client_for(context.caller())?.relaying(RELAY_RETRY_FOR))
+        Ok(self.0.upstream(context.caller())?.relaying(RELAY_RETRY_FOR))
     }
 
     fn relay_stream<T: Send + 'static>(
@@ -44,42 +62,24 @@ impl GitGateway {
     }
 }
 
-impl TreeSource for GitGateway {
+impl TreeSource for Relay {
     fn node(&self, _: TreeId) -> Option<Arc<TreeNode>> {
         None
     }
 }
 
 #[async_trait]
-impl ReadService for GitGateway {
+impl ReadService for Relay {
     fn status(&self) -> Status {
-        let problem = match self.store.check_has_database() {
-            Ok(()) => self.trunk.problem().map(|problem| format!("the trunk's feed ({problem})")),
-            Err(_) => Some("room for its database".into()),
-        };
-        Status {
-            name: self.name.clone(),
-            role: NodeRole::Git,
-            trunk: self.client.trunk(),
-            head: self.trunk.head(),
-            ready: problem.is_none(),
-            region: Vec::new(),
-            replicas: Vec::new(),
-            waiting_for: problem,
-            version: env!("CARGO_PKG_VERSION").into(),
-            feature_levels: None,
-            git_gateways: None,
-            warming: None,
-            derived_through: None,
-        }
+        self.0.status()
     }
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
-        self.trunk.revocations()
+        self.0.revocations()
     }
 
     async fn head(&self, context: &RequestContext, min: Seq, freshness: Freshness) -> Result<Seq> {
-        self.relay(context)?.head_at_least(min.max(self.trunk.head()), freshness).await
+        self.relay(context)?.head_at_least(min.max(self.0.status().head), freshness).await
     }
 
     async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay> {
@@ -151,7 +151,7 @@ impl ReadService for GitGateway {
 macro_rules! relay_all {
     ($trait:ty: $($method:ident($($name:ident: $type:ty),*) -> $reply:ty => $call:ident;)*) => {
         #[async_trait]
-        impl $trait for GitGateway {$(
+        impl $trait for Relay {$(
             async fn $method(&self, context: &RequestContext, $($name: $type),*) -> Result<$reply> {
                 self.relay(context)?.$call($($name),*).await
             }
