@@ -74,7 +74,7 @@ def empty_replicas_get_their_trees(actor: Actor) -> None:
             with rig.killed(peer):
                 pass
 
-    with landing(actor, rig.replicas, pause_seconds=0.2) as acknowledged:
+    with landing(actor, rig.replicas) as acknowledged:
         for hardship in "none", "peers die", "it dies", "peers die", "peers lose their trees", "peers are damaged":
             need(rig.settle(rig.replicas), "the replicas did not settle")
             node, *peers = actor.rng.sample(rig.replicas, len(rig.replicas))

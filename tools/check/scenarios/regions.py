@@ -108,30 +108,30 @@ class Deployment:
             yield next(cache for cache in self.rig.caches if cache is not region.cache)
         self.actor.observe("P34 P218", "whether every node was ready 60 s after a region returned", self.rig.settle())
 
-    def unreadable(self, cache: dict) -> list[str]:
-        """Reads the newest acknowledged contents and a sample of all through an emptied cache, and returns the first failures."""
+    def unreadable(self, cache: dict, is_sample: bool = True) -> list[str]:
+        """The first few acknowledged contents that an emptied cache gets wrong, or cannot deliver within a minute."""
         lands = [(f"{seq}/{id}", id.encode()) for seq, id, _ in self.lands]
         drafts = [(f"{version}/{id}", text) for id, version, text in self.drafts]
         wanted = dict(self.large_files)
         for files in lands, drafts:
-            wanted.update(files[-SAMPLE_COUNT:] + self.actor.rng.choices(files, k=SAMPLE_COUNT))
+            wanted.update(files[-SAMPLE_COUNT:] + self.actor.rng.choices(files, k=SAMPLE_COUNT) if is_sample else files)
         with self.rig.killed(cache):
             self.rig.wipe(cache)
         need(self.rig.settle([cache]), "an emptied cache did not return")
-        failures: list[str] = []
+        left, deadline = list(wanted), now() + 60 + len(wanted) / 50
 
-        def read(place: str) -> None:
-            if not failures and (got := self.actor.call(f"/v1/file/{place}", node=cache))[1] != wanted[place]:
-                failures.append(f"{place}: {got!s:.200}")
+        def is_right(place: str) -> bool:
+            return now() < deadline and self.actor.ask(f"/v1/file/{place}", node=cache)[1] == wanted[place]
 
-        each(read, wanted, 16)
-        return failures[:3]
+        while left and now() < deadline:
+            left = [place for place, is_read in zip(left, each(is_right, left), strict=True) if not is_read]
+        return left[:5]
 
     def work_without(self, region: Region, is_silent: bool) -> None:
         actor, rig, details = self.actor, self.rig, f"{region.name}, {'silent' if is_silent else 'dead'}"
         survivors = [node for node in rig.replicas if node not in region.replicas]
         files = land_fresh_files(actor)
-        with landing(actor, survivors, pause_seconds=0.2) as timed:
+        with landing(actor, survivors) as timed:
             more_lands(timed)
             began, draft = now(), self.drafts[-1][0]
             with self.lost(region, is_silent) as cache:
@@ -186,7 +186,7 @@ def regions_are_lost(actor: Actor) -> None:
     first, second, third = deployment.regions
     assert second.bucket
     actor.env["TRUNKLINE_URL"] = f"{rig.caches[0]['url']},fallback={rig.caches[1]['url']}"
-    with landing(actor, rig.replicas, pause_seconds=0.3) as deployment.lands, deployment.saving_drafts():
+    with landing(actor, rig.replicas) as deployment.lands, deployment.saving_drafts():
         time.sleep(10)
         deployment.add_the_second_store(second.bucket)
         deployment.await_two_copies("P216", "after a store was added")
@@ -197,13 +197,14 @@ def regions_are_lost(actor: Actor) -> None:
         deployment.lose_for_good(second, second.bucket)
     time.sleep(LIMITS["stored_keep_s"] * 3)
     with deployment.lost(first, is_silent=False) as cache:
-        actor.observe("P216", "the contents that a new store lacks", deployment.unreadable(cache), [])
+        actor.observe("P216", "the contents that a new store lacks", deployment.unreadable(cache, is_sample=False), [])
         # `verify` also lists the replicas that it could not check.
         damage = [
             line for line in actor.attempt("verify")[1]["damage"] if not any(node["url"] in line for node in first.replicas)
         ]
         actor.observe("P58 P215 P216", "the damage that `verify` finds with only the new store", damage[:3], [])
     read_ledger(actor, "P215", deployment.lands)
+    actor.observe("P58 P215", "the exit code of `verify` after regions were lost", actor.attempt("verify")[0], 0)
 
 
 WITH_A_WORKLOAD = [regions_are_lost]

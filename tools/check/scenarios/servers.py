@@ -18,12 +18,12 @@ from scenarios.actor import Actor
 
 
 @contextlib.contextmanager
-def landing(it, nodes, pause_seconds=0.03):
+def landing(it, nodes):
     """Sends lands to these nodes meanwhile. Yields the list of the acknowledged ones, each as its number, its id and the time."""
     acknowledged, stop = [], threading.Event()
 
     def keep_landing():
-        while not stop.wait(pause_seconds):
+        while not stop.wait(0.03):
             id = it.mark()
             event, got = it.ask(
                 "/v1/land",
