@@ -46,13 +46,35 @@ fn git_alone_cuts_a_release_fixes_it_through_review_and_tags_it() {
     cluster.in_app("git switch -q main; git reset -q --hard origin/main; git push -q origin main:refs/heads/two
         save d both; git push -q origin HEAD:two; git fetch -q; git push -q origin HEAD:main").ok();
     assert_eq!((cluster.head_seq(), cluster.cat("app/d --at two@1")), (4, "both\n".into()));
-    expect_refusal(cluster.in_app("git push origin HEAD:refs/tags/v2"), "on several branches");
+    expect_refusal(cluster.in_app("git push origin HEAD:refs/tags/v2"), "several numbers");
     expect_refusal(cluster.in_app("git push origin HEAD~:refs/tags/origin/main"), "are reserved");
     cluster.run("tag delete v1.2").ok();
     assert_eq!(
         cluster.shell("git clone -q $GIT/trunk.git:/app.git new; git -C new tag").ok(),
         "v1.1\n"
     );
+}
+
+#[test]
+fn a_folders_clone_cannot_tag_a_release_that_has_later_changes_in_other_folders() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster
+        .in_app("git push -q origin main:refs/heads/fixed; git clone -q $GIT/trunk.git ../whole")
+        .ok();
+    cluster.in_app("cd ../whole; save outside fix; git push -q origin HEAD:fixed").ok();
+    expect_refusal(cluster.in_app("git push origin HEAD:refs/tags/v1"), "several numbers");
+
+    cluster
+        .in_app(
+            "save a second; git push -q; git push -q origin HEAD:refs/tags/v2
+        cd ../whole; git fetch -q; git reset -q --hard origin/main; save outside later; git push -q
+        git push -q origin HEAD:refs/heads/cut-later",
+        )
+        .ok();
+    expect_refusal(cluster.in_app("git push origin HEAD:refs/tags/v3"), "several numbers");
+    cluster.in_app("cd ../whole; git push -q origin origin/fixed:refs/tags/v1").ok();
+    assert_eq!(cluster.cat("outside --at v1"), "fix\n");
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl GitGateway {
         // The tag may name a commit that this very push has landed on a branch.
         let catalog = self.catalog(push.payer).await?;
         let repository = self.open_current(push.payer, push.name).await?;
-        let refs = self.release_refs(push.payer, &repository, catalog).await?;
+        let refs = self.release_refs(push.payer, &repository, catalog.clone()).await?;
         match refs.by_name.get(&*update.name) {
             Some(existing) if existing.id == update.new => return Ok(String::new()),
             Some(_) => {
@@ -90,18 +90,20 @@ impl GitGateway {
         })?;
         let commit = annotation.as_ref().map_or(update.new, |tag| tag.commit);
         let lands = lands_of(push, &repository, commit).await?;
-        // A tag covers the whole repository for good, and these lands may differ outside the folder.
-        if lands.len() > 1 && !push.name.folder().is_root() {
-            return Err(Error::invalid(format!(
-                "commit {commit} has landed on several branches, whose other folders may differ; push the tag \
-                 from a clone of the whole trunk, or use `trunkline tag create NAME --at BRANCH`"
-            )));
-        }
         let at = *lands.first().ok_or_else(|| {
             Error::invalid(format!(
                 "{commit} is no commit that has landed under that id; push it, run `git pull --rebase`, and make the tag again"
             ))
         })?;
+        // A tag covers the whole repository for good, and these numbers may differ outside the folder.
+        let is_ambiguous =
+            lands.len() > 1 || refs.heads_with(commit, &catalog).any(|head| head != at);
+        if is_ambiguous && !push.name.folder().is_root() {
+            return Err(Error::invalid(format!(
+                "commit {commit} stands for several numbers of the trunk or its branches, whose other folders may \
+                 differ; push the tag from a clone of the whole trunk, or use `trunkline tag create NAME --at BRANCH`"
+            )));
+        }
         let message = annotation.map(|tag| tag.message().into_owned()).unwrap_or_default();
         let action =
             ReleaseAction::CreateTag { name, at, message, git_tag: raw.map(|raw| raw.to_vec()) };

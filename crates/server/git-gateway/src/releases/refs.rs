@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use trunkline_git_format::{GitId, GitKind, tag};
-use trunkline_model::{BranchNumber, RefName, ReleaseEvent, Tag};
+use trunkline_model::{BranchNumber, RefName, ReleaseEvent, Seq, Tag};
 use trunkline_protocol::{Error, Result};
 
 use super::{BRANCH_PREFIX, Catalog, KnownBranch, TAG_PREFIX};
@@ -135,6 +135,14 @@ impl GitGateway {
 impl ReleaseRefs {
     pub(super) fn memory_bytes(&self) -> usize {
         (1 + self.by_name.len() + self.pending_tags.len()) * LISTED_REF_BYTES + self.tag_bytes
+    }
+
+    /// The newest number of each branch whose ref names this commit. A branch without lands gives its trunk number.
+    pub(crate) fn heads_with(&self, commit: GitId, catalog: &Catalog) -> impl Iterator<Item = Seq> {
+        catalog.branches.values().filter_map(move |KnownBranch { number, name, base, head }| {
+            let listed = self.by_name.get(&*format!("{BRANCH_PREFIX}{name}"))?;
+            (listed.commit == commit).then(|| if *head == number.at(0) { *base } else { *head })
+        })
     }
 
     fn covers(&self, catalog: &Catalog) -> bool {
