@@ -13,6 +13,7 @@ Bugs with one cause share a file.
 - [After a restore, a working copy landed on another branch](working-copy-joins-another-branch-after-a-restore.md)
 - [A restore lost an administrator's approval of a draft for a branch](restore-loses-an-administrators-approval.md)
 - [A picked rename left the branch's edits behind, and `cat` read the trunk](picked-rename-leaves-edits-behind.md)
+- [Looking up a candidate's Git id emptied the gateway](git-id-of-a-candidate-empties-the-gateway.md)
 - [A pushed tag named another branch](git-tag-names-another-branch.md)
 - [`undo --to` could not bring back some files](wc-undo-could-not-reach-some-files.md)
 - [A script could take a late Git head for the head](git-late-head-without-a-notice.md)

@@ -128,6 +128,25 @@ encode_as!(
 );
 
 impl Layer {
+    /// Git fetches each version of a draft from beneath this.
+    pub const DRAFT_REFS: &str = "refs/drafts/";
+    /// Git fetches each candidate from beneath this.
+    pub const CANDIDATE_REFS: &str = "refs/candidates/";
+
+    /// The name by which Git fetches the layer on its own base.
+    pub fn git_ref(self) -> String {
+        match self {
+            Layer::Draft(_) => format!("{}{self}", Self::DRAFT_REFS),
+            Layer::Candidate(_) => format!("{}{self}", Self::CANDIDATE_REFS),
+        }
+    }
+
+    /// The reverse of [`Self::git_ref`].
+    pub fn from_git_ref(name: &str) -> Option<Self> {
+        let revision: Revision = name.rsplit_once('/')?.1.parse().ok()?;
+        revision.layer().filter(|layer| layer.git_ref() == name)
+    }
+
     /// What people call a layer of this kind.
     pub fn kind(self) -> &'static str {
         match self {
@@ -156,6 +175,8 @@ impl From<Layer> for Revision {
 impl Revision {
     /// The tree before the first land, which has no files.
     pub const EMPTY: Revision = Revision::Trunk(Seq::ZERO);
+    /// Git fetches a land by this and its [text](Self::text_on), as in `refs/lands/41`.
+    pub const LAND_REFS: &str = "refs/lands/";
 
     /// A trunk number, with or without a version of a draft over it.
     pub fn new(seq: Seq, version: Option<VersionNumber>) -> Self {

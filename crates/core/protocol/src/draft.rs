@@ -431,6 +431,9 @@ pub struct DraftQuery {
     /// Only those of the `reviewer`'s drafts that wait for that reviewer.
     #[n(5)]
     pub only_awaiting: Option<bool>,
+    /// Asks for a page that costs little: it is shorter, and does not tell what the drafts need.
+    #[n(6)]
+    pub is_brief: Option<bool>,
 }
 
 /// One page of the answer to a [`DraftQuery`].

@@ -21,6 +21,8 @@ use crate::stack::LoadedVersion;
 const PAGE_DRAFTS_MAX: usize = 100;
 /// A page also ends after this much work, counted in changes read. That takes about 0.2 s.
 const PAGE_WORK_MAX: u64 = 200_000;
+/// Every fetch in version 0 of Git's protocol asks for a brief page.
+const BRIEF_PAGE_WORK_MAX: u64 = 25_000;
 /// Looking at one draft costs about as much as reading this many of its changes.
 const DRAFT_WORK: u64 = 20;
 /// Judging a draft by one policy, with all that it inherits, can cost as much as this many changes.
@@ -54,11 +56,13 @@ pub async fn list(
             wanted,
             work: 0,
         };
+        let work_max =
+            if query.is_brief == Some(true) { BRIEF_PAGE_WORK_MAX } else { PAGE_WORK_MAX };
         let mut drafts = Vec::new();
         for row in drafts_in_state(live, stored, query.after) {
             let (newest, id) = row.map_err(disk_error)?;
             drafts.extend(search.summary_if_wanted(&id)?);
-            if drafts.len() == PAGE_DRAFTS_MAX || search.work >= PAGE_WORK_MAX {
+            if drafts.len() == PAGE_DRAFTS_MAX || search.work >= work_max {
                 return Ok(DraftPage { drafts, next: Some(newest) });
             }
         }
@@ -80,7 +84,7 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn summary_if_wanted(&mut self, id: &ChangeId) -> Result<Option<DraftSummary>> {
-        let DraftQuery { author, reviewer, path, only_awaiting, .. } = self.query;
+        let DraftQuery { author, reviewer, path, only_awaiting, is_brief, .. } = self.query;
         let record = read_record(self.live, id)?;
         self.work += DRAFT_WORK;
         if author.as_ref().is_some_and(|author| !record.authors.contains(author)) {
@@ -91,10 +95,10 @@ impl Search<'_> {
         if state != self.wanted {
             return Ok(None);
         }
-        let is_open = state == DraftState::Open;
+        let tells_needs = state == DraftState::Open && *is_brief != Some(true);
         // The files are charged only while this one draft is looked at.
         let (mut draft, mut _memory) = (None, None);
-        if is_open || path.is_some() {
+        if tells_needs || path.is_some() {
             self.work += newest.change_count;
             _memory =
                 Some(self.budget.try_reserve(newest.change_count as usize * CHANGE_MEMORY_BYTES)?);
@@ -105,7 +109,7 @@ impl Search<'_> {
             {
                 return Ok(None);
             }
-            draft = Some(loaded).filter(|_| is_open);
+            draft = Some(loaded).filter(|_| tells_needs);
         }
         let DraftRecord { authors, reviews, landed_as: seq, waiting, .. } = record;
         let mut summary = DraftSummary {

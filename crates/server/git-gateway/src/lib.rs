@@ -9,13 +9,13 @@
 //!   that touched its folder, and `derive` turns them into Git objects. A repository that nobody
 //!   uses costs nothing.
 //! - `heads` chooses the commit that a fetch gets, also while the gateway is behind.
-//! - `releases` adds the release branches and the tags, and `line` says where their commits lie.
+//! - `releases` adds the release branches and the tags, and `layers` the drafts and the candidates.
+//!   `line` says where their commits lie.
 //! - `store` keeps the commits, the trees and the ids of the blobs. It holds no file contents, and
 //!   all of it can be deleted.
 //! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
 //! - `routes` is Git's HTTP protocol, and `status` is what the gateway says about itself.
 
-mod candidates;
 mod clone_origin;
 mod config;
 mod contents;
@@ -23,6 +23,7 @@ mod derive;
 mod fetch;
 mod heads;
 mod lands;
+mod layers;
 mod limits;
 mod line;
 mod lookup;
@@ -51,8 +52,8 @@ use trunkline_model::{RepoPath, TrunkId};
 use trunkline_protocol::{Caller, Result};
 use trunkline_repo::RequestContext;
 
-use crate::candidates::{CANDIDATE_COMMITS_MAX, CandidateCommits};
 use crate::heads::Lag;
+use crate::layers::{LAYER_COMMITS_MAX, LayerCommits};
 use crate::limits::{
     CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, LISTED_HEADS_MAX, OVERDUE_FOLDERS_MAX,
     REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
@@ -84,7 +85,7 @@ pub struct GitGateway {
     overdue_places: Arc<Semaphore>,
     /// The commits that were last listed as heads, each with its lag at that time.
     listed_heads: Cache<GitId, Option<Lag>>,
-    candidate_commits: CandidateCommits,
+    layer_commits: LayerCommits,
 }
 
 /// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
@@ -156,7 +157,7 @@ impl GitGateway {
             trunk_is_used: Notify::new(),
             overdue_folders,
             listed_heads: Cache::new(LISTED_HEADS_MAX),
-            candidate_commits: Cache::new(CANDIDATE_COMMITS_MAX),
+            layer_commits: Cache::new(LAYER_COMMITS_MAX),
             overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });
         if config.warm || matches!(gateway.store.tip(RepositoryName::Trunk.key()), Ok(Some(_))) {

@@ -11,8 +11,8 @@ use trunkline_model::BranchNumber;
 use crate::store::CommitRecord;
 
 const HEIGHT_BITS: u32 = 40;
-/// The upper half of the numbers of branches is for the candidates of the merge queue.
-const CANDIDATE_LINES: u64 = 1 << 23;
+/// The upper half of the numbers of branches is for drafts and candidates.
+const LAYER_LINES: u64 = 1 << 23;
 
 pub(crate) fn height(position: u64) -> u64 {
     position % (1 << HEIGHT_BITS)
@@ -22,8 +22,8 @@ pub(crate) fn is_on_main(position: u64) -> bool {
     position == height(position)
 }
 
-pub(crate) fn is_candidate(position: u64) -> bool {
-    position >> HEIGHT_BITS >= CANDIDATE_LINES
+pub(crate) fn is_of_layer(position: u64) -> bool {
+    position >> HEIGHT_BITS >= LAYER_LINES
 }
 
 /// The part of a position that says which branch it is on. It is 0 for `main`.
@@ -44,9 +44,9 @@ impl Line {
         Line { branch_bits: u64::from(branch.0) << HEIGHT_BITS, fork }
     }
 
-    /// A line for one commit. Candidates with different forks can share a slot.
-    pub(crate) fn of_candidate(slot: u64, fork: u64) -> Self {
-        Line { branch_bits: (CANDIDATE_LINES + slot % CANDIDATE_LINES) << HEIGHT_BITS, fork }
+    /// The line of a draft or a candidate. Those with different forks can share a slot.
+    pub(crate) fn of_layer(slot: u64, fork: u64) -> Self {
+        Line { branch_bits: (LAYER_LINES + slot % LAYER_LINES) << HEIGHT_BITS, fork }
     }
 
     pub(crate) fn of(commit: &CommitRecord) -> Self {

@@ -6,6 +6,7 @@ use trunkline_git_format::GitId;
 use trunkline_model::Seq;
 use trunkline_protocol::{Error, Result};
 
+use crate::line::is_of_layer;
 use crate::repository::RepositoryName;
 use crate::{GitGateway, Payer};
 
@@ -19,7 +20,12 @@ impl GitGateway {
         };
         let search = || {
             let store = self.store.clone();
-            payer.compute(move || store.commits_between(first, last))
+            payer.compute(move || {
+                let mut commits = store.commits_between(first, last)?;
+                // The commit of a draft or a candidate stands for no land.
+                commits.retain(|commit| !is_of_layer(commit.position));
+                Ok(commits)
+            })
         };
         let mut commits = search().await?;
         if commits.is_empty() {

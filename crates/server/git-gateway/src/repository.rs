@@ -80,8 +80,8 @@ pub(crate) struct Repository {
     turn: tokio::sync::Mutex<()>,
     /// Like `turn`, for the list of branches and tags.
     pub(crate) listing_turn: tokio::sync::Mutex<()>,
-    /// Held while a candidate is given its line.
-    pub(crate) adding_candidate: parking_lot::Mutex<()>,
+    /// Held while a draft or a candidate is given its line.
+    pub(crate) adding_layer: parking_lot::Mutex<()>,
     /// Held while a land is applied, since a request without the turn may apply the same land.
     applying: parking_lot::Mutex<()>,
     /// A head that a request has waited for in vain, and towards which the background works.
@@ -309,7 +309,7 @@ impl Repository {
             progress: watch::Sender::new(progress),
             turn: Default::default(),
             listing_turn: Default::default(),
-            adding_candidate: Default::default(),
+            adding_layer: Default::default(),
             applying: Default::default(),
             overdue_head: Default::default(),
             recorded_offer: Default::default(),

@@ -104,3 +104,22 @@ fn a_clone_or_an_import_that_parts_a_submodule_from_its_url_says_so() {
     assert!(mentions_it("git clone $GIT/trunk.git:/app.git 2>&1"));
     assert!(!mentions_it("git clone $GIT/trunk.git:/second.git 2>&1"));
 }
+
+#[test]
+fn git_fetches_a_land_by_its_number() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.run("branch create release/1").ok();
+    cluster.land("Beside", &[("other/c", "2\n")]);
+    cluster.land("Later", &[("app/a", "later\n")]);
+    cluster.in_app("save a fix; save a more; git push -q origin HEAD:release/1").ok();
+    let fetch = |land| {
+        cluster
+            .in_app(&format!("git fetch -q origin refs/lands/{land} 2>&1; git show FETCH_HEAD:a"))
+    };
+    let found = ["2", "3", "release/1@0", "release/1@1"].map(|land| fetch(land).ok());
+    assert_eq!(found, ["a\n", "later\n", "a\n", "fix\n"]);
+    for land in ["0", "4", "release/1@3", "release/2@1", "d1"] {
+        super::expect_refusal(fetch(land), "couldn't find remote ref");
+    }
+}

@@ -228,3 +228,64 @@ fn git_fetches_a_candidate_as_one_commit_on_its_base() {
     let unknown = cluster.shell("cd job; git fetch $GIT/trunk.git refs/candidates/c9");
     expect_refusal(unknown, "couldn't find remote ref");
 }
+
+#[test]
+fn git_fetches_a_draft_as_one_commit_on_its_base() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.in_app("save a lower; save new upper; git push -q origin HEAD:refs/for/main").ok();
+    cluster.land("Later", &[("app/later", "1\n")]);
+    for version in [0, 2] {
+        let fetched = cluster.shell(&format!(
+            "rm -rf job; git -c protocol.version={version} clone -q $GIT/trunk.git:/app.git job; cd job
+             git rev-list --all --count
+             git -c protocol.version={version} fetch -q origin refs/drafts/d2
+             git checkout -q FETCH_HEAD; git fsck --strict; git log --format=%s; cat *"
+        ));
+        assert_eq!(fetched.ok(), "2\nWrite new\nStart\nlower\nb\nupper\n");
+    }
+    let list = |folder: &str| {
+        let url = format!("$GIT/trunk.git:/{folder}.git");
+        cluster.shell(&format!("git ls-remote {url} 'refs/drafts/*' | cut -f2")).ok()
+    };
+    assert_eq!([list("app"), list("other")], ["refs/drafts/d1\nrefs/drafts/d2\n", ""]);
+
+    // The commit stands for no land, and asking for one must not cost the gateway its database.
+    let id = cluster.shell("git -C job rev-parse HEAD").ok();
+    assert_eq!(
+        cluster.run(&format!("show --json {}", id.trim())).error_json(1)["error"],
+        "not_found"
+    );
+
+    let push = "git push origin HEAD:refs/for/main";
+    let on_top = format!("cd job; echo 2 > b; git commit -qam More; {push}");
+    expect_refusal(cluster.shell(&on_top), "amend that commit");
+    let amend = "git fetch -q origin refs/drafts/d1; git checkout -q FETCH_HEAD
+                 echo 2 > b; git commit -qa --amend --no-edit";
+    cluster.shell(&format!("cd job; {amend}; {push} -o replace=d1")).ok();
+    assert_eq!(cluster.run("cat app/a --at d3").ok(), "lower\n");
+    assert_eq!(list("app"), "refs/drafts/d2\nrefs/drafts/d3\n");
+    cluster.in_app("git fetch origin refs/drafts/d1").ok();
+    expect_refusal(cluster.in_app("git fetch origin refs/drafts/d9"), "couldn't find remote ref");
+}
+
+#[test]
+fn git_fetches_a_draft_for_a_release_branch() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.run("branch create release/1").ok();
+    cluster.land("Later", &[("app/later", "1\n")]);
+    cluster.in_app("save a 1; save a 2; git push -q origin HEAD:release/1").ok();
+    cluster.in_app("save b draft; git push -q origin HEAD:refs/for/release/1").ok();
+    for (version, start) in [(0, "init -q"), (2, "clone -q $GIT/trunk.git:/app.git")] {
+        let fetched = cluster.shell(&format!(
+            "rm -rf job; git {start} job; cd job
+             git -c protocol.version={version} fetch -q $GIT/trunk.git:/app.git refs/drafts/d1
+             git checkout -q FETCH_HEAD; git fsck --strict; git log --format=%s; cat *"
+        ));
+        assert_eq!(fetched.ok(), "Write b\nWrite a\nWrite a\nStart\n2\ndraft\n");
+    }
+    let parent = |clone: &str| cluster.shell(&format!("git -C {clone} rev-parse HEAD^")).ok();
+    assert_eq!(parent("job"), parent("app"));
+    assert_eq!(cluster.show(parent("job").trim())["seq"], 2);
+}

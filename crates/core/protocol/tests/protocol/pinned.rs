@@ -312,6 +312,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     let (author, reviewer) = (Some("ada".into()), Some("bob".into()));
     let query = DraftQuery {
         only_awaiting: None,
+        is_brief: None,
         state: Some(DraftState::Expired),
         author,
         reviewer,

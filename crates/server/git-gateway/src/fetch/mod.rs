@@ -22,7 +22,7 @@ use self::history::CommitSelection;
 use self::objects::{PackList, Wants};
 use crate::heads::{GitClient, Lag, LagNotice, OfferedHead};
 use crate::limits::LISTED_REF_BYTES;
-use crate::line::{branch_bits, is_on_main};
+use crate::line::{branch_bits, is_of_layer, is_on_main};
 use crate::releases::ReleaseRefs;
 use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
 use crate::store::CommitRecord;
@@ -121,7 +121,7 @@ impl GitGateway {
         let notices = lag.into_iter().flat_map(|lag| lag.notices(client));
         let names = ["HEAD".into(), MAIN_BRANCH.into()].into_iter().chain(notices);
         let mut refs = Vec::from_iter(names.filter_map(|name| Some((tip.as_ref()?.id, name))));
-        refs.extend(self.candidate_refs(payer, &repository, &[]).await?);
+        refs.extend(self.layer_refs(payer, &repository, &[]).await?);
         for (name, named) in &releases.by_name {
             refs.push((named.id, name.to_string()));
             refs.extend(named.peeled().map(|commit| (commit, format!("{name}^{{}}"))));
@@ -163,7 +163,7 @@ impl GitGateway {
                 put_line(&mut out, format!("{id} {branch}"));
             }
         }
-        for (id, name) in self.candidate_refs(payer, &repository, &request.prefixes).await? {
+        for (id, name) in self.layer_refs(payer, &repository, &request.prefixes).await? {
             put_line(&mut out, format!("{id} {name}"));
         }
         payer
@@ -298,7 +298,9 @@ fn answer(
     pack.add_tags(refs, &wants, request.includes_tags);
     let newest_on_main = wants.commits.iter().rfind(|position| is_on_main(**position));
     let newest = newest_on_main.map(|position| repository.commit(*position)).transpose()?;
-    if let Some(position) = newest_on_main.or(wants.commits.last()) {
+    // A push must bring the files of a draft, because their stored contents can expire.
+    let newest_landed = wants.commits.iter().rfind(|position| !is_of_layer(**position));
+    if let Some(position) = newest_on_main.or(newest_landed) {
         repository.store.record_fetch(
             repository.key,
             token_name,

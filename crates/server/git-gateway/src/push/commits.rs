@@ -23,7 +23,7 @@ use super::renames::{self, Unpaired};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
-use crate::line::{Line, height};
+use crate::line::{Line, height, is_of_layer};
 use crate::repository::Repository;
 use crate::store::CommitRecord;
 
@@ -188,6 +188,12 @@ fn find_new_commits(
         if let Some(position) = positions.iter().find(|at| line.position(height(**at)) == **at) {
             base = Some(repository.commit(*position)?);
             break;
+        }
+        if id != update.new && positions.first().is_some_and(|at| is_of_layer(*at)) {
+            return Err(Error::invalid(format!(
+                "this push builds on commit {id} of a draft or a candidate; amend that commit \
+                 instead, or `git cherry-pick` your own commits onto the branch"
+            )));
         }
         // A fix that was written on `main` would otherwise bring along every land since the release was cut.
         if id != update.new && !positions.is_empty() {

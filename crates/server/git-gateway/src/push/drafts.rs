@@ -169,7 +169,7 @@ impl PushInProgress<'_> {
         }
     }
 
-    /// Git cannot fetch a draft, so the pusher cannot have built on a version of somebody else.
+    /// An amended commit does not tell whether the pusher has seen a version of somebody else.
     fn check_may_replace(
         &self,
         draft: &Draft,

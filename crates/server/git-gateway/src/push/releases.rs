@@ -10,7 +10,7 @@ use trunkline_protocol::{Error, ReleaseAction, Result};
 
 use super::ReceivedPush;
 use crate::GitGateway;
-use crate::line::{Line, is_candidate, is_on_main};
+use crate::line::{Line, is_of_layer, is_on_main};
 use crate::releases::KnownBranch;
 use crate::repository::Repository;
 use crate::store::CommitRecord;
@@ -120,7 +120,7 @@ async fn lands_of(
 ) -> Result<Vec<Seq>> {
     let repository = repository.clone();
     let find = move || {
-        let landed = repository.positions(commit)?.into_iter().filter(|at| !is_candidate(*at));
+        let landed = repository.positions(commit)?.into_iter().filter(|at| !is_of_layer(*at));
         landed.map(|at| Ok(repository.commit(at)?.seq)).collect()
     };
     push.payer.compute(find).await

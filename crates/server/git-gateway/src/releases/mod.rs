@@ -36,7 +36,7 @@ pub(crate) struct KnownBranch {
 #[derive(Clone, Default)]
 pub(crate) struct Catalog {
     events: Vec<Arc<ReleaseEvent>>,
-    branches: BTreeMap<BranchNumber, KnownBranch>,
+    pub(crate) branches: BTreeMap<BranchNumber, KnownBranch>,
     numbers: BTreeMap<RefName, BranchNumber>,
 }
 

@@ -473,8 +473,14 @@ pub(super) async fn list(
     let [author, reviewer, path, after] =
         [author, reviewer, path, after].map(|it| it.filter(|text| !text.is_empty()));
     let path = path.map(RepoPath::file_or_folder).transpose()?;
-    let query =
-        DraftQuery { state, author, reviewer, path, after: version(after)?, only_awaiting: None };
+    let query = DraftQuery {
+        state,
+        author,
+        reviewer,
+        path,
+        after: version(after)?,
+        ..DraftQuery::default()
+    };
     Ok(Json(app.service.list_drafts(repo.context(), query).await?))
 }
 

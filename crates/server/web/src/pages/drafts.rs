@@ -96,6 +96,7 @@ async fn filtered(repo: &Repo, uri: &Uri, state: DraftState) -> Result<Markup> {
         author: query_text(uri, "author"),
         reviewer: query_text(uri, "reviewer"),
         only_awaiting: query_text(uri, "awaiting").map(|_| true),
+        is_brief: None,
         path: (!path.is_root()).then_some(path),
         after: after.map_err(|cause| Error::invalid(format!("{cause}")))?,
     };
