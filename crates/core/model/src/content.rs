@@ -28,6 +28,13 @@ pub struct Chunk {
     pub size: u32,
 }
 
+impl Chunk {
+    /// The chunk, as if it were a file.
+    pub fn as_file(self) -> FileEntry {
+        FileEntry { content: ContentId(self.blob.0), size: self.size.into(), mode: Mode::File }
+    }
+}
+
 /// The pieces of a large file, in order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]

@@ -393,6 +393,8 @@ pub enum NeedKind {
     Reopen,
     /// The draft must take its turn in the merge queue, which a waiting submit does.
     Queue,
+    /// A file must not match a pattern under `refuse_content`.
+    OtherContent,
     /// A need from a newer version of Trunkline. Its message still applies.
     #[serde(other)]
     Unknown,
@@ -403,7 +405,7 @@ encode_as!(
     |kind| (*kind != NeedKind::Unknown).then_some(*kind as u8),
     |number: Option<usize>| {
         use NeedKind::*;
-        let kinds = [Approval, Unblock, Check, SmallerFile, Rebase, Reopen, Queue];
+        let kinds = [Approval, Unblock, Check, SmallerFile, Rebase, Reopen, Queue, OtherContent];
         Ok::<_, std::convert::Infallible>(
             number.and_then(|it| kinds.get(it).copied()).unwrap_or(Unknown),
         )

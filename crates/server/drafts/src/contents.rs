@@ -16,6 +16,20 @@ pub(crate) async fn read_blobs(
     files: &[FileEntry],
     inline: &[PackedObject],
 ) -> Result<HashMap<ContentId, Bytes>> {
+    let whole = |(id, content)| match content {
+        Content::Whole(bytes) => Ok((id, bytes)),
+        Content::Chunked(_) => Err(Error::too_large("a file is too large to read at once")),
+    };
+    read_contents(host, context, files, inline).await?.into_iter().map(whole).collect()
+}
+
+/// Like [`read_blobs`], but a large file gives the list of its chunks.
+pub(crate) async fn read_contents(
+    host: &dyn Host,
+    context: &RequestContext,
+    files: &[FileEntry],
+    inline: &[PackedObject],
+) -> Result<Vec<(ContentId, Content)>> {
     let mut sought =
         HashMap::<ObjectId, _>::from_iter(files.iter().map(|file| (file.content.into(), *file)));
     let mut found =
@@ -29,10 +43,7 @@ pub(crate) async fn read_blobs(
     let open = |(file, object): (FileEntry, PackedObject)| {
         let object =
             object.unpack().map_err(|cause| Error::invalid(format!("{cause}; pack it again")))?;
-        match file.open(object)? {
-            Content::Whole(bytes) => Ok((file.content, bytes)),
-            Content::Chunked(_) => Err(Error::too_large("a file is too large to read at once")),
-        }
+        Ok((file.content, file.open(object)?))
     };
     host.compute(&context.budget, move |_, _| found.into_iter().map(open).collect()).await
 }

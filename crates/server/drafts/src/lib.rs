@@ -24,6 +24,7 @@ mod queue_limits;
 mod read;
 mod rebase;
 mod records;
+mod refused_content;
 mod review;
 mod reviewed;
 mod save;

@@ -30,12 +30,12 @@ use trunkline_state::{
     REFUSED_ATTEMPTS_FEATURE_LEVEL, Tables, disk_error, find_change, refusal_error,
 };
 
-use crate::Host;
 use crate::conditions::validate_conditions;
 use crate::contents::read_blobs;
 use crate::policy_mistakes;
 use crate::queue::terms::Terms;
 use crate::reviewed::{ReviewedVersion, touched_file};
+use crate::{Host, refused_content};
 
 /// A land of up to this many files is judged in less time than a hop to another thread takes.
 const INLINE_FILES_MAX: usize = 256;
@@ -98,6 +98,10 @@ pub struct PolicyGate {
     attempt: Option<RetryId>,
     /// What a submit under a queue has proved.
     proved: Option<Box<Terms>>,
+    /// Stands for the patterns for which the land's files were searched.
+    content_rules_digest: u64,
+    /// What that search has found.
+    refused_content: Option<Need>,
 }
 
 impl PolicyGate {
@@ -119,6 +123,7 @@ impl PolicyGate {
             files: changeset.changes.iter().map(touched_file).collect(),
             is_imported: changeset.is_imported(),
         };
+        let (_, policies) = host.policies();
         let mut gate = PolicyGate {
             branch: request.base.branch(),
             subjects: match drafts.is_empty() {
@@ -132,6 +137,8 @@ impl PolicyGate {
             override_reason: request.override_reason.clone(),
             attempt: request.retry_id.map(|retry_id| attempt_of(caller, retry_id)),
             proved: None,
+            content_rules_digest: policies.content_rules_digest(),
+            refused_content: None,
         };
         if matches!(gate.subjects[..], [Subject::Draft(_), ..])
             && gate.override_reason.is_none()
@@ -155,6 +162,16 @@ impl PolicyGate {
             {
                 Ok(edits) => gate.edits = edits,
                 // The land may be a retry from before the cluster knew of policies.
+                Err(_) if Box::pin(gate.has_landed_id(host, &context.budget)).await? => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if gate.override_reason.is_none() {
+            let search =
+                refused_content::find(host, context, policies, &request.stack, &request.objects);
+            match search.await {
+                Ok(found) => gate.refused_content = found,
+                // A retry of a land need not bring the contents again.
                 Err(_) if Box::pin(gate.has_landed_id(host, &context.budget)).await? => {}
                 Err(error) => return Err(error),
             }
@@ -284,7 +301,18 @@ impl PolicyGate {
 
     fn verdict(&self, policies: &Policies, drafts: &DraftsOfLand) -> Result<()> {
         self.check_edits(policies)?;
-        if self.override_reason.is_some() { Ok(()) } else { self.check_needs(policies, drafts) }
+        if self.override_reason.is_some() {
+            return Ok(());
+        }
+        if policies.content_rules_digest() != self.content_rules_digest {
+            return Err(Error::unavailable(
+                "`refuse_content` has just changed; send the land again",
+            ));
+        }
+        match &self.refused_content {
+            Some(need) => Err(refused_content::refusal(need.clone())),
+            None => self.check_needs(policies, drafts),
+        }
     }
 
     fn queue_terms(&self, policies: &Policies) -> Option<Box<Terms>> {
@@ -516,8 +544,8 @@ async fn reach_queue_level(host: &dyn Host) -> Result<()> {
     let reached = host.reach(|info| info.feature_level >= QUEUE_FEATURE_LEVEL);
     timeout(FEATURE_LEVEL_WAIT, reached).await.map(drop).map_err(|_| {
         Error::unsupported(
-            "a POLICY file may use `queue`, `inputs`, `merge` and `deadline_seconds` only once \
-             every replica runs release 0.2.0; finish the upgrade first",
+            "a POLICY file may use `queue`, `inputs`, `merge`, `deadline_seconds` and \
+             `refuse_content` only once every replica runs release 0.2.0; finish the upgrade first",
         )
     })
 }

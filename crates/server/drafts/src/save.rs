@@ -16,7 +16,6 @@ use trunkline_state::{
     version_landed_as,
 };
 
-use crate::Host;
 use crate::base_tree::files_replaced_by_stack;
 use crate::evidence::{carry_approvals, drop_lapsed_results};
 use crate::policy_gate::read_edits;
@@ -27,6 +26,7 @@ use crate::records::{
 };
 use crate::reviewed::touched_file;
 use crate::stack::LoadedVersion;
+use crate::{Host, refused_content};
 
 /// How many checks one save asks CI to run. A submit asks for any others.
 const REQUESTED_CHECKS_MAX: usize = 256;
@@ -116,6 +116,8 @@ pub async fn save(
     };
     let stack = host.compute(budget, check).await?;
     read_edits(host, context, base, &stack, &objects).await?;
+    let refused = refused_content::find(host, context, host.policies().1, &stack, &objects).await?;
+    refused.map_or(Ok(()), |need| Err(refused_content::refusal(need)))?;
     let week = host.stage(context, &stack, objects).await?;
 
     let (mut parent, mut numbers) = (parent, Vec::new());

@@ -329,6 +329,7 @@ async fn land(
     let drafts = stack.reviews().into_iter().cloned().collect();
     match host.land_drafts(context, request, drafts).await {
         Ok(seq) => Ok(Some(seq)),
+        Err(error) if crate::refused_content::is_refusal(&error) => Err(error),
         Err(error)
             if matches!(error.code, ErrorCode::Stale | ErrorCode::Policy)
                 || is_partly_landed(&error) =>

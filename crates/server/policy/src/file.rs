@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 use trunkline_model::RepoPath;
 
+use crate::ContentPattern;
 use crate::limits::{
-    CHECKS_MAX, DEADLINE_SECONDS_DEFAULT, DEADLINE_SECONDS_MAX, NAME_BYTES_MAX, NAMES_MAX,
+    CHECKS_MAX, CONTENT_PATTERNS_MAX, DEADLINE_SECONDS_DEFAULT, DEADLINE_SECONDS_MAX,
+    NAME_BYTES_MAX, NAMES_MAX,
 };
 use crate::queue_keys::{Inputs, MergePatterns};
 
@@ -49,6 +51,7 @@ pub struct Policy {
     pub(crate) queue: Option<bool>,
     pub(crate) inputs: Option<Inputs>,
     pub(crate) merge: Option<MergePatterns>,
+    pub(crate) refuse_content: Option<Vec<ContentPattern>>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -103,6 +106,7 @@ impl Policy {
         self.queue.is_some()
             || self.inputs.is_some()
             || self.merge.is_some()
+            || self.refuse_content.is_some()
             || self.check.values().any(|check| check.deadline_seconds.is_some())
     }
 
@@ -131,6 +135,9 @@ impl Policy {
         }
         if self.release_owners.len() > NAMES_MAX {
             return Err(format!("`release_owners` may list {NAMES_MAX} names; use a group"));
+        }
+        if self.refuse_content.iter().flatten().count() > CONTENT_PATTERNS_MAX {
+            return Err(format!("`refuse_content` may list {CONTENT_PATTERNS_MAX} patterns"));
         }
         if self.check.len() > CHECKS_MAX {
             return Err(format!("one file may require {CHECKS_MAX} checks"));

@@ -52,3 +52,15 @@ pub(crate) const DEADLINE_SECONDS_DEFAULT: u32 = 3600;
 
 /// A run that hangs holds up the entries behind it for as long as its deadline.
 pub(crate) const DEADLINE_SECONDS_MAX: u32 = 86_400;
+
+/// The length of `refuse_content`. Each pattern is one more pass over every file that lands.
+pub(crate) const CONTENT_PATTERNS_MAX: usize = 64;
+
+/// The size of one such pattern once it is compiled, and of its scratch space on each thread.
+pub(crate) const COMPILED_PATTERN_BYTES_MAX: usize = 256 << 10;
+
+/// How many compiled patterns a process keeps, however many the policies have.
+pub(crate) const COMPILED_PATTERNS_MAX: usize = 512;
+
+/// A match of up to this size is found across the border between two chunks of a large file.
+pub(crate) const MATCH_OVERLAP_BYTES: usize = 64 << 10;

@@ -1,8 +1,9 @@
 //! The policies that are in force at one trunk number.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Bound;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use trunkline_model::RepoPath;
 
@@ -13,6 +14,7 @@ use crate::Policy;
 pub struct Policies {
     by_folder: BTreeMap<Arc<[u8]>, Arc<PolicyFile>>,
     bytes: u64,
+    content_rules_digest: u64,
 }
 
 #[derive(Debug)]
@@ -31,6 +33,17 @@ impl PolicyFile {
         self.parsed.get_or_init(|| {
             Policy::parse(&self.text, self.folder.is_root()).unwrap_or_else(|_| Policy::locked())
         })
+    }
+
+    /// A hash of the file if it may have the key `refuse_content`, and else 0. It parses nothing.
+    fn content_rules_digest(&self) -> u64 {
+        // TOML can spell a key with escapes.
+        if !self.text.contains("refuse_content") && !self.text.contains('\\') {
+            return 0;
+        }
+        // The key is random, so that nobody can write policies whose hashes cancel each other.
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        HASHER.hash_one((self.folder.as_bytes(), &self.text, self.is_imported))
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -54,11 +67,13 @@ impl Policies {
     ) {
         if let Some(replaced) = self.by_folder.remove(folder.as_bytes()) {
             self.bytes -= replaced.bytes();
+            self.content_rules_digest ^= replaced.content_rules_digest();
         }
         if let Some(text) = text {
             let (text, parsed) = (text.into(), OnceLock::new());
             let file = PolicyFile { folder: folder.clone(), is_imported, writer, text, parsed };
             self.bytes += file.bytes();
+            self.content_rules_digest ^= file.content_rules_digest();
             self.by_folder.insert(folder.as_bytes().into(), Arc::new(file));
         }
     }
@@ -76,6 +91,11 @@ impl Policies {
     /// The size of all their texts and paths.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// Changes whenever a `refuse_content` does. While it is 0, no policy refuses any content.
+    pub fn content_rules_digest(&self) -> u64 {
+        self.content_rules_digest
     }
 
     /// The root's policy, which defines the groups.

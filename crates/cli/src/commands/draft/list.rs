@@ -100,6 +100,7 @@ fn need_name(kind: &NeedKind) -> &'static str {
         NeedKind::Approval => "approval",
         NeedKind::Unblock => "unblocking",
         NeedKind::Check => "checks",
+        NeedKind::OtherContent => "other contents",
         NeedKind::SmallerFile => "smaller files",
         NeedKind::Rebase => "a rebase",
         NeedKind::Reopen => "its parent",

@@ -12,8 +12,8 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
 use trunkline_model::{
-    BLOB_BYTES_MAX, Chunk, ChunkList, Content, ContentId, FileEntry, Mode, Object, ObjectId,
-    ObjectKind, is_git_commit_id,
+    BLOB_BYTES_MAX, ChunkList, Content, FileEntry, Mode, Object, ObjectId, ObjectKind,
+    is_git_commit_id,
 };
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_state::{
@@ -350,7 +350,7 @@ impl Contents {
             ));
         }
         let Content::Chunked(list) = content else { return Ok(()) };
-        list.0.into_iter().for_each(|chunk| self.seek(chunk_file(chunk)));
+        list.0.into_iter().for_each(|chunk| self.seek(chunk.as_file()));
         Ok(())
     }
 
@@ -376,11 +376,6 @@ impl Contents {
 
 fn content_ids(files: &[FileEntry]) -> Vec<ObjectId> {
     Vec::from_iter(BTreeSet::from_iter(files.iter().map(|file| file.content.into())))
-}
-
-/// A chunk, as if it were a file.
-pub(super) fn chunk_file(chunk: Chunk) -> FileEntry {
-    FileEntry { content: ContentId(chunk.blob.0), size: chunk.size.into(), mode: Mode::File }
 }
 
 /// Whether the receipt names an upload that is not stored yet.

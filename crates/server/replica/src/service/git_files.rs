@@ -6,9 +6,7 @@ use std::collections::{HashMap, HashSet};
 
 use futures::TryStreamExt;
 use trunkline_git_format::{Malformed, fsck};
-use trunkline_model::{
-    CheckedByGit, Chunk, Content, ContentId, FileEntry, Mode, ObjectId, RepoPath,
-};
+use trunkline_model::{CheckedByGit, Chunk, Content, FileEntry, ObjectId, RepoPath};
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, ObjectRequester, PackedObject, Result};
 use trunkline_repo::RequestContext;
 
@@ -132,14 +130,9 @@ impl TextReader<'_> {
             Content::Whole(bytes) => return Ok(bytes.into()),
             Content::Chunked(list) => list,
         };
-        let as_file = |chunk: &Chunk| FileEntry {
-            content: ContentId(chunk.blob.0),
-            size: chunk.size.into(),
-            mode: Mode::File,
-        };
         let mut bytes = Vec::new();
         for chunks in list.0.chunks(BATCH_FILES) {
-            for chunk in self.open(chunks.iter().map(as_file).collect()).await? {
+            for chunk in self.open(chunks.iter().copied().map(Chunk::as_file).collect()).await? {
                 let Content::Whole(chunk) = chunk else {
                     return Err(Error::invalid("a chunk is too large; pack the file again"));
                 };

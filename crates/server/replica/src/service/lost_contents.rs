@@ -10,12 +10,12 @@ use futures::{StreamExt, stream};
 use quick_cache::sync::Cache;
 use tokio::time::{Instant, timeout};
 use trunkline_admission::Budget;
-use trunkline_model::{Content, FileEntry, RetryId, codec};
+use trunkline_model::{Chunk, Content, FileEntry, RetryId, codec};
 use trunkline_protocol::{Error, Result};
 use trunkline_store as store;
 
 use super::Replica;
-use super::contents::{batch_length, chunk_file};
+use super::contents::batch_length;
 
 /// A request starts no further batch after this time. With the silence below, it is then answered
 /// before a regional cache gives up on it.
@@ -104,7 +104,7 @@ async fn read_batch(
             match answer {
                 Ok(Some(object)) if file.is_chunked() => {
                     if let Ok(Content::Chunked(list)) = file.open(object.unpack()) {
-                        chunks.extend(list.0.into_iter().map(chunk_file));
+                        chunks.extend(list.0.into_iter().map(Chunk::as_file));
                     }
                 }
                 Ok(Some(_)) => {}

@@ -17,9 +17,7 @@ use trunkline_state::{
 };
 use trunkline_store::Area;
 
-use super::contents::{
-    LOGGED_OBJECT_BYTES_MAX, STORE_SILENCE_MAX, chunk_file, logged_bytes, verify,
-};
+use super::contents::{LOGGED_OBJECT_BYTES_MAX, STORE_SILENCE_MAX, logged_bytes, verify};
 use super::objects::fetch_batch;
 use super::quota::QuotaCharge;
 use super::{Replica, disk_error, unexpected};
@@ -78,7 +76,7 @@ pub(super) async fn missing_blobs(
         let (derived, mut missing, mut stored) =
             (replica.derived.current(), Vec::new(), Vec::new());
         for chunk in blobs {
-            let (blob, file) = (chunk.blob, chunk_file(chunk));
+            let (blob, file) = (chunk.blob, chunk.as_file());
             let is_uploaded = UploadReceipt::read(live, blob).map_err(disk_error)?.is_some();
             if !is_uploaded && !derived.has_landed(&file).unwrap_or(false) {
                 missing.push(blob);

@@ -152,25 +152,26 @@ fn tags(draft: &DraftSummary) -> Markup {
     let approvals = draft.approvers.as_ref().map_or(0, Vec::len);
     let has_failed = draft.failed_checks.is_some();
     html! {
-        @if let Some(branch) = &draft.branch { span.tag { "for " (branch) } }
-        @if let Some(seq) = draft.seq { span.tag { "landed as " (seq) } }
-        @if approvals > 0 { span.tag.added { (text::count(approvals as u64, "approval")) } }
-        @if draft.waiting.is_some() { span.tag { "submit waiting" } }
-        @if let Some(reason) = &draft.submit_cancelled { span.tag.removed title=(reason) { "submit cancelled" } }
-        @for &need in &draft.needs {
-            span.tag.removed[!matches!(need, NeedKind::Approval | NeedKind::Queue) && (need != NeedKind::Check || has_failed)] {
-                (match need {
-                    NeedKind::Approval => "needs approval",
-                    NeedKind::Unblock => "blocked",
-                    NeedKind::Check if has_failed => "a check failed",
-                    NeedKind::Check => "needs a check",
-                    NeedKind::SmallerFile => "a file is too large",
-                    NeedKind::Rebase => "needs a rebase",
-                    NeedKind::Reopen => "a draft beneath is closed",
-                    NeedKind::Queue => "needs the queue",
-                    NeedKind::Unknown => "cannot land yet",
-                })
+            @if let Some(branch) = &draft.branch { span.tag { "for " (branch) } }
+            @if let Some(seq) = draft.seq { span.tag { "landed as " (seq) } }
+            @if approvals > 0 { span.tag.added { (text::count(approvals as u64, "approval")) } }
+            @if draft.waiting.is_some() { span.tag { "submit waiting" } }
+            @if let Some(reason) = &draft.submit_cancelled { span.tag.removed title=(reason) { "submit cancelled" } }
+            @for &need in &draft.needs {
+                span.tag.removed[!matches!(need, NeedKind::Approval | NeedKind::Queue) && (need != NeedKind::Check || has_failed)] {
+                    (match need {
+                        NeedKind::Approval => "needs approval",
+                        NeedKind::Unblock => "blocked",
+                        NeedKind::Check if has_failed => "a check failed",
+                        NeedKind::Check => "needs a check",
+                        NeedKind::OtherContent => "a content is refused",
+    NeedKind::SmallerFile => "a file is too large",
+                        NeedKind::Rebase => "needs a rebase",
+                        NeedKind::Reopen => "a draft beneath is closed",
+                        NeedKind::Queue => "needs the queue",
+                        NeedKind::Unknown => "cannot land yet",
+                    })
+                }
             }
         }
-    }
 }

@@ -1,0 +1,184 @@
+//! Searches the files of a land or a save for what the policies' `refuse_content` forbids.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use tokio::time::Instant;
+use trunkline_model::{BLOB_BYTES_MAX, ChangeId, Content, FileEntry, RepoPath, RetryId, codec};
+use trunkline_policy::{ContentPattern, ContentScan, Exemptions, Policies, paths_need};
+use trunkline_protocol::{Error, Need, NeedKind, NewChangeset, PackedObject, Result};
+use trunkline_repo::RequestContext;
+
+use crate::Host;
+use crate::contents::{read_blobs, read_contents};
+use crate::reviewed::touched_file;
+
+/// Small files are read together, up to about this size and this count.
+const BATCH_BYTES: u64 = 4 << 20;
+const BATCH_FILES: usize = 1024;
+
+const BATCH_CHUNKS: usize = 4;
+
+/// A request starts no further batch after this time, so that it is answered before a regional
+/// cache gives up on it.
+const TIME_SLICE: Duration = Duration::from_millis(1500);
+
+/// How far the long searches have come, by the hash of their files and rules. Contents never change,
+/// so a position holds for good.
+static POSITIONS: LazyLock<Cache<[u8; 16], Position>> = LazyLock::new(|| Cache::new(256));
+
+#[derive(Clone, Default)]
+struct Position {
+    file: usize,
+    chunk: usize,
+    scan: ContentScan,
+}
+
+#[derive(Clone)]
+struct Suspect {
+    change: ChangeId,
+    path: RepoPath,
+    file: FileEntry,
+    patterns: Arc<[ContentPattern]>,
+}
+
+impl Suspect {
+    /// The need names the pattern. The text that matched must reach no log.
+    fn search(&self, scan: &mut ContentScan, piece: &[u8], is_last: bool) -> Option<Need> {
+        let pattern = scan.find(&self.patterns, piece, is_last)?.as_str();
+        let what = format!("to hold nothing that matches `{pattern:.200}`");
+        Some(paths_need(NeedKind::OtherContent, &self.change, [&self.path].into_iter(), &what))
+    }
+}
+
+pub(crate) fn refusal(need: Need) -> Error {
+    let advice = "the policy refuses a content; take it out of every commit that has it, and \
+                  replace it if it is a secret";
+    Error::policy(advice, vec![need])
+}
+
+/// Whether an error comes from [`refusal`]. No approval or check can change that verdict.
+pub(crate) fn is_refusal(error: &Error) -> bool {
+    error.needs.iter().flat_map(|needs| &needs.0).any(|need| need.kind == NeedKind::OtherContent)
+}
+
+/// Finds the first file of a stack that the policies refuse. A long search fails as retryable, and
+/// the same request then continues it.
+pub(crate) async fn find(
+    host: &dyn Host,
+    context: &RequestContext,
+    policies: Arc<Policies>,
+    stack: &[NewChangeset],
+    inline: &[PackedObject],
+) -> Result<Option<Need>> {
+    if policies.content_rules_digest() == 0 {
+        return Ok(None);
+    }
+    let (stack, grant) = (stack.to_vec(), context.caller().grant.clone());
+    let list = host.compute(&context.budget, move |host, _| {
+        host.validate_stack(&stack, &grant)?;
+        let suspects = Vec::from_iter(stack.iter().flat_map(|change| suspects(&policies, change)));
+        let files =
+            Vec::from_iter(suspects.iter().map(|one| (&one.path, one.file, one.patterns.len())));
+        Ok((RetryId::of(codec::encode(&(policies.content_rules_digest(), files))).0, suspects))
+    });
+    // Boxed, so that the search does not enlarge the future of every land.
+    Box::pin(async {
+        let (key, suspects) = list.await?;
+        let (search, began) = (Search { host, context, inline }, Instant::now());
+        let earlier = POSITIONS.get(&key);
+        let (is_resumed, mut position) = (earlier.is_some(), earlier.unwrap_or_default());
+        while let rest @ [first, ..] = &suspects[position.file..] {
+            let found = match first.file.is_chunked() {
+                true => search.next_chunks(first.clone(), &mut position).await?,
+                false => search.next_small_files(rest, &mut position).await?,
+            };
+            if found.is_some() {
+                return Ok(found);
+            }
+            // The later steps of a large land may have it sent again, too.
+            if is_resumed || began.elapsed() > TIME_SLICE / 8 {
+                POSITIONS.insert(key, position.clone());
+            }
+            if began.elapsed() > TIME_SLICE {
+                let message =
+                    "the contents are still being searched; send the request again to continue";
+                return Err(Error { made_progress: Some(true), ..Error::unavailable(message) });
+            }
+        }
+        Ok(None)
+    })
+    .await
+}
+
+fn suspects(policies: &Policies, changeset: &NewChangeset) -> Vec<Suspect> {
+    let changes = &changeset.changes;
+    let files = Vec::from_iter(changes.iter().map(touched_file));
+    let exemptions = Exemptions { policy_files: true, imported_policies: changeset.is_imported() };
+    let suspect = |(path, patterns): (&RepoPath, _)| {
+        let file = changes[changes.binary_search_by(|change| change.path.cmp(path)).ok()?].file?;
+        Some(Suspect { change: changeset.change_id.clone(), path: path.clone(), file, patterns })
+    };
+    policies.govern(&files, exemptions).refused_contents().into_iter().filter_map(suspect).collect()
+}
+
+struct Search<'a> {
+    host: &'a dyn Host,
+    context: &'a RequestContext,
+    inline: &'a [PackedObject],
+}
+
+impl Search<'_> {
+    async fn next_small_files(
+        &self,
+        rest: &[Suspect],
+        position: &mut Position,
+    ) -> Result<Option<Need>> {
+        let Search { host, context, inline } = *self;
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for suspect in rest.iter().take(BATCH_FILES) {
+            if suspect.file.is_chunked() || bytes >= BATCH_BYTES {
+                break;
+            }
+            bytes += suspect.file.size;
+            batch.push(suspect.clone());
+        }
+        // Each text is held packed, unpacked, and once more while it is searched.
+        let _memory = context.budget.reserve(3 * bytes as usize).await?;
+        let files = Vec::from_iter(batch.iter().map(|suspect| suspect.file));
+        let texts = read_blobs(host, context, &files, inline).await?;
+        position.file += batch.len();
+        let search = move |suspect: &Suspect| {
+            suspect.search(&mut ContentScan::default(), texts.get(&suspect.file.content)?, true)
+        };
+        host.compute(&context.budget, move |_, _| Ok(batch.iter().find_map(search))).await
+    }
+
+    async fn next_chunks(&self, suspect: Suspect, position: &mut Position) -> Result<Option<Need>> {
+        let Search { host, context, inline } = *self;
+        let _memory = context.budget.reserve(3 * BATCH_CHUNKS * BLOB_BYTES_MAX).await?;
+        let Some((_, Content::Chunked(list))) =
+            read_contents(host, context, &[suspect.file], inline).await?.pop()
+        else {
+            return Err(Error::unavailable("a content was not read; try again"));
+        };
+        let chunks = list.0.iter().skip(position.chunk).take(BATCH_CHUNKS);
+        let chunks = Vec::from_iter(chunks.map(|chunk| chunk.as_file()));
+        let texts = read_blobs(host, context, &chunks, inline).await?;
+        let Position { file, chunk: mut done, mut scan } = std::mem::take(position);
+        let search = move |_: &dyn Host, _: &dyn trunkline_state::Tables| {
+            let found = chunks.iter().find_map(|chunk| {
+                done += 1;
+                suspect.search(&mut scan, texts.get(&chunk.content)?, done == list.0.len())
+            });
+            Ok(match done < list.0.len() {
+                true => (found, Position { file, chunk: done, scan }),
+                false => (found, Position { file: file + 1, ..Position::default() }),
+            })
+        };
+        let found;
+        (found, *position) = host.compute(&context.budget, search).await?;
+        Ok(found)
+    }
+}
