@@ -8,6 +8,7 @@ story is in that decision.
 
 Bugs with one cause share a file.
 
+- [A blob store passed for another, or for a whole pair](a-store-passed-for-another.md)
 - [A guard that named no file let an untested tree land](guard-that-names-no-file.md)
 - [A pushed fix brought the whole trunk onto a release branch](git-push-brings-another-branch-along.md)
 - [After a restore, a working copy landed on another branch](working-copy-joins-another-branch-after-a-restore.md)

@@ -113,6 +113,8 @@ async fn copy_records(replica: &Replica, pair: &Pair) -> Result<()> {
     for store in pair {
         seals::seal_if_new(replica, store).await?;
     }
+    let new_id = || u128::from_le_bytes(new_retry_id().0) as u64;
+    replica.store.note_partners(replica.trunk_id(), new_id).await?;
     for kind in ["positions", "revocations", FOUNDERS] {
         let folder = format!("{kind}/{}", replica.trunk_id());
         let (first, second) =

@@ -17,6 +17,7 @@ mod health;
 mod listing;
 mod mark;
 mod pair;
+mod partners;
 mod read;
 mod revocations;
 mod single;

@@ -15,6 +15,7 @@ const CLOSED: &str = "closed";
 /// Writes and reads the copies of one trunk. It remembers what it has read.
 pub struct StoredRevocations {
     store: BlobStore,
+    trunk: TrunkId,
     folder: String,
     read_serials: HashSet<u64>,
     missing: Revocations,
@@ -24,19 +25,21 @@ impl StoredRevocations {
     /// Nothing is read yet.
     pub fn new(store: BlobStore, trunk: TrunkId) -> Self {
         let (folder, (read_serials, missing)) = (format!("revocations/{trunk}"), <_>::default());
-        StoredRevocations { store, folder, read_serials, missing }
+        StoredRevocations { store, trunk, folder, read_serials, missing }
     }
 
     /// Durably stores the copy of a revocation.
     pub async fn put(&self, name: String, through: u64) -> Result<(), Error> {
-        self.store.put_named(&format!("{}/{through}", self.folder), name.into()).await
+        self.store
+            .put_with_partner(self.trunk, &format!("{}/{through}", self.folder), name.into())
+            .await
     }
 
     /// The stored revocations that `known` lacks. The next call continues one that was cancelled.
     ///
     /// Fails if the trunk is closed, because later revocations then go to its successor.
     pub async fn read_missing(&mut self, known: &Revocations) -> Result<Revocations, Error> {
-        let keys = self.store.list_named(&self.folder).await?;
+        let keys = self.store.list_with_partner(self.trunk, &self.folder).await?;
         if keys.iter().any(|key| key == CLOSED) {
             return Err(Error::Config("this trunk has ended after a loss of data".into()));
         }

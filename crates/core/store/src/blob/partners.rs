@@ -1,0 +1,145 @@
+//! Tells a node that its configuration lacks a store which may hold acknowledged writes.
+//!
+//! Each store of a pair has two empty notes under `pairs/TRUNK/`. `is-ID` gives it a random id, and
+//! `needs-ID` names its partner. A listing is complete only if it covers every store that is needed.
+//!
+//! A node with one store never deletes the notes, because other nodes may still write to two. Only
+//! the operator knows when that has ended.
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join};
+use trunkline_model::TrunkId;
+
+use super::{BlobStore, Error};
+
+const IS: &str = "is-";
+const NEEDS: &str = "needs-";
+
+fn folder(trunk: TrunkId) -> String {
+    format!("pairs/{trunk}")
+}
+
+fn note(trunk: TrunkId, kind: &str, id: u64) -> String {
+    format!("{}/{kind}{id}", folder(trunk))
+}
+
+struct Notes {
+    own: Vec<u64>,
+    needed: Vec<u64>,
+}
+
+impl BlobStore {
+    async fn notes(&self, trunk: TrunkId) -> Result<Notes, Error> {
+        let names = self.list_named(&folder(trunk)).await?;
+        let ids = |kind: &str| {
+            names.iter().filter_map(|name| name.strip_prefix(kind)?.parse().ok()).collect()
+        };
+        Ok(Notes { own: ids(IS), needed: ids(NEEDS) })
+    }
+
+    /// Makes each of two stores name the other, and no earlier partner.
+    pub async fn note_partners(&self, trunk: TrunkId, new_id: fn() -> u64) -> Result<(), Error> {
+        let mut stores = Vec::new();
+        // Both have an id before either needs the other, so an interruption leaves nothing missing.
+        for store in self.each() {
+            let Notes { own, needed } = store.notes(trunk).await?;
+            let id = own.first().copied().unwrap_or_else(new_id);
+            if own.is_empty() {
+                store.put_named(&note(trunk, IS, id), Bytes::new()).await?;
+            }
+            stores.push((store, id, needed));
+        }
+        for (index, (store, _, needed)) in stores.iter().enumerate() {
+            let (_, partner, _) = stores[stores.len() - 1 - index];
+            if !needed.contains(&partner) {
+                store.put_named(&note(trunk, NEEDS, partner), Bytes::new()).await?;
+            }
+            for &id in needed {
+                if id != partner {
+                    store.delete_named(&note(trunk, NEEDS, id)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a store has a partner that this connection does not include.
+    pub async fn lacks_partner(&self, trunk: TrunkId) -> Result<bool, Error> {
+        let Notes { own, needed } = self.notes(trunk).await?;
+        Ok(needed.iter().any(|id| !own.contains(id)))
+    }
+
+    /// Like [`Self::list_named`], but fails if this connection lacks a store's partner.
+    pub(super) async fn list_with_partner(
+        &self,
+        trunk: TrunkId,
+        folder: &str,
+    ) -> Result<Vec<String>, Error> {
+        match try_join(self.list_named(folder), self.lacks_partner(trunk)).await? {
+            (names, false) => Ok(names),
+            (_, true) => Err(Error::Config("it lacks one of the cluster's two stores".into())),
+        }
+    }
+
+    /// Like [`Self::put_named`], but one of two stores is enough only once it names its partner. Until
+    /// then, a node that reads only the other store cannot tell that it misses something.
+    pub(super) async fn put_with_partner(
+        &self,
+        trunk: TrunkId,
+        name: &str,
+        bytes: Bytes,
+    ) -> Result<(), Error> {
+        let stores = self.each();
+        let puts = Vec::from_iter(stores.iter().map(|store| store.put_named(name, bytes.clone())));
+        let outcomes = join_all(puts).await;
+        let Some(failure) = outcomes.iter().find_map(|outcome| outcome.clone().err()) else {
+            return Ok(());
+        };
+        match outcomes.iter().position(Result::is_ok) {
+            Some(taker) if !stores[taker].notes(trunk).await?.needed.is_empty() => Ok(()),
+            _ => Err(failure),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use trunkline_protocol::Revocations;
+
+    use super::*;
+    use crate::{Config, FOUNDERS, StoredRevocations};
+
+    #[tokio::test]
+    async fn no_reader_misses_a_revocation_that_only_the_second_store_took() {
+        let (root, trunk) = (tempfile::tempdir().unwrap(), TrunkId([7; 16]));
+        let [first, second, third] = ["first", "second", "third"].map(|name| {
+            fs::create_dir_all(root.path().join(name).join(FOUNDERS)).unwrap();
+            Config::Folder(root.path().join(name))
+        });
+        let open = |other| BlobStore::open_for_node(&first, other).unwrap();
+        let revoke_without_first = async || {
+            let founders = root.path().join("first").join(FOUNDERS);
+            fs::remove_dir(&founders).unwrap();
+            let put = StoredRevocations::new(open(Some(&second)), trunk).put("ada".into(), 5).await;
+            fs::create_dir(founders).unwrap();
+            put
+        };
+        let read = async |store| {
+            StoredRevocations::new(store, trunk).read_missing(&Revocations::default()).await
+        };
+        assert!(revoke_without_first().await.is_err());
+        assert!(read(open(None)).await.is_ok());
+
+        open(Some(&second)).note_partners(trunk, rand::random).await.unwrap();
+        revoke_without_first().await.unwrap();
+        assert!(read(open(Some(&second))).await.unwrap().voids("ada", 5));
+        assert!(read(open(None)).await.is_err());
+        assert!(read(open(Some(&third))).await.is_err());
+
+        open(Some(&third)).note_partners(trunk, rand::random).await.unwrap();
+        assert!(read(open(Some(&third))).await.is_ok());
+        assert!(read(open(Some(&second))).await.is_err());
+    }
+}
