@@ -53,6 +53,8 @@ pub(crate) struct Host {
     pub last_info: StateInfo,
     /// Its disk has lost something that it promised, and it has not caught up since.
     pub has_forgotten: bool,
+    /// What was durable on the disk when that was last replaced.
+    pub replaced_disk: Option<crate::Image>,
 }
 
 fn runtime(seed: u64) -> Runtime {

@@ -56,6 +56,8 @@ impl World {
 
     /// Swaps the disk's contents, and leaves the process running.
     pub fn replace_disk_under_process(&mut self, host: usize, image: Image) {
+        let durable = self.hosts[host].disk.contents().durable.clone();
+        self.hosts[host].replaced_disk = Some(durable);
         self.hosts[host].disk.replace(image);
         self.hosts[host].has_forgotten = true;
     }

@@ -162,6 +162,7 @@ impl World {
             disk,
             process: None,
             last_info,
+            replaced_disk: None,
             has_forgotten: false,
         });
         self.restore_disk_speed(number);
@@ -358,8 +359,11 @@ impl World {
     fn states_backed_by_a_majority(&self) -> Vec<State> {
         let backed_state = |host: &Host| {
             let command = host.disk.contents().last_applied.clone()?;
-            let holders =
-                self.hosts.iter().filter(|it| it.disk.contents().durable.log.holds(&command));
+            // A follower's answer may still be on its way when its disk is replaced.
+            let holders = self.hosts.iter().filter(|holder| {
+                holder.disk.contents().durable.log.holds(&command)
+                    || holder.replaced_disk.as_ref().is_some_and(|disk| disk.log.holds(&command))
+            });
             let state = &host.process.as_ref()?.state;
             (holders.count() > self.options.replicas / 2).then(|| state.clone())
         };
