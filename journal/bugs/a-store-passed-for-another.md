@@ -8,3 +8,9 @@ The faults had one cause: a node believed that the stores in its configuration w
 With the first store down, a revocation reached only the second. A cut-off cache that knew only the first kept renewing its lease there.
 Now each store names its partner under `pairs/`, and a reader that lacks the partner gets no listing. Until those notes exist, a revocation needs both stores.
 The test is `no_reader_misses_a_revocation_that_only_the_second_store_took`.
+
+## An old disk passed the guard once a lost store was removed
+
+The remaining store had missed commits during an outage of its own. No store can know that of itself, so a survey now refuses any store that lacks its partner. The operator then vouches for the disks, or accepts a loss.
+Writing each commit to both stores would need no operator, but a single replica could then land nothing while either store is down. That was not built.
+The test is `a_store_that_is_added_later_gets_everything_and_can_replace_the_first`.

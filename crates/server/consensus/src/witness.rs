@@ -43,6 +43,11 @@ pub trait Witness: Send + Sync + 'static {
     /// The highest position, even if its record cannot be read.
     async fn newest_position(&self) -> io::Result<Option<Position>>;
 
+    /// Whether some records may have gone only to storage that this witness no longer includes.
+    async fn is_partial(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Durably notes the ticket that a replica leaves when it stops.
     async fn add_ticket(&self, number: u64) -> io::Result<()>;
 

@@ -27,6 +27,7 @@ const DELETIONS_AT_ONCE: usize = 8;
 #[derive(Clone)]
 pub struct StoreWitness {
     store: BlobStore,
+    trunk: TrunkId,
     folder: String,
     tickets_folder: String,
     runtime: Handle,
@@ -50,6 +51,7 @@ impl StoreWitness {
     pub fn new(store: BlobStore, trunk: TrunkId) -> Self {
         StoreWitness {
             store,
+            trunk,
             folder: format!("positions/{trunk}"),
             tickets_folder: format!("tickets/{trunk}"),
             runtime: Handle::current(),
@@ -169,6 +171,12 @@ impl Witness for StoreWitness {
         let this = self.clone();
         let list = async move { Ok(this.list().await?.highest()) };
         AbortOnDropHandle::new(self.runtime.spawn(list)).await?
+    }
+
+    async fn is_partial(&self) -> io::Result<bool> {
+        let (store, trunk) = (self.store.clone(), self.trunk);
+        let check = async move { store.lacks_partner(trunk).await };
+        AbortOnDropHandle::new(self.runtime.spawn(check)).await?.map_err(io::Error::other)
     }
 
     async fn add_ticket(&self, number: u64) -> io::Result<()> {

@@ -59,7 +59,11 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
     }
     let surveys = async {
         loop {
-            match floor_from_survey(node, disk).await {
+            let survey = async {
+                let floor = floor_from_survey(node, disk).await?;
+                survey::require_whole_witness(node).await.map(|()| floor)
+            };
+            match survey.await {
                 Ok(floor) if node.witness.void_tickets().await.is_ok() => return floor,
                 Ok(_) => report_wait(
                     node,

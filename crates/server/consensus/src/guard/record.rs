@@ -12,7 +12,7 @@ use crate::node::Node;
 use crate::types::{LogId, ReplicaId, damaged, log_id, position_of};
 use crate::{Member, Position};
 
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const WITNESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Describes the cluster at a committed marker. Until a later record is stored, no machine gets a
 /// vote unless it has one at that marker or is among the newcomers.

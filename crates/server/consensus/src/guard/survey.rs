@@ -32,6 +32,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
+use super::record::WITNESS_TIMEOUT;
 use super::{Record, report_wait};
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
@@ -45,6 +46,9 @@ const WORKING_STORE: &str = "the blob store, whose folder `positions/` tells whe
     there are two stores, both must answer";
 const INTACT_RECORD: &str = "an intact record under `positions/` in the blob store, where the \
     newest is damaged or missing; start every replica, and run `trunkline cluster rewrite-record`";
+const REMOVED_STORE: &str = "the blob store that was removed or replaced, which alone may know that \
+    this disk is an older copy. If no replica's disk was put back from a copy, delete the folder \
+    `pairs/` from the remaining store. Otherwise run `trunkline cluster accept-data-loss`";
 const NEW_FOLDER: &str = "its new configuration, because `trunkline cluster accept-data-loss` has \
     ended this trunk; copy this node's folder from the cluster's folder again, and restart the node";
 
@@ -99,6 +103,15 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
         }
     }
     Ok(Floor { term: round.term(), log: round.best.log })
+}
+
+/// Fails with what to wait for, unless the witness has every record that was ever acknowledged.
+pub(super) async fn require_whole_witness(node: &Node) -> Result<(), String> {
+    match timeout(WITNESS_TIMEOUT, node.witness.is_partial()).await {
+        Ok(Ok(false)) => Ok(()),
+        Ok(Ok(true)) => Err(REMOVED_STORE.into()),
+        _ => Err(WORKING_STORE.into()),
+    }
 }
 
 async fn read_record(node: &Node, must_exist: bool) -> Result<Option<(LogId, Record)>, String> {

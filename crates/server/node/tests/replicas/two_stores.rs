@@ -80,6 +80,13 @@ async fn a_store_that_is_added_later_gets_everything_and_can_replace_the_first()
     for config in &mut cluster.configs {
         config.store = config.second_store.take().unwrap();
     }
+    // Only the lost store might have known that these disks are older copies.
+    (0..3).for_each(|at| cluster.launch(at));
+    for replica in (0..3).map(|at| cluster.only(at)) {
+        let awaited = async || replica.status().await.ok()?.waiting_for;
+        until(async || awaited().await.filter(|text| text.contains("`pairs/`"))).await;
+    }
+    fs::remove_dir_all(second.join("pairs")).unwrap();
     cluster.start_all().await;
     assert_eq!(cat(&cluster.client, 1, "old").await.unwrap(), "old");
     assert_eq!(cluster.client.land(submit).await, Ok(Seq(2)));
