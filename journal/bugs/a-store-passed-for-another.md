@@ -14,3 +14,9 @@ The test is `no_reader_misses_a_revocation_that_only_the_second_store_took`.
 The remaining store had missed commits during an outage of its own. No store can know that of itself, so a survey now refuses any store that lacks its partner. The operator then vouches for the disks, or accepts a loss.
 Writing each commit to both stores would need no operator, but a single replica could then land nothing while either store is down. That was not built.
 The test is `a_store_that_is_added_later_gets_everything_and_can_replace_the_first`.
+
+## An older copy was called complete
+
+The stamp changed only after an outage, so an older copy had a good one. Each store now has a horizon, which the leader raises before the replicas drop a batch beyond it.
+It is raised to the newest retained batch, so that this costs one put in `stored_keep_s` and not one a second. The price is that a copy which was made while its store was catching up may be noticed only once a later land is dropped.
+The test is `an_older_copy_of_a_store_is_filled_again`.

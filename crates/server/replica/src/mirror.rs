@@ -7,6 +7,9 @@
 //! After a comparison it leaves a *stamp* in each store. The stamp names the
 //! [last batch](trunkline_state::RetainedTotals::last_single_copy) that the comparison has covered.
 //! While both stamps name the state's batch, every content is on the replicas or in both stores.
+//!
+//! An older copy of a store has a good stamp too. So each store also has a *horizon*, a batch that is
+//! never behind those that the replicas have dropped. A store whose horizon is behind loses its stamp.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -18,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use metrics::{counter, gauge};
 use tokio::time::{sleep, timeout};
 use trunkline_model::ObjectId;
-use trunkline_protocol::{Result, new_retry_id};
+use trunkline_protocol::{Error, Result, new_retry_id};
 use trunkline_state::{
     RETENTION_FEATURE_LEVEL, RetainedNumber, StagedReceipt, StateInfo, Tables, disk_error,
     unstored_object,
@@ -47,7 +50,7 @@ pub(crate) async fn keep_matching(replica: &Replica) {
     loop {
         let info = replica.state.info();
         let batch = info.retained().last_single_copy();
-        // No stamp shows that somebody has deleted objects, or has put an older copy of a store back.
+        // No stamp shows that somebody has deleted objects.
         match check(replica, &pair, batch, info.week() != compared_in).await {
             Ok(()) => {
                 compared_in = info.week();
@@ -64,8 +67,8 @@ pub(crate) async fn keep_matching(replica: &Replica) {
 }
 
 async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bool) -> Result<()> {
-    let name = format!("mirror/{}", replica.trunk_id());
-    let stamps = join(pair[0].get_named(&name), pair[1].get_named(&name)).await;
+    let name = stamp_name(replica);
+    let stamps = join(read_stamp(replica, &pair[0]), read_stamp(replica, &pair[1])).await;
     let are_matched = match &stamps {
         // Equal stamps would show that both settings lead to one store.
         (Ok(first), Ok(second)) => {
@@ -74,7 +77,7 @@ async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bo
                     .is_some_and(|id| Some(id) == comparison_id(second, batch))
         }
         (Ok(stamp), Err(_)) | (Err(_), Ok(stamp)) => comparison_id(stamp, batch).is_some(),
-        (Err(cause), Err(_)) => return Err(cause.clone().into()),
+        (Err(cause), Err(_)) => return Err(cause.clone()),
     };
     report_single_copies(!are_matched);
     stamps.0.and(stamps.1)?;
@@ -88,12 +91,46 @@ async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bo
         copy_objects_until_equal(replica, pair).await?;
     }
     if !are_matched {
+        for store in pair {
+            if read_stamp(replica, store).await?.is_none() {
+                return Err(Error::unavailable("a blob store has gone back during the comparison"));
+            }
+        }
         let id = u128::from_le_bytes(new_retry_id().0);
         for (index, store) in pair.iter().enumerate() {
             store.put_named(&name, format!("{batch} {id:032x} {index}").into()).await?;
         }
         tracing::info!("both blob stores hold every content");
         report_single_copies(replica.state.info().retained().last_single_copy() != batch);
+    }
+    Ok(())
+}
+
+fn stamp_name(replica: &Replica) -> String {
+    format!("mirror/{}", replica.trunk_id())
+}
+
+async fn read_stamp(replica: &Replica, store: &BlobStore) -> Result<Option<Bytes>> {
+    raise_horizon(replica, store, 0).await?;
+    Ok(store.get_named(&stamp_name(replica)).await?)
+}
+
+/// Raises one store's horizon to at least `wanted`. It first deletes the stamp of an older copy.
+pub(crate) async fn raise_horizon(
+    replica: &Replica,
+    store: &BlobStore,
+    wanted: RetainedNumber,
+) -> Result<()> {
+    let dropped = replica.state.info().retained().released_through;
+    let name = format!("{}.horizon", stamp_name(replica));
+    let text = store.get_named(&name).await?.unwrap_or_default();
+    let horizon: RetainedNumber = String::from_utf8_lossy(&text).parse().unwrap_or(0);
+    if horizon < dropped {
+        store.delete_named(&stamp_name(replica)).await?;
+    }
+    if horizon < wanted.max(dropped) {
+        let newest = replica.state.info().retained().last;
+        store.put_named(&name, newest.to_string().into()).await?;
     }
     Ok(())
 }

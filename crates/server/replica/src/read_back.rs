@@ -7,7 +7,7 @@
 //! overlap. A new leader starts with a round of all retained batches.
 //!
 //! With two stores, the replicas keep a content until both have delivered it. They settle for one
-//! store only if the other keeps failing and their room runs out. [`mirror`](crate::mirror) reports that,
+//! store only if the other keeps failing and their room runs out. [`mirror`] reports that,
 //! and makes up for it later.
 
 use std::collections::BTreeMap;
@@ -23,6 +23,7 @@ use trunkline_model::{Object, ObjectId};
 use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo, staged_object};
 use trunkline_store::{self as store, Area, BlobStore};
 
+use crate::mirror;
 use crate::service::Replica;
 use crate::state::LiveState;
 use crate::write_behind::{RETRY_PAUSE, propose};
@@ -62,7 +63,7 @@ struct Round {
 pub(crate) async fn keep_releasing(replica: &Replica) -> io::Result<()> {
     let stores = replica.store.each().into_iter();
     let mut stores =
-        Vec::from_iter(stores.map(|store| CheckedStore { store, failing_since: None }));
+        Vec::from_iter(stores.map(|store| CheckedStore { store, failing_since: None, horizon: 0 }));
     // A repair discards the waiting rounds, because what was put again must wait as long again.
     loop {
         let (sender, mut rounds) = mpsc::channel(WAITING_ROUNDS_MAX);
@@ -101,6 +102,8 @@ pub(crate) fn keep_time(replica: &Replica) -> Duration {
 struct CheckedStore {
     store: BlobStore,
     failing_since: Option<Instant>,
+    /// The [horizon](mirror) that this leader has last given the store.
+    horizon: RetainedNumber,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -130,7 +133,7 @@ async fn release(
         stores.sort_by_key(|store| store.failing_since.is_none());
         let mut copies = 0;
         for store in &mut *stores {
-            match store.check(replica, &ids).await? {
+            match store.check(replica, &ids, through).await? {
                 Finding::Intact => copies += 1,
                 Finding::Repaired => {
                     return repair_after(replica, store, through).await.map(|()| false);
@@ -166,7 +169,7 @@ async fn repair_after(
     let last = replica.state.info().retained().last;
     while after < last {
         let (ids, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
-        if store.check(replica, &ids).await? == Finding::Failed {
+        if store.check(replica, &ids, through).await? == Finding::Failed {
             break;
         }
         after = through;
@@ -180,8 +183,13 @@ impl CheckedStore {
         self.failing_since.is_some_and(|since| since.elapsed() >= time)
     }
 
-    /// Reads contents back, and puts again what is missing or damaged.
-    async fn check(&mut self, replica: &Replica, ids: &IdsByArea) -> io::Result<Finding> {
+    /// Reads contents back, and puts again what is missing or damaged. `through` is their last batch.
+    async fn check(
+        &mut self,
+        replica: &Replica,
+        ids: &IdsByArea,
+        through: RetainedNumber,
+    ) -> io::Result<Finding> {
         let mut finding = Finding::Intact;
         for (&area, ids) in ids {
             let Ok(lost) = find_lost(&self.store, area, ids.clone()).await else {
@@ -197,6 +205,14 @@ impl CheckedStore {
             }
             report_repair(replica, count);
             finding = Finding::Repaired;
+        }
+        if finding == Finding::Intact && self.horizon < through && replica.store.each().len() > 1 {
+            // With the newest batch, this is needed only once in `stored_keep_s`.
+            let newest = replica.state.info().retained().last;
+            if mirror::raise_horizon(replica, &self.store, newest).await.is_err() {
+                return Ok(self.fail());
+            }
+            self.horizon = newest;
         }
         self.failing_since = None;
         Ok(finding)

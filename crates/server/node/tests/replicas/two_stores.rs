@@ -152,3 +152,26 @@ async fn a_store_that_comes_back_empty_is_filled_again() {
     until(async || stamp(&first)).await;
     assert!(first.join(format!("staging/0/{staged}")).exists());
 }
+
+fn copy_folder(folder: &Path) -> PathBuf {
+    let copy = folder.with_extension("copy");
+    // A file of the running cluster may vanish meanwhile, which makes `cp` fail but not stop.
+    std::process::Command::new("cp").arg("-a").args([folder, &copy]).status().unwrap();
+    copy
+}
+
+#[tokio::test]
+async fn an_older_copy_of_a_store_is_filled_again() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    let second = add_second_store(&mut cluster).await;
+    wait_until_dropped(&cluster, stage(&cluster, "early").await.1).await;
+    let stamp_before = until(async || stamp(&second)).await;
+    let copy = copy_folder(&second);
+    let (_, staged) = stage(&cluster, "late").await;
+    wait_until_dropped(&cluster, staged).await;
+    assert_eq!(stamp(&second), Some(stamp_before), "ordinary work needs no comparison");
+
+    fs::rename(&second, second.with_extension("lost")).unwrap();
+    fs::rename(copy, &second).unwrap();
+    until(async || second.join(format!("staging/0/{staged}")).exists().then_some(())).await;
+}
