@@ -20,3 +20,9 @@ The test is `a_store_that_is_added_later_gets_everything_and_can_replace_the_fir
 The stamp changed only after an outage, so an older copy had a good one. Each store now has a horizon, which the leader raises before the replicas drop a batch beyond it.
 It is raised to the newest retained batch, so that this costs one put in `stored_keep_s` and not one a second. The price is that a copy which was made while its store was catching up may be noticed only once a later land is dropped.
 The test is `an_older_copy_of_a_store_is_filled_again`.
+
+## Sealing stopped for both folders while one was down
+
+The log had one number for both, so a folder that missed a seal could never have returned. A seal now names the store that was left out, and its last number.
+It names the store by its id under `pairs/`, because the second store becomes the first when the first is removed.
+The test is `a_folder_is_sealed_while_the_other_is_down_and_the_other_can_return`.

@@ -3,6 +3,9 @@
 //! The leader leaves a numbered *seal* in the folder, and then records the number in the log. Every
 //! replica uses the folder only while it holds that seal or a later one. An older copy of the folder
 //! cannot gain a later seal, because writing one is such a use.
+//!
+//! While one of two folders is down, the other is still sealed. The log then also says which store was
+//! left out, and which seal that store must hold when it returns.
 
 use std::time::Duration;
 
@@ -22,11 +25,16 @@ fn recorded_number(replica: &Replica, info: &StateInfo) -> u64 {
     info.seal.filter(|seal| seal.trunk == replica.trunk_id()).map_or(0, |seal| seal.number)
 }
 
+fn left_out(replica: &Replica, info: &StateInfo) -> Option<(u64, u64)> {
+    info.seal.filter(|seal| seal.trunk == replica.trunk_id())?.left_out
+}
+
 /// Makes this replica's blob store require the recorded seal. Runs for as long as it is polled.
 pub(crate) async fn keep_requiring(replica: Replica) {
     let mut known = None;
     loop {
         let info = replica.state.reach(move |info| info.seal != known).await;
+        replica.store.excuse_from_seals(left_out(&replica, &info));
         replica.store.require_seal(replica.trunk_id(), recorded_number(&replica, &info));
         known = info.seal;
     }
@@ -41,12 +49,33 @@ pub(crate) async fn keep_sealing(replica: &Replica) {
         |info: &StateInfo| (info.head, info.last_draft_event(), info.revocations_version);
     loop {
         let info = replica.state.reach(|info| info.feature_level >= RETENTION_FEATURE_LEVEL).await;
-        let seal = Seal { trunk: replica.trunk_id(), number: recorded_number(replica, &info) + 1 };
-        until_done("seal the folder", || replica.store.put_seal(seal.trunk, seal.number)).await;
+        let seal = until_done("seal the folder", || put_next_seal(replica)).await;
         propose(replica, Command::RecordSeal(seal)).await;
         sleep(SEAL_INTERVAL).await;
-        replica.state.reach(move |now| activity(now) != activity(&info)).await;
+        if seal.left_out.is_none() {
+            replica.state.reach(move |now| activity(now) != activity(&info)).await;
+        }
     }
+}
+
+/// Seals every folder, or one of two if that one can name the other.
+async fn put_next_seal(replica: &Replica) -> Result<Seal, store::Error> {
+    let (trunk, info) = (replica.trunk_id(), replica.state.info());
+    let (previous, excused) = (recorded_number(replica, &info), left_out(replica, &info));
+    replica.store.excuse_from_seals(excused);
+    let seal = Seal { trunk, number: previous + 1, left_out: None };
+    let (mut sealed, mut failure) = (None, None);
+    for store in replica.store.each().into_iter().filter(BlobStore::is_folder) {
+        match store.put_seal(trunk, seal.number).await {
+            Ok(()) => sealed = Some(store),
+            Err(cause) => failure = Some(cause),
+        }
+    }
+    let Some(failure) = failure else { return Ok(seal) };
+    let Some(sealed) = sealed else { return Err(failure) };
+    let absent = sealed.partner_id(trunk).await?.ok_or(failure)?;
+    let left_out = excused.filter(|(id, _)| *id == absent).or(Some((absent, previous)));
+    Ok(Seal { left_out, ..seal })
 }
 
 /// A new folder passes without a seal only while its subfolder for the notes is empty. Call this before

@@ -112,6 +112,9 @@ pub struct Seal {
     /// Counts that trunk's seals.
     #[n(1)]
     pub number: u64,
+    /// If one of two folders was down, that store's id and the number of its last seal.
+    #[n(2)]
+    pub left_out: Option<(u64, u64)>,
 }
 
 /// Backlog batches are numbered from 1, in the order of the log.

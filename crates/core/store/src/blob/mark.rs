@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use trunkline_model::TrunkId;
 
 use super::folder::Folder;
+use super::partners::id_note;
 use super::{BlobStore, Error, FOUNDERS};
 
 /// What a folder must hold in order to be used. The default requires nothing.
@@ -20,6 +21,8 @@ use super::{BlobStore, Error, FOUNDERS};
 pub(super) struct Mark {
     founders: Option<PathBuf>,
     seal: Arc<Mutex<Option<(TrunkId, u64)>>>,
+    /// The id of a store that has missed seals, and the number that is enough for that store.
+    left_out: Arc<Mutex<Option<(u64, u64)>>>,
 }
 
 impl Mark {
@@ -41,6 +44,14 @@ impl Mark {
             )));
         }
         let Some((trunk, number)) = *self.seal.lock() else { return Ok(()) };
+        let left_out = *self.left_out.lock();
+        let number = match left_out {
+            Some((id, last)) if founders.with_file_name(id_note(trunk, id)).try_exists()? => last,
+            _ => number,
+        };
+        if number == 0 {
+            return Ok(());
+        }
         let seal = founders.join(seal_name(trunk, number));
         if seal.try_exists()? {
             return Ok(());
@@ -89,8 +100,15 @@ impl BlobStore {
         }
     }
 
+    /// From now on, the store with this id needs only the seal with this number.
+    pub fn excuse_from_seals(&self, left_out: Option<(u64, u64)>) {
+        for folder in self.folders() {
+            *folder.mark.left_out.lock() = left_out;
+        }
+    }
+
     /// Durably adds a seal to every folder, each of which must hold the seal before it. A folder that
-    /// was left out would count as an older copy from then on.
+    /// was left out would count as an older copy from then on, unless it is excused.
     pub async fn put_seal(&self, trunk: TrunkId, number: u64) -> Result<(), Error> {
         self.require_seal(trunk, number.saturating_sub(1));
         for store in self.each().into_iter().filter(BlobStore::is_folder) {

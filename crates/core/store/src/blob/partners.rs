@@ -23,6 +23,11 @@ fn note(trunk: TrunkId, kind: &str, id: u64) -> String {
     format!("{}/{kind}{id}", folder(trunk))
 }
 
+/// The name of the note that only the store with this id holds.
+pub(super) fn id_note(trunk: TrunkId, id: u64) -> String {
+    note(trunk, IS, id)
+}
+
 struct Notes {
     own: Vec<u64>,
     needed: Vec<u64>,
@@ -45,7 +50,7 @@ impl BlobStore {
             let Notes { own, needed } = store.notes(trunk).await?;
             let id = own.first().copied().unwrap_or_else(new_id);
             if own.is_empty() {
-                store.put_named(&note(trunk, IS, id), Bytes::new()).await?;
+                store.put_named(&id_note(trunk, id), Bytes::new()).await?;
             }
             stores.push((store, id, needed));
         }
@@ -61,6 +66,11 @@ impl BlobStore {
             }
         }
         Ok(())
+    }
+
+    /// The id of the partner that this one store names.
+    pub async fn partner_id(&self, trunk: TrunkId) -> Result<Option<u64>, Error> {
+        Ok(self.notes(trunk).await?.needed.pop())
     }
 
     /// Whether a store has a partner that this connection does not include.
@@ -96,7 +106,7 @@ impl BlobStore {
             return Ok(());
         };
         match outcomes.iter().position(Result::is_ok) {
-            Some(taker) if !stores[taker].notes(trunk).await?.needed.is_empty() => Ok(()),
+            Some(taker) if stores[taker].partner_id(trunk).await?.is_some() => Ok(()),
             _ => Err(failure),
         }
     }

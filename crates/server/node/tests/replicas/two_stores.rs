@@ -175,3 +175,40 @@ async fn an_older_copy_of_a_store_is_filled_again() {
     fs::rename(copy, &second).unwrap();
     until(async || second.join(format!("staging/0/{staged}")).exists().then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_folder_is_sealed_while_the_other_is_down_and_the_other_can_return() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    let (first, second) = (cluster.store_folder(), add_second_store(&mut cluster).await);
+    writer(&cluster.client, "ada").await;
+    let [away, volume] = ["away", "volume"].map(|name| first.with_extension(name));
+    fs::rename(&first, &away).unwrap();
+    let copy = copy_folder(&second);
+    let newest_seal = |store: &Path| {
+        let names = fs::read_dir(store.join("founders")).unwrap().flatten();
+        let number = |name: &str| name.strip_prefix("seal-")?.rsplit('-').next()?.parse().ok();
+        names.filter_map(|entry| number(entry.file_name().to_str()?)).max().unwrap_or(0_u64)
+    };
+    // Each new leader seals at once. The second new seal shows that the first is in the log.
+    while newest_seal(&second) < newest_seal(&copy) + 2 {
+        let leader = cluster.leader().await;
+        cluster.stop(leader).await;
+        cluster.start_all().await;
+        until(async || (newest_seal(&second) > newest_seal(&copy)).then_some(())).await;
+    }
+
+    fs::rename(&second, &volume).unwrap();
+    fs::rename(&copy, &second).unwrap();
+    let leader = cluster.only(cluster.leader().await);
+    let refusal = leader
+        .admin(AdminRequest::RevokeToken { name: "ada".into() })
+        .await
+        .err()
+        .expect("the copy took the revocation");
+    assert!(refusal.to_string().contains("revoke it again"), "{refusal}");
+
+    fs::rename(&away, &first).unwrap();
+    let landed = land(&cluster, "landed").await;
+    until(async || first.join(BlobStore::key(landed)).exists().then_some(())).await;
+    assert!(!second.join(BlobStore::key(landed)).exists());
+}
