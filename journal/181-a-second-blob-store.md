@@ -53,7 +53,6 @@ A bucket with Object Lock, which is a natural choice for a second copy, refuses 
 
 - A listing does not show damage. A damaged copy is passed over when it is read, but only a content that the replicas still hold is repaired from the other store. `verify` passes if either copy is intact.
 - A comparison that a change of leader interrupts lists everything again. It copies nothing twice.
-- If one store is swapped for another that never answers, `cluster status` calls that one down, but believes the other's stamp about the copies.
 - A cache asks a replica before it asks a store, and that replica confirms with a majority. So a cold read beside the second store still takes two round trips between regions.
 - A restore fills only the first store.
 

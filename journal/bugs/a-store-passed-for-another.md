@@ -26,3 +26,8 @@ The test is `an_older_copy_of_a_store_is_filled_again`.
 The log had one number for both, so a folder that missed a seal could never have returned. A seal now names the store that was left out, and its last number.
 It names the store by its id under `pairs/`, because the second store becomes the first when the first is removed.
 The test is `a_folder_is_sealed_while_the_other_is_down_and_the_other_can_return`.
+
+## A new store that never answered was called complete
+
+The other store's stamp vouched for any silent partner. A stamp now ends with a hash of both stores' locations, and vouches only for those.
+The test is `status_does_not_call_a_new_store_complete_that_has_never_answered`.

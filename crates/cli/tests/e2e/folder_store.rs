@@ -131,3 +131,34 @@ fn status_tells_when_one_of_two_stores_is_down_and_when_contents_have_only_one_c
     cluster.shell("mv away cluster/blobs").ok();
     wait_for_status("Both blob stores are up. Every content is in both");
 }
+
+#[test]
+fn status_does_not_call_a_new_store_complete_that_has_never_answered() {
+    let cluster = Cluster::with("--caches 1 --git-gateways 0");
+    let add_store = r#"trunkline down --dir cluster; mkdir -p second/founders third
+        printf '[second_store]\nfolder = "../second"\n' >> cluster/cluster.toml
+        trunkline init cluster/cluster.toml --dir cluster"#;
+    cluster.shell(add_store).ok();
+    cluster.restart();
+    let wait_for_status =
+        |text| wait_until(text, || cluster.run("cluster status").ok().contains(text));
+    let restart_in_turn = || {
+        for name in ["replica-1", "replica-2", "replica-3"] {
+            cluster.stop(name, Signal::TERM);
+            cluster.restart();
+        }
+    };
+    wait_for_status("Both blob stores are up. Every content is in both");
+    cluster.shell("mv second away").ok();
+    restart_in_turn();
+    wait_for_status("The second blob store is down. Every content is in both");
+
+    let swap = r#"sed -i 's|/second"|/third"|' cluster/cluster.toml
+        trunkline init cluster/cluster.toml --dir cluster"#;
+    cluster.shell(swap).ok();
+    restart_in_turn();
+    wait_for_status("The second blob store is down. Some contents may be in only one");
+    // A new leader says that anyway until it has read the stamps.
+    cluster.land_numbered(0..10);
+    assert!(cluster.run("cluster status").ok().contains("Some contents may be in only one"));
+}

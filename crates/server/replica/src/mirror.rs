@@ -69,6 +69,10 @@ pub(crate) async fn keep_matching(replica: &Replica) {
 async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bool) -> Result<()> {
     let name = stamp_name(replica);
     let stamps = join(read_stamp(replica, &pair[0]), read_stamp(replica, &pair[1])).await;
+    let location = format!(" at {:016x}", replica.store.location());
+    let names_these_stores = |stamp: &Option<Bytes>| {
+        stamp.as_ref().is_some_and(|stamp| stamp.ends_with(location.as_bytes()))
+    };
     let are_matched = match &stamps {
         // Equal stamps would show that both settings lead to one store.
         (Ok(first), Ok(second)) => {
@@ -76,11 +80,22 @@ async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bo
                 && comparison_id(first, batch)
                     .is_some_and(|id| Some(id) == comparison_id(second, batch))
         }
-        (Ok(stamp), Err(_)) | (Err(_), Ok(stamp)) => comparison_id(stamp, batch).is_some(),
+        // Only its location shows that the silent store is the one that was compared.
+        (Ok(stamp), Err(_)) | (Err(_), Ok(stamp)) => {
+            comparison_id(stamp, batch).is_some() && names_these_stores(stamp)
+        }
         (Err(cause), Err(_)) => return Err(cause.clone()),
     };
     report_single_copies(!are_matched);
-    stamps.0.and(stamps.1)?;
+    let stamps = [stamps.0?, stamps.1?];
+    if are_matched && !stamps.iter().all(names_these_stores) {
+        // The same stores have new addresses, which needs no comparison.
+        for (store, stamp) in pair.iter().zip(stamps) {
+            let old = String::from_utf8_lossy(stamp.as_deref().unwrap_or_default());
+            let comparison = old.split(" at ").next().unwrap_or_default();
+            store.put_named(&name, format!("{comparison}{location}").into()).await?;
+        }
+    }
     if !are_matched {
         // A stamp from an earlier partner must not vouch for this one, should this one go down.
         try_join(pair[0].put_named(&name, Bytes::new()), pair[1].put_named(&name, Bytes::new()))
@@ -98,7 +113,7 @@ async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bo
         }
         let id = u128::from_le_bytes(new_retry_id().0);
         for (index, store) in pair.iter().enumerate() {
-            store.put_named(&name, format!("{batch} {id:032x} {index}").into()).await?;
+            store.put_named(&name, format!("{batch} {id:032x} {index}{location}").into()).await?;
         }
         tracing::info!("both blob stores hold every content");
         report_single_copies(replica.state.info().retained().last_single_copy() != batch);

@@ -73,6 +73,24 @@ pub(super) struct Backend {
 }
 
 impl Config {
+    /// A hash of where the store is. Keys and limits do not change it.
+    pub(super) fn location(&self) -> u64 {
+        let text = match self {
+            Config::Folder(path) => {
+                // Each node names the folder from its own, and a folder that is down cannot be resolved.
+                let mut plain = PathBuf::new();
+                for part in path {
+                    if part != ".." || !plain.pop() {
+                        plain.push(part);
+                    }
+                }
+                plain.display().to_string()
+            }
+            Config::S3(s3) => format!("{} {}", s3.bucket, s3.endpoints.join(" ")),
+        };
+        xxhash_rust::xxh3::xxh3_64(text.as_bytes())
+    }
+
     pub(super) fn connect(
         &self,
         open_folder: fn(&Path) -> io::Result<Folder>,

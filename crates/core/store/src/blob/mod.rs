@@ -105,7 +105,11 @@ impl BlobStore {
     /// [`FOUNDERS`] may be a bare mount point, so it is then unavailable: it takes no object, and it
     /// reports none as absent.
     pub fn open_for_node(first: &Config, second: Option<&Config>) -> Result<Self, Error> {
-        let open = |config: &Config| config.connect(Folder::open_marked).map(SingleStore::new);
+        let open = |config: &Config| {
+            let mut store = SingleStore::new(config.connect(Folder::open_marked)?);
+            store.location = config.location();
+            Ok::<_, Error>(store)
+        };
         Ok(match second {
             Some(second) => Self::pair([open(first)?, open(second)?]),
             None => Self::alone(open(first)?),
@@ -126,6 +130,11 @@ impl BlobStore {
     /// An object's key, relative to the folder or the bucket.
     pub fn key(id: ObjectId) -> String {
         format!("{:02x}/{id}", id.0[0])
+    }
+
+    /// A hash of where a node's configuration says that its stores are, in either order.
+    pub fn location(&self) -> u64 {
+        self.members.iter().fold(0, |hash, member| hash ^ member.store.location)
     }
 
     /// How many reads may be under way at once. Asking for more only queues them.

@@ -32,6 +32,7 @@ pub(super) struct SingleStore {
     probes: Arc<RequestPool>,
     pub(super) circuit_breaker: Arc<CircuitBreaker>,
     pub(super) folder: Option<Arc<Folder>>,
+    pub(super) location: u64,
     plain_put_bytes_max: usize,
 }
 
@@ -78,6 +79,7 @@ impl SingleStore {
         };
         let (reads_max, writes_max) = (backend.reads_max, backend.writes_max);
         SingleStore {
+            location: 0,
             reads: pool(reads_max, reads_max),
             // Only write-behind has a backlog that is offered again for as long as it takes.
             writes: pool(1, writes_max),
