@@ -31,3 +31,10 @@ The test is `a_folder_is_sealed_while_the_other_is_down_and_the_other_can_return
 
 The other store's stamp vouched for any silent partner. A stamp now ends with a hash of both stores' locations, and vouches only for those.
 The test is `status_does_not_call_a_new_store_complete_that_has_never_answered`.
+
+## What is left
+
+These follow from the code, and have not been reproduced.
+
+- While a store that still answers is being replaced, a replica with the old configuration can put a revocation into that store alone, if the shared store is down.
+- A revocation that only a lost store took is not written again into the remaining one. That matters only to a node that has been cut off since before the revocation.
