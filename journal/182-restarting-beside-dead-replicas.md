@@ -46,5 +46,5 @@ All five answer alike in both runs, so only something outside them can show that
 
 **The same with one of two stores.** That could be ended, if a new machine got its vote only once both stores had recorded it. [Replacing machines during the outage](181-a-second-blob-store.md#why-the-guard-is-not-weakened) seemed worth more.
 
-**A restart during a change of members, without a store.** This known stall now shows in a random run: `--regions --first 502465` at commit 13ca398. A region and its store were lost while two wiped disks were being replaced.
-A restarted replica then waited for the store, and the old half of the joint membership had no majority. The simulation excuses no stall during such a change, and was left that strict.
+**A restart during a change of members, without a store.** `--regions --first 502465` stalled at commit 13ca398. [Its trace](bugs/runs-one-restart-during-a-change-of-members-needs-the-blob-store.md) shows the case above:
+three voters of five lost their memory while one store was down.

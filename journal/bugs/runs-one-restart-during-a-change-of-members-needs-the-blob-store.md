@@ -26,6 +26,10 @@ Our first version asked that of any one list. A review showed that an outdated l
 A third review found that the older comparison by names still accepted any one list. It now needs every list too, and a replica that has not passed the guard must say that it waits for the blob store. CI's 300 seeds pass with that.
 The rule still ignores floors. The wait itself remains an open bug.
 
+**The rule now knows joint memberships.** In `--regions --first 502465` at 13ca398, r2 and r0 were wiped at 14.99 and 15.35 s. At 15.916 s, r3 lost its power together with a blob store. Only at 15.922 s did the leader propose r0's new disk as a voter.
+The two running voters of five could never commit that entry, so no order of the changes would have helped. Without the entry the rule excused the wait, but it took any list with two sets of voters to be able to elect.
+It now asks Raft's own question: have a majority of the disks of each set passed the guard?
+
 **Attempt to break it.** A review ran the rewritten case. It shows the wait, and holds when the blob store works. Unlike the three seeds, it does not depend on the simulation's histories. The review also traced seed 6000651.
 
 **Cost.** None.

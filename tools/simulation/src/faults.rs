@@ -1,7 +1,7 @@
 //! Faults drawn at random. They overlap freely, with one limit, which is the promise's own: at
 //! most a minority of disks has forgotten something at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -212,43 +212,23 @@ fn guard_holds_back_a_majority(world: &World) -> bool {
     {
         return false;
     }
-    let passed: Vec<_> = (world.hosts.iter().enumerate())
-        .filter(|(_, host)| host.has_passed_guard())
-        .map(|(number, host)| (number, host.config.me.name.clone(), host.replica_id()))
-        .collect();
-    let voters_of = |host: usize| {
-        let voters = world.members(host).into_iter().filter(|member| member.is_voter);
-        Vec::from_iter(voters.map(|voter| (voter.member.name, Some(voter.replica_id))))
-    };
-    let lists_of = |hosts: Vec<usize>| {
-        Vec::from_iter(hosts.into_iter().map(voters_of).filter(|voters| !voters.is_empty()))
-    };
-    let mut lists = lists_of(passed.iter().map(|(number, ..)| *number).collect());
+    let passed = || world.hosts.iter().filter(|host| host.has_passed_guard());
+    let list_of = |host: &Host| Some(host.voter_sets()).filter(|sets| !sets.is_empty());
+    let mut lists = Vec::from_iter(passed().filter_map(list_of));
     if lists.is_empty() {
-        lists = lists_of((0..world.hosts.len()).collect());
+        lists.extend(world.hosts.iter().filter_map(list_of));
     }
-    too_few_have_passed(&Vec::from_iter(passed.into_iter().map(|(_, name, id)| (name, id))), &lists)
+    too_few_have_passed(&passed().filter_map(Host::replica_id).collect(), &lists)
 }
 
-/// A member's name, and the id of its disk.
-type NamedDisk = (String, Option<u64>);
+type DiskIds = BTreeSet<u64>;
 
 /// A disk from before a rebuild has the voter's name, but no vote. Such a disk also has an outdated
-/// list of voters, so a wait is excused only if no list at all can elect a leader.
-fn too_few_have_passed(passed: &[NamedDisk], lists: &[Vec<NamedDisk>]) -> bool {
-    let is_minority = |voters: &[NamedDisk], counts: &dyn Fn(&NamedDisk) -> bool| {
-        voters.iter().filter(|voter| counts(voter)).count() * 2 <= voters.len()
-    };
-    let by_name = |voter: &NamedDisk| passed.iter().any(|(name, _)| *name == voter.0);
-    let by_disk = |voter: &NamedDisk| passed.contains(voter);
-    // While a member's disk is being swapped, a list has its name twice, and one majority says nothing.
-    let is_settled = |voters: &[NamedDisk]| {
-        voters.iter().all(|voter| voters.iter().filter(|other| other.0 == voter.0).count() == 1)
-    };
-    let elects_nobody = |voters: &Vec<NamedDisk>| {
-        is_minority(voters, &by_name) || is_settled(voters) && is_minority(voters, &by_disk)
-    };
-    !lists.is_empty() && lists.iter().all(elects_nobody)
+/// list of voters, so a wait is excused only if no list at all can elect a leader. While the voters
+/// change, a list has two sets, and an election needs a majority of each.
+fn too_few_have_passed(passed: &DiskIds, lists: &[Vec<DiskIds>]) -> bool {
+    let lacks_majority = |voters: &DiskIds| voters.intersection(passed).count() * 2 <= voters.len();
+    !lists.is_empty() && lists.iter().all(|sets| sets.iter().any(lacks_majority))
 }
 
 fn change_membership(world: &mut World, host: usize, is_addition: bool) {
@@ -347,21 +327,17 @@ mod tests {
 
     #[test]
     fn a_replaced_disk_has_no_vote_and_its_old_list_excuses_no_stall() {
-        let disks = |ids: [u64; 3]| {
-            Vec::from_iter((0..3).map(|number| (format!("r{number}"), Some(ids[number]))))
-        };
-        let lists = [disks([11, 12, 13]), disks([1, 2, 3])];
-        let running = disks([11, 12, 3]);
-        assert!(too_few_have_passed(&[running[0].clone(), running[2].clone()], &lists));
+        let list = |sets: &[[u64; 3]]| Vec::from_iter(sets.iter().copied().map(DiskIds::from));
+        let (current, old) = (list(&[[11, 12, 13]]), list(&[[1, 2, 3]]));
+        let (lists, running) = ([current.clone(), old.clone()], DiskIds::from([11, 12, 3]));
+        assert!(too_few_have_passed(&[11, 3].into(), &lists));
         assert!(!too_few_have_passed(&running, &lists));
 
-        let from_before_a_change_of_members = vec![("removed".into(), Some(4))];
-        assert!(!too_few_have_passed(
-            &running,
-            &[lists[0].clone(), from_before_a_change_of_members]
-        ));
+        let from_before_a_change_of_members = vec![DiskIds::from([4])];
+        assert!(!too_few_have_passed(&running, &[current, from_before_a_change_of_members]));
 
-        let swapping = [disks([11, 12, 13]), vec![("r2".into(), Some(14))]].concat();
-        assert!(!too_few_have_passed(&running, &[swapping, disks([1, 2, 3])]));
+        let swapping = [list(&[[11, 12, 13], [11, 12, 14]]), old];
+        assert!(!too_few_have_passed(&running, &swapping));
+        assert!(too_few_have_passed(&[11, 14].into(), &swapping));
     }
 }

@@ -1,6 +1,7 @@
 //! A machine: a disk, and at times a replica's process with a runtime and a clock of its own.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -184,6 +185,10 @@ impl Host {
     /// The id of the disk that the replica runs on.
     pub fn replica_id(&self) -> Option<u64> {
         self.process.as_ref()?.consensus.replica_id()
+    }
+
+    pub fn voter_sets(&self) -> Vec<BTreeSet<u64>> {
+        self.process.as_ref().map_or(Vec::new(), |process| process.consensus.voter_sets())
     }
 
     /// A replica reports a term only once it takes part in Raft. Before the first election there is

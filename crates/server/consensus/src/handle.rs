@@ -1,5 +1,6 @@
 //! The public face of a running replica.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -133,6 +134,12 @@ impl Consensus {
             .collect();
         members.sort_by(|a, b| a.member.name.cmp(&b.member.name));
         members
+    }
+
+    /// The ids of the voters' disks. While the voters change there are two sets, and an election needs
+    /// a majority of each.
+    pub fn voter_sets(&self) -> Vec<BTreeSet<u64>> {
+        self.node.disk().map_or(Vec::new(), |disk| disk.membership().get_joint_config().clone())
     }
 
     /// The id of the disk that this replica runs on, if that disk is open. A member counts only with the
