@@ -44,7 +44,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: "One of the two blob stores is down" }
       - alert: TrunklineSingleCopies
-        expr: max(trunkline_single_copies) > 0
+        expr: max(trunkline_content_copies) == 1
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Some contents are in only one region" }

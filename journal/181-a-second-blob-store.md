@@ -51,15 +51,7 @@ A bucket with Object Lock, which is a natural choice for a second copy, refuses 
 
 ## What is left
 
-- A listing does not show damage. A damaged copy is passed over when it is read, but only a content that the replicas still hold is repaired from the other store. `verify` passes if either copy is intact.
+- A listing does not show damage, so only `verify` repairs a damaged copy, and only of a landed content.
 - A comparison that a change of leader interrupts lists everything again. It copies nothing twice.
 - A cache asks a replica before it asks a store, and that replica confirms with a majority. So a cold read beside the second store still takes two round trips between regions.
 - A restore fills only the first store.
-
-## Fixes that are not in the product yet
-
-A review reproduced five faults of clusters with two stores, and [the known issues](../docs/known-issues.md) list them. Their cases and fixes are in the main branch's history, through a merge that took none of their changes.
-To go on, run `git cherry-pick 45134b07 f9ea4d14 db4406cb 623503cd 0482eed9 48a01214 19c328b1 6a221d6e`. Each case fails before its fix, and holds after it.
-
-Two things must come first. Somebody else must review db4406cb, which changes a check of the simulation. And the fault suite and `tools/check` must run on the result.
-The commit 48a01214 adds a field at feature level 5, so it must be in release 0.2.0.

@@ -32,9 +32,25 @@ The test is `a_folder_is_sealed_while_the_other_is_down_and_the_other_can_return
 The other store's stamp vouched for any silent partner. A stamp now ends with a hash of both stores' locations, and vouches only for those.
 The test is `status_does_not_call_a_new_store_complete_that_has_never_answered`.
 
-## What is left
+## A leader reported two copies without evidence
 
-These follow from the code, and have not been reproduced.
+The gauge was 0 both for "every content is in both" and for "this replica does not lead". `cluster status` asks for the role first and the gauge second, so a leader that had just been deposed seemed to vouch.
+The gauge `trunkline_content_copies` now shows 2 only from a check of the stamps until the state outdates that check, or the lead ends. Every other value, and none, means "may be in only one".
+A new leader first applies all earlier releases. The weekly comparison voids the stamps at the first difference, before it copies anything. The test is `a_deposed_leader_no_longer_reports_two_copies`.
 
-- While a store that still answers is being replaced, a replica with the old configuration can put a revocation into that store alone, if the shared store is down.
-- A revocation that only a lost store took is not written again into the remaining one. That matters only to a node that has been cut off since before the revocation.
+## A revocation went only into a store that had been replaced
+
+With the shared store down, a replica with the old configuration wrote to the replaced store, which still named its partner and which nobody else read. No store can know that it was replaced, so the log now names the pair.
+One store is enough only if it belongs to that pair. The leader clears the pair, writes all revocations into the new stores, changes their notes, and then records the new pair.
+`no_reader_misses_a_revocation_that_only_the_second_store_took` covers it.
+
+## A revocation was lost with the only store that took it
+
+The leader copied revocations only from one store to the other. It now fills each store from the state, however many stores there are.
+The test is `a_revocation_that_only_a_lost_store_took_is_written_into_the_remaining_one`.
+
+## Three smaller faults
+
+- A new leader took the current week as compared. The week of the last comparison is now kept beside the stamp.
+- `verify` read only one copy, so damage to the other stayed until both were gone. It now reads both copies of each landed content, and replaces a damaged one. `each_of_two_stores_is_repaired_from_the_other` covers both faults.
+- A `restore` into the store of an existing cluster ended with the command that starts a second cluster on that store. It now says to delete its folder.

@@ -35,7 +35,7 @@ pub async fn run(rig: &mut Rig, shape: &Shape, progress: impl Fn(&str)) -> Resul
     let shared = Shared::new(outside, &path)?;
     let announce =
         |step| progress(&format!("{:7.1} s: {step}", shared.recorder.now_us() as f64 / 1e6));
-    wait_for_leaders_gauge(rig, "trunkline_single_copies", 0.0).await?;
+    wait_for_leaders_gauge(rig, "trunkline_content_copies", 2.0).await?;
     let load = Load::start(&shared, shape, &rig.dir.join("clients"))?;
     tokio::time::sleep(PHASE).await;
 
@@ -45,7 +45,7 @@ pub async fn run(rig: &mut Rig, shape: &Shape, progress: impl Fn(&str)) -> Resul
     tokio::time::sleep(PHASE).await;
     let measured_us = shared.recorder.now_us();
     // Lands go on although the replicas can no longer keep what the lost store lacks.
-    wait_for_leaders_gauge(rig, "trunkline_single_copies", 1.0).await?;
+    wait_for_leaders_gauge(rig, "trunkline_content_copies", 1.0).await?;
     announce("the new leader restarts");
     let leader = rig
         .leader()
@@ -63,11 +63,10 @@ pub async fn run(rig: &mut Rig, shape: &Shape, progress: impl Fn(&str)) -> Resul
     announce("the region returns");
     rig.reconnect_and_restart().await?;
     rig.wait_until_whole().await?;
-    for gauge in
-        ["trunkline_write_behind_backlog", "trunkline_retained_bytes", "trunkline_single_copies"]
-    {
+    for gauge in ["trunkline_write_behind_backlog", "trunkline_retained_bytes"] {
         wait_for_leaders_gauge(rig, gauge, 0.0).await?;
     }
+    wait_for_leaders_gauge(rig, "trunkline_content_copies", 2.0).await?;
     announce("the trunk is read back without the second store");
     unplug(rig, &stores[3..]).await?;
     restart_empty(rig, &[far_caches, rig.members(Role::Cache)].concat()).await?;

@@ -112,7 +112,7 @@ async fn describe(client: &Client, SurveyedNode { url, status, .. }: SurveyedNod
     let compares_stores = stores_up.is_some() && status.role == NodeRole::Leader;
     NodeStatus {
         stores_up: stores_up.map(|(first, second)| [first > 0.0, second > 0.0]),
-        single_copies: compares_stores.then(|| metric("trunkline_single_copies") != Some(0.0)),
+        single_copies: compares_stores.then(|| metric("trunkline_content_copies") != Some(2.0)),
         name: Some(status.name),
         url,
         role: Some(status.role),

@@ -57,10 +57,14 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
         ));
     }
     let (seq, dir) = (backup.seq(), dir.display());
-    context.ui.result(
-        &json!({"seq": seq}),
-        format_args!(
-            "Restored everything up to {seq}. Start it with: trunkline up --detach --dir {dir}"
+    let next_step = match is_repair {
+        true => format!(
+            "The blob store belongs to an existing cluster, so delete the folder {dir} unless that \
+             cluster is gone for good."
         ),
-    )
+        false => format!("Start it with: trunkline up --detach --dir {dir}"),
+    };
+    context
+        .ui
+        .result(&json!({"seq": seq}), format_args!("Restored everything up to {seq}. {next_step}"))
 }

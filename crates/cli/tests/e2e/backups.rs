@@ -539,6 +539,7 @@ fn a_restore_that_only_lists_old_contents_still_fills_an_older_copy_of_the_store
         repair.contains("If it is an older copy") && repair.contains("trunkline verify"),
         "{repair}"
     );
+    assert!(!repair.contains("trunkline up"), "that would start a second cluster: {repair}");
 }
 
 #[test]

@@ -109,17 +109,11 @@ fn a_replica_logs_why_its_blob_store_fails() {
 
 #[test]
 fn status_tells_when_one_of_two_stores_is_down_and_when_contents_have_only_one_copy() {
-    let cluster = Cluster::with("--replicas 1 --caches 1 --git-gateways 0");
-    cluster.wait_until_only_stored(cluster.land("Before", &[("a", "one")]));
-    let add_store = r#"trunkline down --dir cluster; mkdir -p second/founders
-        printf '[second_store]\nfolder = "../second"\n' >> cluster/cluster.toml
-        trunkline init cluster/cluster.toml --dir cluster; rm -r cluster/cache-1/data"#;
-    cluster.shell(add_store).ok();
-    cluster.configure("replica-1", "stored_keep_s", 0);
+    let cluster = cluster_with_two_stores(1);
+    cluster.stop("replica-1", Signal::TERM);
     cluster.configure("replica-1", "backlog_bytes_max", 2);
     cluster.restart();
-    let wait_for_status =
-        |text| wait_until(text, || cluster.run("cluster status").ok().contains(text));
+    let wait_for_status = |text| wait_for_status(&cluster, text);
     wait_for_status("Both blob stores are up. Every content is in both");
 
     cluster.shell("mv cluster/blobs away").ok();
@@ -134,26 +128,19 @@ fn status_tells_when_one_of_two_stores_is_down_and_when_contents_have_only_one_c
 
 #[test]
 fn status_does_not_call_a_new_store_complete_that_has_never_answered() {
-    let cluster = Cluster::with("--caches 1 --git-gateways 0");
-    let add_store = r#"trunkline down --dir cluster; mkdir -p second/founders third
-        printf '[second_store]\nfolder = "../second"\n' >> cluster/cluster.toml
-        trunkline init cluster/cluster.toml --dir cluster"#;
-    cluster.shell(add_store).ok();
-    cluster.restart();
-    let wait_for_status =
-        |text| wait_until(text, || cluster.run("cluster status").ok().contains(text));
+    let cluster = cluster_with_two_stores(3);
+    let wait_for_status = |text| wait_for_status(&cluster, text);
     let restart_in_turn = || {
         for name in ["replica-1", "replica-2", "replica-3"] {
             cluster.stop(name, Signal::TERM);
             cluster.restart();
         }
     };
-    wait_for_status("Both blob stores are up. Every content is in both");
     cluster.shell("mv second away").ok();
     restart_in_turn();
     wait_for_status("The second blob store is down. Every content is in both");
 
-    let swap = r#"sed -i 's|/second"|/third"|' cluster/cluster.toml
+    let swap = r#"mkdir third; sed -i 's|/second"|/third"|' cluster/cluster.toml
         trunkline init cluster/cluster.toml --dir cluster"#;
     cluster.shell(swap).ok();
     restart_in_turn();
@@ -161,4 +148,74 @@ fn status_does_not_call_a_new_store_complete_that_has_never_answered() {
     // A new leader says that anyway until it has read the stamps.
     cluster.land_numbered(0..10);
     assert!(cluster.run("cluster status").ok().contains("Some contents may be in only one"));
+}
+
+fn cluster_with_two_stores(replicas: usize) -> Cluster {
+    let cluster = Cluster::with(&format!("--replicas {replicas} --caches 1 --git-gateways 0"));
+    cluster.wait_until_only_stored(cluster.land("Before", &[("a", "one")]));
+    let add_store = r#"trunkline down --dir cluster; mkdir -p second/founders
+        printf '[second_store]\nfolder = "../second"\n' >> cluster/cluster.toml
+        trunkline init cluster/cluster.toml --dir cluster; rm -r cluster/cache-1/data"#;
+    cluster.shell(add_store).ok();
+    for number in 1..=replicas {
+        cluster.configure(&format!("replica-{number}"), "stored_keep_s", 0);
+    }
+    cluster.restart();
+    wait_for_status(&cluster, "Both blob stores are up. Every content is in both");
+    cluster
+}
+
+fn wait_for_status(cluster: &Cluster, text: &str) {
+    wait_until(text, || cluster.run("cluster status").ok().contains(text));
+}
+
+#[test]
+fn a_deposed_leader_no_longer_reports_two_copies() {
+    let cluster = cluster_with_two_stores(3);
+    let old = cluster.leader();
+    let reports_two = |name: &str| {
+        let metrics = String::from_utf8(cluster.get(name, "/metrics").body.to_vec()).unwrap();
+        metrics.contains("\ntrunkline_content_copies 2\n")
+    };
+    let others = ["replica-1", "replica-2", "replica-3"].into_iter().filter(|name| *name != old);
+    assert!(reports_two(&old) && !others.clone().any(reports_two));
+    cluster.signal(&old, Signal::STOP);
+    wait_until("a new leader has checked the stores", || others.clone().any(reports_two));
+    cluster.signal(&old, Signal::CONT);
+    wait_until("the old leader withdraws", || !reports_two(&old));
+}
+
+#[test]
+fn each_of_two_stores_is_repaired_from_the_other() {
+    let cluster = cluster_with_two_stores(1);
+    let object = pack_content(b"one", Mode::File).1.remove(0);
+    let copies = ["cluster/blobs", "second"]
+        .map(|store| cluster.path(store).join(BlobStore::key(object.id())));
+    let is_intact = |copy| fs::read(copy).is_ok_and(|bytes| bytes == *object.packed());
+    for copy in &copies {
+        fs::write(copy, "damage").unwrap();
+        cluster.run("verify").ok();
+        assert!(is_intact(copy));
+    }
+
+    // The leader changes while this week's comparison is still due.
+    cluster.stop("replica-1", Signal::TERM);
+    fs::remove_file(&copies[1]).unwrap();
+    cluster.shell("rm cluster/blobs/mirror/*.week").ok();
+    cluster.restart();
+    wait_until("the deleted copy is back", || is_intact(&copies[1]));
+}
+
+#[test]
+fn a_revocation_that_only_a_lost_store_took_is_written_into_the_remaining_one() {
+    let cluster = cluster_with_two_stores(3);
+    cluster.shell("mv cluster/blobs away; trunkline token revoke mallory").ok();
+    let lose_second = r#"trunkline down --dir cluster; rm -r second away/pairs; mv away cluster/blobs
+        sed -i '/^.second_store/,+1d' cluster/cluster.toml
+        trunkline init cluster/cluster.toml --dir cluster"#;
+    cluster.shell(lose_second).ok();
+    cluster.restart();
+    wait_until("it is there", || {
+        cluster.shell("grep -r mallory cluster/blobs/revocations").code() == 0
+    });
 }

@@ -18,17 +18,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
-use metrics::{counter, gauge};
-use tokio::time::{sleep, timeout};
+use metrics::{Gauge, counter, gauge};
+use tokio::time::sleep;
 use trunkline_model::ObjectId;
 use trunkline_protocol::{Error, Result, new_retry_id};
 use trunkline_state::{
-    RETENTION_FEATURE_LEVEL, RetainedNumber, StagedReceipt, StateInfo, Tables, disk_error,
+    Command, RETENTION_FEATURE_LEVEL, RetainedNumber, StagedReceipt, StateInfo, Tables, disk_error,
     unstored_object,
 };
 use trunkline_store::{self as store, Area, BlobStore, FOUNDERS, Section};
 
-use crate::service::{Replica, will_be_stored};
+use crate::service::{Replica, stored_revocations, will_be_stored};
 use crate::{read_back, seals};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -40,40 +40,69 @@ const BATCH_OBJECTS: usize = 64;
 
 type Pair = [BlobStore; 2];
 
+/// The gauge from which `cluster status` learns how many copies there are. It shows 2 only from a
+/// check of the stamps until that check is outdated, or the lead ends.
+struct Copies(Gauge);
+
+impl Copies {
+    fn report(&self, are_in_both: bool) {
+        self.0.set(if are_in_both { 2 } else { 1 });
+    }
+}
+
+impl Drop for Copies {
+    fn drop(&mut self) {
+        self.0.set(0);
+    }
+}
+
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_matching(replica: &Replica) {
     let Ok(pair) = Pair::try_from(replica.store.each()) else { return };
-    // Nothing is known until the stamps have been read.
-    report_single_copies(true);
-    let mut compared_in =
-        replica.state.reach(|info| info.feature_level >= RETENTION_FEATURE_LEVEL).await.week();
+    let copies = Copies(gauge!("trunkline_content_copies"));
+    copies.report(false);
+    // A new leader may not have applied the last releases yet.
+    while replica.confirm().await.is_err() {
+        sleep(RETRY_PAUSE).await;
+    }
+    replica.state.reach(|info| info.feature_level >= RETENTION_FEATURE_LEVEL).await;
     loop {
-        let info = replica.state.info();
-        let batch = info.retained().last_single_copy();
-        // No stamp shows that somebody has deleted objects.
-        match check(replica, &pair, batch, info.week() != compared_in).await {
-            Ok(()) => {
-                compared_in = info.week();
-                let is_outdated = move |now: &StateInfo| now.retained().last_single_copy() != batch;
-                let interval = read_back::keep_time(replica).clamp(RETRY_PAUSE, CHECK_INTERVAL);
-                timeout(interval, replica.state.reach(is_outdated)).await.ok();
-            }
-            Err(cause) => {
-                tracing::debug!(%cause, "cannot compare the blob stores; trying again");
-                sleep(RETRY_PAUSE).await;
-            }
+        let batch = replica.state.info().retained().last_single_copy();
+        let is_outdated = move |now: &StateInfo| now.retained().last_single_copy() != batch;
+        tokio::select! {
+            biased;
+            _ = replica.state.reach(is_outdated) => copies.report(false),
+            () = keep_checking(replica, &pair, batch, &copies) => {}
         }
     }
 }
 
-async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bool) -> Result<()> {
+async fn keep_checking(replica: &Replica, pair: &Pair, batch: RetainedNumber, copies: &Copies) {
+    loop {
+        let pause = match check(replica, pair, batch, copies).await {
+            Ok(()) => read_back::keep_time(replica).clamp(RETRY_PAUSE, CHECK_INTERVAL),
+            Err(cause) => {
+                tracing::debug!(%cause, "cannot compare the blob stores; trying again");
+                RETRY_PAUSE
+            }
+        };
+        sleep(pause).await;
+    }
+}
+
+async fn check(
+    replica: &Replica,
+    pair: &Pair,
+    batch: RetainedNumber,
+    copies: &Copies,
+) -> Result<()> {
     let name = stamp_name(replica);
     let stamps = join(read_stamp(replica, &pair[0]), read_stamp(replica, &pair[1])).await;
     let location = format!(" at {:016x}", replica.store.location());
     let names_these_stores = |stamp: &Option<Bytes>| {
         stamp.as_ref().is_some_and(|stamp| stamp.ends_with(location.as_bytes()))
     };
-    let are_matched = match &stamps {
+    let mut are_matched = match &stamps {
         // Equal stamps would show that both settings lead to one store.
         (Ok(first), Ok(second)) => {
             first != second
@@ -86,7 +115,7 @@ async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bo
         }
         (Err(cause), Err(_)) => return Err(cause.clone()),
     };
-    report_single_copies(!are_matched);
+    copies.report(are_matched);
     let stamps = [stamps.0?, stamps.1?];
     if are_matched && !stamps.iter().all(names_these_stores) {
         // The same stores have new addresses, which needs no comparison.
@@ -96,16 +125,21 @@ async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bo
             store.put_named(&name, format!("{comparison}{location}").into()).await?;
         }
     }
+    // No stamp shows that somebody has deleted objects, so the listings are compared once a week.
+    let (week_name, week) = (format!("{name}.week"), replica.state.info().week().to_string());
+    let is_due = pair[0].get_named(&week_name).await?.is_none_or(|compared_in| compared_in != week);
+    if are_matched && is_due {
+        are_matched = compare(replica, pair, OnDifference::Stop).await? != Pass::Different;
+        copies.report(are_matched);
+    }
     if !are_matched {
         // A stamp from an earlier partner must not vouch for this one, should this one go down.
         try_join(pair[0].put_named(&name, Bytes::new()), pair[1].put_named(&name, Bytes::new()))
             .await?;
     }
     copy_records(replica, pair).await?;
-    if is_due || !are_matched {
-        copy_objects_until_equal(replica, pair).await?;
-    }
     if !are_matched {
+        copy_objects_until_equal(replica, pair).await?;
         for store in pair {
             if read_stamp(replica, store).await?.is_none() {
                 return Err(Error::unavailable("a blob store has gone back during the comparison"));
@@ -116,7 +150,10 @@ async fn check(replica: &Replica, pair: &Pair, batch: RetainedNumber, is_due: bo
             store.put_named(&name, format!("{batch} {id:032x} {index}{location}").into()).await?;
         }
         tracing::info!("both blob stores hold every content");
-        report_single_copies(replica.state.info().retained().last_single_copy() != batch);
+        copies.report(true);
+    }
+    if is_due {
+        pair[0].put_named(&week_name, week.into()).await?;
     }
     Ok(())
 }
@@ -155,9 +192,26 @@ fn comparison_id(stamp: &Option<Bytes>, batch: RetainedNumber) -> Option<&[u8]> 
     stamp.as_ref()?.strip_prefix(format!("{batch} ").as_bytes())?.split(|byte| *byte == b' ').next()
 }
 
-/// Only the leader knows, so every other replica reports false.
-pub(crate) fn report_single_copies(may_exist: bool) {
-    gauge!("trunkline_single_copies").set(u8::from(may_exist));
+/// Lets the stores name each other, and then records them in the log.
+///
+/// Until then a revocation needs both stores of the replica that writes it, which may still have an
+/// earlier configuration. All earlier revocations are in these stores before any node may rely on them.
+async fn make_partners(replica: &Replica, pair: &Pair) -> Result<()> {
+    let (trunk, recorded) = (replica.trunk_id(), replica.state.info().store_pair);
+    if recorded.is_some() {
+        if replica.store.pair_id(trunk).await? == recorded {
+            return Ok(());
+        }
+        replica.propose(Command::RecordStorePair(None).encode()).await?;
+        replica.confirm().await?;
+    }
+    for store in pair {
+        stored_revocations::fill(replica, store).await?;
+    }
+    let new_id = || u128::from_le_bytes(new_retry_id().0) as u64;
+    replica.store.note_partners(trunk, new_id).await?;
+    let record = Command::RecordStorePair(replica.store.pair_id(trunk).await?);
+    replica.propose(record.encode()).await.map(drop)
 }
 
 /// Copies the guard's records, the revocations and the notes of the bootstrap. None of them ever changes.
@@ -165,8 +219,7 @@ async fn copy_records(replica: &Replica, pair: &Pair) -> Result<()> {
     for store in pair {
         seals::seal_if_new(replica, store).await?;
     }
-    let new_id = || u128::from_le_bytes(new_retry_id().0) as u64;
-    replica.store.note_partners(replica.trunk_id(), new_id).await?;
+    make_partners(replica, pair).await?;
     for kind in ["positions", "revocations", FOUNDERS] {
         let folder = format!("{kind}/{}", replica.trunk_id());
         let (first, second) =
@@ -197,12 +250,12 @@ fn differences<T: Ord + Clone>(
 /// A store may lose what it has just acknowledged, also to an earlier leader. So the last pass is one
 /// that begins well after every copy, and finds nothing to do.
 async fn copy_objects_until_equal(replica: &Replica, pair: &Pair) -> Result<()> {
-    if copy_objects(replica, pair).await? == Pass::FoundNoObject {
+    if compare(replica, pair, OnDifference::Copy).await? == Pass::BothEmpty {
         return Ok(());
     }
     loop {
         sleep(read_back::sync_time(replica)).await;
-        if copy_objects(replica, pair).await? != Pass::Copied {
+        if compare(replica, pair, OnDifference::Copy).await? != Pass::Different {
             return Ok(());
         }
     }
@@ -210,26 +263,44 @@ async fn copy_objects_until_equal(replica: &Replica, pair: &Pair) -> Result<()> 
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Pass {
-    FoundNoObject,
-    FoundNoDifference,
-    Copied,
+    BothEmpty,
+    Equal,
+    Different,
 }
 
-async fn copy_objects(replica: &Replica, pair: &Pair) -> Result<Pass> {
+#[derive(Clone, Copy, PartialEq)]
+enum OnDifference {
+    Copy,
+    Stop,
+}
+
+async fn compare(replica: &Replica, pair: &Pair, on_difference: OnDifference) -> Result<Pass> {
     let staging = replica.state.info().open_weeks().map(Section::Staging);
     let sections = Vec::from_iter((0..=u8::MAX).map(Section::Permanent).chain(staging));
-    let passes = stream::iter(sections).map(|section| copy_section(replica, pair, section));
-    let passes: Vec<Pass> = passes.buffer_unordered(SECTIONS_AT_ONCE).try_collect().await?;
-    Ok(passes.into_iter().fold(Pass::FoundNoObject, Pass::max))
+    let mut passes = stream::iter(sections)
+        .map(|section| compare_section(replica, pair, section, on_difference))
+        .buffer_unordered(SECTIONS_AT_ONCE);
+    let mut worst = Pass::BothEmpty;
+    while (worst, on_difference) != (Pass::Different, OnDifference::Stop)
+        && let Some(pass) = passes.try_next().await?
+    {
+        worst = worst.max(pass);
+    }
+    Ok(worst)
 }
 
-async fn copy_section(replica: &Replica, pair: &Pair, section: Section) -> Result<Pass> {
+async fn compare_section(
+    replica: &Replica,
+    pair: &Pair,
+    section: Section,
+    on_difference: OnDifference,
+) -> Result<Pass> {
     let (first, second) =
         try_join(pair[0].list_objects(section), pair[1].list_objects(section)).await?;
     if first.is_empty() && second.is_empty() {
-        return Ok(Pass::FoundNoObject);
+        return Ok(Pass::BothEmpty);
     }
-    let (area, mut pass) = (section.area(), Pass::FoundNoDifference);
+    let (area, mut pass) = (section.area(), Pass::Equal);
     for (source, target, ids) in differences(pair, [first, second]) {
         let released = replica.state.read(move |live| without_pending(live, area, ids));
         for batch in released.await.map_err(disk_error)?.chunks(BATCH_OBJECTS) {
@@ -245,10 +316,13 @@ async fn copy_section(replica: &Replica, pair: &Pair, section: Section) -> Resul
                 }
             }
             if !objects.is_empty() {
+                pass = Pass::Different;
+                if on_difference == OnDifference::Stop {
+                    return Ok(pass);
+                }
                 let count = objects.len() as u64;
                 target.put_all_in(area, objects).await?;
                 counter!("trunkline_store_copied_total").increment(count);
-                pass = Pass::Copied;
             }
         }
     }

@@ -27,7 +27,7 @@ use trunkline_state::{
 };
 use trunkline_store::Area;
 
-use crate::service::{Replica, stage_overflow};
+use crate::service::{Replica, stage_overflow, stored_revocations};
 use crate::state::LiveState;
 use crate::{mirror, read_back, seals};
 
@@ -75,6 +75,7 @@ pub(crate) async fn keep_storing(replica: Replica) {
         let deposed = async { status.wait_for(|status| status.role != Role::Leader).await.is_ok() };
         tokio::select! {
             _ = deposed => {}
+            () = stored_revocations::keep_filling(&replica) => {}
             Err(cause) = try_join5(
                 store_backlog(&replica),
                 store_uploads(&replica),
@@ -86,7 +87,6 @@ pub(crate) async fn keep_storing(replica: Replica) {
                 sleep(RETRY_PAUSE).await;
             }
         }
-        mirror::report_single_copies(false);
     }
 }
 

@@ -138,6 +138,7 @@ fn execute(
         Command::StoredThrough(number) => backlog::mark_stored(state, number)?,
         Command::Release(through) => retained::release(state, through, false)?,
         Command::ReleaseMirrored(through) => retained::release(state, through, true)?,
+        Command::RecordStorePair(pair) => state.info.store_pair = pair,
         Command::RecordSeal(seal) => {
             let recorded = state.info.seal.filter(|recorded| recorded.trunk == seal.trunk);
             if recorded.is_none_or(|recorded| recorded.number < seal.number) {

@@ -71,6 +71,9 @@ pub struct StateInfo {
     /// The newest event of the audit stream, once there is one.
     #[n(23)]
     pub last_audit_event: Option<u64>,
+    /// The id of the two blob stores that name each other, unless the leader is changing that.
+    #[n(26)]
+    pub store_pair: Option<u64>,
     /// The last numbers of branches and of their events, once there is a branch or a tag.
     #[n(80)]
     pub releases: Option<ReleaseTotals>,
@@ -183,6 +186,7 @@ impl Default for StateInfo {
             retained: None,
             seal: None,
             last_audit_event: None,
+            store_pair: None,
             releases: None,
         }
     }

@@ -73,6 +73,19 @@ impl BlobStore {
         Ok(self.notes(trunk).await?.needed.pop())
     }
 
+    /// The id of the pair to which each store of this connection says that it belongs, if they agree.
+    pub async fn pair_id(&self, trunk: TrunkId) -> Result<Option<u64>, Error> {
+        let mut ids = Vec::new();
+        for store in self.each() {
+            let Notes { own, needed } = store.notes(trunk).await?;
+            ids.push(match (own.first(), &needed[..]) {
+                (Some(own), [partner]) => Some(own ^ partner),
+                _ => None,
+            });
+        }
+        Ok(ids[0].filter(|_| ids.iter().all(|id| *id == ids[0])))
+    }
+
     /// Whether a store has a partner that this connection does not include.
     pub async fn lacks_partner(&self, trunk: TrunkId) -> Result<bool, Error> {
         let Notes { own, needed } = self.notes(trunk).await?;
@@ -91,11 +104,12 @@ impl BlobStore {
         }
     }
 
-    /// Like [`Self::put_named`], but one of two stores is enough only once it names its partner. Until
-    /// then, a node that reads only the other store cannot tell that it misses something.
+    /// Like [`Self::put_named`], but one of two stores is enough only if it belongs to `current_pair`.
+    /// A node need not read a store that is new, or that has been replaced.
     pub(super) async fn put_with_partner(
         &self,
         trunk: TrunkId,
+        current_pair: Option<u64>,
         name: &str,
         bytes: Bytes,
     ) -> Result<(), Error> {
@@ -105,8 +119,8 @@ impl BlobStore {
         let Some(failure) = outcomes.iter().find_map(|outcome| outcome.clone().err()) else {
             return Ok(());
         };
-        match outcomes.iter().position(Result::is_ok) {
-            Some(taker) if stores[taker].partner_id(trunk).await?.is_some() => Ok(()),
+        match outcomes.iter().position(Result::is_ok).zip(current_pair) {
+            Some((taker, pair)) if stores[taker].pair_id(trunk).await? == Some(pair) => Ok(()),
             _ => Err(failure),
         }
     }
@@ -129,21 +143,23 @@ mod tests {
             Config::Folder(root.path().join(name))
         });
         let open = |other| BlobStore::open_for_node(&first, other).unwrap();
-        let revoke_without_first = async || {
+        let revoke_without_first = async |pair| {
             let founders = root.path().join("first").join(FOUNDERS);
             fs::remove_dir(&founders).unwrap();
-            let put = StoredRevocations::new(open(Some(&second)), trunk).put("ada".into(), 5).await;
+            let copies = StoredRevocations::new(open(Some(&second)), trunk);
+            let put = copies.put("ada".into(), 5, pair).await;
             fs::create_dir(founders).unwrap();
             put
         };
         let read = async |store| {
             StoredRevocations::new(store, trunk).read_missing(&Revocations::default()).await
         };
-        assert!(revoke_without_first().await.is_err());
+        assert!(revoke_without_first(None).await.is_err());
         assert!(read(open(None)).await.is_ok());
 
         open(Some(&second)).note_partners(trunk, rand::random).await.unwrap();
-        revoke_without_first().await.unwrap();
+        let pair = open(Some(&second)).pair_id(trunk).await.unwrap();
+        revoke_without_first(pair).await.unwrap();
         assert!(read(open(Some(&second))).await.unwrap().voids("ada", 5));
         assert!(read(open(None)).await.is_err());
         assert!(read(open(Some(&third))).await.is_err());
@@ -151,5 +167,8 @@ mod tests {
         open(Some(&third)).note_partners(trunk, rand::random).await.unwrap();
         assert!(read(open(Some(&third))).await.is_ok());
         assert!(read(open(Some(&second))).await.is_err());
+        // The second store does not know that it has been replaced.
+        let pair = open(Some(&third)).pair_id(trunk).await.unwrap();
+        assert!(pair.is_some() && revoke_without_first(pair).await.is_err());
     }
 }

@@ -28,11 +28,30 @@ impl StoredRevocations {
         StoredRevocations { store, trunk, folder, read_serials, missing }
     }
 
-    /// Durably stores the copy of a revocation.
-    pub async fn put(&self, name: String, through: u64) -> Result<(), Error> {
-        self.store
-            .put_with_partner(self.trunk, &format!("{}/{through}", self.folder), name.into())
-            .await
+    /// Durably stores the copy of a revocation. `current_pair` is the [pair](BlobStore::pair_id) that
+    /// the log has named since it took the revocation.
+    pub async fn put(
+        &self,
+        name: String,
+        through: u64,
+        current_pair: Option<u64>,
+    ) -> Result<(), Error> {
+        let key = format!("{}/{through}", self.folder);
+        self.store.put_with_partner(self.trunk, current_pair, &key, name.into()).await
+    }
+
+    /// Stores those of `known` that have no copy.
+    pub async fn put_missing(&self, known: &Revocations) -> Result<(), Error> {
+        if known.0.is_empty() {
+            return Ok(());
+        }
+        let stored = HashSet::<String>::from_iter(self.store.list_named(&self.folder).await?);
+        for (name, &through) in &known.0 {
+            if !stored.contains(&through.to_string()) {
+                self.put(name.clone(), through, None).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The stored revocations that `known` lacks. The next call continues one that was cancelled.

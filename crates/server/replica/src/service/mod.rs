@@ -20,7 +20,7 @@ mod quota;
 mod releases;
 mod staged_blobs;
 mod staging;
-mod stored_revocations;
+pub(crate) mod stored_revocations;
 mod token_list;
 mod token_names;
 mod tree_peers;
@@ -269,7 +269,7 @@ impl Replica {
     }
 
     /// Returns once the local state holds every land that was acknowledged before the call.
-    async fn confirm(&self) -> Result<()> {
+    pub(crate) async fn confirm(&self) -> Result<()> {
         self.check_ready()?;
         let confirmed = self.log.read_barrier().await;
         confirmed.map_err(|cause| log_error(cause).with_seq(self.state.info().head))

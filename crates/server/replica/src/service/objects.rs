@@ -171,10 +171,13 @@ impl Search {
 
     async fn ask_store(&mut self) -> Result<Vec<Object>> {
         let (ids, permit) = fetch_batch(&self.context.budget, &mut self.not_here).await;
-        let mut answers = self.replica.store.get_all(ids).concat().await;
-        if self.includes_expiring {
+        let answers = if self.includes_expiring {
+            let mut answers = self.replica.store.get_all(ids).concat().await;
             self.add_staged(&mut answers).await;
-        }
+            answers
+        } else {
+            self.replica.store.get_all_repairing(ids).await
+        };
         // A regional cache has already charged its own caller for missing objects. Do not charge
         // the cache again for those of all its callers.
         if !self.context.caller().grant.is_regional_cache() {

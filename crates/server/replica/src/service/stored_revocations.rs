@@ -4,11 +4,13 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::timeout;
 use trunkline_protocol::{Error, Result};
-use trunkline_store::StoredRevocations;
+use trunkline_store::{self as store, BlobStore, StoredRevocations};
 
 use super::Replica;
+use crate::write_behind::until_done;
 
 /// How long a replica waits for a majority before it asks the blob store instead.
 const MAJORITY_WAIT: Duration = Duration::from_secs(1);
@@ -20,12 +22,31 @@ fn copies(replica: &Replica) -> StoredRevocations {
 
 /// Stores the copy of a revocation that the log holds already.
 pub(super) async fn store(replica: &Replica, name: String, through: u64) -> Result<()> {
-    copies(replica).put(name, through).await.map_err(|cause| {
+    let pair = replica.state.info().store_pair;
+    copies(replica).put(name, through, pair).await.map_err(|cause| {
         Error::unavailable(format!(
             "the name is revoked, but a node that is cut off cannot learn of that, because the blob store has \
              failed ({cause}); revoke it again"
         ))
     })
+}
+
+/// Gives one store the revocations that it lacks, such as those that only a lost store had taken.
+pub(crate) async fn fill(replica: &Replica, store: &BlobStore) -> Result<(), store::Error> {
+    let known = replica.state.progress().revocations;
+    StoredRevocations::new(store.clone(), replica.key.trunk()).put_missing(&known).await
+}
+
+/// The leader's part. It fills each store by itself, for as long as it is polled.
+pub(crate) async fn keep_filling(replica: &Replica) {
+    let keep_filling_one = |store: BlobStore| async move {
+        loop {
+            let version = replica.state.info().revocations_version;
+            until_done("copy the revocations", || fill(replica, &store)).await;
+            replica.state.reach(move |info| info.revocations_version != version).await;
+        }
+    };
+    join_all(replica.store.each().into_iter().map(keep_filling_one)).await;
 }
 
 /// Runs for as long as the replica does. Without a majority, it learns of revocations from their copies.

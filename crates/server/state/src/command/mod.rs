@@ -322,6 +322,9 @@ pub enum Command {
     /// Records that the blob store holds this seal. A late duplicate changes nothing.
     #[n(51)]
     RecordSeal(#[n(0)] crate::Seal),
+    /// Sets the [pair of blob stores](crate::StateInfo::store_pair).
+    #[n(110)]
+    RecordStorePair(#[n(0)] Option<u64>),
     /// Like [`Self::Upload`], but the upload counts as [named](crate::UploadStatus::Named) at once. It
     /// is for a land whose contents do not all fit into the room for uploads.
     #[n(53)]
@@ -577,6 +580,7 @@ impl Command {
             Command::Release(_)
             | Command::ReleaseMirrored(_)
             | Command::RecordSeal(_)
+            | Command::RecordStorePair(_)
             | Command::NamedUpload(_)
             | Command::StagedUpload(_) => RETENTION_FEATURE_LEVEL,
             Command::RecordInformed { .. } => INFORMED_NODES_FEATURE_LEVEL,
