@@ -30,8 +30,14 @@ pub(crate) static ADMIN: LazyLock<RequestContext> =
 pub(crate) fn context_of(name: &str, role: Role, acts_for: Option<&str>) -> RequestContext {
     let grant =
         Grant { name: name.into(), role, paths: Vec::new(), acts_for: acts_for.map(Into::into) };
-    let caller =
-        Caller { grant, serial: 1, issuer: None, expires: Timestamp::MAX, token: String::new() };
+    let caller = Caller {
+        grant,
+        serial: 1,
+        random_serial: None,
+        issuer: None,
+        expires: Timestamp::MAX,
+        token: String::new(),
+    };
     RequestContext { token: Arc::new(VerifiedToken::from(caller)), budget: Budget::unlimited() }
 }
 

@@ -16,7 +16,7 @@ use crate::chain::{ChainEnd, next_batch};
 use crate::contents::{ObjectSource, StoreArea, copy, copy_unlisted, files_of};
 use crate::draft_copier::DraftCopier;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
-use crate::history_file::HistoryWriter;
+use crate::history_file::{HistoryWriter, announce_admin_records};
 use crate::index::{FORMAT_WITHOUT_RELEASES, Index, Segment, is_save_due};
 use crate::listing::Listing;
 use crate::releases::{ClusterReleases, files_in};
@@ -212,6 +212,8 @@ impl Backup {
             last_event: self.index.drafts.last_event(),
             week: self.index.drafts.week,
         });
+        let admin_records = crate::admin_part::read(&self.store).await?;
+        announce_admin_records(history, admin_records.len())?;
         let mut history = HistoryWriter::begin(
             history,
             self.index.tip(),
@@ -262,6 +264,9 @@ impl Backup {
             }
             after = segment.through;
         }
+        admin_records
+            .iter()
+            .try_for_each(|record| history.append_event(&(admin_records.len(), record)))?;
         let receipt =
             restore_receipt(tip.id, self.index.release_event_count(), self.draft_event_count());
         target.store.put_named(&receipt, Default::default()).await?;

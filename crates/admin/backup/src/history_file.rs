@@ -9,6 +9,9 @@
 //! If there are branches or tags, a further label adds the number of their events. Those come before the
 //! events of drafts, and have the same checksums.
 //!
+//! The records of an administrator's backup come last, with the same checksums. A line before the
+//! first gives their number, and each record repeats that number so that a checksum covers it.
+//!
 //! A backup without lands and drafts has a label of its own, which tells it from a new trunk.
 
 use std::io::{self, BufRead, Read, Write};
@@ -23,6 +26,7 @@ use crate::drafts::{DraftsEnd, hash_of};
 const LABEL: &str = "trunkline-history-v2";
 const LABEL_WITH_DRAFTS: &str = "trunkline-history-v3";
 const LABEL_WITH_RELEASES: &str = "trunkline-history-with-releases";
+const LABEL_OF_ADMIN_RECORDS: &str = "trunkline-admin-records ";
 const LABEL_OF_EMPTY_BACKUP: &str = "trunkline-empty-backup";
 
 /// The history file of a new, empty trunk.
@@ -43,6 +47,11 @@ fn header(ChainEnd { seq, id }: ChainEnd, release_count: u64, drafts: Option<Dra
             format!("{LABEL_WITH_DRAFTS} {seq} {id} {last_event} {week}\n")
         }
     }
+}
+
+/// Call this before [`HistoryWriter::begin`].
+pub(crate) fn announce_admin_records(file: &mut impl Write, count: usize) -> io::Result<()> {
+    if count == 0 { Ok(()) } else { writeln!(file, "{LABEL_OF_ADMIN_RECORDS}{count}") }
 }
 
 fn next_checksum(previous: ContentId, encoded: &[u8]) -> ContentId {
@@ -89,6 +98,12 @@ pub fn read_history(
 ) -> io::Result<impl Iterator<Item = io::Result<HistoryItem>>> {
     let mut line = String::new();
     file.by_ref().take(200).read_line(&mut line)?;
+    let admin_count = line.strip_prefix(LABEL_OF_ADMIN_RECORDS);
+    let admin_count: u64 = admin_count.and_then(|count| count.trim().parse().ok()).unwrap_or(0);
+    if admin_count > 0 {
+        line.clear();
+        file.by_ref().take(200).read_line(&mut line)?;
+    }
     let parse = || {
         let (mut words, mut release_count) = (Vec::from_iter(line.split_whitespace()), 0);
         if let [LABEL_WITH_RELEASES, seq, id, last_event, week, count] = words[..] {
@@ -141,6 +156,14 @@ pub fn read_history(
                 entry.map(HistoryItem::Release).ok_or_else(|| damaged("a branch or a tag".into())),
             ];
         };
+        if earlier_events >= last_event {
+            return vec![match codec::decode::<(u64, _)>(encoded) {
+                Ok((count, record)) if count == admin_count && stated == checksum.0 => {
+                    Ok(HistoryItem::Admin(record))
+                }
+                _ => Err(damaged("the administrator's records".into())),
+            }];
+        }
         match codec::decode(encoded).ok().filter(|_| stated == checksum.0) {
             // The first checksum covers the week, which is not trusted before that.
             Some(entry) if earlier_events == 0 => {
@@ -151,7 +174,12 @@ pub fn read_history(
         }
     };
     let empty = line.starts_with(LABEL_OF_EMPTY_BACKUP).then_some(Ok(HistoryItem::EmptyBackup));
-    Ok((0..end.seq.0.saturating_add(release_count).saturating_add(last_event))
+    Ok((0..end
+        .seq
+        .0
+        .saturating_add(release_count)
+        .saturating_add(last_event)
+        .saturating_add(admin_count))
         .flat_map(read)
         .chain(empty))
 }

@@ -11,6 +11,7 @@
 //! - [`Backup::verify`] and [`verify_cluster`] name whatever is damaged. With a [`VerifyRecord`], they
 //!   go on from where earlier checks ended.
 
+mod admin_part;
 mod archive;
 mod chain;
 mod contents;
@@ -74,6 +75,11 @@ pub enum BackupError {
         "the backup holds branches or tags that this cluster does not have; back up to a new place"
     )]
     OtherReleases,
+    /// Adding to the backup would mix two audit streams.
+    #[error(
+        "the backup ends at an audit event {0} that this cluster does not have; back up to a new place"
+    )]
+    OtherAudit(u64),
     /// Later events would name a version that the backup holds under another number.
     #[error(
         "the backup holds a version {0} that this cluster has lost or renumbered; back up to a new place"

@@ -96,6 +96,8 @@ impl Backup {
             check.save_if_sound(|record| record.draft_events.advance(span))?;
         }
         check.damage.extend(crate::voided::read(&self.store).await.err().map(|it| it.to_string()));
+        let admin_part = crate::admin_part::read(&self.store).await;
+        check.damage.extend(admin_part.err().map(|error| error.to_string()));
         Ok(check.finish(self.seq()))
     }
 

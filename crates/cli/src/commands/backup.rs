@@ -10,7 +10,8 @@ use crate::render::count;
 /// Back up the trunk's history, files and drafts while the cluster runs
 ///
 /// A later run with the same destination adds only what is new. An interrupted run leaves a
-/// complete backup of an earlier trunk number. A token with the role `read` is enough.
+/// complete backup of an earlier trunk number. A token with the role `read` is enough for
+/// everything but the audit stream, which needs an admin token.
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder, or a TOML file with a `[store.s3]` table that names a bucket
@@ -22,6 +23,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let mut backup = trunkline_cluster::open_or_create_backup(&args.dest).await?;
     let (before, events_before) = (backup.seq(), backup.draft_event_count());
     let objects = backup.update(&client, &progress_bar(&context.ui, "Backing up")).await?;
+    backup.update_admin_part(&client).await?;
     let (seq, lands) = (backup.seq(), backup.seq().0 - before.0);
     let lost = backup.lost_draft_files();
     if !lost.is_empty() {

@@ -1,5 +1,6 @@
 //! A file for each command. It holds `Args`, whose doc comment is the help text, and `run`.
 
+mod audit;
 mod backout;
 mod backup;
 mod blame;
@@ -121,6 +122,7 @@ pub enum Command {
     Serve(serve::Args),
     Cluster(cluster::Args),
     Token(token::Args),
+    Audit(audit::Args),
     Backup(backup::Args),
     Restore(restore::Args),
     Verify(verify::Args),
@@ -137,6 +139,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, context: &Context) -> Result {
         match self {
+            Command::Audit(args) => context.block_on(audit::run(context, args)),
             Command::Backout(args) => backout::run(context, args),
             Command::Backup(args) => context.block_on(backup::run(context, args)),
             Command::Blame(args) => blame::run(context, args),

@@ -60,6 +60,13 @@ enum Action {
         /// The new token never expires later than the token that creates it.
         #[arg(long, value_name = "TIME", default_value = "1year")]
         expires_in: humantime::Duration,
+        /// Let a region that is cut off keep serving its cached files to this token
+        ///
+        /// Other tokens stop working there after 60 seconds, because the region cannot learn of
+        /// revocations. This needs `--role read`, and `--expires-in` of at most 24 hours.
+        // Off by default because it weakens revocation. Turn it on for CI. See journal/222-offline-tokens.md.
+        #[arg(long)]
+        offline: bool,
     },
     /// Print the token that commands use, for example as the password for Git
     Print,
@@ -69,17 +76,30 @@ enum Action {
     /// write into a cluster's folder are not listed, nor are those that were created before the cluster
     /// reached feature level 2. An admin token with paths sees only the tokens that it has created.
     List,
-    /// Revoke every token with a given name
+    /// Revoke every token with a given name, or one token
     ///
     /// The tokens cannot land from that moment on. The command returns once no replica or regional cache
     /// can serve their reads, which takes about a minute if one is down or cut off. A token that is created later with the same name is valid.
     Revoke {
         /// The name that the tokens were created with
-        name: String,
+        #[arg(required_unless_present = "serial")]
+        name: Option<String>,
+        /// Revoke only the token with this serial number
+        ///
+        /// `token list`, `audit` and the nodes' access logs show serial numbers.
+        #[arg(long, value_name = "S", conflicts_with = "name")]
+        serial: Option<u64>,
         /// Return even if some nodes have not confirmed the revocation, and name those nodes
         #[arg(long)]
         no_wait: bool,
     },
+}
+
+/// Unlike `json!`, this keeps the token as the first field, where scripts have always found it.
+#[derive(serde::Serialize)]
+struct CreatedToken<'a> {
+    token: &'a str,
+    serial: u64,
 }
 
 fn role() -> impl TypedValueParser<Value = Role> {
@@ -90,21 +110,34 @@ fn role() -> impl TypedValueParser<Value = Role> {
 pub async fn run(context: &Context, args: Args) -> Result {
     let client = context.client()?;
     match args.action {
-        Action::Create { name, role, paths, acts_for, expires_in } => {
+        Action::Create { name, role, paths, acts_for, expires_in, offline } => {
             let grant = Grant { name, role, paths, acts_for };
-            let request = AdminRequest::CreateToken { grant, lifetime_s: expires_in.as_secs() };
+            let lifetime_s = expires_in.as_secs();
+            let request = match offline {
+                true => AdminRequest::CreateOfflineToken { grant, lifetime_s },
+                false => AdminRequest::CreateToken { grant, lifetime_s },
+            };
             let AdminReply::Token(token) = client.admin(request).await? else {
                 return Err(CommandError::failed("the cluster answered with no token"));
             };
             note_running(context, &client, None).await;
-            context.ui.result(&json!({"token": token}), &token)
+            let serial = trunkline_auth::claimed_caller(&token)?.own_serial();
+            context.ui.result(&CreatedToken { token: &token, serial }, &token)
         }
         Action::Print => {
             let token = context.settings()?.token()?;
             context.ui.result(&json!({"token": token, "trunk": client.trunk().to_string()}), token)
         }
         Action::List => list(context, &client).await,
-        Action::Revoke { name, no_wait } => revoke(context, &client, &name, no_wait).await,
+        Action::Revoke { serial: Some(serial), no_wait, .. } => {
+            let reply = client.admin(AdminRequest::RevokeSerial(serial)).await?;
+            wait_for_nodes(context, &client, reply, no_wait).await;
+            let text = format!("Revoked the token with the serial number {serial}.");
+            context.ui.result(&json!({"serial": serial}), text)
+        }
+        Action::Revoke { name, no_wait, .. } => {
+            revoke(context, &client, &name.unwrap_or_default(), no_wait).await
+        }
     }
 }
 
@@ -191,7 +224,8 @@ async fn list(context: &Context, client: &Client) -> Result {
         let tokens: Value = tokens.iter().map(token_json).collect();
         return context.ui.json(&json!({"tokens": tokens, "note": UNLISTED}));
     }
-    let titles = ["NAME", "ROLE", "CREATED BY", "EXPIRES", "PATHS"].map(String::from).to_vec();
+    let titles =
+        ["NAME", "SERIAL", "ROLE", "CREATED BY", "EXPIRES", "PATHS"].map(String::from).to_vec();
     // The note comes first, because a pager takes over the terminal.
     context.ui.note(UNLISTED);
     context.ui.page();
@@ -200,9 +234,12 @@ async fn list(context: &Context, client: &Client) -> Result {
         .line(table(&Vec::from_iter([titles].into_iter().chain(tokens.iter().map(token_row)))))
 }
 
-fn token_row(TokenInfo { grant, created_by, expires, is_revoked, .. }: &TokenInfo) -> Vec<String> {
+fn token_row(
+    TokenInfo { grant, created_by, expires, is_revoked, serial, .. }: &TokenInfo,
+) -> Vec<String> {
     vec![
         harmless(&grant.name).into_owned(),
+        serial.map(|serial| serial.to_string()).unwrap_or_default(),
         json!(grant.role).as_str().unwrap_or_default().to_owned(),
         harmless(created_by).into_owned(),
         if *is_revoked { "revoked".to_owned() } else { render::time(*expires) },
@@ -213,6 +250,8 @@ fn token_row(TokenInfo { grant, created_by, expires, is_revoked, .. }: &TokenInf
 fn token_json(token: &TokenInfo) -> Value {
     json!({
         "name": token.grant.name,
+        "serial": token.serial,
+        "offline": token.is_offline == Some(true),
         "role": token.grant.role,
         "paths": paths_json(&token.grant.paths),
         "acts_for": token.grant.acts_for,

@@ -479,15 +479,15 @@ fn tokens_are_listed_until_they_expire_and_never_shown_again() {
             .into_owned()
     };
     insta::assert_snapshot!(list(""), @"
-    NAME  ROLE   CREATED BY  EXPIRES           PATHS
-    ada   read   admin       revoked
-    ada   land   admin       YYYY-MM-DD hh:mm
-    bot   land   team        YYYY-MM-DD hh:mm  team/a, team/b
-    team  admin  admin       YYYY-MM-DD hh:mm  team
+    NAME  SERIAL  ROLE   CREATED BY  EXPIRES           PATHS
+    ada   3       read   admin       revoked
+    ada   5       land   admin       YYYY-MM-DD hh:mm
+    bot   2       land   team        YYYY-MM-DD hh:mm  team/a, team/b
+    team  1       admin  admin       YYYY-MM-DD hh:mm  team
     ");
     insta::assert_snapshot!(list(&format!("--token {team}")), @"
-    NAME  ROLE  CREATED BY  EXPIRES           PATHS
-    bot   land  team        YYYY-MM-DD hh:mm  team/a, team/b
+    NAME  SERIAL  ROLE  CREATED BY  EXPIRES           PATHS
+    bot   2       land  team        YYYY-MM-DD hh:mm  team/a, team/b
     ");
     assert_eq!(cluster.run(&format!("token list --token {reader}")).code(), 1);
 

@@ -3,6 +3,7 @@
 mod harness;
 
 mod access;
+mod audit;
 mod backups;
 mod clocks;
 mod cluster_folder;
@@ -35,6 +36,7 @@ mod regional_cache;
 mod releases;
 mod review;
 mod slow_and_lost;
+mod tokens;
 mod tree_copy;
 mod upgrades;
 mod web;

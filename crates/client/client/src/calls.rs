@@ -259,6 +259,14 @@ impl Client {
         self.call(request).await
     }
 
+    /// A page of the audit stream, from this event on. It is empty at the end of the stream.
+    pub async fn audit_events(&self, from: u64) -> Result<Vec<trunkline_protocol::AuditEvent>> {
+        match self.admin(AdminRequest::ReadAudit(from)).await? {
+            AdminReply::Audit(events) => Ok(events),
+            _ => Err(Error::unavailable("the cluster answered with no audit events; try again")),
+        }
+    }
+
     /// Raises the floor if the call succeeded, because an answer about a number proves that it
     /// exists.
     fn note_seen<T>(&self, seq: Seq, answer: Result<T>) -> Result<T> {

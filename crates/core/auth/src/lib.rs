@@ -28,4 +28,6 @@ pub use tls::{
     ListenConfig, TlsFiles, client_tls, replica_server_name, self_signed_dialer,
     self_signed_listener,
 };
-pub use token::{TokenVerifier, VerifiedToken, claimed_actor, claimed_trunk, now};
+pub use token::{
+    TokenTerms, TokenVerifier, VerifiedToken, claimed_actor, claimed_caller, claimed_trunk, now,
+};

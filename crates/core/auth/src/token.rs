@@ -46,6 +46,59 @@ struct Claims {
     /// Absent from the tokens that `init` writes, and from those of older versions.
     #[n(5)]
     deployment_marks: Option<Vec<String>>,
+    #[n(6)]
+    random_serial: Option<u64>,
+    #[n(7)]
+    is_offline: Option<bool>,
+}
+
+/// The first protocol version whose nodes can revoke a token by its random serial.
+const RANDOM_SERIALS_VERSION: u32 = 6;
+
+/// All that a token says.
+#[derive(Debug, Clone)]
+pub struct TokenTerms {
+    /// What it may do.
+    pub grant: Grant,
+    /// See [`Caller::serial`].
+    pub serial: u64,
+    /// See [`Caller::random_serial`].
+    pub random_serial: Option<u64>,
+    /// The last second in which it is good.
+    pub expires: Timestamp,
+    /// See [`Caller::issuer`].
+    pub issuer: Option<Issuer>,
+    /// Unless this is empty, the token is good only in a cluster that has one of these
+    /// [marks](Revocations::deployment_marks).
+    pub deployment_marks: Vec<String>,
+    /// See [`Grant::check_offline`].
+    pub is_offline: bool,
+}
+
+impl TokenTerms {
+    /// A token that is good for `lifetime_s` from now, and for less than a second more.
+    pub fn new(grant: Grant, serial: u64, lifetime_s: u64) -> Self {
+        TokenTerms {
+            grant,
+            serial,
+            random_serial: None,
+            expires: Timestamp(now().0.saturating_add_unsigned(lifetime_s)),
+            issuer: None,
+            deployment_marks: Vec::new(),
+            is_offline: false,
+        }
+    }
+
+    /// Makes the token expire no later than its creator's own.
+    ///
+    /// If the creator is limited to paths, revoking the creator also revokes the new token. That does
+    /// not hold for a full administrator, who could otherwise never hand over to a successor.
+    #[must_use]
+    pub fn created_by(self, creator: &Caller) -> Self {
+        let issuer = (!creator.grant.is_full_admin())
+            .then(|| Issuer { name: creator.grant.name.clone(), serial: creator.serial });
+        TokenTerms { issuer, expires: self.expires.min(creator.expires), ..self }
+    }
 }
 
 /// This machine's clock, by which tokens expire.
@@ -54,46 +107,24 @@ pub fn now() -> Timestamp {
     Timestamp(since_1970.as_secs().try_into().unwrap_or(i64::MAX))
 }
 
-fn expiry_after(lifetime_s: u64) -> Timestamp {
-    Timestamp(now().0.saturating_add_unsigned(lifetime_s))
-}
-
 impl SigningKey {
-    /// A token that is good for `lifetime_s` from now, and for less than a second more.
+    /// A token with [the plainest terms](TokenTerms::new).
     pub fn sign(&self, grant: &Grant, serial: u64, lifetime_s: u64) -> String {
-        let (grant, expires) = (grant.clone(), expiry_after(lifetime_s));
-        self.sign_claims(grant, serial, expires, None, None)
+        self.sign_terms(TokenTerms::new(grant.clone(), serial, lifetime_s))
     }
 
-    /// A token that `issuer` has asked for. It expires no later than the issuer's own token.
-    ///
-    /// If the issuer is limited to paths, revoking the issuer also revokes the new token. That does
-    /// not hold for a full administrator, who could otherwise never hand over to a successor.
-    /// The token is good only in a cluster that has one of these [marks](Revocations::deployment_marks).
-    pub fn sign_for(
-        &self,
-        issuer: &Caller,
-        grant: &Grant,
-        serial: u64,
-        lifetime_s: u64,
-        deployment_marks: Vec<String>,
-    ) -> String {
-        let (grant, expires) = (grant.clone(), expiry_after(lifetime_s).min(issuer.expires));
-        let issuer = (!issuer.grant.is_full_admin())
-            .then(|| Issuer { name: issuer.grant.name.clone(), serial: issuer.serial });
-        self.sign_claims(grant, serial, expires, issuer, Some(deployment_marks))
-    }
-
-    fn sign_claims(
-        &self,
-        grant: Grant,
-        serial: u64,
-        expires: Timestamp,
-        issuer: Option<Issuer>,
-        deployment_marks: Option<Vec<String>>,
-    ) -> String {
-        let version_min = None;
-        self.sign_fields(&Claims { grant, serial, expires, version_min, issuer, deployment_marks })
+    /// A token with these terms.
+    pub fn sign_terms(&self, terms: TokenTerms) -> String {
+        self.sign_fields(&Claims {
+            grant: terms.grant,
+            serial: terms.serial,
+            expires: terms.expires,
+            version_min: terms.random_serial.map(|_| RANDOM_SERIALS_VERSION),
+            issuer: terms.issuer,
+            deployment_marks: Some(terms.deployment_marks).filter(|marks| !marks.is_empty()),
+            random_serial: terms.random_serial,
+            is_offline: terms.is_offline.then_some(true),
+        })
     }
 
     fn sign_fields(&self, claims: &impl Encode<()>) -> String {
@@ -112,8 +143,23 @@ pub fn claimed_trunk(token: &str) -> Result<TrunkId> {
 
 /// Whom a token says that it stands for. Nothing is checked but its form.
 pub fn claimed_actor(token: &str) -> Result<Actor> {
-    let Claims { grant, serial, expires, issuer, .. } = Parts::of(token)?.claims()?;
-    Ok(Caller { grant, serial, issuer, expires, token: String::new() }.actor())
+    claimed_caller(token).map(|caller| caller.actor())
+}
+
+/// What a token says about its holder. Nothing is checked but its form.
+pub fn claimed_caller(token: &str) -> Result<Caller> {
+    Ok(Parts::of(token)?.claims()?.into_token(token).caller)
+}
+
+impl Claims {
+    fn into_token(self, text: &str) -> VerifiedToken {
+        let Claims { grant, serial, random_serial, expires, issuer, .. } = self;
+        VerifiedToken {
+            caller: Caller { grant, serial, random_serial, issuer, expires, token: text.into() },
+            deployment_marks: self.deployment_marks.unwrap_or_default(),
+            is_offline: self.is_offline == Some(true),
+        }
+    }
 }
 
 struct Parts<'a> {
@@ -165,12 +211,14 @@ pub struct VerifiedToken {
     pub caller: Caller,
     /// The [marks](Revocations::deployment_marks) of the cluster that created the token, if one did.
     pub deployment_marks: Vec<String>,
+    /// Whether a cache that is cut off goes on serving it.
+    pub is_offline: bool,
 }
 
 impl From<Caller> for VerifiedToken {
     /// A token that is not bound to one deployment.
     fn from(caller: Caller) -> Self {
-        VerifiedToken { caller, deployment_marks: Vec::new() }
+        VerifiedToken { caller, deployment_marks: Vec::new(), is_offline: false }
     }
 }
 
@@ -280,10 +328,7 @@ impl TokenVerifier {
         if !self.key.has_signed(parts.signed.as_bytes(), &parts.signature) {
             return Err(Error::unauthenticated("the token was not signed by this cluster"));
         }
-        let Claims { grant, serial, expires, issuer, deployment_marks, .. } = parts.claims()?;
-        let caller = Caller { grant, serial, issuer, expires, token: token.to_owned() };
-        let deployment_marks = deployment_marks.unwrap_or_default();
-        let verified = Arc::new(VerifiedToken { caller, deployment_marks });
+        let verified = Arc::new(parts.claims()?.into_token(token));
         self.remembered.insert(token.to_owned(), verified.clone());
         Ok(verified)
     }
@@ -322,7 +367,17 @@ mod tests {
         };
         let issuer = None::<Issuer>;
         let needing = |version: u32| {
-            key.sign_fields(&(&grant, 1, i64::MAX, version, &issuer, None::<u8>, "new field"))
+            key.sign_fields(&(
+                &grant,
+                1,
+                i64::MAX,
+                version,
+                &issuer,
+                None::<u8>,
+                7,
+                false,
+                "new field",
+            ))
         };
         let newest = VersionRange::SUPPORTED.newest;
         assert_eq!(verify(needing(newest)), Ok(()));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,17 @@ impl Grant {
         self.name.starts_with(Self::CACHE_PREFIX)
     }
 
+    /// Fails unless a token with this grant and lifetime may be *offline*. A cache that is cut off goes on
+    /// serving such a token, so only its lifetime bounds how long a revocation can be missed.
+    pub fn check_offline(&self, lifetime_s: u64) -> crate::Result<()> {
+        if self.role == Role::Read && lifetime_s <= 24 * 3600 && !self.is_regional_cache() {
+            return Ok(());
+        }
+        Err(crate::Error::invalid(
+            "an offline token must have the role `read`, must last at most 24 hours, and cannot be a cache's own",
+        ))
+    }
+
     /// Whether a land by this token may touch `path`.
     pub fn may_touch(&self, path: &RepoPath) -> bool {
         self.role >= Role::Land
@@ -75,6 +86,9 @@ pub struct Caller {
     /// The token's position in the order in which the log created tokens. A cluster's first tokens
     /// have 0.
     pub serial: u64,
+    /// Of a token from a sign-in or an exchange, which takes no turn in the log. Many such tokens
+    /// share one `serial`, so users know them by this number.
+    pub random_serial: Option<u64>,
     /// The admin token with paths that created this token, if such a token did.
     pub issuer: Option<Issuer>,
     /// The last second in which the token is good.
@@ -84,6 +98,14 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// The log never counts this far within a trunk, and JSON tools keep such numbers exact.
+    pub const RANDOM_SERIALS: Range<u64> = 1 << 51..1 << 52;
+
+    /// The serial number that users see, and that `token revoke --serial` takes.
+    pub fn own_serial(&self) -> u64 {
+        self.random_serial.unwrap_or(self.serial)
+    }
+
     /// The name that the caller's requests are charged to.
     ///
     /// An admin token with paths may create any number of tokens, under any names. They all share its
@@ -193,10 +215,56 @@ impl Revocations {
         self.0.get(name).is_some_and(|through| serial <= *through)
     }
 
-    /// Whether the caller's token has been revoked, by its own name or through its issuer.
+    /// The name under which one token is revoked. No token has such a name, so the revocation travels
+    /// and is stored like any other. `holder` is the token's name if a node of 0.1.0 accepts the token.
+    pub fn name_of_serial(serial: u64, holder: &str) -> String {
+        format!("\r{serial} {holder}")
+    }
+
+    /// The inverse of [`Self::name_of_serial`].
+    pub fn serial_in(name: &str) -> Option<(u64, &str)> {
+        let (serial, holder) = name.strip_prefix('\r')?.split_once(' ')?;
+        Some((serial.parse().ok()?, holder))
+    }
+
+    fn voids_serial(&self, serial: u64) -> bool {
+        let prefix = Self::name_of_serial(serial, "");
+        let mut from = self.0.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
+        from.next().is_some_and(|(name, _)| name.starts_with(&prefix))
+    }
+
+    /// The list for a node of 0.1.0, which cannot revoke one token. That node is told to refuse the
+    /// older tokens of the same name too, because it must not accept what other nodes refuse.
+    #[must_use]
+    pub fn widened_to_names(&self) -> Revocations {
+        let mut widened = self.clone();
+        let serials = self.0.keys().filter_map(|name| Self::serial_in(name));
+        for (serial, holder) in serials.filter(|(_, holder)| !holder.is_empty()) {
+            let through = widened.0.entry(holder.to_owned()).or_default();
+            *through = serial.max(*through);
+        }
+        widened
+    }
+
+    /// Whether a token has been revoked: by its name, by its own serial, or through its issuer.
+    pub fn voids_token(
+        &self,
+        name: &str,
+        serial: u64,
+        own_serial: u64,
+        issuer: Option<&Issuer>,
+    ) -> bool {
+        self.voids(name, serial)
+            || self.voids_serial(own_serial)
+            || issuer.is_some_and(|Issuer { name, serial }| {
+                self.voids_token(name, *serial, *serial, None)
+            })
+    }
+
+    /// Whether the caller's token has been revoked.
     pub fn voids_caller(&self, caller: &Caller) -> bool {
-        self.voids(&caller.grant.name, caller.serial)
-            || caller.issuer.as_ref().is_some_and(|issuer| self.voids(&issuer.name, issuer.serial))
+        let Caller { grant, serial, issuer, .. } = caller;
+        self.voids_token(&grant.name, *serial, caller.own_serial(), issuer.as_ref())
     }
 }
 
@@ -272,6 +340,22 @@ pub enum AdminRequest {
         #[n(0)]
         version: u64,
     },
+    /// Like [`Self::RevokeTokenAndWait`], for the one token with this [serial](Caller::own_serial).
+    #[n(40)]
+    RevokeSerial(#[n(0)] u64),
+    /// Like [`Self::CreateToken`], for a read token that caches serve while they are cut off.
+    #[n(41)]
+    CreateOfflineToken {
+        /// What it may do.
+        #[n(0)]
+        grant: Grant,
+        /// How long it lasts.
+        #[n(1)]
+        lifetime_s: u64,
+    },
+    /// Reads a page of the audit stream, from this event on.
+    #[n(42)]
+    ReadAudit(#[n(0)] u64),
 }
 
 /// A token's expiry and serial, by which the list of tokens is sorted.
@@ -298,6 +382,12 @@ pub struct TokenInfo {
     /// Whether it has been revoked, by its own name or through its issuer.
     #[n(5)]
     pub is_revoked: bool,
+    /// Its serial number. A replica of 0.1.0 does not tell it.
+    #[n(6)]
+    pub serial: Option<u64>,
+    /// Set if caches serve it while they are cut off.
+    #[n(7)]
+    pub is_offline: Option<bool>,
 }
 
 /// One member of the cluster. While a new disk replaces an old one, the name is listed twice.
@@ -360,4 +450,7 @@ pub enum AdminReply {
         #[n(1)]
         names: Vec<String>,
     },
+    /// Consecutive events. The list is empty at the end of the stream.
+    #[n(42)]
+    Audit(#[n(0)] Vec<crate::AuditEvent>),
 }

@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use serde::Serialize;
 use trunkline_model::Timestamp;
 
-use crate::Grant;
+use crate::Role;
 
 /// An entry with its place in the stream. As JSON, it is one line of `trunkline audit`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Encode, Decode)]
@@ -45,12 +45,25 @@ pub enum AuditKind {
     #[n(0)]
     TokenCreated {
         #[n(0)]
-        #[serde(flatten)]
-        grant: Grant,
+        name: String,
         #[n(1)]
         serial: u64,
         #[n(2)]
         expires: Timestamp,
+        #[n(3)]
+        role: Role,
+        #[n(4)]
+        paths: Vec<String>,
+        #[n(5)]
+        acts_for: Option<String>,
+        #[n(6)]
+        offline: bool,
+    },
+    /// One token was revoked.
+    #[n(2)]
+    SerialRevoked {
+        #[n(0)]
+        serial: u64,
     },
     /// Every token of a name was revoked.
     #[n(1)]

@@ -140,7 +140,10 @@ async fn land_or_wait(
             token: token_id(caller),
             actor: caller.actor(),
             is_full_admin: caller.grant.is_full_admin(),
-            expires: caller.expires,
+            // A token from a sign-in is short by design, and a review may take days.
+            expires: caller
+                .random_serial
+                .map_or(caller.expires, |_| trunkline_model::Timestamp::MAX),
             retry_id,
         };
         match record(host, context, id, retry_id, DraftOperation::Wait { version, submit, entry })

@@ -104,7 +104,7 @@ impl App {
         }
         let token = token?;
         if !policy.while_recovering {
-            token.check_standing(&*self.service.known_revocations()?)?;
+            self.service.check_token(&token)?;
         }
         if token.caller.grant.role < policy.role {
             let needed = format!("{:?}", policy.role).to_lowercase();

@@ -59,23 +59,29 @@ pub(crate) struct ShownToken {
     pub(crate) account: CallerName,
     name: String,
     serial: u64,
+    own_serial: u64,
     issuer: Option<Issuer>,
 }
 
 impl ShownToken {
     pub(crate) fn of(caller: &Caller) -> Self {
         let (name, issuer) = (caller.grant.name.clone(), caller.issuer.clone());
-        ShownToken { account: caller.account().into(), name, serial: caller.serial, issuer }
+        ShownToken {
+            account: caller.account().into(),
+            name,
+            serial: caller.serial,
+            own_serial: caller.own_serial(),
+            issuer,
+        }
     }
 
     pub(crate) fn is(&self, caller: &Caller) -> bool {
-        (self.serial, &self.name, &self.issuer)
-            == (caller.serial, &caller.grant.name, &caller.issuer)
+        (self.own_serial, &self.name, &self.issuer)
+            == (caller.own_serial(), &caller.grant.name, &caller.issuer)
     }
 
     pub(crate) fn is_revoked(&self, revocations: &Revocations) -> bool {
-        revocations.voids(&self.name, self.serial)
-            || self.issuer.as_ref().is_some_and(|it| revocations.voids(&it.name, it.serial))
+        revocations.voids_token(&self.name, self.serial, self.own_serial, self.issuer.as_ref())
     }
 }
 

@@ -19,10 +19,10 @@ use trunkline_protocol::wire::{
     RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, FindPeersCall,
-    GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ManifestRequest, PackedObject,
-    PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result, SaveRequest,
-    Stream, SubmitRequest,
+    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, FeedEvent,
+    FindPeersCall, GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ManifestRequest,
+    PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result,
+    SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -200,8 +200,13 @@ async fn objects(repo: Repo, ObjectsCall(mut ids, asker): ObjectsCall) -> Result
     Ok(framed(repo.objects(ids, asker).and_then(encode).try_flatten().boxed()))
 }
 
-async fn feed(repo: Repo, FeedCall(from): FeedCall) -> Result<Body> {
-    let events = repo.feed(from.max(Seq(1)));
+async fn feed(repo: Repo, FeedCall(from, knows_serials): FeedCall) -> Result<Body> {
+    let events = repo.feed(from.max(Seq(1))).map_ok(move |event| match event {
+        FeedEvent::Revocations(list) if knows_serials.is_none() => {
+            FeedEvent::Revocations(Arc::new(list.widened_to_names()))
+        }
+        other => other,
+    });
     let frames = events.map(|event| event.map_or_else(Frame::Failed, Frame::Event).encode());
     Ok(framed(charge_events(repo.context().budget.clone(), frames)))
 }

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
+use trunkline_auth::VerifiedToken;
 use trunkline_model::{
     Change, ChangeId, Chunk, Layer, ObjectId, Overlay, Page, RepoPath, Seq, TreeId, TreeNode,
     TreeSource,
@@ -64,6 +65,21 @@ impl ReadService for RegionalCache {
 
     fn revocations(&self) -> Option<Arc<Revocations>> {
         self.trunk.revocations()
+    }
+
+    fn check_token(&self, token: &VerifiedToken) -> Result<()> {
+        match self.known_revocations() {
+            Ok(current) => {
+                self.objects.peers.borrow_token(None);
+                token.check_standing(&current)
+            }
+            Err(error) if !token.is_offline => Err(error),
+            Err(error) => {
+                token.check_standing(&*self.trunk.last_known_revocations().ok_or(error)?)?;
+                self.objects.peers.borrow_token(Some(&token.caller.token));
+                Ok(())
+            }
+        }
     }
 
     fn manifest_pieces(&self) -> Option<&PieceCache> {

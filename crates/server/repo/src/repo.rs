@@ -161,11 +161,6 @@ impl Repo {
         self.while_authorized(self.service().feed(&self.context, from))
     }
 
-    /// Fails if the caller's token has been revoked, or if the node cannot tell yet.
-    fn check_revocation(&self) -> Result<()> {
-        self.context.token.check_revocation(&*self.service().known_revocations()?)
-    }
-
     /// Ends a stream with an error once the token is revoked or expires, or the node shuts down.
     pub fn while_authorized<T: Send + 'static>(&self, mut items: Stream<T>) -> Stream<T> {
         // The stream outlives the request's handler, so it must carry the request id itself.
@@ -175,7 +170,7 @@ impl Repo {
             loop {
                 let item = timeout(TOKEN_RECHECK_INTERVAL, items.next()).await;
                 repo.context.token.check_expiry(trunkline_auth::now())?;
-                repo.check_revocation()?;
+                repo.service().check_token(&repo.context.token)?;
                 if repo.node.shutdown.is_cancelled() {
                     return Err(Error::unavailable("this node is shutting down; ask another"));
                 }

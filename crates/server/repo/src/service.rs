@@ -75,6 +75,11 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         })
     }
 
+    /// Fails if the token has been revoked, or if this node cannot tell.
+    fn check_token(&self, token: &trunkline_auth::VerifiedToken) -> Result<()> {
+        token.check_standing(&*self.known_revocations()?)
+    }
+
     /// A tree node from this node's own disk, if it keeps all trees there. This blocks.
     fn read_tree_node(&self, _: TreeId) -> Option<Arc<TreeNode>> {
         None

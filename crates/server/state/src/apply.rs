@@ -132,6 +132,7 @@ fn execute(
                 audit::append(state, *entry);
             }
         }
+        Command::RestoreAuditEvent(entry) => audit::append(state, *entry),
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,

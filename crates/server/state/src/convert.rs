@@ -7,7 +7,12 @@ use crate::{InvalidProposal, LandRecord, Outcome, Refusal, TokenId};
 /// How the log knows a caller's token.
 pub fn token_id(caller: &Caller) -> TokenId {
     let issuer = caller.issuer.clone().map(|it| Box::new(TokenId::new(it.name, it.serial)));
-    TokenId { name: caller.grant.name.clone(), serial: caller.serial, issuer }
+    TokenId {
+        name: caller.grant.name.clone(),
+        serial: caller.serial,
+        random_serial: caller.random_serial,
+        issuer,
+    }
 }
 
 /// A land as a list of lands shows it.

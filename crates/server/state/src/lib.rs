@@ -104,7 +104,9 @@ pub use releases::{
 pub use reply::{
     DraftReceipt, Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply,
 };
-pub use restore::{DraftHistoryEntry, HistoryItem, ReleaseHistoryEntry, restore_receipt};
+pub use restore::{
+    AdminRecord, DraftHistoryEntry, HistoryItem, ReleaseHistoryEntry, restore_receipt,
+};
 pub use retained::{RetainedBatch, is_retained};
 pub use staged_contents::{StagedReceipt, staged_object};
 pub use staging::{LandEntries, StagedLand, staged_lands};

@@ -21,7 +21,7 @@ pub fn restore_receipt(
 }
 
 /// One step of a restore. The trunk's lands come first, then the branches and tags, then the week,
-/// and then the events of drafts.
+/// then the events of drafts, and last the administrator's records.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum HistoryItem {
     /// The next land.
@@ -32,8 +32,18 @@ pub enum HistoryItem {
     Week(Week),
     /// The next event of any draft.
     Draft(Box<DraftHistoryEntry>),
+    /// The next of the records that only an administrator's backup has.
+    Admin(Box<AdminRecord>),
     /// The only item of a backup without lands and drafts. A new trunk has no item at all.
     EmptyBackup,
+}
+
+/// A record that a token with the role `read` may not see.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub enum AdminRecord {
+    /// The next event of the audit stream.
+    #[n(0)]
+    Audit(#[n(0)] trunkline_protocol::AuditEntry),
 }
 
 /// An event of a draft, with everything that is needed to repeat it.

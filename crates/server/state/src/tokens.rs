@@ -5,6 +5,7 @@ use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::Timestamp;
+use trunkline_protocol::Revocations;
 
 use crate::tables::{decode, read};
 use crate::transaction::Transaction;
@@ -50,9 +51,16 @@ struct RevocationRow {
     through: u64,
 }
 
-/// The name is hashed so that the key has a fixed size.
+/// The name is hashed so that the key has a fixed size. A revoked serial is found by its number alone.
 fn revocation_key(name: &str) -> Vec<u8> {
-    [REVOKED_PREFIX, blake3::hash(name.as_bytes()).as_bytes()].concat()
+    match Revocations::serial_in(name) {
+        Some((serial, _)) => serial_key(serial),
+        None => [REVOKED_PREFIX, blake3::hash(name.as_bytes()).as_bytes()].concat(),
+    }
+}
+
+fn serial_key(serial: u64) -> Vec<u8> {
+    [REVOKED_PREFIX, &serial.to_be_bytes()].concat()
 }
 
 /// For each name with revoked tokens, the highest serial that is revoked.
@@ -63,17 +71,20 @@ pub fn revocations(tables: &dyn Tables) -> io::Result<BTreeMap<String, u64>> {
 
 pub(crate) fn is_revoked(tables: &dyn Tables, token: &TokenId) -> io::Result<bool> {
     let row: Option<RevocationRow> = read(tables, Table::Metadata, &revocation_key(&token.name))?;
-    if row.is_some_and(|row| token.serial <= row.through) {
+    let own_key = serial_key(token.random_serial.unwrap_or(token.serial));
+    if row.is_some_and(|row| token.serial <= row.through)
+        || tables.get(Table::Metadata, &own_key)?.is_some()
+    {
         return Ok(true);
     }
     token.issuer.as_ref().map_or(Ok(false), |issuer| is_revoked(tables, issuer))
 }
 
 pub(crate) fn revoke(state: &mut Transaction<'_>, name: String, through: u64) -> io::Result<()> {
-    let newest = TokenId::new(name, through);
-    if !is_revoked(state, &newest)? {
-        let key = revocation_key(&newest.name);
-        state.put(Table::Metadata, &key, &RevocationRow { name: newest.name, through });
+    let key = revocation_key(&name);
+    let earlier: Option<RevocationRow> = read(state, Table::Metadata, &key)?;
+    if earlier.is_none_or(|row| row.through < through) {
+        state.put(Table::Metadata, &key, &RevocationRow { name, through });
         state.info.revocations_version += 1;
     }
     Ok(())

@@ -19,7 +19,7 @@ use crate::harness::{Cluster, wait_until};
 
 /// The holder of one token.
 pub struct Person<'a> {
-    cluster: &'a Cluster,
+    pub cluster: &'a Cluster,
     pub token: String,
 }
 

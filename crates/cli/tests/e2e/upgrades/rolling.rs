@@ -150,3 +150,20 @@ fn a_policy_may_use_the_queue_only_once_every_replica_can_read_it() {
     ["replica-2", "replica-3"].into_iter().for_each(upgrade);
     wait_until("the policy lands", || answer()["seq"] == 1);
 }
+
+#[test]
+fn an_old_cache_refuses_a_token_that_is_revoked_by_its_serial() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    let [revoked, newer] = [(); 2].map(|()| cluster.created_token("--name ada --role read"));
+    let revoke =
+        format!("token revoke --serial {} --url {}", revoked.1, cluster.node("replica-1").url);
+    assert!(cluster.run(&revoke).to_string().contains("upgrade"));
+    cluster.stop("replica-1", Signal::TERM);
+    new.start_node(&cluster, "replica-1");
+    cluster.run(&revoke).ok();
+    for node in ["replica-1", "cache-1", "git-1"] {
+        wait_until("the node refuses the token", || cluster.read_status(node, &revoked.0) == 401);
+        assert_eq!(cluster.read_status(node, &newer.0), 200);
+    }
+}

@@ -80,9 +80,10 @@ pub struct ConfirmRevocationsCall(
     #[cbor(n(0), with = "trunkline_model::codec::foreign")] pub std::sync::Arc<crate::Revocations>,
 );
 
-/// Asks for every land from this number on, without end.
+/// Asks for every land from this number on, without end. A caller that understands the revocation of
+/// one token sets the flag, which release 0.1.0 does not.
 #[derive(Debug, Encode, Decode)]
-pub struct FeedCall(#[n(0)] pub Seq);
+pub struct FeedCall(#[n(0)] pub Seq, #[n(1)] pub Option<bool>);
 
 /// Asks which of these blobs a writer must send, because the replicas do not have them.
 #[derive(Debug, Encode, Decode)]

@@ -90,6 +90,8 @@ pub fn samples() -> Vec<Sample> {
     let (name, address) = (|| "replica-1".to_owned(), "host:1".into());
     let revision = PathRevision { summary: summary(), file: Some(file), source: Some(path()) };
     let token = TokenInfo {
+        serial: None,
+        is_offline: None,
         grant: grant.clone(),
         created_by: "root".into(),
         issuer: Some(Issuer { name: "root".into(), serial: 3 }),
@@ -128,7 +130,7 @@ pub fn samples() -> Vec<Sample> {
         message("BlameRequest", BlameRequest { at: Seq(1), path: path() }),
         message("ChangesCall", ChangesCall(Seq(1), path())),
         message("ChangesReply", Page { items: changes.to_vec(), next: Some(path()) }),
-        message("FeedCall", FeedCall(Seq(1))),
+        message("FeedCall", FeedCall(Seq(1), None)),
         message("FindChangeCall", FindChangeCall(change_id(), Freshness::Known)),
         message("FindChangeReply", None::<Seq>),
         frame("Frame::Checkpoint", Frame::Event(FeedEvent::Checkpoint(checkpoint))),

@@ -113,7 +113,13 @@ fn token_of(
     };
     let issuer =
         token.issuer.as_ref().map(|it| Issuer { name: it.name.clone(), serial: it.serial });
-    let caller =
-        Caller { grant, serial: token.serial, issuer, expires: *expires, token: String::new() };
+    let caller = Caller {
+        grant,
+        serial: token.serial,
+        random_serial: token.random_serial,
+        issuer,
+        expires: *expires,
+        token: String::new(),
+    };
     caller.into()
 }

@@ -70,7 +70,7 @@ impl ObjectCache {
                 let (objects, usable, context) = (self.clone(), usable.clone(), context.clone());
                 let mut part = claim.split_off(ids.iter().copied());
                 tokio::spawn(async move {
-                    let standby = objects.peers.client(standby);
+                    let standby = &objects.peers.client(standby);
                     // The standby usually lacks some of the objects, which is not a failure.
                     let _ = Download { claim: &mut part, local: &objects.local }
                         .request(standby, ObjectRequester::LocalOnly, ObjectSource::Peer)
@@ -117,7 +117,7 @@ impl ObjectCache {
         others: UsablePeers,
     ) {
         let mut download = Download { claim: &mut claim, local: &self.local };
-        let owner = self.peers.client(peer);
+        let owner = &self.peers.client(peer);
         let mut outcome = download.request(owner, ObjectRequester::Peer, ObjectSource::Peer).await;
         // One timeout may be a short stall of either machine, which is not worth a second read of
         // the origin.
@@ -155,7 +155,9 @@ impl ObjectCache {
     /// the cost is one more read of the origin after this cache fails.
     async fn offer_to_standbys(&self, ids: Vec<ObjectId>) {
         let shares = self.peers.group_by_standby(ids);
-        let offers = shares.into_iter().map(|(standby, ids)| self.peers.client(standby).offer(ids));
+        let offers = shares
+            .into_iter()
+            .map(|(standby, ids)| async move { self.peers.client(standby).offer(ids).await });
         futures::future::join_all(offers).await;
     }
 }

@@ -28,6 +28,7 @@ pub(crate) struct Peers {
     is_down: RwLock<Vec<bool>>,
     /// The URLs of the peers that are still fetching their share of the head.
     warming: RwLock<Vec<String>>,
+    borrowed_token: RwLock<Option<String>>,
     me: usize,
 }
 
@@ -72,12 +73,25 @@ impl Peers {
             clients,
             is_down,
             warming: RwLock::default(),
+            borrowed_token: RwLock::default(),
             me,
         })
     }
 
-    pub(super) fn client(&self, peer: usize) -> &Client {
-        &self.clients[peer]
+    pub(super) fn client(&self, peer: usize) -> Client {
+        let (own, borrowed) = (&self.clients[peer], self.borrowed_token.read());
+        borrowed
+            .as_ref()
+            .and_then(|token| own.with_token(token).ok())
+            .unwrap_or_else(|| own.clone())
+    }
+
+    /// Makes fetches show this token. In a region that is cut off, the peers accept only offline
+    /// tokens, so this cache uses that of its latest caller in place of its own.
+    pub(crate) fn borrow_token(&self, token: Option<&str>) {
+        if self.borrowed_token.read().as_deref() != token {
+            *self.borrowed_token.write() = token.map(str::to_owned);
+        }
     }
 
     /// A client for each cache of the region except this one.

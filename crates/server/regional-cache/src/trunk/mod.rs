@@ -153,10 +153,13 @@ impl TrunkState {
     }
 
     pub(crate) fn revocations(&self) -> Option<Arc<Revocations>> {
-        let from_log = self.revocations_from_log()?;
-        self.revocation_lease
-            .current(from_log)
-            .filter(|_| self.is_known_to_log.load(Ordering::Acquire))
+        self.last_known_revocations().filter(|_| !self.revocation_lease.has_ended())
+    }
+
+    /// Like [`Self::revocations`], however old they are.
+    pub(crate) fn last_known_revocations(&self) -> Option<Arc<Revocations>> {
+        let all = self.revocation_lease.complete(self.revocations_from_log()?);
+        self.is_known_to_log.load(Ordering::Acquire).then_some(all)
     }
 
     /// Adds revocations that the feed has not brought, and tells this cache's followers.

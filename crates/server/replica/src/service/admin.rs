@@ -1,15 +1,17 @@
 //! Administrators' requests.
 
+use trunkline_auth::TokenTerms;
 use trunkline_consensus::{DiskPosition, Member, MemberStatus};
 use trunkline_drafts::is_one_line;
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Caller, DiskInfo, Error, Grant, MemberInfo, Result, Role,
+    AdminReply, AdminRequest, AuditKind, Caller, DiskInfo, Error, Grant, MemberInfo, Result,
+    Revocations, Role,
 };
 use trunkline_repo::{ReadService, RequestContext};
-use trunkline_state::{Command, Outcome};
+use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, Outcome};
 
 use super::informed_nodes::list_uninformed;
-use super::{Replica, deployment, log_error, stored_revocations, token_list, unexpected};
+use super::{Replica, audit, deployment, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 
 const NAME_BYTES_MAX: usize = 256;
@@ -33,12 +35,22 @@ pub(super) async fn admin(
     let done = |outcome: Result<(), _>| outcome.map(|()| AdminReply::Done).map_err(log_error);
     match request {
         AdminRequest::CreateToken { grant, lifetime_s } => {
-            let grant = super::token_names::resolve(replica, context, grant).await?;
-            let serial = take_serial(replica, caller).await?;
-            let marks = deployment::marks(replica, serial).await?;
-            let token = replica.key.sign_for(caller, &grant, serial, lifetime_s, marks);
-            token_list::record(replica, caller, &token).await?;
-            Ok(AdminReply::Token(token))
+            create_token(replica, context, grant, lifetime_s, false).await
+        }
+        AdminRequest::CreateOfflineToken { grant, lifetime_s } => {
+            create_token(replica, context, grant, lifetime_s, true).await
+        }
+        AdminRequest::RevokeSerial(serial) => {
+            replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
+            let holder = match Caller::RANDOM_SERIALS.contains(&serial) {
+                true => String::new(),
+                false => token_list::name_with_serial(replica, context, serial).await?,
+            };
+            revoke(replica, caller, Revocations::name_of_serial(serial, &holder)).await?;
+            list_uninformed(replica, context, replica.state.info().revocations_version).await
+        }
+        AdminRequest::ReadAudit(from) => {
+            Ok(AdminReply::Audit(audit::read(replica, context, from).await?))
         }
         AdminRequest::ListTokens { after } => {
             Ok(AdminReply::Tokens(token_list::list(replica, context, after).await?))
@@ -58,9 +70,20 @@ pub(super) async fn admin(
             Ok(AdminReply::Members(replica.log.members().into_iter().map(member_info).collect()))
         }
         AdminRequest::AddReplica { name, address } => {
+            if !is_member(replica, &name) {
+                let (name, address) = (name.clone(), address.clone());
+                let kind = AuditKind::ReplicaAdditionRequested { name, address };
+                audit::propose(replica, caller, kind, Command::Noop).await?;
+            }
             done(replica.log.add_member(Member { name, address }).await)
         }
-        AdminRequest::RemoveReplica { name } => done(replica.log.remove_member(&name).await),
+        AdminRequest::RemoveReplica { name } => {
+            if is_member(replica, &name) {
+                let kind = AuditKind::ReplicaRemovalRequested { name: name.clone() };
+                audit::propose(replica, caller, kind, Command::Noop).await?;
+            }
+            done(replica.log.remove_member(&name).await)
+        }
         AdminRequest::DescribeDisk => {
             let position = replica.log.disk_position().map_err(log_error)?;
             let position = position.map(|DiskPosition { generation, last_entry }| {
@@ -72,9 +95,35 @@ pub(super) async fn admin(
     }
 }
 
+async fn create_token(
+    replica: &Replica,
+    context: &RequestContext,
+    grant: Grant,
+    lifetime_s: u64,
+    is_offline: bool,
+) -> Result<AdminReply> {
+    let grant = super::token_names::resolve(replica, context, grant).await?;
+    let serial = take_serial(replica, context.caller()).await?;
+    let terms = TokenTerms {
+        deployment_marks: deployment::marks(replica, serial).await?,
+        is_offline,
+        ..TokenTerms::new(grant, serial, lifetime_s).created_by(context.caller())
+    };
+    token_list::record(replica, context.caller(), terms.clone()).await?;
+    Ok(AdminReply::Token(replica.key.sign_terms(terms)))
+}
+
+fn is_member(replica: &Replica, name: &str) -> bool {
+    replica.log.members().iter().any(|status| status.member.name == name)
+}
+
 async fn revoke(replica: &Replica, caller: &Caller, name: String) -> Result<()> {
     let through = take_serial(replica, caller).await?;
-    replica.propose(Command::Revoke { name: name.clone(), through }.encode()).await?;
+    let kind = match Revocations::serial_in(&name) {
+        Some((serial, _)) => AuditKind::SerialRevoked { serial },
+        None => AuditKind::NameRevoked { name: name.clone() },
+    };
+    audit::propose(replica, caller, kind, Command::Revoke { name: name.clone(), through }).await?;
     // Catch up, so that this replica refuses the token's reads by the time that it replies.
     replica.confirm().await?;
     stored_revocations::store(replica, name, through).await
@@ -150,6 +199,9 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
 fn check_form(request: &AdminRequest) -> Result<()> {
     match request {
         AdminRequest::CreateToken { grant, .. } => check_grant(grant),
+        AdminRequest::CreateOfflineToken { grant, lifetime_s } => {
+            check_grant(grant).and(grant.check_offline(*lifetime_s))
+        }
         AdminRequest::RevokeToken { name } | AdminRequest::RevokeTokenAndWait { name } => {
             check_name(name)
         }

@@ -1,6 +1,7 @@
 //! A replica's request handlers. Each kind of request has a file, and this file holds shared code.
 
 mod admin;
+mod audit;
 mod branches;
 mod check_batches;
 mod contents;

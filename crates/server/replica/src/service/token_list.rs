@@ -1,12 +1,12 @@
 //! The list of the tokens that the replicas have created.
 
-use trunkline_auth::TokenVerifier;
-use trunkline_model::{Actor, Page, codec};
-use trunkline_protocol::{Caller, Error, Result, Revocations, TokenCursor, TokenInfo};
+use trunkline_auth::TokenTerms;
+use trunkline_model::{Actor, Page, Timestamp, codec};
+use trunkline_protocol::{AuditKind, Caller, Error, Result, Revocations, TokenCursor, TokenInfo};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, Tables, TokenRecord, token_records};
 
-use super::{Replica, disk_error};
+use super::{Replica, audit, disk_error};
 use crate::feature_level;
 use crate::state::LiveState;
 
@@ -15,20 +15,56 @@ const PAGE_TOKENS: usize = 256;
 
 /// Lists a new token before anyone gets it. A new cluster keeps no list until all its replicas
 /// have started.
-pub(super) async fn record(replica: &Replica, creator: &Caller, token: &str) -> Result<()> {
+pub(super) async fn record(replica: &Replica, creator: &Caller, terms: TokenTerms) -> Result<()> {
     if !feature_level::is_enabled(&replica.log, &replica.state, feature_level::BASE_LEVEL).await {
         return Ok(());
     }
-    let verified = match TokenVerifier::new(replica.key.public()).verify(token) {
-        Ok(verified) => verified,
-        // Only a token that has expired already fails this check.
-        Err(_) => return Ok(()),
+    let TokenTerms { grant, serial, issuer, expires, is_offline, .. } = terms;
+    let Actor { name, acts_for } = grant.actor(issuer.as_ref());
+    let (role, paths) = (grant.role, grant.paths.iter().map(ToString::to_string).collect());
+    let kind = AuditKind::TokenCreated {
+        name,
+        serial,
+        expires,
+        role,
+        paths,
+        acts_for,
+        offline: is_offline,
     };
-    let Caller { grant, serial, issuer, expires, .. } = verified.caller.clone();
-    let (created_by, created) = (creator.grant.name.clone(), trunkline_auth::now());
-    let info = TokenInfo { grant, created_by, issuer, created, expires, is_revoked: false };
+    let created = trunkline_auth::now();
+    let info = TokenInfo {
+        grant,
+        created_by: creator.grant.name.clone(),
+        issuer,
+        created,
+        expires,
+        is_revoked: false,
+        serial: None,
+        is_offline: is_offline.then_some(true),
+    };
     let record = TokenRecord { serial, created, expires, description: codec::encode(&info).into() };
-    replica.propose(Command::RecordToken(record).encode()).await.map(drop)
+    audit::propose(replica, creator, kind, Command::RecordToken(record)).await
+}
+
+/// The name on the listed token with this serial.
+pub(super) async fn name_with_serial(
+    replica: &Replica,
+    context: &RequestContext,
+    serial: u64,
+) -> Result<String> {
+    let find = move |_: &Replica, live: &LiveState| {
+        for record in token_records(live, (Timestamp(0), 0)) {
+            let record = record.map_err(disk_error)?;
+            if record.serial == serial {
+                return Ok(describe(&record, &Revocations::default())?.grant.name);
+            }
+        }
+        Err(Error::not_found(format!(
+            "no listed token has the serial number {serial}; check it with `trunkline token list`, \
+             or revoke the token by its name"
+        )))
+    };
+    replica.compute(&context.budget, find).await
 }
 
 /// A page of the tokens that have not expired. An admin token with paths sees only those that a token
@@ -79,11 +115,10 @@ pub(super) fn actors(replica: &Replica, live: &dyn Tables) -> Result<Vec<ListedA
 fn describe(record: &TokenRecord, revocations: &Revocations) -> Result<TokenInfo> {
     let damaged = |_| Error::unavailable("a record of a token is damaged; ask another replica");
     let mut info: TokenInfo = codec::decode(&record.description).map_err(damaged)?;
-    info.is_revoked = revocations.voids(&info.grant.name, record.serial)
-        || revocations.predates_old_loss(record.serial)
-        || info
-            .issuer
-            .as_ref()
-            .is_some_and(|issuer| revocations.voids(&issuer.name, issuer.serial));
+    let serial = record.serial;
+    info.serial = Some(serial);
+    info.is_revoked =
+        revocations.voids_token(&info.grant.name, serial, serial, info.issuer.as_ref())
+            || revocations.predates_old_loss(serial);
     Ok(info)
 }

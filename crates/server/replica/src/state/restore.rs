@@ -6,8 +6,8 @@ use bytes::Bytes;
 use trunkline_consensus::Machine;
 use trunkline_model::ReleaseEvent;
 use trunkline_state::{
-    Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal, RELEASES_FEATURE_LEVEL,
-    ReleaseHistoryEntry, TICKS_PER_WEEK, changeset_id_at,
+    AUDIT_FEATURE_LEVEL, AdminRecord, Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem,
+    Proposal, RELEASES_FEATURE_LEVEL, ReleaseHistoryEntry, TICKS_PER_WEEK, changeset_id_at,
 };
 
 use super::State;
@@ -36,6 +36,7 @@ impl State {
                 HistoryItem::Draft(entry) => {
                     self.restore_command(Command::RestoreDraftEvent(entry))?
                 }
+                HistoryItem::Admin(record) => self.restore_admin_record(*record)?,
                 HistoryItem::EmptyBackup => {}
             }
         }
@@ -63,6 +64,15 @@ impl State {
                 "land {seq} of a branch does not follow the one before"
             ))),
         }
+    }
+
+    fn restore_admin_record(&self, record: AdminRecord) -> io::Result<()> {
+        if self.info().feature_level < AUDIT_FEATURE_LEVEL {
+            self.restore_command(Command::RaiseFeatureLevel(AUDIT_FEATURE_LEVEL))?;
+        }
+        self.restore_command(match record {
+            AdminRecord::Audit(entry) => Command::RestoreAuditEvent(entry.into()),
+        })
     }
 
     fn restore_command(&self, command: Command) -> io::Result<()> {

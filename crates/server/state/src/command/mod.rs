@@ -285,6 +285,9 @@ pub enum Command {
         #[cbor(n(1), with = "codec::foreign")]
         command: Bytes,
     },
+    /// Repeats an event of the audit stream from a backup. It is applied directly, and never enters the log.
+    #[n(131)]
+    RestoreAuditEvent(#[n(0)] Box<trunkline_protocol::AuditEntry>),
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -430,12 +433,16 @@ pub struct TokenId {
     /// The token that created this one, if revoking that token also revokes this one.
     #[n(2)]
     pub issuer: Option<Box<TokenId>>,
+    /// See [`Caller::random_serial`](trunkline_protocol::Caller::random_serial). No token has one
+    /// below [`AUDIT_FEATURE_LEVEL`](crate::AUDIT_FEATURE_LEVEL).
+    #[n(3)]
+    pub random_serial: Option<u64>,
 }
 
 impl TokenId {
-    /// A token that only a revocation of its own name revokes.
+    /// A token that has no issuer and no random serial.
     pub fn new(name: String, serial: u64) -> Self {
-        TokenId { name, serial, issuer: None }
+        TokenId { name, serial, issuer: None, random_serial: None }
     }
 
     /// The name by which policies and the audit stream know the token.
@@ -587,7 +594,7 @@ impl Command {
             Command::ChangeReleases(_) | Command::RestoreReleaseEvent(_) => {
                 crate::RELEASES_FEATURE_LEVEL
             }
-            Command::Audited { .. } => crate::AUDIT_FEATURE_LEVEL,
+            Command::Audited { .. } | Command::RestoreAuditEvent(_) => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
             Command::OfferGitHead { .. } => GIT_HEADS_FEATURE_LEVEL,

@@ -1,0 +1,86 @@
+//! The audit stream.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Running};
+use crate::review::Person;
+
+impl Cluster {
+    /// What `trunkline audit` prints with these flags.
+    pub fn audit_events(&self, flags: &str) -> Vec<Value> {
+        let lines = self.run(&format!("audit --json {flags}")).ok();
+        lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+}
+
+#[test]
+fn every_replica_tells_administrators_who_did_what() {
+    let cluster = Cluster::with("--caches 1 --git-gateways 0");
+    let follower = Running::start(&mut cluster.trunkline("audit --json --follow"));
+    let (token, serial) = cluster.created_token("--name ada --role admin --path app");
+    let ada = Person { cluster: &cluster, token };
+    ada.land("rules", &[("app/POLICY", "owners = ['ada']")]).ok();
+    Person::admin(&cluster).land_with("fix", &[("app/a", "a")], json!({"override": "outage"})).ok();
+    let refusal = cluster.run(&format!("audit --token {}", ada.token)).to_string();
+    assert!(refusal.contains("use an admin token with no path limit"), "{refusal}");
+    let script = format!(
+        "trunkline branch create stable --at 2; trunkline branch close stable; trunkline branch close stable
+         trunkline tag create v1 --at 1; trunkline tag delete v1
+         trunkline token revoke --serial {serial}; trunkline token revoke ada"
+    );
+    cluster.shell(&script).ok();
+
+    let events = cluster.audit_events("");
+    for replica in cluster.names("replica") {
+        assert_eq!(cluster.audit_events(&format!("--url {}", cluster.node(&replica).url)), events);
+    }
+    assert_eq!(cluster.audit_events("--from 8"), events[7..]);
+    let mut shown = String::new();
+    for mut event in events {
+        assert_eq!(serde_json::from_str::<Value>(&follower.next_line()).unwrap(), event);
+        let fields = event.as_object_mut().unwrap();
+        assert!(fields.remove("time").unwrap().as_i64() > Some(1_700_000_000));
+        fields.remove("expires");
+        shown += &format!("{event}\n");
+    }
+    insta::assert_snapshot!(shown, @r#"
+    {"acts_for":null,"by":"admin","event":1,"kind":"token_created","name":"ada","offline":false,"paths":["app"],"role":"admin","serial":1}
+    {"at":"1","by":"ada","event":2,"folders":["app"],"kind":"policy_changed"}
+    {"at":"2","by":"admin","event":3,"kind":"policy_overridden","reason":"outage"}
+    {"at":"2","by":"admin","event":4,"kind":"branch_created","name":"stable"}
+    {"by":"admin","event":5,"kind":"branch_closed","name":"stable"}
+    {"at":"1","by":"admin","event":6,"kind":"tag_created","name":"v1"}
+    {"by":"admin","event":7,"kind":"tag_deleted","name":"v1"}
+    {"by":"admin","event":8,"kind":"serial_revoked","serial":1}
+    {"by":"admin","event":9,"kind":"name_revoked","name":"ada"}
+    "#);
+
+    cluster.run("cluster remove-replica replica-3 --dir cluster").ok();
+    let removal = cluster.run("audit --from 10").ok();
+    assert!(removal.contains(r#"admin  replica_removal_requested  name="replica-3""#), "{removal}");
+}
+
+#[test]
+fn only_an_administrators_backup_holds_the_stream_and_a_restored_cluster_continues_it() {
+    let cluster = Cluster::small();
+    let (reader, _) = cluster.created_token("--name reader --role read");
+    cluster.land("Rules", &[("app/POLICY", "owners = ['admin']")]);
+    cluster.run(&format!("backup safe --token {reader}")).ok();
+    assert!(!cluster.path("safe/audit").exists());
+    cluster
+        .shell("trunkline backup safe; trunkline tag create v1 --at 1; trunkline backup safe")
+        .ok();
+    let before = cluster.audit_events("");
+    assert_eq!(before.len(), 3);
+
+    cluster
+        .shell("trunkline down --dir cluster; rm -r cluster; trunkline restore safe --dir cluster")
+        .ok();
+    let cluster = cluster.start_again("--replicas 1 --caches 1");
+    assert_eq!(cluster.audit_events(""), before);
+    cluster.shell("trunkline tag delete v1; trunkline backup safe; ls safe/audit/4-*").ok();
+
+    cluster.shell("rm safe/audit/3-*").ok();
+    let refusal = cluster.run("restore safe --dir other").to_string();
+    assert!(refusal.contains("lacks the file with event 3"), "{refusal}");
+}
