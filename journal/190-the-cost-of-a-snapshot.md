@@ -50,3 +50,19 @@ Release builds with and without the exception ran alternately for seven rounds, 
 | Overlay | 67 (48-77) | 158 (141-172) | 69 (60-97) |
 
 A plain checkout's pull now costs one scan, like `status`. Only a watcher that knows the changed paths could avoid that scan.
+
+## A cheaper scan
+
+We had taken the scan for the kernel's cost, but a profile put 42% of it in our own code, mostly on one thread. It formatted an error message for each file, hashed each path three times with SipHash, copied the cached paths, and sorted all files.
+These are seven alternate rounds on four cores of a machine with a load of about 110, as the median and the range in ms.
+
+| Kind | Build | `status` | `commit` | `pull` |
+|---|---|---|---|---|
+| Plain | 0.1.0 | 581 (483-626) | 486 (417-549) | 64 (58-71) |
+| | Before | 425 (377-450) | 335 (284-384) | 436 (373-461) |
+| | After | 310 (229-354) | 274 (221-284) | 339 (313-368) |
+| Overlay | 0.1.0 | 176 (141-259) | 152 (128-238) | 141 (108-176) |
+| | Before | 179 (115-253) | 161 (125-236) | 297 (262-400) |
+| | After | 112 (55-176) | 108 (48-144) | 252 (164-332) |
+
+`pull` still misses its target. The kernel's share of a scan was 450 ms of CPU time on that machine, so even four perfectly used cores would need longer than the whole pull of 0.1.0.

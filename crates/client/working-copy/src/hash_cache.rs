@@ -15,15 +15,17 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes};
+use minicbor::bytes::ByteSlice;
 use trunkline_model::{BLOB_BYTES_MAX, ContentId, FileEntry, RepoPath, identify_content};
 
 use crate::contents::ContentStore;
 use crate::disk::{Disk, Stat, SyncMethod};
 use crate::error::{Error, Result};
 use crate::parallel;
-use crate::state::file::{encode, read_cache};
+use crate::state::file::{decode_cache, encode, read_cache};
 
-type CachedHashes = HashMap<RepoPath, (StatKey, FileEntry)>;
+/// By path.
+type CachedHashes<'a> = foldhash::HashMap<&'a ByteSlice, (StatKey, FileEntry)>;
 /// The inode, size, mtime and ctime of a file.
 type StatKey = (u64, u64, i64, i64);
 
@@ -38,27 +40,28 @@ const OPENING_BYTES: u64 = 8 << 10;
 /// is.
 pub(crate) fn identify(disk: &Disk, files: &[(RepoPath, Stat)]) -> Result<Vec<Option<FileEntry>>> {
     let path = disk.state_folder().join(HASHES_FILE);
-    let known: CachedHashes = read_cache(&path).unwrap_or_default();
-    let recall = |(path, stat): &(RepoPath, Stat)| {
-        known
-            .get(path)
-            .filter(|(then, _)| *then == stat_key(stat))
-            .filter(|(_, entry)| entry.mode == stat.mode)
-            .map(|(_, entry)| *entry)
-    };
-    let unknown = Vec::from_iter(files.iter().filter(|file| recall(file).is_none()));
+    let bytes = fs::read(&path).unwrap_or_default();
+    let known: CachedHashes<'_> = decode_cache(&path, &bytes).unwrap_or_default();
+    let mut entries = parallel::map(files, 4096, |(path, stat)| {
+        let cached = known.get(<&ByteSlice>::from(path.as_bytes()));
+        let valid =
+            cached.filter(|(then, entry)| *then == stat_key(stat) && entry.mode == stat.mode);
+        Ok(valid.map(|(_, entry)| *entry))
+    })?;
+    let (unknown, gaps): (Vec<_>, Vec<_>) =
+        files.iter().zip(&mut entries).filter(|(_, entry)| entry.is_none()).unzip();
     let cost_bytes: u64 = unknown.iter().map(|(_, stat)| stat.size + OPENING_BYTES).sum();
     // Failures are ignored, so that `status` works in a folder that cannot be written.
     let next = (cost_bytes >= WORTH_KEEPING_BYTES).then(|| NextCache::start(&path).ok()).flatten();
     let next = next.filter(|_| clean_pages(disk, &unknown).unwrap_or(false));
 
-    let entries = parallel::map(files, 64, |file| match recall(file) {
-        Some(entry) => Ok(Some(entry)),
-        None => match disk.identify(&file.0, file.1.mode) {
-            Err(error) if error.is_vanished() => Ok(None),
-            other => other.map(Some),
-        },
+    let read = parallel::map(&unknown, 64, |(path, stat)| match disk.identify(path, stat.mode) {
+        Err(error) if error.is_vanished() => Ok(None),
+        other => other.map(Some),
     })?;
+    for (gap, entry) in gaps.into_iter().zip(read) {
+        *gap = entry;
+    }
     if let Some(next) = next {
         let _ = next.finish(&path, files, &entries);
     }
@@ -116,8 +119,10 @@ impl NextCache {
     ) -> io::Result<()> {
         let settled =
             files.iter().zip(entries).filter(|((_, stat), _)| stat.ctime_ns < self.started_ns);
-        let kept: CachedHashes = settled
-            .filter_map(|((path, stat), entry)| Some((path.clone(), (stat_key(stat), (*entry)?))))
+        let kept: CachedHashes<'_> = settled
+            .filter_map(|((path, stat), entry)| {
+                Some((path.as_bytes().into(), (stat_key(stat), (*entry)?)))
+            })
             .collect();
         self.file.write_all(&encode(&kept))?;
         fs::rename(&self.path, cache)

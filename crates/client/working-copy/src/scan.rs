@@ -1,10 +1,11 @@
 //! Finds how the working files differ from the tip.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
+use foldhash::{HashMap, HashMapExt, HashSet};
 use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, Name, RepoPath, Selection};
 
@@ -90,18 +91,24 @@ impl Scan<'_> {
         for root in roots.paths() {
             let mut above = root.parents();
             if !above.any(|folder| self.is_link(&folder) || self.is_nested(&folder)) {
-                self.visit(root.clone(), self.disk.stat(root)?)?;
+                self.visit(root.clone(), self.disk.stat(root)?, self.tree.get(root).is_some())?;
             }
         }
         let mut new_empty_folders = Vec::new();
         while !self.folders_left.is_empty() {
-            let (folders, disk) = (std::mem::take(&mut self.folders_left), self.disk);
-            let listings = parallel::map(&folders, 16, |path| disk.entries(path))?;
+            let (folders, disk, tree) =
+                (std::mem::take(&mut self.folders_left), self.disk, self.tree);
+            let listings = parallel::map(&folders, 16, |folder| {
+                let look_up = |(path, found)| (tree.get(&path).is_some(), path, found);
+                Ok(Vec::from_iter(disk.entries(folder)?.into_iter().map(look_up)))
+            })?;
             for (path, entries) in folders.into_iter().zip(listings) {
                 if entries.is_empty() && self.tree.under(&path).is_empty() {
                     new_empty_folders.push(path);
                 }
-                entries.into_iter().try_for_each(|(inner, found)| self.visit(inner, found))?;
+                for (is_in_tree, inner, found) in entries {
+                    self.visit(inner, found, is_in_tree)?;
+                }
             }
         }
 
@@ -114,7 +121,7 @@ impl Scan<'_> {
             }
         }
         let added = |(path, new)| FileEdit { path, old: None, new: Some(new) };
-        edits.extend(now.into_iter().map(added));
+        edits.extend(BTreeMap::from_iter(now).into_iter().map(added));
         edits.extend(moved_links(&edits, new_empty_folders));
         edits.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         let mut filled_links = Vec::new();
@@ -136,8 +143,9 @@ impl Scan<'_> {
     fn identify(
         &mut self,
         mount: Option<&dyn WorkingCopyHost>,
-    ) -> Result<BTreeMap<RepoPath, FileEntry>> {
-        let (mut now, mut files) = (BTreeMap::new(), std::mem::take(&mut self.files));
+    ) -> Result<HashMap<RepoPath, FileEntry>> {
+        let mut files = std::mem::take(&mut self.files);
+        let mut now = HashMap::with_capacity(files.len());
         if let Some(mount) = mount.filter(|_| !files.is_empty()) {
             let paths = files.iter().map(|(path, _)| path.clone()).collect();
             let mut landed = mount.landed_files(paths)?.into_iter();
@@ -169,8 +177,8 @@ impl Scan<'_> {
         self.tree.has_folder(folder) || force_tracked.any(|path| path != folder)
     }
 
-    fn visit(&mut self, path: RepoPath, found: Option<DiskEntry>) -> Result<()> {
-        let is_tracked = self.tree.get(&path).is_some() || self.force_tracked.contains(&path);
+    fn visit(&mut self, path: RepoPath, found: Option<DiskEntry>, is_in_tree: bool) -> Result<()> {
+        let is_tracked = is_in_tree || self.force_tracked.contains(&path);
         match found {
             Some(DiskEntry::Folder) if self.is_link(&path) => {
                 self.gitlinks.insert(path);

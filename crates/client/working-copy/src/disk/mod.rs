@@ -546,8 +546,9 @@ impl Folder<'_> {
     pub(crate) fn stat(&self, name: &Name) -> Result<Option<DiskEntry>> {
         let flags = AtFlags::SYMLINK_NOFOLLOW;
         let stat = match fs::statx(&self.fd, name.as_bytes(), flags, StatxFlags::BASIC_STATS) {
+            Ok(stat) => stat,
             Err(Errno::NOENT) => return Ok(None),
-            other => other.at(self.disk.display_path(&self.path).join(name.to_string()))?,
+            failed => failed.at(self.disk.display_path(&self.path).join(name.to_string()))?,
         };
         let mode = match FileType::from_raw_mode(stat.stx_mode.into()) {
             FileType::Directory => return Ok(Some(DiskEntry::Folder)),

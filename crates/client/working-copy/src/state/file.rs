@@ -43,8 +43,12 @@ pub(super) fn open<'b>(path: &Path, bytes: &'b [u8]) -> Result<(u8, &'b [u8])> {
 
 /// Reads a file whose value can be worked out again. Gives `None` if it is missing or unreadable.
 pub(crate) fn read_cache<T: for<'b> Decode<'b, ()>>(path: &Path) -> Option<T> {
-    let bytes = fs::read(path).ok()?;
-    let (_, body) = open(path, &bytes).ok().filter(|(version, _)| *version == VERSION)?;
+    decode_cache(path, &fs::read(path).ok()?)
+}
+
+/// Like [`read_cache`], for a value that borrows from the file's bytes.
+pub(crate) fn decode_cache<'b, T: Decode<'b, ()>>(path: &Path, bytes: &'b [u8]) -> Option<T> {
+    let (_, body) = open(path, bytes).ok().filter(|(version, _)| *version == VERSION)?;
     codec::decode(body).ok()
 }
 
