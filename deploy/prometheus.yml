@@ -18,3 +18,4 @@ scrape_configs:
           - us-1.example.com:7400
           - us-2.example.com:7400
           - git-1.example.com:7400
+          - search-1.example.com:7400

@@ -20,6 +20,8 @@ pub struct CommandError {
     pub hints: Vec<String>,
     /// Whether the paths that this lists are conflicts in the current working copy.
     pub lists_local_conflicts: bool,
+    /// The exit code, unless the kind has one of its own.
+    failure_code: u8,
 }
 
 #[derive(Debug)]
@@ -34,12 +36,20 @@ enum Kind {
     Api(Box<Error>),
     /// The reader of our output closed the pipe, as the `head` program does. The exit code is 0.
     OutputClosed,
+    /// A search has found nothing. Only the exit code 1 says so.
+    NothingFound,
 }
 
 impl CommandError {
     fn new(kind: Kind, message: impl Display) -> Self {
         let message = message.to_string();
-        CommandError { kind, message, hints: Vec::new(), lists_local_conflicts: false }
+        CommandError {
+            kind,
+            message,
+            hints: Vec::new(),
+            lists_local_conflicts: false,
+            failure_code: 1,
+        }
     }
 
     /// A mistake in the command line or the settings: exit code 2.
@@ -50,6 +60,22 @@ impl CommandError {
     /// A failure on this machine: exit code 1.
     pub fn failed(message: impl Display) -> Self {
         CommandError::new(Kind::Failed, message)
+    }
+
+    /// The end of a search without matches: exit code 1, and no message.
+    pub fn nothing_found() -> Self {
+        CommandError::new(Kind::NothingFound, "nothing matches")
+    }
+
+    /// Whether nothing should be printed about it.
+    pub fn is_silent(&self) -> bool {
+        matches!(self.kind, Kind::NothingFound)
+    }
+
+    /// Replaces the exit code 1, for a command that gives that code another meaning.
+    #[must_use]
+    pub fn with_failure_code(self, failure_code: u8) -> Self {
+        CommandError { failure_code, ..self }
     }
 
     /// A failure to write the command's output.
@@ -96,7 +122,9 @@ impl CommandError {
             Kind::Usage => 2,
             Kind::Api(error) if matches!(error.code, ErrorCode::Conflict | ErrorCode::Stale) => 3,
             Kind::Api(error) if error.is_retryable() => 75,
-            Kind::Api(_) | Kind::Failed | Kind::Detailed(..) => 1,
+            Kind::Api(_) | Kind::Failed | Kind::Detailed(..) | Kind::NothingFound => {
+                self.failure_code
+            }
         }
     }
 
@@ -127,7 +155,7 @@ impl CommandError {
                     body[name] = value.clone();
                 }
             }
-            Kind::Failed | Kind::OutputClosed => {}
+            Kind::Failed | Kind::OutputClosed | Kind::NothingFound => {}
         }
         if !self.hints.is_empty() {
             body["hints"] = json!(self.hints);

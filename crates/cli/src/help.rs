@@ -11,7 +11,7 @@ const GROUPS: [(&str, &str); 8] = [
     ("Review a change before it lands (developers and CI jobs)", "draft review check submit queue"),
     ("Adjust a working copy (developers)", "paths track prefetch bypass root"),
     ("Ship a release (release owners)", "branch pick tag"),
-    ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls watch"),
+    ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls grep watch"),
     ("Work with Git", "git-url git-hook import export"),
     ("Run a cluster (operators)", "up down init serve cluster token audit backup restore verify"),
 ];

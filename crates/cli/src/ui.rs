@@ -62,6 +62,11 @@ impl Ui {
         self.json
     }
 
+    /// Whether standard output is a terminal, directly or through a pager.
+    pub fn is_terminal(&self) -> bool {
+        self.is_terminal
+    }
+
     /// Prints a result: `value` with `--json`, and otherwise the line `text`.
     pub fn result(&self, value: &impl Serialize, text: impl Display) -> Result {
         if self.json { self.json(value) } else { self.line(text) }
@@ -147,11 +152,12 @@ impl Ui {
     pub fn finish(self, outcome: Result) -> ExitCode {
         let outcome = outcome.and(self.flush());
         let failure = outcome.err().filter(|error| error.exit_code() != 0);
-        if let Some(error) = failure.as_ref().filter(|_| self.json) {
+        let reported = failure.as_ref().filter(|error| !error.is_silent());
+        if let Some(error) = reported.filter(|_| self.json) {
             let _ = self.json(&error.to_json()).and_then(|()| self.flush());
         }
         self.close_pager();
-        if let Some(error) = failure.as_ref().filter(|_| !self.json) {
+        if let Some(error) = reported.filter(|_| !self.json) {
             self.report(error);
         }
         ExitCode::from(failure.map_or(0, |error| error.exit_code()))

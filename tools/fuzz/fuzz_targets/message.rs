@@ -49,6 +49,8 @@ const DECODERS: &[fn(Bytes)] = &[
     check::<AuthorsCall>,
     check::<QueueQuery>,
     check::<QueuePage>,
+    check::<trunkline_protocol::SearchRequest>,
+    check::<trunkline_protocol::SearchPage>,
     check::<DraftEvents>,
     check::<DraftUpdate>,
     check::<OverlayCall>,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use crate::description::{
     CacheDescription, ClusterDescription, DEFAULT_PORT, GitGatewayDescription, Host,
-    ReplicaDescription,
+    ReplicaDescription, SearchNodeDescription,
 };
 use crate::error::{ClusterError, Result};
 use crate::folder::ClusterFolder;
@@ -35,6 +35,15 @@ pub enum ClusterChange {
     },
     /// Removes a Git gateway.
     RemoveGitGateway(String),
+    /// Adds a search node.
+    AddSearchNode {
+        /// Its name and address.
+        node: NewNode,
+        /// The region whose caches it uses. The default is the first region.
+        region: Option<String>,
+    },
+    /// Removes a search node.
+    RemoveSearchNode(String),
     /// Removes a replica.
     RemoveReplica(String),
     /// Removes a regional cache, after the rest of its region has taken over its keys.
@@ -68,7 +77,8 @@ impl ClusterChange {
         match self {
             ClusterChange::AddReplica { node, .. }
             | ClusterChange::AddCache { node, .. }
-            | ClusterChange::AddGitGateway { node, .. } => Some(&node.name),
+            | ClusterChange::AddGitGateway { node, .. }
+            | ClusterChange::AddSearchNode { node, .. } => Some(&node.name),
             _ => None,
         }
     }
@@ -84,7 +94,8 @@ impl ClusterChange {
         match self {
             ClusterChange::RemoveReplica(name)
             | ClusterChange::RemoveCache(name)
-            | ClusterChange::RemoveGitGateway(name) => Some(name),
+            | ClusterChange::RemoveGitGateway(name)
+            | ClusterChange::RemoveSearchNode(name) => Some(name),
             _ => None,
         }
     }
@@ -110,6 +121,12 @@ impl ClusterChange {
                     new.port = it.port;
                 }
             }
+            ClusterChange::AddSearchNode { node, .. } if node.port.is_none() => {
+                let new = wanted.search_nodes.iter_mut().flatten().last();
+                if let Some((new, present)) = new.zip(described.search_nodes().last()) {
+                    new.port = present.port;
+                }
+            }
             _ => {}
         }
         toml::to_string(&wanted).ok() == toml::to_string(described).ok()
@@ -118,7 +135,8 @@ impl ClusterChange {
     /// The cluster's description after this change. Nothing is written.
     pub(crate) fn apply_to(&self, cluster: &ClusterFolder) -> Result<ClusterDescription> {
         let mut description = cluster.description.clone();
-        let ClusterDescription { replicas, caches, git_gateways, .. } = &mut description;
+        let ClusterDescription { replicas, caches, git_gateways, search_nodes, .. } =
+            &mut description;
         let unknown = |role, name| {
             ClusterError::InvalidRequest(format!("the cluster has no {role} {name:?}"))
         };
@@ -156,6 +174,21 @@ impl ClusterChange {
             ClusterChange::RemoveGitGateway(name) => {
                 let index = git_gateways.iter().position(|gateway| gateway.name == *name);
                 git_gateways.remove(index.ok_or_else(|| unknown("Git gateway", name))?);
+            }
+            ClusterChange::AddSearchNode { node, region } => {
+                let (host, port) = node.address(cluster)?;
+                let default = SearchNodeDescription::new(node.name.clone(), host, port);
+                let (region, data_dir) = (region.clone(), node.data_dir.clone());
+                search_nodes.get_or_insert_default().push(SearchNodeDescription {
+                    region,
+                    data_dir,
+                    ..default
+                });
+            }
+            ClusterChange::RemoveSearchNode(name) => {
+                let nodes = search_nodes.get_or_insert_default();
+                let index = nodes.iter().position(|node| node.name == *name);
+                nodes.remove(index.ok_or_else(|| unknown("search node", name))?);
             }
             ClusterChange::RemoveReplica(name) => {
                 let index = replicas.iter().position(|replica| replica.name == *name);

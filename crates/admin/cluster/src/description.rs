@@ -30,6 +30,9 @@ pub struct ClusterDescription {
     /// The Git gateways.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub git_gateways: Vec<GitGatewayDescription>,
+    /// The search nodes. Only a cluster from release 0.1.0 has `None`, and `up` then adds one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub search_nodes: Option<Vec<SearchNodeDescription>>,
     /// The limits of every replica.
     #[serde(default)]
     pub limits: trunkline_replica::Limits,
@@ -122,6 +125,26 @@ pub struct GitGatewayDescription {
     pub fetch: trunkline_git_gateway::FetchLimits,
 }
 
+/// One search node of a [`ClusterDescription`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SearchNodeDescription {
+    /// The name of the node, and of its folder and certificate.
+    pub name: String,
+    /// The region whose caches the node uses and serves. The default is the first region.
+    pub region: Option<String>,
+    /// The machine that runs the node.
+    pub host: Host,
+    /// The port for the nodes that forward searches.
+    #[serde(default = "default_port")]
+    pub port: u16,
+    /// The node's data folder. The default is `data` in the node's folder.
+    pub data_dir: Option<PathBuf>,
+    /// See [`trunkline_search::Config::warm`].
+    #[serde(default)]
+    pub warm: bool,
+}
+
 /// A host name or an IP address, by which other nodes and clients reach a node.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Host(pub String);
@@ -172,6 +195,13 @@ impl GitGatewayDescription {
             warm: false,
             fetch: Default::default(),
         }
+    }
+}
+
+impl SearchNodeDescription {
+    /// A search node in the first region, with the default options.
+    pub(crate) fn new(name: String, host: Host, port: u16) -> Self {
+        SearchNodeDescription { name, region: None, host, port, data_dir: None, warm: false }
     }
 }
 
@@ -226,8 +256,10 @@ impl ClusterDescription {
         let replicas = self.replicas.iter().map(|r| (&r.name, &r.host, vec![r.port, r.peer_port]));
         let caches = self.caches.iter().map(|cache| (&cache.name, &cache.host, vec![cache.port]));
         let gateways = self.git_gateways.iter().map(|it| (&it.name, &it.host, vec![it.port]));
+        let searchers =
+            self.search_nodes().iter().map(|node| (&node.name, &node.host, vec![node.port]));
         let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
-        for (name, host, ports) in replicas.chain(caches).chain(gateways) {
+        for (name, host, ports) in replicas.chain(caches).chain(gateways).chain(searchers) {
             // A node's name becomes a file name, and the cluster folder uses these names itself.
             let is_reserved = ["", "blobs", "ca", "keys", "restored", "signing"].contains(&&**name);
             let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
@@ -261,11 +293,12 @@ impl ClusterDescription {
                 "{name} fills from {source}, which fills from another; name a region that does not"
             );
         }
-        for gateway in &self.git_gateways {
+        let gateways = self.git_gateways.iter().map(|node| (&node.name, &node.region));
+        let searchers = self.search_nodes().iter().map(|node| (&node.name, &node.region));
+        for (name, region) in gateways.chain(searchers) {
             ensure!(
-                !self.upstream_urls(gateway.region.as_deref()).is_empty(),
-                "the region of {} has no cache; name a region that exists",
-                gateway.name
+                !self.upstream_urls(region.as_deref()).is_empty(),
+                "the region of {name} has no cache; name a region that exists",
             );
         }
         Ok(())
@@ -314,6 +347,24 @@ impl ClusterDescription {
         let others = self.regions().into_iter().filter(|urls| *urls != own).flatten();
         let fallbacks = others.map(|url| format!("{}{url}", trunkline_client::FALLBACK_PREFIX));
         own.iter().cloned().chain(fallbacks).collect()
+    }
+
+    pub(crate) fn search_nodes(&self) -> &[SearchNodeDescription] {
+        self.search_nodes.as_deref().unwrap_or_default()
+    }
+
+    /// The URLs of the search nodes. If `region` has any, the others are marked as fallbacks.
+    pub(crate) fn search_node_urls(&self, region: Option<&str>) -> Vec<String> {
+        let caches = self.upstream_urls(region);
+        let is_near =
+            |node: &SearchNodeDescription| self.upstream_urls(node.region.as_deref()) == caches;
+        let has_near = self.search_nodes().iter().any(is_near);
+        let url = |node: &SearchNodeDescription| {
+            let prefix =
+                if has_near && !is_near(node) { trunkline_client::FALLBACK_PREFIX } else { "" };
+            format!("{prefix}{}", self.url(&node.host, node.port))
+        };
+        self.search_nodes().iter().map(url).collect()
     }
 
     /// The URLs of the Git gateways, with those of `region` first.

@@ -32,6 +32,7 @@ pub use change::{ClusterChange, NewNode};
 pub use data_loss::DataLossPlan;
 pub use description::{
     CacheDescription, ClusterDescription, GitGatewayDescription, Host, ReplicaDescription,
+    SearchNodeDescription,
 };
 pub use error::ClusterError;
 pub use files::read_node_config;

@@ -29,6 +29,8 @@ enum Step {
     StartEmpty(NodeFolder),
     Restart(NodeFolder),
     Stop(NodeFolder),
+    /// The node reads its list of search nodes for each search, so it needs no restart.
+    CopySearchList(NodeFolder),
 }
 
 /// The steps that remain once a change has been agreed and written to the cluster folder.
@@ -65,7 +67,8 @@ impl Rollout {
         let mut steps = match &change {
             ClusterChange::AddReplica { node, .. }
             | ClusterChange::AddCache { node, .. }
-            | ClusterChange::AddGitGateway { node, .. } => {
+            | ClusterChange::AddGitGateway { node, .. }
+            | ClusterChange::AddSearchNode { node, .. } => {
                 vec![add(&old, &new, named(&new, &node.name)).await?]
             }
             ClusterChange::ReplaceReplica { name, .. } => {
@@ -77,7 +80,9 @@ impl Rollout {
                 vec![Step::Stop(named(&old, name))]
             }
             ClusterChange::RemoveCache(_) => Vec::new(),
-            ClusterChange::RemoveGitGateway(name) => vec![Step::Stop(named(&old, name))],
+            ClusterChange::RemoveGitGateway(name) | ClusterChange::RemoveSearchNode(name) => {
+                vec![Step::Stop(named(&old, name))]
+            }
             ClusterChange::RestartAll => {
                 require_ready_replicas(&old, None).await?;
                 let steps = old.nodes().into_iter().map(Step::Restart).collect();
@@ -97,6 +102,9 @@ impl Rollout {
                 .collect()
         };
         let before = configs(&old);
+        let search_list = |node: &NodeFolder| fs::read(node.search_list()).ok();
+        let kept = old.nodes().into_iter().filter_map(|node| new.node(&node.name));
+        let search_lists = Vec::from_iter(kept.map(|node| (search_list(&node), node)));
         if let Some(name) = change.added_name().filter(|_| is_running) {
             old.renew_revoked_token(&named(&new, name)).await?;
         }
@@ -110,6 +118,8 @@ impl Rollout {
             must_restart(&cluster, node, &change) && before.get(&node.name).is_some_and(has_changed)
         };
         steps.extend(cluster.nodes().into_iter().filter(is_stale).map(Step::Restart));
+        let outdated = search_lists.into_iter().filter(|(old, node)| *old != search_list(node));
+        steps.extend(outdated.map(|(_, node)| Step::CopySearchList(node)));
         // A cache keeps serving until the others of its region have restarted and own its keys.
         if let ClusterChange::RemoveCache(name) = &change {
             steps.push(Step::Stop(named(&old, name)));
@@ -152,7 +162,7 @@ impl Step {
                 cluster.client()?.with_deadline(REVOKE_WAIT).admin(revoke).await.ok();
                 Ok(())
             }
-            Step::Stop(_) => Ok(()),
+            Step::Stop(_) | Step::CopySearchList(_) => Ok(()),
         }
     }
 }
@@ -196,6 +206,9 @@ impl fmt::Display for Step {
             }
             Step::Stop(node) => {
                 return write!(f, "On {}: stop {} for good.", node.host.0, node.name);
+            }
+            Step::CopySearchList(node) => {
+                return write!(f, "On {}: copy in {}.", node.host.0, node.search_list().display());
             }
             Step::Start(node) => (node, "start it"),
             Step::StartEmpty(node) => {

@@ -21,6 +21,7 @@ mod drop;
 mod export;
 mod git_hook;
 mod git_url;
+mod grep;
 mod head;
 mod highlight;
 mod import;
@@ -107,6 +108,7 @@ pub enum Command {
     Blame(blame::Args),
     Cat(cat::Args),
     Ls(ls::Args),
+    Grep(grep::Args),
     Watch(watch::Args),
 
     // Git.
@@ -164,6 +166,7 @@ impl Command {
             Command::Export(args) => context.block_on(export::run(context, args)),
             Command::GitHook(args) => git_hook::run(context, args),
             Command::GitUrl(args) => git_url::run(context, args),
+            Command::Grep(args) => grep::run(context, args),
             Command::Head(args) => head::run(context, args),
             Command::Highlight(args) => highlight::run(args),
             Command::Import(args) => context.block_on(import::run(context, args)),

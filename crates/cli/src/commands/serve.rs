@@ -37,6 +37,8 @@ enum NodeRole {
     Cache,
     /// A Git gateway, which serves Git clients
     Git,
+    /// A search node, which answers `grep`
+    Search,
 }
 
 pub async fn run(context: &Context, Args { role, config: file }: Args) -> Result {
@@ -53,6 +55,7 @@ pub async fn run(context: &Context, Args { role, config: file }: Args) -> Result
             trunkline_node::run_regional_cache(read_node_config(&file)?, stop).await?
         }
         NodeRole::Git => trunkline_node::run_git_gateway(read_node_config(&file)?, stop).await?,
+        NodeRole::Search => trunkline_node::run_search_node(read_node_config(&file)?, stop).await?,
         NodeRole::Replica => {
             let config: trunkline_node::ReplicaConfig = read_node_config(&file)?;
             if needs_bootstrap(&file, &config.data_dir) {

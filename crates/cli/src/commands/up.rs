@@ -40,6 +40,9 @@ pub struct Args {
     /// The number of Git gateways [default: 1]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=16))]
     git_gateways: Option<u16>,
+    /// The number of search nodes [default: 1]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=16))]
+    search_nodes: Option<u16>,
     /// The first port; each replica takes two and each other node one; 0 picks free ports [default: 7400]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
@@ -59,15 +62,32 @@ pub struct Args {
 
 pub async fn run(context: &Context, args: Args) -> Result {
     let dir = args.dir.path();
-    let Args { replicas, caches, regions, git_gateways, port, tls, warm, .. } = args;
+    let Args { replicas, caches, regions, git_gateways, search_nodes, port, tls, warm, .. } = args;
     let store = args.store.as_deref().map(read_store).transpose()?;
-    let layout = LocalLayout { replicas, caches, regions, git_gateways, port, tls, warm, store };
-    let (cluster, lock) = local::open_or_create(&dir, &layout)?;
+    let layout = LocalLayout {
+        replicas,
+        caches,
+        regions,
+        git_gateways,
+        search_nodes,
+        port,
+        tls,
+        warm,
+        store,
+    };
+    let (mut cluster, lock) = local::open_or_create(&dir, &layout)?;
     let stop = if args.detach { CancellationToken::new() } else { stop_requests()? };
     let was_running = cluster.nodes().iter().any(local::is_running);
     let progress = context.ui.progress("Starting", None);
     let show = |message| progress.set_message(message);
-    let started = stop.run_until_cancelled(local::start(&cluster, &show)).await;
+    let start = async {
+        let mut started = local::start(&cluster, &show).await?;
+        if local::add_first_search_nodes(&mut cluster, &layout).await? {
+            started.processes.extend(local::start(&cluster, &show).await?.processes);
+        }
+        Result::<_>::Ok(started)
+    };
+    let started = stop.run_until_cancelled(start).await;
     drop(progress);
     let manifest = local::publish(&cluster)?;
     drop(lock);

@@ -25,7 +25,7 @@ use crate::render::{count, harmless};
 
 pub use editor::ask_for_message;
 pub use host::NodeHost;
-pub use paths::{locate, select};
+pub use paths::{from_here, locate, select};
 pub use report::{
     command_text, commit_json, commit_line, conflicts, doubtful_move_hints, doubtful_move_line,
     path_text, paths_json, print_patch, stopped_at, take_command,

@@ -27,7 +27,7 @@ pub fn locate(path: &Path) -> Result<RepoPath> {
 }
 
 /// The way to an absolute path from the folder `here`.
-pub(super) fn from_here(path: &Path, here: &Path) -> PathBuf {
+pub fn from_here(path: &Path, here: &Path) -> PathBuf {
     let climb = |(levels, above): (usize, &Path)| {
         let rest = path.strip_prefix(above).ok()?;
         Some(std::iter::repeat_n(Component::ParentDir, levels).chain(rest.components()).collect())

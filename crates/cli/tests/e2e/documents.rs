@@ -49,7 +49,7 @@ fn the_steps_of_the_readme_work() {
         format!("export TMPDIR=$PWD; cd source; {commit}\n{identity}\n{up}\n{steps}{git_steps}");
     let output = sandbox.shell(&format!("{script} mv $demo/work ../work")).ok();
     assert!(output.contains("  First\nHello, trunk.\n"), "{output}");
-    assert!(output.ends_with("Stopped 6 of 6 nodes.\n"), "{output}");
+    assert!(output.ends_with("Stopped 7 of 7 nodes.\n"), "{output}");
     assert!(output.contains("Hello from Git.\n"), "{output}");
     assert_eq!(sandbox.read("work/docs/guide.md"), "A guide\n");
     assert!(!sandbox.path("work/README.md").exists());

@@ -41,7 +41,7 @@ fn up_says_what_to_type_and_later_commands_need_no_settings() {
     To stop it: trunkline down
     "#);
     assert_eq!(sandbox.run("head").ok(), "0\n");
-    assert_snapshot!(sandbox.run("down"), @"Stopped 6 of 6 nodes.");
+    assert_snapshot!(sandbox.run("down"), @"Stopped 7 of 7 nodes.");
     assert_eq!(sandbox.run("down --json").json()["stopped"], 0);
 }
 
@@ -66,7 +66,7 @@ fn up_again_starts_only_dead_nodes() {
 fn a_cluster_comes_back_whole_after_down() {
     let cluster = Cluster::with("--tls --regions 2 --caches 1");
     cluster.land("First", &[("a", "one")]);
-    assert_eq!(cluster.run("down --dir cluster --json").json()["stopped"], 6);
+    assert_eq!(cluster.run("down --dir cluster --json").json()["stopped"], 7);
     assert!(cluster.manifest().nodes.iter().all(|node| node.pid.is_none()));
     cluster.restart();
     let regions = cluster.manifest().regions;

@@ -35,6 +35,7 @@ mod queue;
 mod regional_cache;
 mod releases;
 mod review;
+mod search;
 mod slow_and_lost;
 mod tokens;
 mod tree_copy;

@@ -84,7 +84,7 @@ fn a_cache_is_added_and_another_drained_under_load() {
     let shown =
         cluster.run(&format!("cluster status --json --url {}", cluster.node("cache-2").url)).json();
     let names = Vec::from_iter(shown["nodes"].as_array().unwrap().iter().map(|node| &node["name"]));
-    assert_eq!(names, ["replica-1", "cache-2", "cache-3", "git-1"]);
+    assert_eq!(names, ["replica-1", "cache-2", "cache-3", "git-1", "search-1"]);
     assert_eq!(cluster.run(&format!("cluster status --url {drained}")).code(), 75);
 }
 
@@ -100,6 +100,7 @@ fn status_shows_the_leader_lag_backlog_and_hit_rates() {
         nodes.iter().any(|node| node["hit_rate"].as_f64() > Some(0.0))
             && nodes[0]["backlog_objects"] == 0
             && nodes[3]["head"] == 1
+            && nodes[4]["head"] == 1
             && nodes[0]["feature_level"] == nodes[0]["supported_feature_level"]
     });
     let filters = vec![
@@ -120,6 +121,7 @@ fn status_shows_the_leader_lag_backlog_and_hit_rates() {
         cache-1    cache   1     0    [RATE]  X.Y.Z    http://127.0.0.1:$PORT+1
         cache-2    down    -     -    -       -        http://127.0.0.1:$PORT+2  cannot reach http://127.0.0.1:$PORT+2: Connection refused (os error 111)
         git-1      git     1     0    -       X.Y.Z    http://127.0.0.1:$PORT+4
+        search-1   search  1     0    -       X.Y.Z    http://127.0.0.1:$PORT+5
         ");
     });
 }

@@ -13,7 +13,7 @@ use trunkline_protocol::wire::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
     LandRequest, LandsByRequest, LogRequest, Manifest, ManifestRequest, NewChangeset, PackedObject,
-    PathRevision, Result, Revocations, Status, Summary,
+    PathRevision, Result, Revocations, SearchPage, SearchRequest, Status, Summary,
 };
 
 use crate::Client;
@@ -160,6 +160,11 @@ impl Client {
     /// Which land wrote each line of a file. The node works it out, so no old version travels.
     pub async fn blame(&self, request: BlameRequest) -> Result<Blame> {
         self.note_seen(request.at, self.call(request).await)
+    }
+
+    /// One page of the lines of a revision that match a pattern.
+    pub async fn search(&self, request: SearchRequest) -> Result<SearchPage> {
+        self.note_seen(request.at.trunk_seq(), self.call_in_bulk(request).await)
     }
 
     /// The changes of one land whose paths sort after `after` (the root, for the first page).

@@ -31,6 +31,8 @@ pub enum NodeKind {
     Cache,
     /// Only serves clients, in Git's protocol.
     GitGateway,
+    /// Only serves the searches that other nodes forward.
+    Search,
 }
 
 /// Issues node certificates into its folder. No node needs the folder's `ca.key`.

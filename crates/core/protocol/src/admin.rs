@@ -48,6 +48,8 @@ impl Grant {
     pub const CACHE_PREFIX: &str = "cache:";
     /// How the name of a Git gateway's own token begins.
     pub const GIT_GATEWAY_PREFIX: &str = "git:";
+    /// How the name of a search node's own token begins.
+    pub const SEARCH_NODE_PREFIX: &str = "search:";
 
     /// Whether this token may do everything. An admin token with paths may only land in those
     /// paths, and create tokens that do no more.

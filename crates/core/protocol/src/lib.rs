@@ -21,6 +21,7 @@ mod receive_buffer;
 mod region;
 mod release;
 mod request_id;
+mod search;
 mod version;
 pub mod wire;
 
@@ -56,6 +57,9 @@ pub use receive_buffer::grow_receive_buffer;
 pub use region::Region;
 pub use release::{ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases};
 pub use request_id::RequestId;
+pub use search::{
+    FoundLine, MatchedFile, RevisionPosition, SearchCursor, SearchPage, SearchQuery, SearchRequest,
+};
 pub use version::VersionRange;
 
 /// An answer that arrives in parts. An error is its last item.

@@ -35,19 +35,22 @@ pub enum NodeRole {
     Cache,
     /// A Git gateway.
     Git,
+    /// A search node.
+    Search,
     /// A role from a newer version of Trunkline.
     #[serde(other)]
     Unknown,
 }
 
 // The number of a role is its position in this list.
-const NODE_ROLES: [NodeRole; 6] = [
+const NODE_ROLES: [NodeRole; 7] = [
     NodeRole::Unknown,
     NodeRole::Leader,
     NodeRole::Follower,
     NodeRole::Recovering,
     NodeRole::Cache,
     NodeRole::Git,
+    NodeRole::Search,
 ];
 
 encode_as!(NodeRole, |role| NODE_ROLES.iter().position(|it| it == role), |number: usize| {
@@ -96,6 +99,9 @@ pub struct Status {
     /// Of a replica that cannot serve the head's files yet: the land that its trees have reached.
     #[n(12)]
     pub derived_through: Option<Seq>,
+    /// The URLs of the search nodes to which it forwards searches.
+    #[n(13)]
+    pub search_nodes: Option<Vec<String>>,
 }
 
 impl Status {

@@ -27,6 +27,7 @@ impl RelayingNode for GitGateway {
             feature_levels: None,
             git_gateways: None,
             warming: None,
+            search_nodes: None,
             derived_through: None,
         }
     }

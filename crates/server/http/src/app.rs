@@ -6,7 +6,7 @@ use tokio_util::sync::CancellationToken;
 use trunkline_admission::Admission;
 use trunkline_auth::{PublicKey, TokenVerifier};
 use trunkline_model::TrunkId;
-use trunkline_repo::{RepoFactory, Service};
+use trunkline_repo::{RepoFactory, SearchService, Service};
 
 use crate::connection_table::ConnectionTable;
 
@@ -23,13 +23,14 @@ pub(crate) struct App {
 impl App {
     pub(crate) fn new(
         service: Arc<dyn Service>,
+        search: Option<Arc<dyn SearchService>>,
         key: PublicKey,
         admission: Arc<Admission>,
         connections: ConnectionTable,
         shutdown: CancellationToken,
     ) -> Arc<Self> {
         Arc::new(App {
-            repos: RepoFactory::new(service.clone(), shutdown.clone()),
+            repos: RepoFactory::new(service.clone(), search, shutdown.clone()),
             service,
             trunk: key.trunk(),
             verifier: TokenVerifier::new(key),

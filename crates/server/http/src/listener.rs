@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use trunkline_admission::{Admission, BackgroundPriority, Limits};
 use trunkline_auth::{KeyError, ListenConfig, PublicKey, TlsFiles};
-use trunkline_repo::Service;
+use trunkline_repo::{SearchService, Service};
 
 use crate::admission::AuthLayer;
 use crate::app::App;
@@ -61,6 +61,7 @@ pub struct Server {
     limits: Limits,
     admission: Arc<Admission>,
     extra_routes: Vec<MakeRoutes>,
+    search: Option<Arc<dyn SearchService>>,
 }
 
 /// Keeps a port open after its server has stopped. New connections wait for the next server.
@@ -108,6 +109,7 @@ impl Server {
             limits,
             admission,
             extra_routes: Vec::new(),
+            search: None,
         })
     }
 
@@ -126,6 +128,12 @@ impl Server {
     #[must_use]
     pub fn with_limits(self, limits: Limits) -> Self {
         Server { limits, admission: Admission::new(&limits), ..self }
+    }
+
+    /// Sets what answers searches. Without it, they are refused.
+    #[must_use]
+    pub fn with_search(self, search: Arc<dyn SearchService>) -> Self {
+        Server { search: Some(search), ..self }
     }
 
     /// Decides which requests the node takes on. Set the limits first.
@@ -158,7 +166,8 @@ impl Server {
     ) {
         let connections =
             ConnectionTable::new(&self.limits, self.admission.clone(), self.connections_max);
-        let app = App::new(service, key, self.admission, connections, shutdown.clone());
+        let app =
+            App::new(service, self.search, key, self.admission, connections, shutdown.clone());
         let extra_routes = self.extra_routes.into_iter().map(|make| make(&AuthLayer(app.clone())));
         let handler = Arc::new(ConnectionHandler {
             router: router(&app, extra_routes.fold(Router::new(), Router::merge)),

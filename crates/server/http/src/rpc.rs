@@ -77,6 +77,9 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             Ok(node.find_peers(&context, call))
         })
         .raw(RoutePolicy::WATCH, feed)
+        .call(RoutePolicy::READ, |repo, request: trunkline_protocol::SearchRequest| async move {
+            repo.search(request).await
+        })
         .call(
             RoutePolicy::HISTORY,
             |repo, request: LogRequest| async move { repo.log(request).await },

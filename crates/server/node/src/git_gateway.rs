@@ -10,6 +10,7 @@ use trunkline_auth::PublicKey;
 use trunkline_follower::Relay;
 use trunkline_git_gateway::{Config, GitGateway};
 use trunkline_http::Server;
+use trunkline_search::SearchForwarder;
 
 use crate::disk_gauges::DiskGauges;
 
@@ -42,6 +43,7 @@ pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> any
         let served = gateway.clone();
         port = Some(server.keep_port_open()?);
         let server = server.merge(move |auth| served.routes(auth));
+        let server = server.with_search(SearchForwarder::new(&config.server));
         let mut serving = pin!(server.serve(Arc::new(Relay(gateway)), key, stop_or_restart));
         if shutdown.run_until_cancelled(&mut serving).await.is_none() {
             // No server will follow, so new connections must not wait for the last requests.

@@ -4,6 +4,7 @@ use tokio_util::sync::CancellationToken;
 use trunkline_auth::PublicKey;
 use trunkline_http::Server;
 use trunkline_regional_cache::{Config, RegionalCache};
+use trunkline_search::SearchForwarder;
 
 use crate::disk_gauges::DiskGauges;
 
@@ -16,6 +17,7 @@ pub async fn run_regional_cache(config: Config, shutdown: CancellationToken) -> 
         let web = trunkline_web::routes(&config.server, &config.token_file)?;
         let limits = config.admission.without_land_queue();
         let server = Server::bind(&config.server)?.with_limits(limits).merge(web);
+        let server = server.with_search(SearchForwarder::new(&config.server));
         let background = server.background_priority();
         let (cache, _tasks) =
             RegionalCache::start(&config, key.trunk(), background, &stop_or_restart).await?;

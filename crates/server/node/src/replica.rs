@@ -25,6 +25,7 @@ use trunkline_replica::{
     HistoryItem, Limits, Replica, ReplicaComponents, State, StoreWitness, Threads, TrunkTakeover,
     state_folder,
 };
+use trunkline_search::SearchForwarder;
 use trunkline_state::{ENTRY_BYTES, FEATURE_LEVEL};
 use trunkline_store::BlobStore;
 
@@ -182,6 +183,7 @@ pub async fn run_replica(
     let in_folder = |cause| ReplicaError::DataFolder(config.data_dir.clone(), cause);
     let web = trunkline_web::routes(&config.server, &config.signing_key)?;
     let server = Server::bind(&config.server)?.with_limits(config.admission).merge(web);
+    let server = server.with_search(SearchForwarder::new(&config.server));
     let key = SigningKey::load(&config.signing_key)?;
     recognise_store(&config)?;
     let store = BlobStore::open_for_node(&config.store, config.second_store.as_ref())?;

@@ -44,6 +44,7 @@ impl ReadService for RegionalCache {
             version: env!("CARGO_PKG_VERSION").into(),
             feature_levels: None,
             git_gateways: Some(self.git_gateways.clone()),
+            search_nodes: None,
             derived_through: None,
             name: self.name.clone(),
             role: NodeRole::Cache,

@@ -21,6 +21,7 @@ mod releases;
 mod repo;
 mod request_trees;
 mod revocation_lease;
+mod search;
 mod service;
 mod shared_builds;
 
@@ -32,5 +33,6 @@ pub use manifest_pieces::{PieceCache, PieceWeight};
 pub use popularity::Popularity;
 pub use repo::{Repo, RepoFactory};
 pub use revocation_lease::RevocationLease;
+pub use search::SearchService;
 pub use service::{AdminService, DraftService, HeldView, ReadService, Service, WriteService};
 pub use shared_builds::SharedBuilds;

@@ -18,7 +18,7 @@ use trunkline_protocol::{
 use crate::blame::BlameCache;
 use crate::layer_views::LayerViews;
 use crate::releases::KnownBranches;
-use crate::{DraftService, HeldView, ReadService, RequestContext, Service};
+use crate::{DraftService, HeldView, ReadService, RequestContext, SearchService, Service};
 
 /// How often an idle stream checks that its token is still valid.
 const TOKEN_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,17 +36,23 @@ pub struct RepoFactory {
     pub(crate) blames: BlameCache,
     pub(crate) branches: KnownBranches,
     pub(crate) layers: LayerViews,
+    pub(crate) search: Option<Arc<dyn SearchService>>,
     shutdown: CancellationToken,
 }
 
 impl RepoFactory {
     /// Streams that are read through this factory's repos end at `shutdown`.
-    pub fn new(service: Arc<dyn Service>, shutdown: CancellationToken) -> Arc<Self> {
+    pub fn new(
+        service: Arc<dyn Service>,
+        search: Option<Arc<dyn SearchService>>,
+        shutdown: CancellationToken,
+    ) -> Arc<Self> {
         Arc::new(RepoFactory {
             service,
             blames: BlameCache::default(),
             branches: KnownBranches::default(),
             layers: LayerViews::default(),
+            search,
             shutdown,
         })
     }
@@ -91,7 +97,8 @@ impl Repo {
 
     /// See [`ReadService::status`].
     pub fn status(&self) -> Status {
-        self.service().status()
+        let search_nodes = self.node.search.as_ref().map(|search| search.node_urls());
+        Status { search_nodes, ..self.service().status() }
     }
 
     /// See [`ReadService::head`].

@@ -75,6 +75,9 @@ pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) 
                 a href=(address) aria-current=[(own == section).then_some("page")] { (name) }
             }
         }
+        form.find action="/search/head" role="search" {
+            input type="search" name="pattern" placeholder="Search the trunk" aria-label="Search the trunk" required;
+        }
         form.who method="post" action="/sign-out" data-name=(repo.context().caller().grant.name) {
             span { (text::subject(&repo.context().caller().grant.name)) }
             button { "Sign out" }
@@ -105,6 +108,7 @@ pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
                 @for (page, name) in tabs {
                     a href=(place.link(page)) aria-current=[(page == current).then_some("page")] { (name) }
                 }
+                @if !is_file { a href=(place.link("search")) { "Search" } }
                 @if let Some(version) = place.at.version() { a href=(review_link(version)) { "Review" } }
                 @if is_file { a href=(place.link("raw")) { "Download" } }
             }

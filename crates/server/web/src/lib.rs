@@ -38,7 +38,7 @@ use trunkline_admission::Workload;
 use trunkline_auth::{KeyError, ListenConfig, TokenCipher};
 use trunkline_http::AuthLayer;
 
-use crate::pages::{change, cluster, drafts, file, history, queue, releases, review, tree};
+use crate::pages::{change, cluster, drafts, file, history, queue, releases, review, search, tree};
 use crate::session::Sessions;
 use crate::survey::Survey;
 
@@ -79,6 +79,7 @@ fn router(auth: &AuthLayer, web: Arc<Web>) -> Router {
         .route("/log/{*place}", page(get(history::log)))
         .route("/change/{*place}", page(get(change::change)))
         .route("/tree/{*place}", page(get(tree::tree)))
+        .route("/search/{*place}", page(get(search::search)))
         .route("/blame/{*place}", page(get(file::blame)))
         .route("/raw/{*place}", read(get(file::raw)))
         .route("/image/{*place}", read(get(file::image)))

@@ -78,7 +78,8 @@ impl Place {
         let path = RepoPath::file_or_folder(Vec::from_iter(percent_decode_str(path)))?;
         let head = repo.head(Seq::ZERO, Freshness::Known).await?;
         if number == "head" {
-            return Ok(Err(Redirect::temporary(&link(page, head, path.as_bytes()))));
+            let address = with_query(&link(page, head, path.as_bytes()), uri, &[]);
+            return Ok(Err(Redirect::temporary(&address)));
         }
         let written = percent_decode_str(number).decode_utf8_lossy();
         let at = match parse_numbered_branch(&written) {
@@ -144,8 +145,22 @@ pub(crate) fn review_link(version: VersionNumber) -> String {
 }
 
 /// The parts of a query that pages know. A link keeps them when it changes one of them.
-const QUERY_NAMES: [&str; 9] =
-    ["state", "author", "reviewer", "path", "against", "view", "lines", "after", "from"];
+const QUERY_NAMES: [&str; 14] = [
+    "state",
+    "author",
+    "reviewer",
+    "path",
+    "against",
+    "view",
+    "lines",
+    "after",
+    "from",
+    "pattern",
+    "glob",
+    "ignore_case",
+    "word",
+    "fixed_strings",
+];
 
 /// The query of `uri` with some values replaced. An empty value removes its name.
 pub(crate) fn changed_query(uri: &Uri, changes: &[(&str, &str)]) -> Vec<(&'static str, Vec<u8>)> {

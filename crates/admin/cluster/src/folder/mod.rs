@@ -32,7 +32,7 @@ use trunkline_model::TrunkId;
 use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, Grant, Role};
 
 use crate::bootstrap::{has_bootstrap_file, remove_bootstrap_files, write_bootstrap_files};
-use crate::description::ClusterDescription;
+use crate::description::{ClusterDescription, SearchNodeDescription};
 use crate::error::ClusterError;
 use crate::files::{ignore_not_found, replace_file};
 use crate::store_file::resolve_store_paths;
@@ -127,7 +127,7 @@ impl ClusterFolder {
     /// are kept, and only the node folders are rewritten.
     pub fn write(dir: &Path, description: ClusterDescription) -> Result<ClusterFolder> {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let cluster = ClusterFolder { dir: dir.canonicalize()?, description };
+        let mut cluster = ClusterFolder { dir: dir.canonicalize()?, description };
         // A description without keys is not a cluster yet: an operator may keep the file here.
         let new_keys_mark = cluster.dir.join(NEW_KEYS_MARK);
         let is_complete = cluster.dir.join(DESCRIPTION).exists() && cluster.dir.join(KEYS).exists();
@@ -135,6 +135,9 @@ impl ClusterFolder {
             replace_file(&new_keys_mark, "")?;
         }
         let is_new = new_keys_mark.try_exists()?;
+        if is_new {
+            cluster.description.search_nodes.get_or_insert_default();
+        }
         let restored = RestoredHistory::in_folder(&cluster.dir);
         restored.check_store(&cluster.description.store)?;
         ensure!(
@@ -164,6 +167,16 @@ impl ClusterFolder {
         File::open(&cluster.dir)?.sync_all()?;
         restored.remove()?;
         Ok(cluster)
+    }
+
+    /// Adds search nodes, and leaves the other nodes' configuration as it is. Needs the folder's lock.
+    pub(crate) fn add_search_nodes(&mut self, added: Vec<SearchNodeDescription>) -> Result<()> {
+        self.description.search_nodes.get_or_insert_default().extend(added);
+        nodes::write_search(
+            self,
+            &ClusterKeys::open(&self.dir.join(KEYS), false, self.description.tls)?,
+        )?;
+        replace_file(&self.dir.join(DESCRIPTION), toml::to_string(&self.description)?)
     }
 
     /// Gives up the folder's trunk, and writes every node's folder for a new one, which continues from
@@ -255,7 +268,7 @@ impl ClusterFolder {
         }
     }
 
-    /// The replicas, then the caches, then the Git gateways.
+    /// The replicas, then the caches, the Git gateways and the search nodes.
     pub fn nodes(&self) -> Vec<NodeFolder> {
         nodes::list(self)
     }

@@ -7,11 +7,14 @@ use anyhow::Result;
 use trunkline_auth::NodeKind;
 use trunkline_node::Member;
 use trunkline_protocol::Grant;
+use trunkline_search::SEARCH_NODES_FILE;
 use trunkline_store as store;
 
 use super::ClusterFolder;
 use super::keys::{ClusterKeys, SIGNING_KEY, copy_into};
-use crate::description::{CacheDescription, GitGatewayDescription, Host, ReplicaDescription};
+use crate::description::{
+    CacheDescription, GitGatewayDescription, Host, ReplicaDescription, SearchNodeDescription,
+};
 use crate::files::{ignore_not_found, replace_file};
 
 pub(super) const CONFIG: &str = "node.toml";
@@ -22,7 +25,7 @@ const SECOND_STORE_KEY: &str = "second-store.key";
 pub struct NodeFolder {
     /// The node's name.
     pub name: String,
-    /// Whether the node is a replica, a regional cache or a Git gateway.
+    /// Whether the node is a replica, a regional cache, a Git gateway or a search node.
     pub kind: NodeKind,
     /// The machine that runs the node.
     pub host: Host,
@@ -43,12 +46,18 @@ impl NodeFolder {
             NodeKind::Replica => "replica",
             NodeKind::Cache => "cache",
             NodeKind::GitGateway => "git",
+            NodeKind::Search => "search",
         }
     }
 
     /// The node's configuration file.
     pub fn config(&self) -> PathBuf {
         self.folder.join(CONFIG)
+    }
+
+    /// The file that tells the node where to forward searches.
+    pub(crate) fn search_list(&self) -> PathBuf {
+        self.folder.join(SEARCH_NODES_FILE)
     }
 
     /// The node's log file in a local cluster.
@@ -73,7 +82,9 @@ pub(super) fn list(cluster: &ClusterFolder) -> Vec<NodeFolder> {
         .map(|c| node(&c.name, NodeKind::Cache, &c.host, vec![c.port], &c.data_dir));
     let gateways = (cluster.description.git_gateways.iter())
         .map(|g| node(&g.name, NodeKind::GitGateway, &g.host, vec![g.port], &g.data_dir));
-    replicas.chain(caches).chain(gateways).collect()
+    let searchers = (cluster.description.search_nodes().iter())
+        .map(|s| node(&s.name, NodeKind::Search, &s.host, vec![s.port], &s.data_dir));
+    replicas.chain(caches).chain(gateways).chain(searchers).collect()
 }
 
 pub(super) fn write_all(cluster: &ClusterFolder, keys: &ClusterKeys) -> Result<()> {
@@ -83,7 +94,29 @@ pub(super) fn write_all(cluster: &ClusterFolder, keys: &ClusterKeys) -> Result<(
         .iter()
         .try_for_each(|replica| write_replica(cluster, keys, replica))?;
     cluster.description.caches.iter().try_for_each(|cache| write_cache(cluster, keys, cache))?;
-    cluster.description.git_gateways.iter().try_for_each(|it| write_git_gateway(cluster, keys, it))
+    cluster
+        .description
+        .git_gateways
+        .iter()
+        .try_for_each(|it| write_git_gateway(cluster, keys, it))?;
+    write_search(cluster, keys)
+}
+
+/// Writes the search nodes' folders, and each other node's list of them.
+pub(super) fn write_search(cluster: &ClusterFolder, keys: &ClusterKeys) -> Result<()> {
+    let described = &cluster.description;
+    described.search_nodes().iter().try_for_each(|node| write_search_node(cluster, keys, node))?;
+    let replicas = described.replicas.iter().map(|node| (&node.name, None));
+    let caches = described.caches.iter().map(|node| (&node.name, Some(&*node.region)));
+    let gateways = described.git_gateways.iter().map(|node| (&node.name, node.region.as_deref()));
+    for (name, region) in replicas.chain(caches).chain(gateways) {
+        let file = cluster.dir.join(name).join(SEARCH_NODES_FILE);
+        match &described.search_node_urls(region)[..] {
+            [] => ignore_not_found(fs::remove_file(file))?,
+            urls => replace_file(&file, urls.join("\n") + "\n")?,
+        }
+    }
+    Ok(())
 }
 
 fn write_replica(
@@ -166,10 +199,7 @@ fn write_git_gateway(
 ) -> Result<()> {
     let GitGatewayDescription { name, host, .. } = gateway;
     let folder = cluster.dir.join(name);
-    // A gateway must not keep a secret from an earlier node of the same name.
-    for secret in [SIGNING_KEY, STORE_KEY, SECOND_STORE_KEY] {
-        ignore_not_found(fs::remove_file(folder.join(secret)))?;
-    }
+    remove_secrets(&folder)?;
     let config = trunkline_git_gateway::Config {
         name: name.clone(),
         data_dir: data_dir(&gateway.data_dir),
@@ -188,12 +218,45 @@ fn write_git_gateway(
     replace_file(&folder.join(CONFIG), toml::to_string(&config)?)
 }
 
+fn write_search_node(
+    cluster: &ClusterFolder,
+    keys: &ClusterKeys,
+    node: &SearchNodeDescription,
+) -> Result<()> {
+    let SearchNodeDescription { name, host, .. } = node;
+    let folder = cluster.dir.join(name);
+    remove_secrets(&folder)?;
+    let config = trunkline_search::Config {
+        name: name.clone(),
+        data_dir: data_dir(&node.data_dir),
+        upstream: cluster.description.upstream_urls_with_fallbacks(node.region.as_deref()),
+        public_key_file: keys.install_public_key(&folder)?,
+        token_file: keys.install_token(&folder, &search_token_name(name))?,
+        warm: node.warm,
+        server: trunkline_auth::ListenConfig {
+            listen: host.listen_address(node.port),
+            tls: keys.install_certificate(&folder, name, NodeKind::Search, host)?,
+        },
+        admission: cluster.description.admission,
+    };
+    replace_file(&folder.join(CONFIG), toml::to_string(&config)?)
+}
+
+/// A node that needs no secret must not keep one from an earlier node of the same name.
+fn remove_secrets(folder: &Path) -> Result<()> {
+    for secret in [SIGNING_KEY, STORE_KEY, SECOND_STORE_KEY] {
+        ignore_not_found(fs::remove_file(folder.join(secret)))?;
+    }
+    Ok(())
+}
+
 /// The name of a node's own token. A replica has none.
 pub(super) fn token_name(kind: NodeKind, node: &str) -> Option<String> {
     match kind {
         NodeKind::Replica => None,
         NodeKind::Cache => Some(cache_token_name(node)),
         NodeKind::GitGateway => Some(gateway_token_name(node)),
+        NodeKind::Search => Some(search_token_name(node)),
     }
 }
 
@@ -203,6 +266,10 @@ fn cache_token_name(cache: &str) -> String {
 
 fn gateway_token_name(gateway: &str) -> String {
     format!("{}{gateway}", Grant::GIT_GATEWAY_PREFIX)
+}
+
+fn search_token_name(node: &str) -> String {
+    format!("{}{node}", Grant::SEARCH_NODE_PREFIX)
 }
 
 fn data_dir(described: &Option<PathBuf>) -> PathBuf {

@@ -7,7 +7,7 @@ use trunkline_store as store;
 use super::ports;
 use crate::description::{
     CacheDescription, ClusterDescription, DEFAULT_PORT, GitGatewayDescription, Host,
-    ReplicaDescription,
+    ReplicaDescription, SearchNodeDescription,
 };
 use crate::error::{ClusterError, Result};
 use crate::folder::RestoredHistory;
@@ -25,6 +25,8 @@ pub struct LocalLayout {
     pub regions: Option<u16>,
     /// The number of Git gateways. The default is 1.
     pub git_gateways: Option<u16>,
+    /// The number of search nodes. The default is 1.
+    pub search_nodes: Option<u16>,
     /// The first port, or 0 to pick free ports. The default is 7400.
     pub port: Option<u16>,
     /// Whether the nodes use TLS.
@@ -82,20 +84,34 @@ impl LocalLayout {
             replicas: (0..replica_count).map(replica).collect(),
             caches: (0..cache_count).map(cache).collect(),
             git_gateways: (0..gateway_count).map(gateway).collect(),
+            search_nodes: Some(self.search_nodes_after(first + (port_count - 1))?),
             limits: Default::default(),
             admission: Default::default(),
         })
+    }
+
+    /// Only other nodes connect to a search node, so a port that is taken is no reason to fail.
+    pub(super) fn search_nodes_after(&self, last_port: u16) -> Result<Vec<SearchNodeDescription>> {
+        let count = self.search_nodes.unwrap_or(1);
+        let first_port = ports::pick_after(last_port, count)?;
+        let node = |index| {
+            let name = format!("search-{}", index + 1);
+            SearchNodeDescription::new(name, Host::loopback(), first_port + index)
+        };
+        Ok((0..count).map(node).collect())
     }
 
     /// Fails if a value that was given differs from the existing cluster.
     pub(super) fn check_against(&self, cluster: &ClusterDescription) -> Result {
         let differs = |given: Option<u16>, actual| given.is_some_and(|n| usize::from(n) != actual);
         let regions = cluster.regions();
+        let search_count = cluster.search_nodes.as_ref().map(Vec::len);
         let checks = [
             ("replicas", differs(self.replicas, cluster.replicas.len())),
             ("caches", differs(self.caches, regions.first().map_or(0, Vec::len))),
             ("regions", !regions.is_empty() && differs(self.regions, regions.len())),
             ("git-gateways", differs(self.git_gateways, cluster.git_gateways.len())),
+            ("search-nodes", search_count.is_some_and(|count| differs(self.search_nodes, count))),
             ("port", self.port.is_some_and(|port| port != 0 && port != cluster.replicas[0].port)),
             ("tls", self.tls && !cluster.tls),
             ("warm", self.warm && cluster.caches.iter().any(|cache| !cache.warm)),

@@ -1,5 +1,6 @@
 //! A local cluster: a [`ClusterFolder`] whose nodes run as processes on this machine.
 
+mod first_search_node;
 mod layout;
 mod ports;
 mod process;
@@ -10,6 +11,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+pub use first_search_node::add_first_search_nodes;
 pub use layout::LocalLayout;
 pub(crate) use ports::pick as pick_ports;
 pub use process::claim;
@@ -59,12 +61,16 @@ pub fn publish(cluster: &ClusterFolder) -> Result<Value> {
             "command": process::command_line(node)?,
         }))
     };
+    // Programs that were written for release 0.1.0 expect only its roles among the nodes.
+    let (search_nodes, nodes): (Vec<_>, Vec<_>) =
+        cluster.nodes().into_iter().partition(|node| node.kind == NodeKind::Search);
     let manifest = json!({
         "url": cluster.description.client_url(),
         "token": cluster.admin_token()?,
         "ca": cluster.ca().as_ref().map(|path| path.to_string_lossy()),
         "regions": cluster.description.regions(),
-        "nodes": cluster.nodes().iter().map(entry).collect::<Result<Vec<_>>>()?,
+        "nodes": nodes.iter().map(entry).collect::<Result<Vec<_>>>()?,
+        "search_nodes": search_nodes.iter().map(entry).collect::<Result<Vec<_>>>()?,
     });
     replace_file(&cluster.dir.join(MANIFEST), format!("{manifest:#}\n"))?;
     Ok(manifest)
@@ -86,7 +92,7 @@ pub fn stop(cluster: &ClusterFolder) -> Result<usize> {
     let mut stopped_count = 0;
     retire_removed_nodes(cluster)?;
     // The outer tiers stop first, so that the lands which they are forwarding can finish.
-    for kind in [NodeKind::GitGateway, NodeKind::Cache, NodeKind::Replica] {
+    for kind in [NodeKind::Search, NodeKind::GitGateway, NodeKind::Cache, NodeKind::Replica] {
         stopped_count += process::stop(&Vec::from_iter(nodes.iter().filter(|n| n.kind == kind)))?;
     }
     end_change(cluster)?;

@@ -43,6 +43,12 @@ pub fn pick(count: u16) -> Result<u16> {
     candidates.find_map(take).ok_or(ClusterError::NoFreePorts(count))
 }
 
+/// The first of the `count` ports after `last` if they are free, and else of any free ports.
+pub fn pick_after(last: u16, count: u16) -> Result<u16> {
+    let is_free = |step| last.checked_add(step).is_some_and(|port| ensure_free(port).is_ok());
+    if (1..=count).all(is_free) { Ok(last.saturating_add(1)) } else { pick(count) }
+}
+
 /// Binds an abstract socket for each port. Like a port, its name is the same for every user, and is
 /// freed when its process ends.
 fn reserve(ports: Range<u16>) -> Option<Vec<UnixListener>> {

@@ -108,7 +108,7 @@ impl Patience {
     }
 }
 
-async fn status_of(client: &Client, node: &NodeFolder) -> Option<Status> {
+pub(super) async fn status_of(client: &Client, node: &NodeFolder) -> Option<Status> {
     timeout(PROBE_TIMEOUT, async { client.only(&node.url)?.status().await }).await.ok()?.ok()
 }
 

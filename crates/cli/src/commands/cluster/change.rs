@@ -55,6 +55,16 @@ pub enum Change {
     },
     /// Remove a Git gateway
     RemoveGitGateway(Node),
+    /// Add a search node
+    AddSearchNode {
+        #[command(flatten)]
+        node: NewNode,
+        /// The region whose caches the node uses and serves [default: the first region]
+        #[arg(long)]
+        region: Option<String>,
+    },
+    /// Remove a search node
+    RemoveSearchNode(Node),
     /// Restart every node, one at a time, for example after an upgrade
     Restart(ClusterDir),
 }
@@ -125,6 +135,13 @@ impl Change {
             }
             Change::RemoveGitGateway(Node { name, dir }) => {
                 (dir, ClusterChange::RemoveGitGateway(name))
+            }
+            Change::AddSearchNode { node, region } => {
+                let (dir, node) = node.into_parts();
+                (dir, ClusterChange::AddSearchNode { node, region })
+            }
+            Change::RemoveSearchNode(Node { name, dir }) => {
+                (dir, ClusterChange::RemoveSearchNode(name))
             }
             Change::RemoveReplica(Node { name, dir }) => (dir, ClusterChange::RemoveReplica(name)),
             Change::DrainCache(Node { name, dir }) => (dir, ClusterChange::RemoveCache(name)),

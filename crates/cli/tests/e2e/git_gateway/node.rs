@@ -128,7 +128,7 @@ fn a_gateway_is_added_to_a_cluster_that_has_none_and_removed_again() {
     assert_eq!(cluster.shell("git clone -q $GIT/trunk.git; cat trunk/a").ok(), "text");
     assert_eq!(cluster.run("cluster status --json").json()["nodes"][2]["role"], "git");
     cluster.run("cluster remove-git-gateway git-1 --dir cluster").ok();
-    assert_eq!(cluster.run("cluster status --json").json()["nodes"].as_array().unwrap().len(), 2);
+    assert_eq!(cluster.run("cluster status --json").json()["nodes"].as_array().unwrap().len(), 3);
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub struct Manifest {
     pub ca: Option<String>,
     pub regions: Vec<Vec<String>>,
     pub nodes: Vec<Node>,
+    #[serde(default)]
+    pub search_nodes: Vec<Node>,
 }
 
 #[derive(Debug, Clone, PartialEq, Deserialize)]
@@ -115,7 +117,8 @@ impl Cluster {
     /// By name: `replica-1`, `cache-2`.
     #[track_caller]
     pub fn node(&self, name: &str) -> Node {
-        let found = self.manifest().nodes.into_iter().find(|node| node.name == name);
+        let Manifest { nodes, search_nodes, .. } = self.manifest();
+        let found = nodes.into_iter().chain(search_nodes).find(|node| node.name == name);
         found.unwrap_or_else(|| panic!("there is no node {name}"))
     }
 

@@ -135,6 +135,23 @@ fn a_git_gateway_is_added_to_an_old_cluster() {
 }
 
 #[test]
+fn up_adds_a_search_node_once_every_node_is_upgraded() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0 --tls");
+    cluster.land("First", &[("a", "one\n")]);
+    cluster.stop("cache-1", Signal::TERM);
+    cluster.configure("cache-1", "memory_bytes", 123_456_789);
+    new.start_node(&cluster, "cache-1");
+    assert_eq!(cluster.manifest().search_nodes, []);
+    let cache = cluster.node("cache-1");
+    cluster.stop("replica-1", Signal::TERM);
+    new.start_node(&cluster, "replica-1");
+    assert_eq!(cluster.run("grep one").ok(), "a:one\n");
+    assert_eq!(cluster.node("cache-1"), cache);
+    assert!(cluster.read("cluster/cache-1/node.toml").contains("123456789"));
+}
+
+#[test]
 fn a_policy_may_use_the_queue_only_once_every_replica_can_read_it() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
     let cluster = old.start_cluster("--caches 1");

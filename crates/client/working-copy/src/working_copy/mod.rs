@@ -389,6 +389,17 @@ impl<'a> WorkingCopy<'a> {
         Ok(base.edits_by(changes.into_values()))
     }
 
+    /// The selected paths at which the disk may differ from the base, in any order. These are the changed
+    /// files, and the files and folders that are ignored or belong to something else.
+    pub fn paths_unlike_base(&self, selection: &Selection) -> Result<Vec<RepoPath>> {
+        let Differences { edits, filled_links, nested, ignored, .. } =
+            self.differences(selection)?;
+        let committed = self.state.stack_changes().into_iter().map(|change| change.path);
+        let changed = committed.chain(edits.into_iter().map(|edit| edit.path));
+        let paths = changed.chain(filled_links).chain(nested).chain(ignored);
+        Ok(paths.filter(|path| selection.overlaps(path)).collect())
+    }
+
     /// Releases the lock early. This is for a command that only reads from now on, and may wait for
     /// a pager.
     pub fn unlock(&self) -> Result<()> {

@@ -262,6 +262,7 @@ calls! {
     "report-reads": ReadReport => (), up to ReadReport::BYTES_MAX;
     "revisions": RevisionsCall => Vec<PathRevision>;
     "revocation-news": RevocationNewsCall => RevocationNews;
+    "search": crate::SearchRequest => crate::SearchPage, up to 1 << 20;
     "status": StatusCall => Status;
     "upload": UploadCall => (), up to 64 << 20;
     "upload-for-draft": DraftUploadCall => (), up to 64 << 20;
@@ -296,6 +297,7 @@ as_message! {
     CompressedManifestCall, FindPeersCall, PeerRequest,
     AuthorsCall, LandsByRequest,
     QueuePage, QueueQuery,
+    crate::SearchRequest, crate::SearchPage,
     ReleaseQuery, ReleaseUpdate, Releases,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
 }

@@ -56,6 +56,7 @@ pub fn samples() -> Vec<Sample> {
         version: "1.0".into(),
         git_gateways: None,
         warming: None,
+        search_nodes: None,
         derived_through: None,
         feature_levels: Some(FeatureLevels { cluster: 1, supported: 2 }),
     };
@@ -490,10 +491,30 @@ fn queue_samples() -> Vec<Sample> {
         DraftEvents { events: kinds.map(event).into(), next: 9, week: None, was_restored: None };
     vec![
         message("QueueQuery", QueueQuery { path: path(), after: Some(4), limit: Some(5) }),
+        message("SearchRequest", search_request()),
+        message("SearchPage", search_page()),
         message("QueuePage", QueuePage { entries: vec![entry], next: Some(4), total: 5 }),
         message("DraftEvents of the queue", events),
         message("OverlayCall of a candidate", OverlayCall(Layer::Candidate(number))),
     ]
+}
+
+fn search_request() -> trunkline_protocol::SearchRequest {
+    use trunkline_protocol::{RevisionPosition, SearchCursor, SearchQuery, SearchRequest};
+    let query = SearchQuery { is_word: true, globs: vec!["*.c".into()], ..SearchQuery::new("x") };
+    let after = SearchCursor {
+        done_through: RepoPath::root(),
+        unfinished: Some((RepoPath::new("a").unwrap(), 3)),
+    };
+    let position = Some(RevisionPosition { land: ChangesetId([5; 32]), near: Seq(6) });
+    SearchRequest { query, at: Seq(7).into(), after, limit: 8, position }
+}
+
+fn search_page() -> trunkline_protocol::SearchPage {
+    use trunkline_protocol::{FoundLine, MatchedFile, SearchPage};
+    let line = FoundLine { number: 3, text: "x".into(), is_context: false, spans: vec![[0, 1]] };
+    let file = MatchedFile { path: RepoPath::new("a").unwrap(), lines: vec![line] };
+    SearchPage { land: ChangesetId([5; 32]), files: vec![file], next: Some(search_request().after) }
 }
 
 fn branch_name() -> RefName {

@@ -3,6 +3,7 @@
 mod diff;
 mod drafts;
 mod files;
+mod grep;
 mod history;
 mod land;
 mod log;
@@ -53,6 +54,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .route("/v1/diff/{from}/{to}/{*path}", diff)
         .route("/v1/blame/{revision}/", blame.clone())
         .route("/v1/blame/{revision}/{*path}", blame)
+        .route("/v1/grep/{revision}", app.protect(RoutePolicy::READ, get(grep::grep)))
         .route("/v1/land", app.protect(land, post(land::land).with_state(app.clone())))
         .route("/v1/head", app.protect(RoutePolicy::READ.prompt(), get(history::head)))
         .route("/v1/file/{revision}/", file.clone())

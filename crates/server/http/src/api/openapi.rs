@@ -9,14 +9,14 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::{diff, drafts, files, history, land, log, node, queue, releases, to_json, watch};
+use super::{diff, drafts, files, grep, history, land, log, node, queue, releases, to_json, watch};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Trunkline", description = "Read and land on one trunk. Any node answers."),
     paths(
         land::land, history::head, files::file, files::tree, history::changeset, history::change,
-        log::log, log::blame, diff::diff,
+        log::log, log::blame, diff::diff, grep::grep,
         watch::watch, drafts::save, drafts::show, drafts::review, drafts::check, drafts::rebase,
         drafts::abandon, drafts::submit, drafts::cancel_submit, drafts::list, drafts::watch_drafts,
         queue::queue,

@@ -249,6 +249,7 @@ impl ReadService for Node {
             feature_levels: None,
             git_gateways: None,
             warming: None,
+            search_nodes: None,
             derived_through: None,
         }
     }

@@ -372,6 +372,7 @@ impl ReadService for Replica {
             version: self.log.software().version.clone(),
             git_gateways: Some(self.git_gateways.clone()),
             warming: None,
+            search_nodes: None,
             derived_through: self.derived.current().progress_towards(&self.state.info()),
             feature_levels: Some(FeatureLevels {
                 cluster: self.state.info().feature_level,

@@ -8,6 +8,7 @@ pub(crate) mod history;
 pub(crate) mod queue;
 pub(crate) mod releases;
 pub(crate) mod review;
+pub(crate) mod search;
 pub(crate) mod tree;
 
 use trunkline_model::{FileEntry, RepoPath, Revision};

@@ -1,0 +1,119 @@
+//! The HTTP call, the page, the errors, and adding and removing search nodes.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::wait_until_indexed;
+use crate::harness::Cluster;
+
+#[test]
+fn the_pages_of_a_search_join_up_on_any_node_while_the_head_moves() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --tls");
+    cluster.land(
+        "Add",
+        &[("a", "hit 1\nmiss\nmiss\nmiss\nhit 2\nhit 3\n"), ("b/c", "hit 4\r\n"), ("d", "hit 5")],
+    );
+    let hit = json!({"path": "b/c", "line": 1, "text": "hit 4\r"});
+    let answer = cluster.get("cache-1", "/v1/grep/head?pattern=HIT&ignore_case=true&path=b");
+    assert_eq!(answer.json(), json!({"hits": [hit], "next": null}));
+    assert_eq!(cluster.run("grep --json 'hit 4'").json(), hit);
+
+    let mut nodes = ["cache-1", "replica-1", "git-1", "search-1"].into_iter().cycle();
+    for options in ["context=1", "files_only=true"] {
+        let address = format!("/v1/grep/head?pattern=hit&{options}");
+        let whole = cluster.get("cache-1", &address).json();
+        let (mut hits, mut next) = (Vec::new(), json!(""));
+        while let Some(after) = next.as_str() {
+            let page = cluster
+                .get(nodes.next().unwrap(), &format!("{address}&limit=2&after={after}"))
+                .json();
+            assert!(page["hits"].as_array().unwrap().len() <= 2);
+            hits.extend(page["hits"].as_array().unwrap().clone());
+            next = page["next"].clone();
+            cluster.land("Meanwhile", &[(&format!("z/{options}/{}", hits.len()), "hit")]);
+        }
+        assert!(hits.len() > 4);
+        assert_eq!(Value::from(hits), whole["hits"]);
+    }
+}
+
+#[test]
+fn a_failure_never_looks_like_a_search_without_matches() {
+    let cluster = Cluster::small();
+    cluster.land("Add", &[("a", "text\n")]);
+    insta::assert_snapshot!(cluster.run("grep --json absent"), @"[exit 1]");
+    insta::assert_snapshot!(cluster.run("grep text typo"), @r#"
+    [stderr]
+    Error: there is no file or folder "typo"
+    [exit 2]
+    "#);
+    for wrong in ["'('", r"'(\w{100}){100}'", "text -g '{a'", "text --at d7"] {
+        assert_eq!(cluster.run(&format!("grep {wrong}")).code(), 2, "{wrong}");
+    }
+    for (query, status) in
+        [("", 400), ("pattern=(", 400), ("pattern=a&after=x", 400), ("pattern=a&path=typo", 404)]
+    {
+        assert_eq!(
+            cluster.get("cache-1", &format!("/v1/grep/1?{query}")).status,
+            status,
+            "{query}"
+        );
+    }
+    for node in ["cache-1", "search-1"] {
+        assert_eq!(
+            cluster.curl(node, "/v1/grep/1?pattern=t", &["--header", "Authorization:"]).status,
+            401
+        );
+    }
+    cluster.stop("search-1", Signal::KILL);
+    assert_eq!(cluster.get("cache-1", "/v1/grep/1?pattern=t").status, 503);
+}
+
+#[test]
+fn search_nodes_come_and_go_without_a_restart_of_any_other_node() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --search-nodes 0");
+    cluster.land("Add", &[("a", "text\n")]);
+    let others = cluster.manifest().nodes;
+    assert!(cluster.run("grep text").to_string().contains("cluster add-search-node"));
+    for (name, port) in [("search-1", 20), ("search-2", 21)] {
+        cluster
+            .run(&format!(
+                "cluster add-search-node {name} --port {} --dir cluster",
+                cluster.port(port)
+            ))
+            .ok();
+    }
+    assert_eq!(cluster.run("cluster status --json").json()["nodes"][4]["role"], "search");
+    cluster.stop("search-1", Signal::KILL);
+    (0..5).for_each(|_| assert_eq!(cluster.run("grep text").ok(), "a:text\n"));
+    cluster.run("cluster remove-search-node search-1 --dir cluster").ok();
+    assert_eq!(cluster.run("grep text").ok(), "a:text\n");
+    assert_eq!((cluster.manifest().nodes, cluster.manifest().search_nodes.len()), (others, 1));
+}
+
+#[test]
+fn matched_text_stays_text_on_the_page_and_on_a_terminal() {
+    let cluster = Cluster::small();
+    let many = "<script>\u{1b}[2J\u{202e} hit\n".repeat(201);
+    cluster.land("Add", &[("<img>", &many), ("long", &format!("{} hit", "é".repeat(5000)))]);
+    wait_until_indexed(&cluster);
+    let page = |address: &str| {
+        String::from_utf8(cluster.curl("cache-1", address, &["--location"]).body).unwrap()
+    };
+    assert!(page("/").contains(r#"action="/search/head""#));
+    let first = page("/search/head?pattern=hit|%22%3E%3Cimg%3E");
+    assert!(first.contains(r"&lt;script&gt;\u{1b}[2J\u{202e} <mark>hit</mark>"), "{first}");
+    assert!(!first.contains("<img>") && first.contains("not complete"));
+    let next = first.split_once(r#"rel="next" href=""#).unwrap().1.split('"').next().unwrap();
+    let second = page(&next.replace("&amp;", "&"));
+    assert!(second.contains("#L201") && !second.contains("#L200"), "{second}");
+    assert!(
+        second.contains("…éé")
+            && second.contains("é <mark>hit</mark>")
+            && !second.contains("not complete")
+    );
+    assert!(page("/search/1?pattern=(").contains("unclosed group"));
+
+    let coloured = cluster.run("grep --color always script").ok();
+    assert!(coloured.contains(r"\u{1b}[2J\u{202e}") && !coloured.contains("\u{1b}[2J"));
+}

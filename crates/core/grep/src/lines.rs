@@ -1,0 +1,205 @@
+//! Compiles a query, and runs it on one file.
+
+use std::io::{self, Read};
+
+use grep_matcher::Matcher;
+use grep_regex::{RegexMatcher, RegexMatcherBuilder};
+use grep_searcher::{
+    BinaryDetection, Searcher, SearcherBuilder, Sink, SinkContext, SinkMatch, sinks,
+};
+use trunkline_model::RepoPath;
+use trunkline_protocol::{Error, FoundLine, Result, SearchQuery};
+
+use crate::TrigramQuery;
+use crate::globs::PathFilter;
+
+const PATTERN_BYTES_MAX: usize = 16 << 10;
+/// The time to match one byte can grow with the compiled size. This allows about `\w{200}`.
+const COMPILED_BYTES_MAX: usize = 10 << 20;
+/// Each thread of a search may keep this much of the states that it has computed.
+const STATE_CACHE_BYTES: usize = 16 << 20;
+const CONTEXT_LINES_MAX: u32 = 10_000;
+/// A line and the context before it are in memory together.
+const LINE_BYTES_MAX: usize = 128 << 20;
+const SPANS_MAX: usize = 16;
+/// What a line takes in an answer beside its text and its path.
+const LINE_OVERHEAD_BYTES: usize = 48;
+
+/// A compiled query. Any number of threads may use it at once.
+pub struct Grep {
+    matcher: RegexMatcher,
+    searcher: SearcherBuilder,
+    paths: PathFilter,
+    required_trigrams: TrigramQuery,
+    names_only: bool,
+}
+
+/// Which of a file's found lines are wanted.
+#[derive(Debug, Clone, Copy)]
+pub struct LineWindow {
+    /// Only lines with a higher number are wanted.
+    pub after_line: u64,
+    /// The room for lines.
+    pub lines_left: usize,
+    /// The room for their bytes. The last line may go beyond it.
+    pub bytes_left: usize,
+}
+
+impl LineWindow {
+    /// Every line.
+    pub const ALL: Self = Self { after_line: 0, lines_left: usize::MAX, bytes_left: usize::MAX };
+
+    /// Takes the room for one line of this file, and tells whether there was any.
+    pub fn take(&mut self, path: &RepoPath, text: &[u8]) -> bool {
+        let had_room = !self.is_full();
+        let bytes = LINE_OVERHEAD_BYTES + path.as_bytes().len() + text.len();
+        self.lines_left = self.lines_left.saturating_sub(1);
+        self.bytes_left = self.bytes_left.saturating_sub(bytes);
+        had_room
+    }
+
+    /// Whether no further line fits.
+    pub fn is_full(&self) -> bool {
+        self.lines_left == 0 || self.bytes_left == 0
+    }
+}
+
+/// What a query has found in one file.
+#[derive(Debug, Default)]
+pub struct Scanned {
+    /// Whether the file belongs in the answer.
+    pub is_found: bool,
+    /// The lines in the window. There are none if the query asks only for names.
+    pub lines: Vec<FoundLine>,
+    /// Whether more lines follow the window.
+    pub is_cut: bool,
+}
+
+impl Grep {
+    /// Fails with a message for the user if the pattern or a glob is wrong or too large.
+    pub fn new(query: &SearchQuery) -> Result<Self> {
+        if query.pattern.len() > PATTERN_BYTES_MAX {
+            return Err(Error::invalid("the pattern has over 16 KiB; split the search"));
+        }
+        if query.context_lines > CONTEXT_LINES_MAX {
+            return Err(Error::invalid(format!(
+                "ask for at most {CONTEXT_LINES_MAX} lines of context"
+            )));
+        }
+        let matcher = RegexMatcherBuilder::new()
+            .multi_line(true)
+            .line_terminator(Some(b'\n'))
+            .ban_byte(Some(0))
+            .case_insensitive(query.ignores_case)
+            .fixed_strings(query.is_literal)
+            .word(query.is_word)
+            .size_limit(COMPILED_BYTES_MAX)
+            .dfa_size_limit(STATE_CACHE_BYTES)
+            .build(&query.pattern)
+            .map_err(|cause| Error::invalid(format!("the pattern cannot be used: {cause}")))?;
+        let mut searcher = searcher();
+        let context_lines = if query.names_only { 0 } else { query.context_lines as usize };
+        searcher.before_context(context_lines).after_context(context_lines);
+        Ok(Grep {
+            matcher,
+            searcher,
+            paths: PathFilter::new(query)?,
+            required_trigrams: TrigramQuery::of(query),
+            names_only: query.names_only,
+        })
+    }
+
+    /// Whether the query's selection and globs include the file at this path.
+    pub fn includes(&self, path: &RepoPath) -> bool {
+        self.paths.allows(path)
+    }
+
+    /// A condition that the trigrams of every matching file meet.
+    pub fn required_trigrams(&self) -> &TrigramQuery {
+        &self.required_trigrams
+    }
+
+    /// Searches one file. The search ends before the first buffer that holds a NUL byte, so `file` must fill
+    /// each buffer as far as it can, as a file on a disk does.
+    pub fn scan(
+        &self,
+        path: &RepoPath,
+        file: &mut dyn Read,
+        window: LineWindow,
+    ) -> io::Result<Scanned> {
+        let mut collector = Collector { grep: self, path, window, scanned: Scanned::default() };
+        self.searcher.build().search_reader(&self.matcher, file, &mut collector)?;
+        Ok(collector.scanned)
+    }
+
+    /// Whether any query could find a line in this file. None can if the file is binary from its start.
+    pub fn is_searchable(file: &mut dyn Read) -> io::Result<bool> {
+        let every_line = RegexMatcher::new("").expect("the empty pattern is valid");
+        let mut has_line = false;
+        let note_line = sinks::Bytes(|_, _| {
+            has_line = true;
+            Ok(false)
+        });
+        searcher().build().search_reader(every_line, file, note_line)?;
+        Ok(has_line)
+    }
+}
+
+fn searcher() -> SearcherBuilder {
+    let mut searcher = SearcherBuilder::new();
+    searcher.binary_detection(BinaryDetection::quit(0)).heap_limit(Some(LINE_BYTES_MAX));
+    searcher
+}
+
+struct Collector<'a> {
+    grep: &'a Grep,
+    path: &'a RepoPath,
+    window: LineWindow,
+    scanned: Scanned,
+}
+
+impl Collector<'_> {
+    /// Tells whether the search should go on.
+    fn add(&mut self, number: Option<u64>, line: &[u8], is_context: bool) -> bool {
+        let number = number.expect("the searcher counts lines");
+        if number <= self.window.after_line {
+            return true;
+        }
+        self.scanned.is_found = true;
+        if self.grep.names_only {
+            return false;
+        }
+        let text = line.strip_suffix(b"\n").unwrap_or(line);
+        if !self.window.take(self.path, text) {
+            self.scanned.is_cut = true;
+            return false;
+        }
+        let mut spans = Vec::new();
+        if !is_context {
+            // This matcher has no errors.
+            let _ = self.grep.matcher.find_iter(text, |span| {
+                spans.push([span.start() as u32, span.end() as u32]);
+                spans.len() < SPANS_MAX
+            });
+        }
+        self.scanned.lines.push(FoundLine {
+            number,
+            text: text.to_vec().into(),
+            is_context,
+            spans,
+        });
+        true
+    }
+}
+
+impl Sink for Collector<'_> {
+    type Error = io::Error;
+
+    fn matched(&mut self, _: &Searcher, line: &SinkMatch<'_>) -> io::Result<bool> {
+        Ok(self.add(line.line_number(), line.bytes(), false))
+    }
+
+    fn context(&mut self, _: &Searcher, line: &SinkContext<'_>) -> io::Result<bool> {
+        Ok(self.add(line.line_number(), line.bytes(), true))
+    }
+}

@@ -1,0 +1,211 @@
+//! The index's folder, and the changes that replace one index with the next.
+//!
+//! The file `catalog` lists the runs. Nothing is synced: every read compares a checksum, and whatever fails
+//! that test is built again.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use itertools::Itertools;
+use minicbor::{Decode, Encode};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use trunkline_auth::make_private_folder;
+use trunkline_model::codec;
+use trunkline_protocol::Result;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::run::BuildSegment;
+use super::{Index, Run, Segment, Snapshot, unusable};
+use crate::workers::{CORES, map_in_parallel};
+
+const CATALOG: &str = "catalog";
+/// Seeds the checksums, so that files of another layout count as damaged. Raise it with each change to the
+/// layout, or to the trigrams that a file has.
+const LAYOUT_VERSION: u64 = 1;
+
+#[derive(Encode, Decode)]
+struct Catalog {
+    /// Each run's last snapshot and the names of its segments.
+    #[n(0)]
+    runs: Vec<(Snapshot, Vec<u64>)>,
+    #[n(1)]
+    snapshots: Vec<Snapshot>,
+}
+
+pub(crate) struct IndexFolder {
+    data_dir: PathBuf,
+    path: PathBuf,
+    current: RwLock<Arc<Index>>,
+    writing: Mutex<()>,
+}
+
+impl IndexFolder {
+    pub(crate) fn new(data_dir: &Path) -> io::Result<Self> {
+        make_private_folder(data_dir)?;
+        let (data_dir, path) = (data_dir.to_owned(), data_dir.join("search-index"));
+        Ok(IndexFolder { data_dir, path, current: RwLock::default(), writing: Mutex::default() })
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn has_been_used(&self) -> bool {
+        self.path.exists()
+    }
+
+    pub(crate) fn current(&self) -> Arc<Index> {
+        self.current.read().clone()
+    }
+
+    /// Reads the runs from the disk, as far as they are intact.
+    pub(crate) fn load(&self) {
+        let Ok(Catalog { runs, mut snapshots }) = read_checked(&self.path.join(CATALOG)) else {
+            return;
+        };
+        let open = |(through, names): (Snapshot, Vec<u64>)| {
+            let open_segment = |name| Segment::open(&self.path, name).map(Arc::new);
+            let segments = map_in_parallel(*CORES, names.into_iter(), open_segment);
+            let segments = segments.into_iter().try_collect().inspect_err(|cause: &io::Error| {
+                tracing::warn!(%cause, "a part of the index is damaged; building it again");
+            });
+            Some(Run { through, segments: segments.ok()? })
+        };
+        let runs = Vec::from_iter(runs.into_iter().map_while(open));
+        let Some(newest) = runs.last().map(|run| run.through) else { return };
+        snapshots.retain(|snapshot| snapshot.seq < newest.seq);
+        snapshots.push(newest);
+        *self.current.write() = Arc::new(Index { runs, snapshots });
+    }
+
+    /// Starts afresh if the index holds this snapshot, whose land the trunk has lost.
+    pub(crate) fn discard_if_holding(&self, lost: Snapshot) {
+        let mut current = self.current.write();
+        if current.snapshots.contains(&lost) {
+            tracing::warn!(seq = %lost.seq, "the trunk has lost an indexed land; starting afresh");
+            *current = Arc::default();
+        }
+    }
+
+    /// Waits until no other writer is left.
+    pub(crate) fn writer(&self) -> Result<IndexWriter<'_>> {
+        let _writing = self.writing.lock();
+        // An operator may have deleted the data folder.
+        if !self.path.exists() {
+            make_private_folder(&self.data_dir)
+                .and_then(|()| fs::create_dir(&self.path))
+                .map_err(unusable)?;
+        }
+        Ok(IndexWriter { folder: self, index: self.current(), _writing })
+    }
+}
+
+/// The right to change the index. When it is dropped, it deletes the files that the index does not use.
+pub(crate) struct IndexWriter<'a> {
+    folder: &'a IndexFolder,
+    index: Arc<Index>,
+    _writing: MutexGuard<'a, ()>,
+}
+
+impl IndexWriter<'_> {
+    pub(crate) fn index(&self) -> &Index {
+        &self.index
+    }
+
+    pub(crate) fn append(&mut self, run: Run) -> Result<()> {
+        let mut next = Index::clone(&self.index);
+        next.append(run);
+        self.publish(next)
+    }
+
+    /// Keeps each run more than twice as large as all later ones together, so that there are few runs.
+    pub(crate) fn merge_newest_runs(&mut self, build_segment: BuildSegment<'_>) -> Result<()> {
+        let Index { runs, snapshots } = &*self.index;
+        let is_outgrown = |first: &usize| {
+            runs[*first].weight() <= 2 * runs[first + 1..].iter().map(Run::weight).sum::<u64>()
+        };
+        let Some(first) = (0..runs.len().saturating_sub(1)).find(is_outgrown) else {
+            return Ok(());
+        };
+        let merged = Run::merge(&runs[first..], snapshots, build_segment)?;
+        let runs = runs[..first].iter().cloned().chain([merged]).collect();
+        self.publish(Index { runs, snapshots: snapshots.clone() })
+    }
+
+    /// Builds the chosen segments again, from their own versions.
+    pub(crate) fn rewrite_segments(
+        &mut self,
+        is_chosen: impl Fn(&Segment) -> bool,
+        build_segment: BuildSegment<'_>,
+    ) -> Result<()> {
+        let (mut next, mut has_changed) = (Index::clone(&self.index), false);
+        for segment in next.runs.iter_mut().flat_map(|run| &mut run.segments) {
+            if is_chosen(segment) {
+                *segment = Arc::new(build_segment(segment.versions().collect())?);
+                has_changed = true;
+            }
+        }
+        if has_changed { self.publish(next) } else { Ok(()) }
+    }
+
+    fn publish(&mut self, next: Index) -> Result<()> {
+        let listed =
+            |run: &Run| (run.through, run.segments.iter().map(|segment| segment.name).collect());
+        let catalog = Catalog {
+            runs: next.runs.iter().map(listed).collect(),
+            snapshots: next.snapshots.clone(),
+        };
+        {
+            let mut current = self.folder.current.write();
+            if !Arc::ptr_eq(&current, &self.index) {
+                return Err(unusable("it has just been discarded"));
+            }
+            self.index = Arc::new(next);
+            *current = self.index.clone();
+        }
+        let path = self.folder.path.join(CATALOG);
+        let unfinished = path.with_extension("new");
+        write_checked(&unfinished, &catalog)
+            .and_then(|()| fs::rename(unfinished, path))
+            .map_err(unusable)
+    }
+
+    /// Searches that still read a deleted file keep it open.
+    pub(crate) fn delete_unused_files(&self) -> io::Result<()> {
+        let folder = &self.folder.path;
+        let segments = self.index.runs.iter().flat_map(|run| &run.segments);
+        let used: HashSet<_> =
+            segments.flat_map(|segment| Segment::files(folder, segment.name)).collect();
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if !used.contains(&path) && !path.ends_with(CATALOG) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for IndexWriter<'_> {
+    fn drop(&mut self) {
+        // The next writer tries again.
+        let _ = self.delete_unused_files();
+    }
+}
+
+pub(super) fn write_checked(path: &Path, value: &impl Encode<()>) -> io::Result<()> {
+    let mut bytes = codec::encode(value);
+    bytes.extend(xxh3_64_with_seed(&bytes, LAYOUT_VERSION).to_le_bytes());
+    fs::write(path, bytes)
+}
+
+pub(super) fn read_checked<T: for<'b> Decode<'b, ()>>(path: &Path) -> io::Result<T> {
+    match fs::read(path)?.split_last_chunk() {
+        Some((bytes, sum)) if xxh3_64_with_seed(bytes, LAYOUT_VERSION).to_le_bytes() == *sum => {
+            codec::decode(bytes).map_err(io::Error::other)
+        }
+        _ => Err(io::Error::other(format!("the checksum of {} is wrong", path.display()))),
+    }
+}

@@ -1,0 +1,277 @@
+//! A segment: some versions of files, their trigrams, and a copy of their contents.
+//!
+//! `NAME.index` holds the versions and the trigrams, and is read whole. `NAME.contents` holds each file's packed
+//! objects, each after its length in four bytes.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use trunkline_grep::{Grep, TrigramSet};
+use trunkline_model::{FileEntry, OBJECT_BYTES_MAX, ObjectId, RepoPath, Seq, UnpackedObject};
+use trunkline_protocol::{Error, Result};
+
+use super::folder::{read_checked, write_checked};
+use super::trigrams::{TrigramFiles, TrigramLists, TrigramLookup, TrigramWriter};
+use super::unusable;
+use crate::contents::{BatchReader, FileSource, ObjectSupply, next_batch};
+use crate::limits::{DISK_RESERVE_BYTES, FILE_WEIGHT_BYTES};
+
+/// What a path holds from a snapshot on, as it is given to a new segment.
+pub(crate) struct NewVersion<'a> {
+    pub(crate) path: RepoPath,
+    pub(crate) seq: Seq,
+    /// `None` if the path holds no text from then on.
+    pub(crate) source: Option<FileSource<'a>>,
+}
+
+/// A version that has the trigrams of a search.
+pub(super) struct FoundVersion<'a> {
+    pub(super) path: &'a RepoPath,
+    pub(super) seq: Seq,
+    pub(super) source: FileSource<'a>,
+}
+
+#[derive(Encode, Decode)]
+struct Version {
+    #[n(0)]
+    path: RepoPath,
+    #[n(1)]
+    seq: Seq,
+    /// `None` for a deleted file, a link or a binary file.
+    #[n(2)]
+    file: Option<FileEntry>,
+    /// Where its objects start and end among the contents.
+    #[n(3)]
+    offsets: [u64; 2],
+}
+
+#[derive(Encode, Decode)]
+struct IndexFile {
+    #[n(0)]
+    versions: Vec<Version>,
+    #[n(1)]
+    trigrams: TrigramFiles,
+}
+
+pub(crate) struct Segment {
+    pub(super) name: u64,
+    pub(super) weight: u64,
+    /// Sorted by path and age, and never empty. The trigrams know each by its position here.
+    versions: Vec<Version>,
+    trigrams: TrigramLists,
+    contents: File,
+    is_damaged: AtomicBool,
+}
+
+impl Segment {
+    /// The paths of a segment's index and of its contents.
+    pub(super) fn files(folder: &Path, name: u64) -> [PathBuf; 2] {
+        ["index", "contents"].map(|kind| folder.join(format!("{name:016x}.{kind}")))
+    }
+
+    pub(super) fn weight_of(file: Option<FileEntry>) -> u64 {
+        FILE_WEIGHT_BYTES + file.map_or(0, |file| file.size)
+    }
+
+    pub(crate) fn build(
+        folder: &Path,
+        versions: Vec<NewVersion<'_>>,
+        supply: &dyn ObjectSupply,
+    ) -> Result<Self> {
+        let disk = rustix::fs::statvfs(folder).map_err(unusable)?;
+        if disk.f_bavail * disk.f_frsize < DISK_RESERVE_BYTES {
+            return Err(unusable("its disk has less than 1 GiB free"));
+        }
+        let name = rand::random();
+        let [index_path, contents_path] = Segment::files(folder, name);
+        let contents = File::create_new(contents_path).map_err(unusable)?;
+        let mut writer = SegmentWriter {
+            contents: BufWriter::with_capacity(1 << 18, &contents),
+            written_bytes: 0,
+            trigram_set: TrigramSet::default(),
+            trigrams: TrigramWriter::new().map_err(unusable)?,
+            versions: Vec::with_capacity(versions.len()),
+        };
+        let mut versions = versions.into_iter();
+        while versions.len() > 0 {
+            let batch = next_batch(&mut versions, |version| version.source.as_ref());
+            let sources = batch.iter().filter_map(|version| version.source.as_ref());
+            let reader = BatchReader::prefetch(supply, sources)?;
+            for version in &batch {
+                writer.add(version, &reader).map_err(|cause| {
+                    Error::unavailable(format!("cannot index {:?}: {cause}", version.path))
+                })?;
+            }
+        }
+        let index = writer.finish().map_err(unusable)?;
+        write_checked(&index_path, &index).map_err(unusable)?;
+        Segment::assemble(name, index, contents).map_err(unusable)
+    }
+
+    pub(super) fn open(folder: &Path, name: u64) -> io::Result<Self> {
+        let [index_path, contents_path] = Segment::files(folder, name);
+        Segment::assemble(name, read_checked(&index_path)?, File::open(contents_path)?)
+    }
+
+    fn assemble(name: u64, index: IndexFile, contents: File) -> io::Result<Self> {
+        Ok(Segment {
+            name,
+            weight: index.versions.iter().map(|version| Segment::weight_of(version.file)).sum(),
+            versions: index.versions,
+            trigrams: TrigramLists::open(index.trigrams).map_err(io::Error::other)?,
+            contents,
+            is_damaged: AtomicBool::new(false),
+        })
+    }
+
+    /// Whether a read has found the contents damaged.
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn first_path(&self) -> &RepoPath {
+        &self.versions[0].path
+    }
+
+    pub(super) fn last_path(&self) -> &RepoPath {
+        &self.versions[self.versions.len() - 1].path
+    }
+
+    pub(super) fn last_change(&self, path: &RepoPath, seq: Seq) -> Option<Seq> {
+        let count =
+            self.versions.partition_point(|version| (&version.path, version.seq) <= (path, seq));
+        self.versions[..count].last().filter(|last| last.path == *path).map(|last| last.seq)
+    }
+
+    /// The text files after a path that have the trigrams.
+    pub(super) fn find<'a>(
+        &'a self,
+        lookup: &TrigramLookup,
+        after: &RepoPath,
+    ) -> Result<impl Iterator<Item = FoundVersion<'a>> + use<'a>> {
+        let first = self.versions.partition_point(|version| version.path <= *after) as u32;
+        let numbers = lookup.find(&self.trigrams).map_err(unusable)?.into_iter();
+        Ok(numbers.filter(move |number| *number >= first).filter_map(|number| {
+            let version = &self.versions[number as usize];
+            Some(FoundVersion {
+                path: &version.path,
+                seq: version.seq,
+                source: self.source(version)?,
+            })
+        }))
+    }
+
+    /// All versions, for a segment that replaces this one.
+    pub(super) fn versions(&self) -> impl Iterator<Item = NewVersion<'_>> {
+        self.versions.iter().map(|version| NewVersion {
+            path: version.path.clone(),
+            seq: version.seq,
+            source: self.source(version),
+        })
+    }
+
+    fn source(&self, version: &Version) -> Option<FileSource<'_>> {
+        let [offset, end] = version.offsets;
+        // Without a copy, files are fetched in batches, and not each after its own failed read.
+        let copy = (!self.is_damaged()).then_some(StoredCopy { segment: self, offset, end });
+        Some(FileSource { file: version.file?, copy })
+    }
+}
+
+struct SegmentWriter<'a> {
+    contents: BufWriter<&'a File>,
+    written_bytes: u64,
+    trigram_set: TrigramSet,
+    trigrams: TrigramWriter,
+    versions: Vec<Version>,
+}
+
+impl SegmentWriter<'_> {
+    fn add(&mut self, version: &NewVersion<'_>, reader: &BatchReader<'_>) -> io::Result<()> {
+        let start = self.written_bytes;
+        let file = match &version.source {
+            Some(source) => self.copy_text(source, reader)?.then_some(source.file),
+            None => None,
+        };
+        let trigrams = self.trigram_set.iter().take_while(|_| file.is_some());
+        self.trigrams.add_file(trigrams).map_err(io::Error::other)?;
+        let (path, offsets) = (version.path.clone(), [start, self.written_bytes]);
+        self.versions.push(Version { path, seq: version.seq, file, offsets });
+        Ok(())
+    }
+
+    /// Copies a file as far as it is text, and reads its trigrams. Tells whether anything was copied.
+    fn copy_text(&mut self, source: &FileSource<'_>, reader: &BatchReader<'_>) -> io::Result<bool> {
+        // The start of a file is held back, since that is where most binary files show what they are.
+        const HELD_BYTES_MAX: usize = 4 << 20;
+        let (start, mut held) = (self.written_bytes, Vec::new());
+        let copy = |packed: &[u8]| {
+            if held.len() > HELD_BYTES_MAX {
+                self.written_bytes += held.len() as u64;
+                self.contents.write_all(&std::mem::take(&mut held))?;
+            }
+            held.extend((packed.len() as u32).to_le_bytes());
+            held.extend(packed);
+            Ok(())
+        };
+        let has_nul = self.trigram_set.read(&mut reader.open(source.clone(), copy))?;
+        // After a failure the file counts as text, and the searches that read it report the cause.
+        let is_binary = || {
+            matches!(
+                Grep::is_searchable(&mut reader.open(source.clone(), |_: &[u8]| Ok(()))),
+                Ok(false)
+            )
+        };
+        if has_nul && self.written_bytes == start && is_binary() {
+            return Ok(false);
+        }
+        self.written_bytes += held.len() as u64;
+        self.contents.write_all(&held).map(|()| true)
+    }
+
+    fn finish(mut self) -> io::Result<IndexFile> {
+        self.contents.flush()?;
+        let trigrams = self.trigrams.finish().map_err(io::Error::other)?;
+        Ok(IndexFile { versions: self.versions, trigrams })
+    }
+}
+
+/// The unread objects of one file among a segment's contents.
+#[derive(Clone)]
+pub(crate) struct StoredCopy<'a> {
+    segment: &'a Segment,
+    offset: u64,
+    end: u64,
+}
+
+impl StoredCopy<'_> {
+    /// The next object, packed and unpacked. `None` if the copy has ended or is damaged.
+    pub(crate) fn next_object(&mut self, id: ObjectId) -> Option<(Bytes, UnpackedObject)> {
+        if self.offset >= self.end {
+            return None;
+        }
+        let object = self.read_verified(id);
+        if object.is_none() {
+            self.offset = self.end;
+            if !self.segment.is_damaged.swap(true, Ordering::Relaxed) {
+                tracing::warn!(%id, "the index has a damaged copy of a file; mending it");
+            }
+        }
+        object
+    }
+
+    fn read_verified(&mut self, id: ObjectId) -> Option<(Bytes, UnpackedObject)> {
+        let mut length = [0; 4];
+        self.segment.contents.read_exact_at(&mut length, self.offset).ok()?;
+        let mut packed = vec![0; OBJECT_BYTES_MAX.min(u32::from_le_bytes(length) as usize)];
+        self.segment.contents.read_exact_at(&mut packed, self.offset + 4).ok()?;
+        self.offset += 4 + packed.len() as u64;
+        let packed = Bytes::from(packed);
+        UnpackedObject::verify(id, &packed).ok().map(|object| (packed, object))
+    }
+}
