@@ -49,7 +49,9 @@ pub(crate) const ROUND_TRIP_DRIFT: f64 = 0.0005;
 pub(crate) const RESPONSES_AT_ONCE_MIN: usize = 2;
 /// While the link is not congested, this many more responses can start without waiting.
 pub(crate) const RESPONSES_AT_ONCE_SLACK: usize = 8;
-/// A waiting response sends one batch in this time. A client waits 3 s before it asks another cache.
+/// A response whose next batch takes longer is waiting for upstream, and gives up its turn.
+pub(crate) const LOCAL_BATCH_WAIT: Duration = Duration::from_millis(20);
+/// A waiting response sends one object in this time. A client waits 3 s before it asks another cache.
 pub(crate) const QUEUED_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 // Prefetching.
@@ -82,7 +84,7 @@ pub(crate) const WARM_BATCH_CHUNKS: usize = 16;
 pub(crate) const POPULARITY_MEMORY_DIVISOR: u64 = 32;
 /// How many prewarming responses of one token are sent at once. They cannot be called back from the
 /// link's queue when a job arrives, so there are few.
-pub(crate) const PREWARM_RESPONSES_AT_ONCE: usize = 2;
+pub(crate) const PREWARM_RESPONSES_AT_ONCE: usize = 4;
 
 // Views and trees.
 

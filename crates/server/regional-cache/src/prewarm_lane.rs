@@ -111,9 +111,9 @@ mod tests {
     async fn few_machines_are_served_at_once_and_one_token_cannot_take_every_turn() {
         let lane = PrewarmLane::new(Arc::default(), BackgroundPriority::default());
         let start = |token: &str| lane.schedule(&token.into(), endless_batches());
-        let mut responses = Vec::from(["ci", "ci", "ci", "other"].map(start));
-        assert_eq!(Vec::from_iter(responses.iter_mut().map(ready_count)), [10, 10, 0, 10]);
+        let mut responses = Vec::from(["ci", "ci", "ci", "ci", "ci", "other"].map(start));
+        assert_eq!(Vec::from_iter(responses.iter_mut().map(ready_count)), [10, 10, 10, 10, 0, 10]);
         drop(responses.remove(0));
-        assert_eq!(ready_count(&mut responses[1]), 10);
+        assert_eq!(ready_count(&mut responses[3]), 10);
     }
 }

@@ -13,7 +13,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use metrics::gauge;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -22,8 +22,8 @@ use trunkline_protocol::{Result, Stream};
 
 use crate::congestion::CongestionProbe;
 use crate::limits::{
-    IDLE_PROBE_INTERVAL, PROBE_INTERVAL, QUEUED_BATCH_INTERVAL, RESPONSES_AT_ONCE_MIN,
-    RESPONSES_AT_ONCE_SLACK,
+    IDLE_PROBE_INTERVAL, LOCAL_BATCH_WAIT, PROBE_INTERVAL, QUEUED_BATCH_INTERVAL,
+    RESPONSES_AT_ONCE_MIN, RESPONSES_AT_ONCE_SLACK,
 };
 
 /// The queues of responses, by token name.
@@ -77,12 +77,13 @@ impl SendQueues {
     pub(crate) fn schedule<T: Send + 'static>(
         self: &Arc<Self>,
         token_name: &str,
-        batches: Stream<T>,
-    ) -> Stream<T> {
+        batches: Stream<Vec<T>>,
+    ) -> Stream<Vec<T>> {
         let response = ScheduledResponse {
             queues: self.clone(),
             token_name: token_name.to_owned(),
             batches,
+            unsent: Vec::new(),
             state: ResponseState::AtFirstBatch,
         };
         stream::unfold(response, |mut response| async { Some((response.next().await?, response)) })
@@ -122,7 +123,9 @@ impl SendQueues {
 struct ScheduledResponse<T> {
     queues: Arc<SendQueues>,
     token_name: String,
-    batches: Stream<T>,
+    batches: Stream<Vec<T>>,
+    /// What is left of a batch that was begun while the response waited.
+    unsent: Vec<T>,
     state: ResponseState,
 }
 
@@ -137,25 +140,32 @@ enum ResponseState {
 }
 
 impl<T> ScheduledResponse<T> {
-    async fn next(&mut self) -> Option<Result<T>> {
-        let Some(batch) = self.batches.next().now_or_never() else {
-            self.leave_queue();
-            return self.batches.next().await;
-        };
-        let batch = batch?;
+    async fn next(&mut self) -> Option<Result<Vec<T>>> {
+        if self.unsent.is_empty() {
+            let Ok(batch) = timeout(LOCAL_BATCH_WAIT, self.batches.next()).await else {
+                self.leave_queue();
+                return self.batches.next().await;
+            };
+            self.unsent = match batch? {
+                Ok(batch) => batch,
+                failed => return Some(failed),
+            };
+        }
         match self.state {
             ResponseState::AtFirstBatch => self.state = ResponseState::AtSecondBatch,
             ResponseState::AtSecondBatch => self.join_queue(),
             ResponseState::Sending => self.with_queue(|queue| queue.has_sent = true),
             ResponseState::Waiting(_) | ResponseState::Unscheduled => {}
         }
-        // A client gives up on a cache that sends nothing, so a waiting response sends a little.
-        if let ResponseState::Waiting(granted) = &mut self.state
-            && timeout(QUEUED_BATCH_INTERVAL, granted).await.is_ok()
-        {
+        if let ResponseState::Waiting(granted) = &mut self.state {
+            if timeout(QUEUED_BATCH_INTERVAL, granted).await.is_err() {
+                // A client gives up on a cache that sends nothing. Whole batches would fill the link
+                // once a thousand responses wait.
+                return Some(Ok(Vec::from_iter(self.unsent.pop())));
+            }
             self.state = ResponseState::Sending;
         }
-        Some(batch)
+        Some(Ok(std::mem::take(&mut self.unsent)))
     }
 
     fn join_queue(&mut self) {
@@ -207,17 +217,20 @@ impl<T> Drop for ScheduledResponse<T> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     /// An endless response that has sent its first batch, and has asked for the second.
-    fn start(queues: &Arc<SendQueues>, token_name: &str) -> Stream<()> {
-        let mut response = queues.schedule(token_name, stream::repeat_with(|| Ok(())).boxed());
+    fn start(queues: &Arc<SendQueues>, token_name: &str) -> Stream<Vec<()>> {
+        let mut response =
+            queues.schedule(token_name, stream::repeat_with(|| Ok(vec![(); 9])).boxed());
         assert!(can_send(&mut response), "the first batch never waits");
         can_send(&mut response);
         response
     }
 
-    fn can_send(response: &mut Stream<()>) -> bool {
+    fn can_send(response: &mut Stream<Vec<()>>) -> bool {
         tokio::task::unconstrained(response.next()).now_or_never().is_some()
     }
 
@@ -226,7 +239,7 @@ mod tests {
     }
 
     /// Five responses of one token on a congested link. The first two are being sent.
-    fn congested(queues: &Arc<SendQueues>) -> Vec<Stream<()>> {
+    fn congested(queues: &Arc<SendQueues>) -> Vec<Stream<Vec<()>>> {
         let mut responses = vec![start(queues, "ci"), start(queues, "ci")];
         assert!(responses.iter_mut().all(can_send));
         adjust(queues, true);
@@ -234,7 +247,7 @@ mod tests {
         responses
     }
 
-    fn senders(responses: &mut [Stream<()>]) -> Vec<bool> {
+    fn senders(responses: &mut [Stream<Vec<()>>]) -> Vec<bool> {
         responses.iter_mut().map(can_send).collect()
     }
 
@@ -263,11 +276,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_waiting_response_sends_enough_to_keep_its_client() {
+    async fn a_waiting_response_sends_just_enough_to_keep_its_client() {
         let queues = Arc::default();
         let (mut responses, started) = (congested(&queues), Instant::now());
-        responses[4].next().await;
+        assert_eq!(responses[4].next().await.unwrap().unwrap().len(), 1);
         assert_eq!(started.elapsed(), QUEUED_BATCH_INTERVAL);
         assert!(!can_send(&mut responses[4]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_response_from_the_disk_queues_too() {
+        let queues = Arc::default();
+        let _others = congested(&queues);
+        let read = |()| tokio::time::sleep(LOCAL_BATCH_WAIT / 10).map(|()| Ok(vec![(); 9]));
+        let response = queues.schedule("ci", stream::repeat(()).then(read).boxed());
+        let sizes: Vec<_> = response.take(2).map(|batch| batch.unwrap().len()).collect().await;
+        assert_eq!(sizes, [9, 1]);
     }
 }
