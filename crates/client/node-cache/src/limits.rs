@@ -84,9 +84,11 @@ pub(crate) const SIZE_GUESS_BYTES: u64 = 8 << 10;
 /// Prewarming fills at most this share of the bundles' capacity, so that it does not evict its own
 /// first and most popular files.
 pub(crate) const PREWARM_CAPACITY_PERCENT: u64 = 85;
-/// The uncompressed bytes in one request of prewarming. A job that starts may have to share the
-/// machine's link with the rest of these.
-pub(crate) const PREWARM_REQUEST_BYTES: u64 = 32 << 20;
+/// The uncompressed bytes in one request of prewarming.
+pub(crate) const PREWARM_REQUEST_BYTES: u64 = 16 << 20;
+/// Enough that listing, fetching and writing overlap. A job that starts may have to share the machine's
+/// link with the rest of these, which is about 28 MB of source code.
+pub(crate) const PREWARM_REQUESTS_AT_ONCE: usize = 6;
 /// The uncompressed bytes that a worker thread unpacks at a time.
 pub(crate) const BATCH_BYTES: u64 = 1 << 20;
 /// A worker thread preloads this many files at a time, moves them or sets their times, which takes a few milliseconds.

@@ -3,18 +3,21 @@
 //! Objects are kept as they arrive, and verified when a job first reads them. Unpacking them now
 //! would take several times the CPU, on a machine whose start is waiting.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
 use tokio::sync::{Mutex, watch};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use trunkline_model::{Content, FileEntry, ObjectId, PACKED_HEADER_BYTES};
-use trunkline_protocol::{Result, Stream};
+use trunkline_protocol::{Error, Result, Stream};
 
 use crate::bundles::Verified;
 use crate::fetch::{Download, compute};
-use crate::limits::{PREWARM_CAPACITY_PERCENT, PREWARM_REQUEST_BYTES};
+use crate::limits::{PREWARM_CAPACITY_PERCENT, PREWARM_REQUEST_BYTES, PREWARM_REQUESTS_AT_ONCE};
 use crate::{CachedContents, Upstream};
 
 /// When prewarming stops.
@@ -76,11 +79,16 @@ impl Drop for PrewarmPause {
     }
 }
 
-struct Prewarm<'a> {
-    contents: &'a CachedContents,
-    upstream: &'a dyn Upstream,
+struct Prewarm {
+    /// With the upstream for prewarming.
+    contents: CachedContents,
     bytes_max: u64,
-    progress: Prewarmed,
+    held_bytes: u64,
+    fetched_bytes: Arc<AtomicU64>,
+    /// Each gives the bytes that were reserved for it, and those that it has stored.
+    requests: JoinSet<Result<[u64; 2]>>,
+    /// The most that those requests can add.
+    reserved_bytes: u64,
     /// The first bytes of each id that has been counted. A file is listed again if it has a twin, or if
     /// its folder has fallen in the ranking between two pages.
     seen: HashSet<[u8; 8]>,
@@ -91,32 +99,50 @@ impl CachedContents {
     pub async fn prewarm(
         &self,
         pages: Stream<Vec<FileEntry>>,
-        upstream: &dyn Upstream,
+        upstream: Arc<dyn Upstream>,
         limits: PrewarmLimits,
     ) -> Result<Prewarmed> {
         let room_bytes = self.cache.bundle_capacity_bytes() / 100 * PREWARM_CAPACITY_PERCENT;
         let bytes_max = limits.bytes.min(room_bytes);
-        let (progress, seen) = Default::default();
-        let mut prewarm = Prewarm { contents: self, upstream, bytes_max, progress, seen };
+        let contents = CachedContents { upstream, ..self.clone() };
+        let (held_bytes, fetched_bytes, requests, reserved_bytes, seen) = Default::default();
+        let mut prewarm = Prewarm {
+            contents,
+            bytes_max,
+            held_bytes,
+            fetched_bytes,
+            requests,
+            reserved_bytes,
+            seen,
+        };
         let end = timeout(limits.time, prewarm.run(pages)).await.unwrap_or(Ok(PrewarmEnd::Time));
         // The new bundles may have taken room from idle segments.
         self.cache.evict();
-        Ok(Prewarmed { end: end?, ..prewarm.progress })
+        let fetched_bytes = prewarm.fetched_bytes.load(Ordering::Relaxed);
+        Ok(Prewarmed { end: end?, held_bytes: prewarm.held_bytes, fetched_bytes })
     }
 }
 
-impl Prewarm<'_> {
+impl Prewarm {
     async fn run(&mut self, mut pages: Stream<Vec<FileEntry>>) -> Result<PrewarmEnd> {
-        let _turn = self.contents.cache.0.prewarm_gate.turn.lock().await;
-        let mut page = pages.try_next().await?;
-        while let Some(files) = page {
-            let is_whole;
+        let cache = self.contents.cache.clone();
+        let _turn = cache.0.prewarm_gate.turn.lock().await;
+        let (mut is_whole, mut page) = (true, pages.try_next().await?);
+        while let Some(files) = page.filter(|_| is_whole) {
             (is_whole, page) = futures::try_join!(self.hold_files(files), pages.try_next())?;
-            if !is_whole {
-                return Ok(PrewarmEnd::Bytes);
-            }
         }
-        Ok(PrewarmEnd::Complete)
+        while self.finish_a_request().await? {}
+        Ok(if is_whole { PrewarmEnd::Complete } else { PrewarmEnd::Bytes })
+    }
+
+    /// Gives `false` if no request is under way.
+    async fn finish_a_request(&mut self) -> Result<bool> {
+        let Some(outcome) = self.requests.join_next().await else { return Ok(false) };
+        let stopped = |_| Error::unavailable("the node cache is stopping; try again");
+        let [reserved_bytes, stored_bytes] = outcome.map_err(stopped)??;
+        self.reserved_bytes -= reserved_bytes;
+        self.held_bytes += stored_bytes;
+        Ok(true)
     }
 
     /// Gives `false` if the limit on bytes has left something out.
@@ -126,7 +152,11 @@ impl Prewarm<'_> {
         let mut blobs = Vec::from_iter(small.iter().map(|file| (file.content.into(), file.size)));
         for file in large {
             // A list takes about 40 bytes for each chunk of 512 KiB.
-            self.hold_objects(&[(file.content.into(), file.size >> 13)]).await?;
+            if file.size >> 13 > self.room_bytes() {
+                continue;
+            }
+            let ids = vec![file.content.into()];
+            self.held_bytes += hold(self.contents.clone(), ids, self.fetched_bytes.clone()).await?;
             let list = self.contents.cached(file.content.into()).map(|list| file.open(list));
             if let Some(Ok(Content::Chunked(list))) = list {
                 let chunks = list.0.iter().filter(|chunk| self.is_new(chunk.blob));
@@ -136,6 +166,10 @@ impl Prewarm<'_> {
         self.hold_objects(&blobs).await
     }
 
+    fn room_bytes(&self) -> u64 {
+        self.bytes_max.saturating_sub(self.held_bytes + self.reserved_bytes)
+    }
+
     fn is_new(&mut self, id: ObjectId) -> bool {
         self.seen.insert(*id.0.first_chunk().expect("an id has 32 bytes"))
     }
@@ -143,59 +177,69 @@ impl Prewarm<'_> {
     /// Takes ids with uncompressed sizes. Gives `false` if the limit on bytes has left one out.
     async fn hold_objects(&mut self, mut objects: &[(ObjectId, u64)]) -> Result<bool> {
         while !objects.is_empty() {
-            // The compressed sizes are not known yet, so a request keeps within the limit even if
+            // The compressed sizes are not known yet, so the requests keep within the limit even if
             // nothing is compressed.
-            let room_bytes = self.bytes_max.saturating_sub(self.progress.held_bytes);
-            let mut left_bytes = room_bytes.min(PREWARM_REQUEST_BYTES);
-            let fits = |(_, size): &&(ObjectId, u64)| {
-                left_bytes
-                    .checked_sub(size + PACKED_HEADER_BYTES as u64)
-                    .map(|left| left_bytes = left)
-                    .is_some()
-            };
-            let count = objects.iter().take_while(fits).count();
-            if count == 0 {
+            let room_bytes = self.room_bytes();
+            let must_wait = self.requests.len() >= PREWARM_REQUESTS_AT_ONCE
+                || room_bytes < PREWARM_REQUEST_BYTES;
+            if must_wait && self.finish_a_request().await? {
+                continue;
+            }
+            let (mut ids, mut bytes) = (Vec::new(), 0);
+            for (id, size) in objects {
+                let with_next = bytes + size + PACKED_HEADER_BYTES as u64;
+                if with_next > room_bytes.min(PREWARM_REQUEST_BYTES) {
+                    break;
+                }
+                ids.push(*id);
+                bytes = with_next;
+            }
+            if ids.is_empty() {
                 return Ok(false);
             }
-            let part = objects.split_off(..count).expect("they were counted");
-            self.fetch_missing(part.iter().map(|(id, _)| *id).collect()).await?;
+            objects = &objects[ids.len()..];
+            self.reserved_bytes += bytes;
+            let request = hold(self.contents.clone(), ids, self.fetched_bytes.clone());
+            self.requests.spawn(async move { Ok([bytes, request.await?]) });
         }
         Ok(true)
     }
+}
 
-    async fn fetch_missing(&mut self, ids: Vec<ObjectId>) -> Result<()> {
-        let CachedContents { cache, trunk, .. } = self.contents.clone();
-        cache.0.prewarm_gate.until_unpaused().await;
-        let mut missing = Vec::new();
-        for (id, found) in ids.iter().zip(cache.0.bundles.find(trunk, ids.iter().copied())) {
-            match found {
-                Some(object) => self.progress.held_bytes += object.packed_bytes(),
-                None => missing.push(*id),
-            }
+/// Fetches those of the objects that are missing. Gives the compressed bytes of all that are then here.
+async fn hold(
+    contents: CachedContents,
+    ids: Vec<ObjectId>,
+    fetched_bytes: Arc<AtomicU64>,
+) -> Result<u64> {
+    let CachedContents { cache, trunk, upstream, .. } = contents;
+    cache.0.prewarm_gate.until_unpaused().await;
+    let (mut missing, mut held_bytes) = (Vec::new(), 0);
+    for (id, found) in ids.iter().zip(cache.0.bundles.find(trunk, ids.iter().copied())) {
+        match found {
+            Some(object) => held_bytes += object.packed_bytes(),
+            None => missing.push(*id),
         }
-        if missing.is_empty() {
-            return Ok(());
-        }
-        let mut download =
-            Download::for_prewarming(self.upstream.objects_from_anywhere(missing.clone()));
-        let mut arrived = HashMap::default();
-        while let Some(batch) = download.next().await? {
-            let bytes = std::mem::take(&mut download.received_bytes);
-            self.progress.fetched_bytes += bytes;
-            metrics::counter!("trunkline_cache_prewarm_bytes_total").increment(bytes);
-            arrived.extend(batch.into_iter().map(|object| (object.id, object)));
-        }
-        // The region's caches answer in any order, but jobs read neighbours together.
-        let objects = Vec::from_iter(missing.iter().filter_map(|id| arrived.remove(id)));
-        let bytes: u64 = objects.iter().map(|object| object.packed.len() as u64).sum();
-        let write = move || {
-            let write =
-                || cache.0.bundles.write(trunk, &objects, Verified::NotYet, &mut Vec::new());
-            // A full disk ends the prewarming, but is no reason to drop what the cache holds.
-            cache.in_folder(write).map_err(|cause| cache.unusable(&cause))
-        };
-        compute(write).await?;
-        self.progress.held_bytes += bytes;
-        Ok(())
     }
+    if missing.is_empty() {
+        return Ok(held_bytes);
+    }
+    let mut download = Download::for_prewarming(upstream.objects_from_anywhere(missing.clone()));
+    let mut arrived = HashMap::default();
+    while let Some(batch) = download.next().await? {
+        let bytes = std::mem::take(&mut download.received_bytes);
+        fetched_bytes.fetch_add(bytes, Ordering::Relaxed);
+        metrics::counter!("trunkline_cache_prewarm_bytes_total").increment(bytes);
+        arrived.extend(batch.into_iter().map(|object| (object.id, object)));
+    }
+    // The region's caches answer in any order, but jobs read neighbours together.
+    let objects = Vec::from_iter(missing.iter().filter_map(|id| arrived.remove(id)));
+    held_bytes += objects.iter().map(|object| object.packed.len() as u64).sum::<u64>();
+    let write = move || {
+        let write = || cache.0.bundles.write(trunk, &objects, Verified::NotYet, &mut Vec::new());
+        // A full disk ends the prewarming, but is no reason to drop what the cache holds.
+        cache.in_folder(write).map_err(|cause| cache.unusable(&cause))
+    };
+    compute(write).await?;
+    Ok(held_bytes)
 }

@@ -1,5 +1,6 @@
 //! Prewarms the cache with the files that the region reads most.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use trunkline_node_cache::{PrewarmEnd, PrewarmLimits, Prewarmed};
@@ -21,8 +22,11 @@ impl Request<'_> {
         let (pages, peers) = (client.popular_files(), self.daemon.peers.clone());
         let upstream = Sources { client, requester: ObjectRequester::Prewarm, peers };
         // A job may be waiting for this daemon to make way for another.
-        let prewarm =
-            self.daemon.stopping.run_until_cancelled(contents.prewarm(pages, &upstream, limits));
+        let prewarm = self.daemon.stopping.run_until_cancelled(contents.prewarm(
+            pages,
+            Arc::new(upstream),
+            limits,
+        ));
         let stopping = || Err(Error::unavailable("the node cache is stopping; try again"));
         let outcome = prewarm.await.unwrap_or_else(stopping);
         let Prewarmed { held_bytes, fetched_bytes, end } = match outcome {

@@ -6,12 +6,15 @@ use super::*;
 
 async fn prewarm(
     contents: &CachedContents,
-    region: &Region,
+    region: &Arc<Region>,
     files: &[FileEntry],
     time: Duration,
 ) -> Prewarmed {
     let pages = stream::iter(Vec::from_iter(files.chunks(7).map(|page| Ok(page.to_vec()))));
-    contents.prewarm(pages.boxed(), region, PrewarmLimits { bytes: u64::MAX, time }).await.unwrap()
+    contents
+        .prewarm(pages.boxed(), region.clone(), PrewarmLimits { bytes: u64::MAX, time })
+        .await
+        .unwrap()
 }
 
 #[tokio::test]
@@ -33,7 +36,7 @@ async fn a_file_that_is_listed_again_is_counted_once() {
 
 #[tokio::test]
 async fn wrong_bytes_that_were_prewarmed_are_fetched_again() {
-    let ((_folder, region, contents), liar) = (fixture(1 << 30), Region::default());
+    let ((_folder, region, contents), liar) = (fixture(1 << 30), Arc::<Region>::default());
     let files = region.add_many(0..2, 100);
     liar.add_many(0..2, 100);
     let swapped = liar.objects.lock()[&files[0].content.into()].packed.clone();
@@ -47,7 +50,7 @@ async fn wrong_bytes_that_were_prewarmed_are_fetched_again() {
 async fn nothing_is_prewarmed_while_a_job_is_fetching() {
     let (folder, gate) = (TempDir::new().unwrap(), Arc::new(Semaphore::new(0)));
     let slow = Arc::new(Region { gate: Some(gate.clone()), ..Region::default() });
-    let (contents, region) = (open(&folder, 1 << 30, &slow), Region::default());
+    let (contents, region) = (open(&folder, 1 << 30, &slow), Arc::<Region>::default());
     let (wanted, popular) = (slow.add_many(0..1, 100), region.add_many(1..9, 100));
     let mut job = contents.pin(&wanted).boxed();
     assert!(timeout(Duration::from_secs(1), &mut job).await.is_err());
@@ -59,4 +62,13 @@ async fn nothing_is_prewarmed_while_a_job_is_fetching() {
     let (job, prewarmed) = tokio::join!(job, prewarm(&contents, &region, &popular, Duration::MAX));
     assert!(job.is_ok() && prewarmed.end == PrewarmEnd::Complete);
     assert_eq!(region.take_asked(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_requests_are_under_way_at_once() {
+    let (_folder, _, contents) = fixture(1 << 30);
+    let silent = Arc::new(Region { gate: Some(Arc::new(Semaphore::new(0))), ..Region::default() });
+    let files = silent.add_many(0..100, 16);
+    prewarm(&contents, &silent, &files, Duration::from_secs(1)).await;
+    assert_eq!(silent.take_asked(), 6 * 7, "six requests, each for one page");
 }
