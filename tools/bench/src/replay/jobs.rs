@@ -67,12 +67,15 @@ impl Jobs {
         for (_, job) in plan.jobs(trace) {
             let hosted = machines.entry(job.machine).or_insert_with(|| {
                 last_arrival_ms = job.at_ms;
-                let dir = scratch.path().join(format!("machine{}", job.machine));
+                let kept_in =
+                    limits.keep_warm_caches.as_deref().filter(|_| job.at_ms < plan.warm_up_ms);
+                let dir = kept_in.unwrap_or(scratch.path()).join(format!("machine{}", job.machine));
                 let region = job.machine % cluster.regions();
                 let setup = Setup {
                     cores: cores_of_host.get(&host_of(job.machine)).cloned(),
                     cache_bytes: limits.node_cache_bytes,
                     cache_memory_bytes: limits.node_cache_memory_bytes,
+                    keeps_cache: kept_in.is_some(),
                     checkout_flags: limits.checkout_flag.clone(),
                 };
                 Hosted {

@@ -39,6 +39,8 @@ pub struct Setup {
     pub cores: Option<Cores>,
     pub cache_bytes: Option<u64>,
     pub cache_memory_bytes: Option<u64>,
+    /// Whether the node cache's folder outlasts the run.
+    pub keeps_cache: bool,
     pub checkout_flags: Vec<String>,
 }
 
@@ -206,7 +208,9 @@ impl Machine {
         let metrics = self.metrics().await;
         // Whatever cannot be removed here is tried again with the whole scratch folder.
         let _ = self.stop().await;
-        let _ = tokio::fs::remove_dir_all(&self.cache_dir).await;
+        if !self.setup.keeps_cache {
+            let _ = tokio::fs::remove_dir_all(&self.cache_dir).await;
+        }
         let mut tally = self.tally.lock();
         tally.add(&metrics?, now_us());
         Some(std::mem::take(&mut tally.usage))

@@ -84,6 +84,9 @@ pub struct Limits {
     /// How long a machine that will be replaced keeps its node cache running after its last job
     #[arg(long, default_value_t = 0)]
     pub machine_linger_s: u64,
+    /// Keep the warm machines' node caches in this folder, so that a later run needs only `--past-jobs 12`
+    #[arg(long, value_name = "DIR")]
+    pub keep_warm_caches: Option<PathBuf>,
     /// Machines whose numbers differ by a multiple of this succeed each other on one host.
     #[arg(skip)]
     pub(super) machine_stride: Option<usize>,
