@@ -7,7 +7,7 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use trunkline_model::RepoPath;
-use trunkline_protocol::wire::Wire;
+use trunkline_protocol::wire::{TreeNodes, TreeNodesCall, Wire};
 use trunkline_protocol::{PopularFiles, PopularFilesRequest, ReadReport};
 
 fn survives_the_wire<T: Wire + PartialEq + Debug>(message: T) {
@@ -18,6 +18,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let bytes = Bytes::copy_from_slice(data);
     ReadReport::decode(bytes.clone()).into_iter().for_each(survives_the_wire);
     PopularFilesRequest::decode(bytes.clone()).into_iter().for_each(survives_the_wire);
+    drop((TreeNodesCall::decode(bytes.clone()), TreeNodes::decode(bytes.clone())));
     PopularFiles::decode(bytes).into_iter().for_each(survives_the_wire);
 
     let (files, mut counts) = (trunkline_fuzz::file_paths(data), BTreeMap::new());

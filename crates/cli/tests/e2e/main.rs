@@ -25,6 +25,7 @@ mod http_history;
 mod large_lands;
 mod links_and_disks;
 mod local_cluster;
+mod long_selections;
 mod main_job;
 mod node_cache;
 mod operations;

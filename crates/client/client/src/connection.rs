@@ -15,7 +15,7 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -31,6 +31,8 @@ const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Large enough that a stream with a busy reader never blocks the other streams.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const FRAME_BYTES_MAX: u32 = 1 << 20;
+/// By itself, rustls makes a system call for every 4 KiB.
+const READ_BUFFER_BYTES: usize = 128 << 10;
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -144,6 +146,7 @@ impl Endpoint {
         socket.set_nodelay(true).map_err(|cause| self.unreachable(&cause))?;
         grow_receive_buffer(socket.as_raw_fd()).map_err(|cause| self.unreachable(&cause))?;
         let Some((connector, name)) = &self.tls else { return Ok((Box::new(socket), round_trip)) };
+        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
         let socket = connector.connect(name.clone(), socket).await;
         Ok((Box::new(socket.map_err(|cause| self.handshake_failed(&cause))?), round_trip))
     }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    Content, FileEntry, ObjectId, PathEntry, RepoPath, Revision, TreeFetcher, TreeId, TreeNode,
-    TreeSource, UnpackedObject, resolve,
+    Content, FileEntry, ObjectId, ObjectKind, PathEntry, RepoPath, Revision, TreeFetcher, TreeId,
+    TreeNode, TreeSource, UnpackedObject, resolve,
 };
+use trunkline_protocol::wire::TreeNodesCall;
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
 
 use crate::Client;
@@ -49,6 +50,19 @@ impl Client {
     /// Like [`Self::objects`], for objects that the trunk names. A missing one is a retryable error.
     pub fn landed_objects(&self, ids: Vec<ObjectId>) -> Stream<Vec<PackedObject>> {
         self.objects(ids, ObjectRequester::Client).map_err(Error::of_landed_object).boxed()
+    }
+
+    /// Up to [`TREE_IDS_MAX`](trunkline_protocol::wire::TREE_IDS_MAX) tree nodes, verified and in order.
+    /// They come from the node that also gives views, since that node holds their trees.
+    pub async fn tree_nodes(&self, ids: &[TreeId]) -> Result<Vec<Arc<TreeNode>>> {
+        let mut arrived = self.call_in_bulk(TreeNodesCall(ids.to_vec())).await?.0.into_iter();
+        let verify = |id: &TreeId| {
+            let (id, kind) = (ObjectId::from(*id), ObjectKind::Tree);
+            let plain = Vec::from(arrived.next().filter(|plain| kind.id_of(plain) == id)?).into();
+            TreeNode::decode(&UnpackedObject { id, kind, plain }).ok().map(Arc::new)
+        };
+        let nodes: Option<_> = ids.iter().map(verify).collect();
+        nodes.ok_or_else(|| Error::unavailable("the server sent a damaged tree node; try again"))
     }
 
     /// One landed object, verified and unpacked.

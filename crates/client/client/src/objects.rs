@@ -1,9 +1,9 @@
 //! Fetching objects, each from the cache that owns it.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::{HashSet, HashSetExt};
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;

@@ -17,6 +17,10 @@ use crate::Client;
 /// A cache that takes longer to say what it has counted is asked last.
 const COUNT_WAIT: Duration = Duration::from_secs(1);
 
+/// One cache keeps the directory of peers for the machines of this many caches. In a burst of machines
+/// that are all new, that takes about one of its cores.
+const CACHES_FOR_EACH_DIRECTORY: usize = 4;
+
 impl Client {
     /// Tells one cache of the region, in one attempt. The cache is drawn at random, so that each gets
     /// a fair sample, also after its restart. Without regional caches, this does nothing.
@@ -30,7 +34,13 @@ impl Client {
 
     /// Offers a download to other node caches, and gives those that have offered the same objects.
     pub async fn find_peers(&self, call: FindPeersCall) -> Result<Vec<PeerOffer>> {
-        self.call(call).await
+        // Each swarm fetches every popular file once from the caches, so there are few swarms.
+        let mut urls = self.region_urls().await?.to_vec();
+        urls.sort_unstable();
+        let directories = urls.len().div_ceil(CACHES_FOR_EACH_DIRECTORY);
+        let machine: usize = call.own.certificate.iter().map(|byte| usize::from(*byte)).sum();
+        urls[..directories].rotate_left(machine % directories.max(1));
+        self.asking_first(urls)?.call(call).await
     }
 
     /// The head's files that the region reads most, in pages, the most popular first.
@@ -67,10 +77,15 @@ impl Client {
         let enough = counts.iter().max().copied().flatten().map(|most| most.div_ceil(2));
         let mut ranked = Vec::from_iter(counts.into_iter().zip(urls));
         ranked.sort_by_key(|(count, _)| std::cmp::Reverse((*count).min(enough)));
-        let nodes = ranked.iter().map(|(_, url)| self.shared.node(url));
-        let fallbacks = self.nodes.iter().filter(|node| node.is_fallback).cloned().map(Ok);
+        self.asking_first(ranked.into_iter().map(|(_, url)| url).collect())
+    }
+
+    /// A client that asks these nodes first, in their order, and then its others.
+    fn asking_first(&self, urls: Vec<String>) -> Result<Self> {
+        let others = self.nodes.iter().filter(|node| !urls.iter().any(|url| url == node.url()));
+        let nodes = urls.iter().map(|url| self.shared.node(url)).chain(others.cloned().map(Ok));
         let mut client = self.clone();
-        client.nodes = nodes.chain(fallbacks).collect::<Result<_>>()?;
+        client.nodes = nodes.collect::<Result<_>>()?;
         Ok(client)
     }
 }

@@ -28,6 +28,9 @@ pub(crate) const REPORTED_ATTRIBUTES_MAX: usize = 100;
 
 /// While this many checkouts are being reported to the region, further ones are not.
 pub(crate) const REPORTS_AT_ONCE: usize = 4;
+/// A report keeps its place for as long as it would take at this rate. A busy machine thus reports only
+/// a sample of its jobs, which tells the region as much.
+pub(crate) const REPORT_BYTES_PER_SECOND: u32 = 25_000;
 pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Beyond these, comparing two trees is cheaper than replaying the lands between them.
@@ -35,6 +38,18 @@ pub(crate) const REPLAYED_LANDS_MAX: u64 = 50_000;
 pub(crate) const REPLAYED_CHANGES_MAX: usize = 500_000;
 /// A node that lags sends heartbeats for ever, so a replay waits only this long for each land.
 pub(crate) const REPLAYED_LAND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// For the manifests that this machine makes itself.
+pub(crate) mod local_manifest {
+    /// A shorter selection costs a regional cache little, and is not worth a round trip for each level.
+    pub const PATHS_MIN: usize = 1024;
+    /// No ordinary tree is this deep.
+    pub const LEVELS_MAX: usize = 48;
+    /// Each of these three is enough for about 400,000 files in ordinary folders.
+    pub const NODES_MAX: usize = 1 << 16;
+    pub const NODE_BYTES_MAX: usize = 64 << 20;
+    pub const PAGE_BYTES_MAX: u64 = 128 << 20;
+}
 
 /// These apply to the shared socket only. The totals are divided as `quota` describes.
 pub(crate) mod shared {

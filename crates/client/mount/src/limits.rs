@@ -31,8 +31,9 @@ pub const FILE_CLOCK_LAG_MAX: Duration = Duration::from_millis(20);
 
 /// A program that waits for a cache miss gets an I/O error after this long.
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
-/// The memory for decoded tree nodes, which all mounts of a machine share.
-pub const TREE_CACHE_BYTES: u64 = 64 << 20;
+/// The memory for decoded tree nodes, which all mounts and checkouts of a machine share. It holds the
+/// folders of about a million files.
+pub const TREE_CACHE_BYTES: u64 = 128 << 20;
 /// Well within the 5 s in which the revocation of a token must stop reads.
 pub const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How often a mount of a small draft asks whether its version has expired.

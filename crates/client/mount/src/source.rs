@@ -14,7 +14,7 @@ use trunkline_protocol::{Error, Result};
 
 use crate::limits::{FETCH_TIMEOUT, TREE_CACHE_BYTES};
 
-/// Decoded tree nodes, shared by all mounts of a machine. Cloning is cheap.
+/// Decoded tree nodes, shared by all mounts and checkouts of a machine. Cloning is cheap.
 #[derive(Clone)]
 pub struct TreeCache(Arc<Cache<TreeId, Arc<TreeNode>, TreeNodeWeight>>);
 
@@ -24,6 +24,18 @@ struct TreeNodeWeight;
 impl Weighter<TreeId, Arc<TreeNode>> for TreeNodeWeight {
     fn weight(&self, _: &TreeId, node: &Arc<TreeNode>) -> u64 {
         node.memory_bytes() as u64
+    }
+}
+
+impl TreeCache {
+    /// The node, if it is here.
+    pub fn get(&self, id: TreeId) -> Option<Arc<TreeNode>> {
+        self.0.get(&id)
+    }
+
+    /// Keeps a node that has been verified against its id.
+    pub fn insert(&self, id: TreeId, node: Arc<TreeNode>) {
+        self.0.insert(id, node);
     }
 }
 
@@ -69,7 +81,7 @@ impl TrunkSource {
     fn decode(&self, object: &UnpackedObject) -> Result<(TreeId, Arc<TreeNode>)> {
         let node = TreeNode::decode(object).map_err(|damage| Error::invalid(damage.to_string()))?;
         let (id, node) = (TreeId(object.id.0), Arc::new(node));
-        self.trees.0.insert(id, node.clone());
+        self.trees.insert(id, node.clone());
         Ok((id, node))
     }
 }
@@ -77,7 +89,7 @@ impl TrunkSource {
 impl TreeSource for TrunkSource {
     fn node(&self, id: TreeId) -> Option<Arc<TreeNode>> {
         let from_disk = || Some(self.decode(&self.contents.cached(id.into())?).ok()?.1);
-        self.trees.0.get(&id).or_else(from_disk)
+        self.trees.get(id).or_else(from_disk)
     }
 }
 

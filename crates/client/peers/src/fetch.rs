@@ -1,12 +1,12 @@
 //! Fetches from peers first, and then from the regional caches.
 
-use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use foldhash::HashSet;
 use futures::{StreamExt, stream};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -157,7 +157,7 @@ impl PeerFetch {
 }
 
 struct PeerAnswer {
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<BufReader<TcpStream>>,
     buffer: BytesMut,
     unread: Bytes,
     frames: FrameReader,
@@ -168,6 +168,7 @@ impl PeerAnswer {
         let (tls, name) = trunkline_auth::self_signed_dialer(&offer.certificate)?;
         let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(offer.address)).await??;
         socket.set_nodelay(true)?;
+        let socket = BufReader::with_capacity(BATCH_BYTES, socket);
         let mut stream = TlsConnector::from(tls).connect(name, socket).await?;
         let request = PeerRequest { offer: offer.number, ids }.encode();
         stream

@@ -63,6 +63,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             Ok(repo.overlay(layer).await?.base)
         })
         .raw(RoutePolicy::READ, objects)
+        .raw(RoutePolicy::READ, |repo, call| async move { Ok(repo.tree_nodes(call).await?.into()) })
         .call(RoutePolicy::HISTORY, |repo, report: ReadReport| async move {
             repo.report_reads(report).await
         })

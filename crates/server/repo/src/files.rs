@@ -6,10 +6,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::{Budget, Permit};
 use trunkline_model::{
-    Content, FileChange, FileEntry, Listing, Name, ObjectId, Page, PathEntry, RepoPath, Revision,
-    Selection, TreeLevel, UnpackedObject, View,
+    Content, FileChange, FileEntry, Listing, MissingNodes, Name, ObjectId, Page, PathEntry,
+    RepoPath, Revision, Selection, TreeLevel, TreeSource, UnpackedObject, View,
 };
-use trunkline_protocol::wire::Wire;
+use trunkline_protocol::wire::{TreeNodes, TreeNodesCall, Wire};
 use trunkline_protocol::{Error, Manifest, ManifestRequest, ObjectRequester, Result, Stream};
 
 use crate::manifest_pieces::{MANIFEST_PAGE_BYTES, MANIFEST_STEP_BYTES, PageBuilder};
@@ -147,6 +147,26 @@ impl Repo {
             Ok(page.finish(&view))
         };
         self.resolve_with_levels(top, encode).await
+    }
+
+    /// Tree nodes, encoded, for a machine that lists its files itself.
+    pub async fn tree_nodes(&self, TreeNodesCall(ids): TreeNodesCall) -> Result<Bytes> {
+        let encode = move |trees: &RequestTrees| {
+            let (mut nodes, mut missing) = (Vec::new(), Vec::new());
+            for id in &ids {
+                match trees.node(*id) {
+                    Some(node) => nodes.push(node),
+                    None => missing.push(*id),
+                }
+            }
+            if !missing.is_empty() {
+                missing.sort_unstable();
+                missing.dedup();
+                return Err(MissingNodes(missing));
+            }
+            Ok(TreeNodes(nodes.iter().map(|node| node.plain_bytes().into()).collect()).encode())
+        };
+        self.resolve_on_thread(encode).await
     }
 
     /// One page of a view's selected files.

@@ -4,6 +4,7 @@ mod attributes;
 mod checkout;
 mod cluster;
 mod descriptors;
+mod local_manifest;
 mod mounts;
 mod orphans;
 mod peer;

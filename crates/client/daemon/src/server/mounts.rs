@@ -122,7 +122,8 @@ pub(super) struct Mounts {
     /// By real path.
     serving: Mutex<HashMap<PathBuf, Arc<Mount>>>,
     folder_locks: KeyedMutex<PathBuf>,
-    trees: TreeCache,
+    /// Checkouts of long selections use these too.
+    pub trees: TreeCache,
     /// Its real path.
     cache_folder: PathBuf,
 }

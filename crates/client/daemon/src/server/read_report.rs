@@ -1,15 +1,16 @@
 //! Tells the region what this machine's checkouts read, so that new machines can be prewarmed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use trunkline_checkout::Listing;
 use trunkline_model::codec;
 use trunkline_protocol::ReadReport;
 
 use super::cluster::Remote;
-use crate::limits::{REPORT_TIMEOUT, REPORTS_AT_ONCE};
+use crate::limits::{REPORT_BYTES_PER_SECOND, REPORT_TIMEOUT, REPORTS_AT_ONCE};
 
 /// Reports a checkout's folders in the background. A report is only a hint, so it may be lost.
 pub(super) fn report_reads(remote: &Remote, files: &Listing) {
@@ -20,8 +21,10 @@ pub(super) fn report_reads(remote: &Remote, files: &Listing) {
     tokio::spawn(async move {
         let report = ReadReport::of(files.iter().map(|(path, _)| path));
         drop(files);
-        if !report.folders.is_empty() && codec::encoded_len(&report) <= ReadReport::BYTES_MAX {
+        let bytes = codec::encoded_len(&report);
+        if !report.folders.is_empty() && bytes <= ReadReport::BYTES_MAX {
             let _ = timeout(REPORT_TIMEOUT, client.report_reads(report)).await;
+            sleep(Duration::from_secs(bytes as u64) / REPORT_BYTES_PER_SECOND).await;
         }
         drop(permit);
     });

@@ -15,6 +15,7 @@ use trunkline_protocol::wire::Wire;
 use trunkline_protocol::{Error, FeedEvent, Manifest, ManifestRequest, Stream};
 
 use super::cluster::Remote;
+use super::local_manifest::manifest_page;
 use super::session::Request;
 use crate::calls::{
     Done, FileBytes, FilesBytes, GetDraftBase, GetHead, GetManifest, GetTouchedSince, Head,
@@ -109,16 +110,15 @@ impl Request<'_> {
         let _listing = self.daemon.quotas.listings.take(self.peer, 1).await?;
         while let Some(after) = next {
             let asked = Instant::now();
-            let mut page = remote
-                .client
-                .manifest_page(ManifestRequest {
-                    at,
-                    since,
-                    selection: selection.clone(),
-                    after,
-                    outer_name: outer_name.clone(),
-                })
-                .await?;
+            let request = ManifestRequest {
+                at,
+                since,
+                selection: selection.clone(),
+                after,
+                outer_name: outer_name.clone(),
+            };
+            let mut page =
+                manifest_page(&remote.client, &self.daemon.mounts.trees, request).await?;
             self.daemon.clusters.note_accepted(remote, asked);
             let ids = (page.at_id, page.since_id);
             if *first_ids.get_or_insert(ids) != ids {

@@ -65,7 +65,12 @@ pub enum TreeNode {
 impl TreeNode {
     /// The node as an object to store or send.
     pub fn pack(&self) -> Object {
-        Object::tree_node(&encode(self))
+        Object::tree_node(&self.plain_bytes())
+    }
+
+    /// The bytes whose hash is the node's id.
+    pub fn plain_bytes(&self) -> Vec<u8> {
+        encode(self)
     }
 
     /// Reads a verified object.

@@ -22,6 +22,17 @@ use crate::{
 /// The most objects that one call may ask for.
 pub const OBJECT_IDS_MAX: usize = 1 << 17;
 
+/// The most tree nodes that one [`TreeNodesCall`] may ask for. A node has at most 6 KiB.
+pub const TREE_IDS_MAX: usize = 2048;
+
+/// Asks for tree nodes. Any regional cache holds the whole tree, so this needs no owner.
+#[derive(Debug, Encode, Decode)]
+pub struct TreeNodesCall(#[n(0)] pub Vec<trunkline_model::TreeId>);
+
+/// The plain bytes of those nodes, in the same order.
+#[derive(Debug, Encode, Decode)]
+pub struct TreeNodes(#[n(0)] pub Vec<minicbor::bytes::ByteVec>);
+
 /// Asks for the node's status.
 #[derive(Debug, Encode, Decode)]
 pub struct StatusCall;
@@ -264,6 +275,7 @@ calls! {
     "revocation-news": RevocationNewsCall => RevocationNews;
     "search": crate::SearchRequest => crate::SearchPage, up to 1 << 20;
     "status": StatusCall => Status;
+    "tree-nodes": TreeNodesCall => TreeNodes, up to 34 * TREE_IDS_MAX + 32;
     "upload": UploadCall => (), up to 64 << 20;
     "upload-for-draft": DraftUploadCall => (), up to 64 << 20;
     "view": ViewCall => View;
@@ -294,7 +306,7 @@ as_message! {
     StatusCall, ViewCall, VoidedEventsCall, VoidedEvents,
     ConfirmRevocationsCall, RevocationNewsCall, RevocationNews,
     CountedJobsCall, PopularFilesRequest, PopularFiles,
-    CompressedManifestCall, FindPeersCall, PeerRequest,
+    CompressedManifestCall, FindPeersCall, PeerRequest, TreeNodesCall, TreeNodes,
     AuthorsCall, LandsByRequest,
     QueuePage, QueueQuery,
     crate::SearchRequest, crate::SearchPage,

@@ -21,7 +21,7 @@ pub use calls::{
     DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall,
     FindGitCommitCall, HeadCall, LayerBaseCall, MissingBlobsCall, MissingDraftBlobsCall,
     OBJECT_IDS_MAX, ObjectsCall, OverlayCall, RevisionsCall, RevocationNews, RevocationNewsCall,
-    StatusCall, UploadCall, ViewCall, VoidedEventsCall,
+    StatusCall, TREE_IDS_MAX, TreeNodes, TreeNodesCall, UploadCall, ViewCall, VoidedEventsCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 pub use manifest::CompressedManifestCall;

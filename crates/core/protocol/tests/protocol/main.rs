@@ -9,7 +9,7 @@ use trunkline_model::{
     Change, ChangeId, Changes, ChangesetId, ContentId, FileChange, FileEntry, Mode, ObjectId,
     RepoPath, Revision, Seq, codec,
 };
-use trunkline_protocol::wire::{Frame, FrameReader, StatusCall, Wire, encode_objects};
+use trunkline_protocol::wire::{Frame, FrameReader, StatusCall, TreeNodes, Wire, encode_objects};
 use trunkline_protocol::{
     Error, ErrorBody, ErrorCode, LandRequest, Manifest, ManifestRequest, NewChangeset,
     PackedObject, PopularFiles, PopularityRank, ReadReport,
@@ -68,6 +68,12 @@ proptest! {
         let next = next.map(|(level, folder)| PopularityRank { level, folder });
         let page = PopularFiles { items, next };
         prop_assert_eq!(round_trip(&page), page);
+    }
+
+    #[test]
+    fn tree_nodes_survive(nodes in prop::collection::vec(any::<Vec<u8>>(), 0..5)) {
+        let message = TreeNodes(nodes.into_iter().map(Into::into).collect());
+        prop_assert_eq!(round_trip(&message).0, message.0);
     }
 
     #[test]

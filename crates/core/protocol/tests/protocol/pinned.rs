@@ -163,6 +163,8 @@ pub fn samples() -> Vec<Sample> {
         message("DraftUploadCall", DraftUploadCall(UploadCall(objects()))),
         message("MissingBlobsReply", vec![ObjectId([7; 32])]),
         message("CompressedManifestCall", CompressedManifestCall(vec![1])),
+        message("TreeNodesCall", TreeNodesCall(vec![trunkline_model::TreeId([1; 32])])),
+        message("TreeNodes", TreeNodes(vec![vec![1, 2].into()])),
         message("PeerRequest", PeerRequest { offer: 3, ids: Vec::new() }),
         message(
             "FindPeersCall",
