@@ -17,14 +17,14 @@ use crate::bundles::{Bundle, Bundles, Verified};
 use crate::deliver::Claims;
 use crate::in_flight::{Caller, InFlightBytes};
 use crate::limits::{
-    DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, IDLE_MEMORY_DIVISOR, SEGMENT_CAPACITY_DIVISOR,
-    SEGMENTS_MAX,
+    DESCRIPTORS_PER_SEGMENT, DISK_DIVISOR, FREE_MEMORY_DIVISOR, IDLE_MEMORY_DIVISOR,
+    SEGMENT_CAPACITY_DIVISOR, SEGMENTS_MAX,
 };
 use crate::memory::MemoryStore;
 use crate::prewarm::PrewarmGate;
 use crate::segment::{Segment, SegmentBody};
 use crate::segment_index::SegmentIndex;
-use crate::tree::{IdleTrees, Turns};
+use crate::tree::{SpareParts, Turns};
 use crate::{CachedContents, MemoryFile, Upstream, janitor};
 
 /// One machine's cache. Cloning is cheap.
@@ -41,7 +41,7 @@ pub(crate) struct CacheState {
     /// How many segments one caller may pin.
     pub pinned_segments_max: u64,
     pub segments: Mutex<SegmentIndex>,
-    pub idle_trees: Mutex<IdleTrees>,
+    pub spare_parts: Mutex<SpareParts>,
     pub turns: Turns,
     pub claims: Mutex<Claims>,
     pub bundles: Bundles,
@@ -72,7 +72,7 @@ impl NodeCache {
             capacity_bytes_max: if disk_bytes == 0 { u64::MAX } else { disk_bytes / DISK_DIVISOR },
             pinned_segments_max,
             segments: Mutex::new(segments),
-            idle_trees: Mutex::default(),
+            spare_parts: Mutex::default(),
             turns: Turns::default(),
             claims: Mutex::default(),
             bundles: Bundles::load(folder)?,
@@ -109,10 +109,10 @@ impl NodeCache {
 
     /// The memory that trees and segments take, including those that only running jobs still use.
     pub fn memory_bytes(&self) -> u64 {
-        self.running_memory_bytes() + self.0.idle_trees.lock().bytes()
+        self.running_memory_bytes() + self.spare_bytes()
     }
 
-    /// The same, without the idle trees.
+    /// The same, without the spare parts.
     pub fn running_memory_bytes(&self) -> u64 {
         self.0.memory.as_ref().map_or(0, |memory| memory.used_bytes())
     }
@@ -138,8 +138,7 @@ impl NodeCache {
         self.0.bundles.evict();
         let bundle_bytes = self.0.bundles.disk_bytes();
         let room_bytes = self.capacity_bytes().saturating_sub(bundle_bytes);
-        let tree_bytes = self.0.idle_trees.lock().bytes();
-        let idle_bytes = self.segment_capacity_bytes().saturating_sub(tree_bytes);
+        let idle_bytes = self.segment_capacity_bytes().saturating_sub(self.spare_bytes());
         let mut segments = self.0.segments.lock();
         let evicted_segments = segments.evict(room_bytes.min(idle_bytes));
         let cached_bytes = segments.charged_bytes() + bundle_bytes;
@@ -148,15 +147,17 @@ impl NodeCache {
         drop(evicted_segments);
     }
 
-    /// Evicts the idle trees that fit neither beside the running jobs, nor into the memory for idle files.
-    pub(crate) fn evict_idle_trees(&self) {
-        let Some(memory) = &self.0.memory else { return };
-        let idle_bytes = self.segment_capacity_bytes();
-        let mut trees = self.0.idle_trees.lock();
-        let evicted = trees.evict(idle_bytes.min(memory.limit_bytes - memory.used_bytes()));
-        memory.idle_tree_bytes.store(trees.bytes(), Ordering::Relaxed);
-        drop(trees);
-        drop(evicted);
+    fn spare_bytes(&self) -> u64 {
+        self.0.memory.as_ref().map_or(0, |memory| memory.spare_bytes.load(Ordering::Relaxed))
+    }
+
+    /// What the spare parts of trees may take at present.
+    pub(crate) fn spare_capacity_bytes(&self) -> u64 {
+        let Some(memory) = &self.0.memory else { return 0 };
+        let unarranged_bytes = memory.unarranged_bytes.load(Ordering::Relaxed);
+        let used_bytes = memory.used_bytes().saturating_sub(unarranged_bytes);
+        let reserved_bytes = used_bytes.max(memory.limit_bytes / FREE_MEMORY_DIVISOR);
+        self.capacity_bytes().min(memory.limit_bytes - reserved_bytes)
     }
 
     /// Evicts every segment that no caller has pinned.

@@ -104,7 +104,7 @@ fn remove_entries(folder: &OwnedFd) -> Result<Option<OwnedFd>> {
     Ok(None)
 }
 
-fn open_folder(parent: impl AsFd, name: impl Arg) -> Result<OwnedFd> {
+pub(crate) fn open_folder(parent: impl AsFd, name: impl Arg) -> Result<OwnedFd> {
     fs::openat(parent, name, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
 }
 

@@ -91,14 +91,22 @@ pub(crate) const PREWARM_REQUEST_BYTES: u64 = 16 << 20;
 pub(crate) const PREWARM_REQUESTS_AT_ONCE: usize = 6;
 /// The uncompressed bytes that a worker thread unpacks at a time.
 pub(crate) const BATCH_BYTES: u64 = 1 << 20;
-/// A worker thread preloads this many files at a time, moves them or sets their times, which takes a few milliseconds.
+/// A worker thread preloads this many files at a time, or sets their times, which takes a few milliseconds.
 pub(crate) const BATCH_NODES: usize = 2048;
 /// One checkout queues no more batches than this, so that a small job never waits long behind a large one.
 pub(crate) const BATCHES_AT_ONCE: usize = 8;
 /// About what the kernel needs for the inode and the name of a file in memory.
 pub(crate) const INODE_BYTES: u64 = 1024;
-/// A new tree is compared with each idle tree, and each keeps a descriptor.
-pub(crate) const IDLE_TREES_MAX: usize = 64;
+/// Spare parts leave this fraction of the memory limit to segments, for which they do not make way.
+pub(crate) const FREE_MEMORY_DIVISOR: u64 = 8;
+/// A finished job's folder with more files is cut into several spare parts. This is a few projects.
+pub(crate) const PART_FILES_MAX: usize = 2048;
+/// Each entry of such a folder then costs two renames, so it must hold this many files on average.
+pub(crate) const SPLIT_FILES_PER_ENTRY_MIN: usize = 32;
+/// Trees are walked by recursion, with an open folder at each level.
+pub(crate) const TREE_DEPTH_MAX: usize = 128;
+/// A path must still fit a system call when a spare part's number has replaced its first name.
+pub(crate) const TREE_PATH_BYTES_MAX: usize = 4075;
 /// A checkout stops waiting for memory once no tree has come or gone for this long. The jobs that hold
 /// the memory are then doing more than reading their files, which takes a large job about a second.
 pub(crate) const TURN_PATIENCE: Duration = Duration::from_secs(3);

@@ -28,8 +28,10 @@ pub(crate) struct MemoryStore {
     pub root: Arc<OwnedFd>,
     pub limit_bytes: u64,
     used_bytes: AtomicU64,
-    /// What idle trees take beside that. They make way for a new tree, but not for a segment.
-    pub idle_tree_bytes: AtomicU64,
+    /// What spare parts take beside that. They make way for a new tree, but not for a segment.
+    pub spare_bytes: AtomicU64,
+    /// The part of `used_bytes` that is for trees which have no files yet.
+    pub unarranged_bytes: AtomicU64,
     /// What the files take that were written for each user, and for each of a user's containers.
     charged_bytes: Mutex<HashMap<Account, u64>>,
     next_number: AtomicU64,
@@ -58,12 +60,13 @@ impl MemoryStore {
         mount::fsconfig_create(&context)?;
         let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME;
         let root = Arc::new(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?);
-        let (used_bytes, idle_tree_bytes, charged_bytes, next_number) = Default::default();
+        let (used_bytes, spare_bytes, charged_bytes, next_number) = Default::default();
         Ok(Arc::new(MemoryStore {
             root,
             limit_bytes,
             used_bytes,
-            idle_tree_bytes,
+            spare_bytes,
+            unarranged_bytes: 0.into(),
             charged_bytes,
             next_number,
         }))
@@ -97,7 +100,7 @@ impl MemoryStore {
         bytes: u64,
         payer: Option<&Caller>,
     ) -> Option<(File, Arc<MemoryFile>)> {
-        let charge = self.charge(bytes, payer, self.idle_tree_bytes.load(Ordering::Relaxed))?;
+        let charge = self.charge(bytes, payer, self.spare_bytes.load(Ordering::Relaxed))?;
         let handle = Arc::new(self.new_entry(charge));
         Some((handle.create().ok()?, handle))
     }

@@ -12,12 +12,11 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use rayon::prelude::*;
 use rustix::fs::{self, AtFlags, OFlags, ResolveFlags};
-use trunkline_model::{FileEntry, Mode, RepoPath};
+use trunkline_model::Mode;
 
 use super::FileTree;
+use super::node::{Files, split};
 use crate::limits::BATCH_NODES;
-
-type Files = [(RepoPath, FileEntry)];
 
 impl FileTree {
     /// How many files the tree has.
@@ -32,7 +31,9 @@ impl FileTree {
         self.files.par_chunks(BATCH_NODES).try_for_each(|batch| {
             // Threads that shared a folder for the links would wait for its lock.
             let (links, _entry) = memory.create_folder()?;
-            let mut folders = batch.chunk_by(|(one, _), (next, _)| split(one).0 == split(next).0);
+            let mut folders = batch.chunk_by(|(one, _), (next, _)| {
+                split(one.as_bytes()).0 == split(next.as_bytes()).0
+            });
             folders.try_for_each(|files| self.preload_folder(files, overlay, links.as_fd()))
         })
     }
@@ -46,26 +47,17 @@ impl FileTree {
         let open = |root| {
             let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
             let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
-            fs::openat2(root, split(&files[0].0).0, flags, fs::Mode::empty(), rules)
+            fs::openat2(root, split(files[0].0.as_bytes()).0, flags, fs::Mode::empty(), rules)
         };
         // The job controls the upper layer, where it may have replaced or removed any path.
         let Ok(shown) = open(overlay) else { return Ok(()) };
         let lower = open(self.root())?;
         for (path, _) in files.iter().filter(|(_, file)| file.mode != Mode::Gitlink) {
-            let name = split(path).1;
+            let name = split(path.as_bytes()).1;
             fs::linkat(&lower, name, links, c"link", AtFlags::empty())?;
             let _ = fs::statat(&shown, name, AtFlags::SYMLINK_NOFOLLOW);
             fs::unlinkat(links, c"link", AtFlags::empty())?;
         }
         Ok(())
-    }
-}
-
-/// A file's folder and its name.
-fn split(path: &RepoPath) -> (&[u8], &[u8]) {
-    let path = path.as_bytes();
-    match path.iter().rposition(|byte| *byte == b'/') {
-        Some(slash) => (&path[..slash], &path[slash + 1..]),
-        None => (b".", path),
     }
 }
