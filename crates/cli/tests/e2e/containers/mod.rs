@@ -243,8 +243,11 @@ fn the_memory_of_a_killed_daemon_is_freed_but_for_the_files_of_overlays() {
     job.wait_for_file("ready");
     wait_until("one tree is idle", || machine.metric("trunkline_cache_overlays") == 1.0);
     machine.signal_daemon("KILL");
-    let list =
-        format!("cd /proc/{}/fd/{}; echo */*; ls | wc -l", std::process::id(), memory.as_raw_fd());
+    let list = format!(
+        "cd /proc/{}/fd/{}; echo */files/*; ls | wc -l",
+        std::process::id(),
+        memory.as_raw_fd()
+    );
     wait_until("only one tree is left", || {
         machine.cluster.shell(&list).ok().ends_with("/used\n1\n")
     });

@@ -13,7 +13,7 @@ use crate::memory::machine_with_overlays;
 
 const MIB: u64 = 1 << 20;
 
-fn tree(files: &[(&str, &str)]) -> Tree {
+pub fn tree(files: &[(&str, &str)]) -> Tree {
     let file = |(path, text): &(&str, &str)| ((*path).into(), (Mode::File, (*text).into()));
     files.iter().map(file).collect()
 }
@@ -24,7 +24,7 @@ async fn check_out(machine: &Machine, job: &str, tree: &Tree) {
 }
 
 /// A released job's tree is idle once it has given back its share of the memory.
-fn release_all(machine: &Machine, jobs: &[&str]) {
+pub fn release_all(machine: &Machine, jobs: &[&str]) {
     jobs.iter().for_each(|job| machine.release(machine.path(job), true).unwrap());
     machine.wait_until(|| machine.cache.running_memory_bytes() == 0);
 }

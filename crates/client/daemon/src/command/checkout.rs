@@ -10,7 +10,7 @@ use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use trunkline_checkout::{
-    DormantCheckout, Durability, Error, Ids, Listing, Method, Supplier, Target,
+    DormantCheckout, Durability, Error, Ids, Listing, Method, Supplier, Target, absent_paths,
 };
 use trunkline_model::{FileChange, Layer, RepoPath, Revision, RevisionName, Selection, Seq};
 use trunkline_protocol::ErrorCode;
@@ -19,7 +19,7 @@ use trunkline_working_copy::{Layout, Origin};
 use super::{Connection, DaemonClient, offer_resources_once, real_path};
 use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
-    GetCluster, GetDraftBase, ProbeOverlay, SendContents, StopMount,
+    GetCluster, GetDraftBase, MemorySummary, ProbeOverlay, SendContents, StopMount,
 };
 use crate::{Failure, Resources, Result};
 
@@ -110,28 +110,26 @@ impl DaemonClient {
                 EarlierCheckout::Reuse => Target::claim_to_reuse(folder, umask)?,
             };
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
-            let (origin, files, is_overlay) = session.listing(call)?;
-            let (revision, base, absent) =
-                (origin.revision(), origin.base, absent(selection, &files));
-            let method = target.fill(
-                &origin,
-                &files,
-                method,
-                is_overlay.then_some(modified),
-                &mut session,
-            )?;
+            let mut reply = session.receive_listing()?;
+            let (revision, base) = (Revision::with_layer(reply.base, draft), reply.base);
+            let (files, absent, method) = match reply.in_memory.take() {
+                Some(MemorySummary { files, absent }) => {
+                    target.cover(&mut session)?;
+                    (files, absent, Method::Memory)
+                }
+                None => {
+                    let layers_modified = reply.is_overlay.then_some(modified);
+                    let (origin, files) = origin_and_files(call, reply)?;
+                    let absent = absent_paths(selection, &files);
+                    let used =
+                        target.fill(&origin, &files, method, layers_modified, &mut session)?;
+                    (files.len() as u64, absent, used)
+                }
+            };
             let Session { fetched_bytes, conversions, .. } = session;
             // A process that a signal ended now would leave a checkout that it has not reported.
             std::mem::forget(signals);
-            Ok(CheckedOut {
-                revision,
-                base,
-                files: files.len() as u64,
-                fetched_bytes,
-                method,
-                absent,
-                conversions,
-            })
+            Ok(CheckedOut { revision, base, files, fetched_bytes, method, absent, conversions })
         })
         // A call that failed early may have left its reply unread.
         .inspect_err(|_| self.connection = None)
@@ -189,7 +187,7 @@ impl DaemonClient {
             let connection = this.connection()?;
             connection.send(&call, &[])?;
             let mut session = Session::new(connection, None);
-            if session.listing(call)?.0.base_id != saved.base_id {
+            if origin_and_files(call, session.receive_listing()?)?.0.base_id != saved.base_id {
                 return refuse("a land that the trunk has lost");
             }
             Ok(dormant.resume(&mut session)?)
@@ -244,7 +242,8 @@ fn begin(
     BeginCheckout {
         at,
         selection: selection.clone(),
-        method,
+        method: if method == Method::Memory { Method::Volatile } else { method },
+        prefers_memory: (method == Method::Memory).then_some(true),
         resources,
         draft,
         umask: None,
@@ -252,19 +251,20 @@ fn begin(
     }
 }
 
+fn origin_and_files(call: BeginCheckout, reply: CheckoutListing) -> Result<(Origin, Listing)> {
+    let BeginCheckout { selection, draft, .. } = call;
+    let CheckoutListing { trunk, base, manifest, branch, .. } = reply;
+    let (manifest, layout) = (manifest.decode()?, Layout::Checkout);
+    let origin = Origin { trunk, base, selection, layout, base_id: manifest.at_id, draft, branch };
+    let present = |change: FileChange| Some((change.path, change.file?));
+    Ok((origin, manifest.items.into_iter().filter_map(present).collect()))
+}
+
 /// This process's umask. It can be read only by setting it.
 pub fn own_umask() -> u32 {
     let umask = rustix::process::umask(0o077.into());
     rustix::process::umask(umask);
     umask.bits()
-}
-
-fn absent(selection: &Selection, files: &Listing) -> Vec<RepoPath> {
-    let is_absent = |selected: &&RepoPath| {
-        let first = files.get(files.partition_point(|(path, _)| path < *selected));
-        !selected.is_root() && first.is_none_or(|(path, _)| !selected.covers(path))
-    };
-    selection.paths().iter().filter(is_absent).cloned().collect()
 }
 
 /// Runs `start` so that the threads which it starts leave signals to [`DaemonClient::check_out`].
@@ -319,31 +319,11 @@ impl<'a> Session<'a> {
         self.connection.receive::<C>(self.interrupt)
     }
 
-    /// Waits for the reply to `call`. Also returns whether the daemon is making an overlay.
-    fn listing(&mut self, call: BeginCheckout) -> Result<(Origin, Listing, bool)> {
-        let CheckoutListing {
-            trunk,
-            base,
-            manifest,
-            is_overlay,
-            fetched_bytes,
-            conversions,
-            branch,
-            ..
-        } = self.receive::<BeginCheckout>()?;
-        (self.fetched_bytes, self.conversions) = (fetched_bytes, conversions.unwrap_or_default());
-        let (manifest, selection) = (manifest.decode()?, call.selection);
-        let origin = Origin {
-            trunk,
-            base,
-            selection,
-            layout: Layout::Checkout,
-            base_id: manifest.at_id,
-            draft: call.draft,
-            branch,
-        };
-        let present = |change: FileChange| Some((change.path, change.file?));
-        Ok((origin, manifest.items.into_iter().filter_map(present).collect(), is_overlay))
+    fn receive_listing(&mut self) -> Result<CheckoutListing> {
+        let mut reply = self.receive::<BeginCheckout>()?;
+        self.fetched_bytes = reply.fetched_bytes;
+        self.conversions = reply.conversions.take().unwrap_or_default();
+        Ok(reply)
     }
 
     fn receive_piece(&mut self) -> Result<(), Error> {

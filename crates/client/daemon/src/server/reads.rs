@@ -30,11 +30,19 @@ const COPIES_OF_A_READ: u64 = 3;
 
 /// A whole manifest.
 pub(super) struct Listed {
-    /// The encoded `items`.
-    pub manifest: ManifestPages,
-    pub items: Vec<FileChange>,
+    pub pages: Vec<Manifest>,
     /// What [`ManifestRequest::outer_name`] has added.
     pub outer_items: Vec<FileChange>,
+}
+
+impl Listed {
+    pub fn items(&self) -> impl Iterator<Item = &FileChange> {
+        self.pages.iter().flat_map(|page| &page.items)
+    }
+
+    pub fn encode(&self) -> ManifestPages {
+        ManifestPages { pages: self.pages.iter().map(Wire::encode).collect() }
+    }
 }
 
 impl Request<'_> {
@@ -48,7 +56,7 @@ impl Request<'_> {
 
     pub async fn get_manifest(&mut self, call: GetManifest) -> Result<ManifestPages> {
         let remote = self.remote().await?;
-        Ok(self.list(&remote, call, None).await?.manifest)
+        Ok(self.list(&remote, call, None).await?.encode())
     }
 
     pub async fn get_touched_since(&mut self, call: GetTouchedSince) -> Result<ManifestPages> {
@@ -59,7 +67,7 @@ impl Request<'_> {
                 let selection = Selection::everything();
                 self.list(&remote, GetManifest::of_trunk(at, since, selection), None)
                     .await?
-                    .manifest
+                    .encode()
             }
         })
     }
@@ -103,7 +111,7 @@ impl Request<'_> {
         GetManifest { at, since, selection, at_draft, since_draft }: GetManifest,
         outer_name: Option<Name>,
     ) -> Result<Listed> {
-        let (mut pages, mut items, mut first_ids) = (Vec::new(), Vec::new(), None);
+        let (mut pages, mut first_ids) = (Vec::new(), None);
         let (at, since) =
             (Revision::with_layer(at, at_draft), Revision::with_layer(since, since_draft));
         let (mut next, mut outer_items) = (Some(RepoPath::root()), Vec::new());
@@ -132,11 +140,10 @@ impl Request<'_> {
                     && !selection.covers(&item.path)
             };
             outer_items.extend(page.items.extract_if(.., is_outer));
-            pages.push(Wire::encode(&page));
-            items.extend(page.items);
-            next = page.next;
+            next = page.next.clone();
+            pages.push(page);
         }
-        Ok(Listed { manifest: ManifestPages { pages }, items, outer_items })
+        Ok(Listed { pages, outer_items })
     }
 
     /// Splits the files into batches, and charges the caller for the largest possible batch. The

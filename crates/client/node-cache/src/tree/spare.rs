@@ -59,6 +59,12 @@ impl Shelf {
         fs::renameat(root, path, &self.folder, part.name())?;
         Ok(part)
     }
+
+    fn remove(&self, parts: impl IntoIterator<Item = Part>) {
+        for part in parts {
+            let _ = janitor::remove(&self.folder, &part.name()[..]);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -156,6 +162,11 @@ impl<'a> Dismantler<'a> {
         Ok(())
     }
 
+    /// Deletes the parts that have been made so far.
+    pub fn abandon(self) {
+        self.shelf.remove(self.parts.into_iter().map(|(_, part)| part));
+    }
+
     /// Offers the parts to later trees, unless their shelf has been given up meanwhile. The tree's
     /// `charge` ends in the same step, so that no eviction counts its files twice.
     pub fn finish(self, cache: &NodeCache, family: Family, charge: Option<MemoryCharge>) {
@@ -189,9 +200,7 @@ impl NodeCache {
             Some((spare.shelf.clone()?, spare.evict(self.spare_capacity_bytes())))
         };
         let Some((shelf, evicted)) = self.change_spare_parts(evict) else { return };
-        for part in evicted {
-            let _ = janitor::remove(&shelf.folder, &part.name()[..]);
-        }
+        shelf.remove(evicted);
     }
 
     pub(super) fn change_spare_parts<T>(&self, change: impl FnOnce(&mut SpareParts) -> T) -> T {
