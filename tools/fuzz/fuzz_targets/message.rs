@@ -43,6 +43,8 @@ const DECODERS: &[fn(Bytes)] = &[
     check::<ConfirmRevocationsCall>,
     check::<LandsByRequest>,
     check::<GitHeadOffer>,
+    check::<GitIndexRequest>,
+    check::<GitIndexReply>,
     check::<ReleaseQuery>,
     check::<ReleaseUpdate>,
     check::<Releases>,

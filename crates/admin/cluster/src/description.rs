@@ -120,6 +120,12 @@ pub struct GitGatewayDescription {
     /// Whether the gateway derives the whole trunk's repository when it starts, and not on first use.
     #[serde(default)]
     pub warm: bool,
+    /// The gateway drops the whole trunk's old trees after deriving this many.
+    #[serde(default = "trunkline_git_gateway::Config::default_trees_max")]
+    pub trees_max: u64,
+    /// Whether an empty gateway derives every land, and does not start from the Git index.
+    #[serde(default)]
+    pub derive_all: bool,
     /// The largest fetch that the gateway serves.
     #[serde(default)]
     pub fetch: trunkline_git_gateway::FetchLimits,
@@ -192,6 +198,8 @@ impl GitGatewayDescription {
             port,
             data_dir: None,
             memory_bytes: trunkline_git_gateway::Config::default_memory_bytes(),
+            trees_max: trunkline_git_gateway::Config::default_trees_max(),
+            derive_all: false,
             warm: false,
             fetch: Default::default(),
         }

@@ -12,8 +12,9 @@ use trunkline_protocol::wire::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
-    LandRequest, LandsByRequest, LogRequest, Manifest, ManifestRequest, NewChangeset, PackedObject,
-    PathRevision, Result, Revocations, SearchPage, SearchRequest, Status, Summary,
+    GitIndexReply, GitIndexRequest, LandRequest, LandsByRequest, LogRequest, Manifest,
+    ManifestRequest, NewChangeset, PackedObject, PathRevision, Result, Revocations, SearchPage,
+    SearchRequest, Status, Summary,
 };
 
 use crate::Client;
@@ -242,6 +243,11 @@ impl Client {
         let verdict = self.asking_for(Freshness::Confirmed).call(request).await;
         let seq = verdict.map_err(|error| with_numbers_beside(base, error))?;
         self.note_seen(seq, Ok(seq))
+    }
+
+    /// Reads or changes the Git index.
+    pub async fn git_index(&self, request: GitIndexRequest) -> Result<GitIndexReply> {
+        self.asking_for(Freshness::Confirmed).call(request).await
     }
 
     /// Records the head that a Git gateway is about to offer, and gives the newest such head.

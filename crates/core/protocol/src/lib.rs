@@ -10,6 +10,7 @@ mod error;
 mod error_body;
 mod feed;
 mod git_head;
+mod git_index;
 mod history;
 mod history_name;
 mod land;
@@ -41,6 +42,7 @@ pub use feed::{
     ChangesPage, FEED_BATCH_BYTES, FEED_BATCH_LANDS_MAX, FeedEvent, Landed, Summary, Uploaded,
 };
 pub use git_head::GitHeadOffer;
+pub use git_index::{GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit};
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;
 pub use land::{Authorship, LandRequest, NewChangeset};

@@ -13,9 +13,10 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate,
-    FeedEvent, Freshness, GitHeadOffer, LandRequest, LogRequest, ObjectRequester, PackedObject,
-    PathRevision, QueuePage, QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result,
-    Revocations, SaveRequest, Status, Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
+    FeedEvent, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest, LogRequest,
+    ObjectRequester, PackedObject, PathRevision, QueuePage, QueueQuery, ReleaseQuery,
+    ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest,
+    Submitted, Summary, VoidedEvents,
 };
 use trunkline_repo::{
     AdminService, DraftService, HeldView, ReadService, RequestContext, WriteService,
@@ -167,6 +168,7 @@ relay_all! { WriteService:
     land(request: LandRequest) -> Seq => land;
     update_releases(update: ReleaseUpdate) -> Releases => send_release_update;
     offer_git_head(offer: GitHeadOffer) -> Option<Seq> => offer_git_head;
+    git_index(request: GitIndexRequest) -> GitIndexReply => git_index;
 }
 
 relay_all! { DraftService:

@@ -25,6 +25,13 @@ pub struct Config {
     /// Whether it derives the whole trunk's repository when it starts, and not on first use.
     #[serde(default)]
     pub warm: bool,
+    /// It drops the whole trunk's old trees after deriving this many, and builds them again on demand.
+    #[serde(default = "Config::default_trees_max")]
+    pub trees_max: u64,
+    /// Whether it derives the whole trunk from the first land, and so checks all of `main` in the Git index.
+    /// That reads every content that ever landed, so turn it on only for an audit. See journal/216-the-git-index.md.
+    #[serde(default)]
+    pub derive_all: bool,
     /// The largest fetch that it serves.
     #[serde(default)]
     pub fetch: FetchLimits,
@@ -39,6 +46,11 @@ impl Config {
     /// The default for [`Self::memory_bytes`].
     pub fn default_memory_bytes() -> u64 {
         512 << 20
+    }
+
+    /// The default for [`Self::trees_max`]. A trunk that one fetch can clone keeps all its trees.
+    pub fn default_trees_max() -> u64 {
+        FetchLimits::default().objects_max
     }
 
     /// The limits on callers. A request may queue for longer than on other nodes, because Git does

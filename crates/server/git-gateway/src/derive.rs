@@ -22,14 +22,7 @@ pub(crate) async fn hash_contents(
     files: HashSet<FileEntry>,
 ) -> Result<()> {
     let own_store = store.clone();
-    let find_new = move || {
-        let mut new = Vec::new();
-        for file in files {
-            new.extend(own_store.find_content(file)?.is_none().then_some(file));
-        }
-        Ok(new)
-    };
-    let files = payer.compute(find_new).await?;
+    let files = payer.compute(move || own_store.unhashed(files)).await?;
     let _memory = payer.reserve_for_reading(&files).await?;
     let hash_batch = |small_files: crate::contents::SmallFiles| {
         let store = store.clone();
@@ -80,7 +73,7 @@ struct OpenFolder<'a> {
 }
 
 /// Applies sorted changes inside `folder` to its tree, and stores the new trees. Returns the id of
-/// the folder's new tree and the number of trees written. The contents must have been hashed.
+/// the folder's new tree, and the trees and blobs that were written. The contents must have been hashed.
 ///
 /// A file that Git cannot hold is left out, and is added to `left_out`. Only a history from before
 /// the trunk checked names has such a file.
@@ -90,19 +83,18 @@ pub(crate) fn patch_tree(
     folder: &RepoPath,
     changes: &[Change],
     left_out: &mut Option<LeftOut>,
-) -> Result<(GitId, u64)> {
+) -> Result<(GitId, Vec<(GitKind, GitId)>)> {
     let mut open = vec![OpenFolder { name: b"", old: store.tree(root)?, edits: Vec::new() }];
-    let (folder_depth, mut tree_count) = (folder.elements().count(), 1);
+    let (folder_depth, mut written) = (folder.elements().count(), Vec::new());
     for change in changes {
         let names = Vec::from_iter(change.path.elements().skip(folder_depth));
         let (name, folders) = names.split_last().expect("a change lies inside the folder");
         let shared = open[1..].iter().zip(folders).take_while(|(own, name)| own.name == **name);
         let shared = shared.count();
-        close_folders(store, &mut open, 1 + shared)?;
+        close_folders(store, &mut open, 1 + shared, &mut written)?;
         for name in &folders[shared..] {
             let old = store.tree(open[open.len() - 1].old.folder(name))?;
             open.push(OpenFolder { name, old, edits: Vec::new() });
-            tree_count += 1;
         }
         let file = change.file.filter(|file| change.path.check_for_git(file.mode).is_ok());
         let id = file.map(|file| store.required(store.find_content(file)?)).transpose()?.flatten();
@@ -112,27 +104,36 @@ pub(crate) fn patch_tree(
                 .count += 1;
         }
         let kind = EntryKind::File(file.map_or(Mode::File, |file| file.mode));
+        written.extend(
+            id.filter(|_| kind != EntryKind::File(Mode::Gitlink)).map(|id| (GitKind::Blob, id)),
+        );
         open.last_mut().expect("the root stays open").edits.push(Edit { name, kind, id });
     }
-    close_folders(store, &mut open, 1)?;
+    close_folders(store, &mut open, 1, &mut written)?;
     let OpenFolder { old, edits, .. } = open.remove(0);
-    Ok((save(store, old.patched(edits))?, tree_count))
+    Ok((save(store, old.patched(edits), &mut written)?, written))
 }
 
 /// Finishes the innermost folders until `kept` are open. Git has no entry for an empty folder.
-fn close_folders(store: &Store, open: &mut Vec<OpenFolder<'_>>, kept: usize) -> Result<()> {
+fn close_folders(
+    store: &Store,
+    open: &mut Vec<OpenFolder<'_>>,
+    kept: usize,
+    written: &mut Vec<(GitKind, GitId)>,
+) -> Result<()> {
     while open.len() > kept {
         let OpenFolder { name, old, edits } = open.pop().expect("the length was checked");
         let tree = Some(old.patched(edits)).filter(|tree| !tree.is_empty());
-        let id = tree.map(|tree| save(store, tree)).transpose()?;
+        let id = tree.map(|tree| save(store, tree, written)).transpose()?;
         let parent = open.last_mut().expect("the root stays open");
         parent.edits.push(Edit { name, kind: EntryKind::Folder, id });
     }
     Ok(())
 }
 
-fn save(store: &Store, tree: Vec<u8>) -> Result<GitId> {
+fn save(store: &Store, tree: Vec<u8>, written: &mut Vec<(GitKind, GitId)>) -> Result<GitId> {
     let id = GitId::of(GitKind::Tree, &tree).unwrap_or_else(|collision| collision.safe_id);
+    written.push((GitKind::Tree, id));
     store.put_tree(id, tree.into()).map(|()| id)
 }
 

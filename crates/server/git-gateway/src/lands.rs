@@ -75,6 +75,11 @@ pub(crate) async fn lands_between(
     lands.try_filter(belongs).boxed()
 }
 
+/// About how much memory a change takes while it is derived.
+pub(crate) fn memory_of_change(change: &Change) -> usize {
+    384 + change.path.as_bytes().len()
+}
+
 /// Reads the rest of a file list. Each page is charged before the next one is fetched.
 async fn complete(
     Payer { client, budget, .. }: Payer,
@@ -88,7 +93,7 @@ async fn complete(
         // A file with the folder's own name is not inside the folder.
         let is_inside = |change: &Change| change.path != folder && folder.covers(&change.path);
         page.items.retain(is_inside);
-        let bytes = page.items.iter().map(|change| 384 + change.path.as_bytes().len()).sum();
+        let bytes = page.items.iter().map(memory_of_change).sum();
         budget.reserve_more(&mut memory, bytes).await?;
         changes.extend(page.items);
         match page.next.filter(|next| folder.covers(next)) {

@@ -19,7 +19,7 @@ use trunkline_protocol::{DraftQuery, Error, ErrorCode, QueueQuery, Result, Summa
 
 use crate::derive::hash_contents;
 use crate::lands::Land;
-use crate::line::{Line, height, is_on_main};
+use crate::line::{Line, branch_bits, height, is_on_main};
 use crate::repository::{Progress, Repository};
 use crate::store::{CommitRecord, RepositoryKey};
 use crate::{GitGateway, Payer};
@@ -118,7 +118,14 @@ impl GitGateway {
             return Ok(None);
         }
         let tip = self.tip_that_includes(payer, repository, base).await?;
-        hash_contents(&self.store, payer, files).await?;
+        let own = repository.clone();
+        let tip = payer.compute(move || own.commit_at(tip, base)).await?;
+        if let Some(CommitRecord { position, fork, .. }) = tip {
+            // A layer's line repeats the commits of its release branch, and all of them need their trees.
+            let first = fork.map_or(position, |fork| branch_bits(position) + fork + 1);
+            self.build_trees(payer, repository, first..position + 1).await?;
+        }
+        hash_contents(&repository.store, payer, files).await?;
         let land = Land { summary: summary(payer, layer, base).await?, changes, memory };
         let repository = repository.clone();
         let id = payer.compute(move || repository.add_layer(tip, land)).await?;
@@ -213,10 +220,9 @@ async fn summary(payer: &Payer, layer: Layer, base: Seq) -> Result<Summary> {
 }
 
 impl Repository {
-    /// Stores a layer's commit on a line of its own, unless it is there already. `tip` is a commit at
-    /// or after the layer's base. This blocks.
-    fn add_layer(&self, tip: Option<CommitRecord>, mut land: Land) -> Result<GitId> {
-        let mut tip = self.commit_at(tip, land.summary.seq)?;
+    /// Stores a layer's commit on a line of its own, unless it is there already. `tip` is the commit at
+    /// the layer's base. This blocks.
+    fn add_layer(&self, mut tip: Option<CommitRecord>, mut land: Land) -> Result<GitId> {
         let header = &mut land.summary.header;
         header.time = tip.as_ref().map_or(header.time, |tip| tip.time.max(header.time));
         let own_height = tip.as_ref().map_or(0, |tip| height(tip.position)) + 1;

@@ -8,6 +8,7 @@
 //! - `repository` brings a repository up to a head when a request needs it. `lands` finds the lands
 //!   that touched its folder, and `derive` turns them into Git objects. A repository that nobody
 //!   uses costs nothing.
+//! - `index` shares the whole trunk's commits through the replicas, so that a gateway starts at a recent one.
 //! - `heads` chooses the commit that a fetch gets, also while the gateway is behind.
 //! - `releases` adds the release branches and the tags, and `layers` the drafts and the candidates.
 //!   `line` says where their commits lie.
@@ -22,6 +23,7 @@ mod contents;
 mod derive;
 mod fetch;
 mod heads;
+mod index;
 mod lands;
 mod layers;
 mod limits;
@@ -37,12 +39,12 @@ mod store;
 mod trunk;
 
 use std::fs;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::Context;
 pub use config::{Config, FetchLimits};
 use quick_cache::sync::Cache;
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::Budget;
@@ -58,7 +60,7 @@ use crate::limits::{
     CALLER_CLIENTS_MAX, LAND_READERS_PER_CALLER, LISTED_HEADS_MAX, OVERDUE_FOLDERS_MAX,
     REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
 };
-use crate::repository::{OverdueFolder, Repository, RepositoryName};
+use crate::repository::{OverdueFolder, Repository};
 use crate::store::{Store, is_disk_full};
 use crate::trunk::TrunkState;
 
@@ -77,7 +79,10 @@ pub struct GitGateway {
     releases: releases::ReleaseCache,
     trunk: TrunkState,
     folders: Cache<RepoPath, Arc<Repository>>,
-    trunk_repository: OnceLock<Arc<Repository>>,
+    /// Only the background opens it, and replaces it when it has too many trees.
+    trunk_repository: watch::Sender<Option<Arc<Repository>>>,
+    trees_max: u64,
+    derives_all: bool,
     /// Notified when the whole trunk's repository is asked for. It is kept current from then on.
     trunk_is_used: Notify,
     /// Each folder in this queue holds one of `overdue_places`, which bounds the queue.
@@ -153,14 +158,16 @@ impl GitGateway {
             store,
             releases: Default::default(),
             folders: Cache::new(REPOSITORIES_OPEN_MAX),
-            trunk_repository: OnceLock::new(),
+            trunk_repository: watch::Sender::default(),
+            trees_max: config.trees_max,
+            derives_all: config.derive_all,
             trunk_is_used: Notify::new(),
             overdue_folders,
             listed_heads: Cache::new(LISTED_HEADS_MAX),
             layer_commits: Cache::new(LAYER_COMMITS_MAX),
             overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });
-        if config.warm || matches!(gateway.store.tip(RepositoryName::Trunk.key()), Ok(Some(_))) {
+        if config.warm || gateway.store.has_trunk_store() {
             gateway.trunk_is_used.notify_one();
         }
         let (mut tasks, follower) = (JoinSet::new(), gateway.clone());

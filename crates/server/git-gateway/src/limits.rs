@@ -58,6 +58,18 @@ pub(crate) const TREE_PIECE_BYTES: [usize; 3] = [2 << 10, 8 << 10, 32 << 10];
 /// row would cost about as much as it saves.
 pub(crate) const UNSHARED_COMMIT_BYTES_MAX: usize = 512;
 
+/// How often a gateway compares its commits with the Git index, and adds its new ones.
+pub(crate) const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A page of the index ends after this many commits or bytes. A new gateway derives less than a page.
+pub(crate) const INDEX_PAGE_COMMITS: usize = 1024;
+pub(crate) const INDEX_PAGE_BYTES: usize = 256 << 10;
+/// A page with more objects is sent in parts, each of which fits in one entry of the replicas' log.
+pub(crate) const INDEX_PAGE_OBJECTS: usize = 25_000;
+/// How many calls one request makes at once to find old objects.
+pub(crate) const INDEX_CALLS_AT_ONCE: usize = 4;
+/// How many ids are remembered that need no further search of the index.
+pub(crate) const SEARCHED_COMMITS_MAX: usize = 262_144;
+
 /// A fetch request has 50 bytes for each object that it names, so this allows 300,000 objects.
 pub(crate) const FETCH_REQUEST_BYTES_MAX: usize = 16 << 20;
 /// The memory of one object in the list and the set from which a pack is written.
@@ -70,6 +82,8 @@ pub(crate) const PUSH_BYTES_MAX: usize = 128 << 20;
 pub(crate) const PUSH_UNPACKED_BYTES_MAX: usize = 256 << 20;
 /// Each commit of a push costs a lookup if the push is repeated.
 pub(crate) const PUSH_COMMITS_MAX: usize = 10_000;
+/// How many trees and blobs a push may leave out that only old commits have. Each costs a search.
+pub(crate) const PUSH_OLD_OBJECTS_MAX: usize = 100_000;
 /// A small pack can name one large tree many times. This bounds the trees that a push compares.
 pub(crate) const PUSH_COMPARED_BYTES_MAX: usize = 1 << 30;
 /// Finding the files that a commit moves and edits compares every added file with every deleted one.

@@ -1,13 +1,15 @@
 //! Finds the land behind a Git commit id.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use trunkline_git_format::GitId;
 use trunkline_model::Seq;
 use trunkline_protocol::{Error, Result};
 
 use crate::line::is_of_layer;
-use crate::repository::RepositoryName;
+use crate::repository::{Repository, RepositoryName};
+use crate::store::Store;
 use crate::{GitGateway, Payer};
 
 impl GitGateway {
@@ -18,8 +20,8 @@ impl GitGateway {
         let [Some(first), Some(last)] = bounds.map(|id| GitId::from_hex(id.as_bytes())) else {
             return Err(Error::invalid("a Git id has at most 40 lowercase hexadecimal digits"));
         };
-        let search = || {
-            let store = self.store.clone();
+        let search = |store: &Arc<Store>| {
+            let store = store.clone();
             payer.compute(move || {
                 let mut commits = store.commits_between(first, last)?;
                 // The commit of a draft or a candidate stands for no land.
@@ -27,10 +29,17 @@ impl GitGateway {
                 Ok(commits)
             })
         };
-        let mut commits = search().await?;
+        let search_trunk = async |trunk: Arc<Repository>| {
+            trunk.find_old_commits_in(payer, [first, last]).await?;
+            search(&trunk.store).await
+        };
+        let (mut commits, trunk) =
+            (search(&self.store).await?, self.trunk_repository.borrow().clone());
+        if let Some(trunk) = trunk {
+            commits.extend(search_trunk(trunk).await?);
+        }
         if commits.is_empty() {
-            self.open_current(payer, &RepositoryName::Trunk).await?;
-            commits = search().await?;
+            commits = search_trunk(self.open_current(payer, &RepositoryName::Trunk).await?).await?;
         }
         let lands: BTreeSet<Seq> = commits.iter().map(|commit| commit.seq).collect();
         if lands.len() > 1 {

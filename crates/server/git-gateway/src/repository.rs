@@ -1,6 +1,7 @@
 //! The repositories that a gateway serves, and how each one catches up with the trunk.
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -8,13 +9,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use metrics::{counter, gauge};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use trunkline_admission::Budget;
+use trunkline_follower::retry_for_ever;
 use trunkline_git_format::commit::{self, GitCommit, MissingParents, is_unfinished_import};
 use trunkline_git_format::{GitId, GitKind};
 use trunkline_model::{RepoPath, Seq};
 use trunkline_protocol::{Error, Result, Stream};
 
 use crate::derive::{hash_contents, patch_tree};
+use crate::index::{OldHistory, fingerprint};
 use crate::lands::{Land, lands_between};
 use crate::limits::{
     BACKGROUND_CHECK_INTERVAL, BACKGROUND_INTERVAL, DERIVE_ALONE_FILE_BYTES, DERIVE_BATCH_BYTES,
@@ -75,6 +79,10 @@ pub(crate) struct Repository {
     pub(crate) name: RepositoryName,
     pub(crate) key: RepositoryKey,
     pub(crate) store: Arc<Store>,
+    /// Set if the store did not start at the first land, and so may lack older commits and trees.
+    pub(crate) old_history: Option<Arc<OldHistory>>,
+    /// Cancelled when the background has left this repository for its successor.
+    replaced: CancellationToken,
     progress: watch::Sender<Progress>,
     /// Held by the request that is deriving, so that other requests wait and do not repeat its work.
     turn: tokio::sync::Mutex<()>,
@@ -100,27 +108,42 @@ impl GitGateway {
         payer: &Payer,
         name: &RepositoryName,
     ) -> Result<Arc<Repository>> {
-        let open = match name {
-            RepositoryName::Trunk => self.trunk_repository.get().cloned(),
-            RepositoryName::Folder(folder) => self.folders.get(folder),
-        };
-        if let Some(repository) = open {
+        let RepositoryName::Folder(folder) = name else { return self.trunk_repository().await };
+        if let Some(repository) = self.folders.get(folder) {
             return Ok(repository);
         }
         // Concurrent requests each do this, so that none waits for a caller whose share is used up.
         let (store, key) = (self.store.clone(), name.key());
-        let mut progress = Progress::default();
-        if let Some(tip) = payer.compute(move || store.tip(key)).await? {
-            self.trunk.check_landed(&payer.client, &tip).await?;
-            progress =
-                Progress { through: tip.seq, tree: Some(tip.tree), tip: Some(tip), left_out: None };
+        let tip = payer.compute(move || store.tip(key)).await?;
+        if let Some(tip) = &tip {
+            self.trunk.check_landed(&payer.client, tip).await?;
         }
-        let repository = Repository::new(name.clone(), self.store.clone(), progress);
-        if let RepositoryName::Folder(folder) = name {
-            return self.folders.get_or_insert_with(folder, || Ok(Arc::new(repository)));
-        }
+        let repository = Repository::new(name.clone(), self.store.clone(), tip, None);
+        self.folders.get_or_insert_with(folder, || Ok(Arc::new(repository)))
+    }
+
+    async fn trunk_repository(&self) -> Result<Arc<Repository>> {
+        self.store.check_has_database()?;
         self.trunk_is_used.notify_one();
-        Ok(self.trunk_repository.get_or_init(|| Arc::new(repository)).clone())
+        self.while_preparing("the newest tree", async {
+            let mut current = self.trunk_repository.subscribe();
+            let opened = current.wait_for(Option::is_some).await.ok().and_then(|open| open.clone());
+            Ok(opened.expect("the gateway holds the sender"))
+        })
+        .await
+    }
+
+    /// Bounds a request's wait for work whose progress is kept.
+    pub(crate) async fn while_preparing<T>(
+        &self,
+        what: &str,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        timeout(DERIVE_WAIT, self.store.unless_discarded(work)).await.map_err(|_| {
+            Error::unavailable(format!(
+                "the gateway is preparing {what} of this repository; try again, and it will go on from there"
+            ))
+        })?
     }
 
     /// The repository with every land that was acknowledged before this call.
@@ -135,18 +158,24 @@ impl GitGateway {
         Ok(repository)
     }
 
-    /// Returns once the repository has reached `seq`. The payer derives a folder's repository.
+    /// Returns once the repository has reached `seq`. The payer derives any repository that the
+    /// background does not.
     pub(crate) async fn advance(
         &self,
         payer: &Payer,
         repository: &Arc<Repository>,
         seq: Seq,
     ) -> Result<()> {
+        let derive = async {
+            if repository.name == RepositoryName::Trunk {
+                repository.replaced.cancelled().await;
+            }
+            self.catch_up(payer, repository, seq).await
+        };
         tokio::select! {
             biased;
             () = repository.reach(seq) => Ok(()),
-            outcome = self.catch_up(payer, repository, seq),
-                if repository.name != RepositoryName::Trunk => outcome,
+            outcome = derive => outcome,
         }
     }
 
@@ -179,7 +208,8 @@ impl GitGateway {
         let mut lands = lands_between(&self.trunk, payer, &repository.name, after, head).await;
         let mut held_back = None;
         loop {
-            let batch = self.next_hashed_batch(payer, &mut lands, &mut held_back).await?;
+            let batch =
+                next_hashed_batch(&repository.store, payer, &mut lands, &mut held_back).await?;
             if batch.is_empty() {
                 repository.progress.send_modify(|it| it.through = it.through.max(head));
                 return Ok(());
@@ -187,22 +217,6 @@ impl GitGateway {
             let repository = repository.clone();
             payer.compute(move || batch.iter().try_for_each(|land| repository.apply(land))).await?;
         }
-    }
-
-    /// Like [`next_batch`], and gives the files of those lands their Git ids.
-    pub(crate) async fn next_hashed_batch(
-        &self,
-        payer: &Payer,
-        lands: &mut Stream<Land>,
-        held_back: &mut Option<Land>,
-    ) -> Result<Vec<Land>> {
-        let batch = next_batch(lands, held_back).await?;
-        let changes = batch.iter().flat_map(|land| &land.changes);
-        let files: HashSet<_> = changes.filter_map(|change| change.file).collect();
-        if !files.is_empty() {
-            hash_contents(&self.store, payer, files).await?;
-        }
-        Ok(batch)
     }
 
     /// Lets a repository go on towards a head that a request has stopped waiting for. If too many
@@ -237,7 +251,7 @@ impl GitGateway {
         stream::poll_fn(|task| folders.poll_recv(task)).for_each_concurrent(None, derive).await;
     }
 
-    fn own_payer(&self) -> Payer {
+    pub(crate) fn own_payer(&self) -> Payer {
         let land_readers = Arc::new(Semaphore::new(1));
         Payer { client: self.client.clone(), budget: Budget::unlimited(), land_readers }
     }
@@ -247,32 +261,75 @@ impl GitGateway {
     /// derives it.
     pub(crate) async fn keep_trunk_current(self: Arc<Self>) {
         self.trunk_is_used.notified().await;
-        let payer = self.own_payer();
-        let mut last_code = None;
+        let open_store = || async {
+            let main = self.store.clone();
+            self.own_payer().compute(move || main.open_trunk_store()).await
+        };
+        let store = retry_for_ever("open the trunk's database", open_store).await;
+        let start = || pause_after_error(self.start_trunk(&store));
+        let mut repository = Arc::new(retry_for_ever("start the trunk's repository", start).await);
+        drop(store);
         loop {
-            let step = async {
-                let repository = self.open(&payer, &RepositoryName::Trunk).await?;
-                self.trunk.reach(repository.through().next()).await;
-                self.catch_up(&payer, &repository, self.trunk.head()).await
+            repository.store.become_sibling();
+            self.trunk_repository.send_replace(Some(repository.clone()));
+            let successor = tokio::select! {
+                successor = self.keep_index_current(&repository) => successor,
+                never = self.derive_for_ever(&repository) => match never {},
             };
-            let report_lag = async {
-                loop {
-                    let through = self.trunk_repository.get().map_or(Seq::ZERO, |it| it.through());
-                    let lag = self.trunk.head().0.saturating_sub(through.0);
-                    gauge!("trunkline_git_trunk_lag").set(lag as f64);
-                    sleep(BACKGROUND_CHECK_INTERVAL).await;
-                }
-            };
-            let outcome = tokio::select! { biased; never = report_lag => never, it = step => it };
-            if let Err(error) = outcome {
-                if last_code.replace(error.code) != Some(error.code) {
-                    tracing::warn!(%error, "cannot derive the trunk's repository; retrying");
-                }
-                sleep(BACKGROUND_CHECK_INTERVAL).await;
-            }
-            sleep(BACKGROUND_INTERVAL).await;
+            std::mem::replace(&mut repository, Arc::new(successor)).replaced.cancel();
         }
     }
+
+    async fn derive_for_ever(&self, repository: &Arc<Repository>) -> Infallible {
+        let payer = self.own_payer();
+        let derive = async {
+            loop {
+                self.trunk.reach(repository.through().next()).await;
+                let catch_up =
+                    || pause_after_error(self.catch_up(&payer, repository, self.trunk.head()));
+                retry_for_ever("derive the trunk's repository", catch_up).await;
+                self.report_lag(repository);
+                sleep(BACKGROUND_INTERVAL).await;
+            }
+        };
+        let report = async {
+            loop {
+                self.report_lag(repository);
+                sleep(BACKGROUND_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! { never = derive => never, never = report => never }
+    }
+
+    fn report_lag(&self, repository: &Repository) {
+        let lag = self.trunk.head().0.saturating_sub(repository.through().0);
+        gauge!("trunkline_git_trunk_lag").set(lag as f64);
+    }
+}
+
+/// An attempt may have fetched much before it failed, so the next one must not follow at once.
+async fn pause_after_error<T>(attempt: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = attempt.await;
+    if outcome.is_err() {
+        sleep(BACKGROUND_CHECK_INTERVAL).await;
+    }
+    outcome
+}
+
+/// Like [`next_batch`], and gives the files of those lands their Git ids.
+pub(crate) async fn next_hashed_batch(
+    store: &Arc<Store>,
+    payer: &Payer,
+    lands: &mut Stream<Land>,
+    held_back: &mut Option<Land>,
+) -> Result<Vec<Land>> {
+    let batch = next_batch(lands, held_back).await?;
+    let changes = batch.iter().flat_map(|land| &land.changes);
+    let files: HashSet<_> = changes.filter_map(|change| change.file).collect();
+    if !files.is_empty() {
+        hash_contents(store, payer, files).await?;
+    }
+    Ok(batch)
 }
 
 /// The next lands whose contents are hashed together. A land with large files is a batch of its own,
@@ -301,11 +358,20 @@ async fn next_batch(lands: &mut Stream<Land>, held_back: &mut Option<Land>) -> R
 }
 
 impl Repository {
-    fn new(name: RepositoryName, store: Arc<Store>, progress: Progress) -> Self {
+    pub(crate) fn new(
+        name: RepositoryName,
+        store: Arc<Store>,
+        tip: Option<CommitRecord>,
+        old_history: Option<Arc<OldHistory>>,
+    ) -> Self {
+        let (through, tree) = tip.as_ref().map(|tip| (tip.seq, tip.tree)).unzip();
+        let progress = Progress { through: through.unwrap_or_default(), tree, tip, left_out: None };
         Repository {
             key: name.key(),
             name,
             store,
+            old_history,
+            replaced: CancellationToken::new(),
             progress: watch::Sender::new(progress),
             turn: Default::default(),
             listing_turn: Default::default(),
@@ -365,7 +431,10 @@ impl Repository {
 
     /// The commit at a position up to the tip's. This blocks, as do the methods below.
     pub(crate) fn commit(&self, position: u64) -> Result<CommitRecord> {
-        self.store.commit(self.key, position)
+        match (self.store.find_commit(self.key, position)?, &self.old_history) {
+            (None, Some(old)) if old.has(position) => old.fetch_commit(position),
+            (found, _) => self.store.required(found),
+        }
     }
 
     /// Every position of a commit, in order. So its position on `main` comes first.
@@ -421,22 +490,24 @@ impl Repository {
     pub(crate) fn extend(&self, line: Line, progress: Progress, land: &Land) -> Result<Progress> {
         let (Progress { tree, mut tip, mut left_out, .. }, Land { summary, changes, .. }) =
             (progress, land);
-        let (tree, tree_count) =
+        let (tree, mut written) =
             patch_tree(&self.store, tree, &self.name.folder(), changes, &mut left_out)?;
         let is_trunk = self.name == RepositoryName::Trunk;
-        if !(is_trunk && is_unfinished_import(&summary.header)) {
+        let tree_count = written.iter().filter(|(kind, _)| *kind == GitKind::Tree).count() as u64;
+        let position = line.position(tip.as_ref().map_or(0, |parent| height(parent.position)) + 1);
+        let put_fingerprints = |objects: &[(GitKind, GitId)]| {
+            let objects = Vec::from_iter(objects.iter().map(|(kind, id)| fingerprint(*kind, *id)));
+            self.store.put_fingerprints(position, summary.seq, &objects)
+        };
+        if is_trunk && is_unfinished_import(&summary.header) {
+            put_fingerprints(&written)?;
+        } else {
             let missing = if is_trunk { MissingParents::Allowed } else { MissingParents::Refused };
             let new = commit::derive(&summary.header, tree, tip.as_ref().map(|it| it.id), missing);
             let older_incomplete = tip.as_ref().map_or(0, |parent| parent.newest_incomplete);
-            let (new_height, boundary, trees, files) = tip.map_or((1, 0, 0, 0), |parent| {
-                (
-                    height(parent.position) + 1,
-                    parent.boundary,
-                    parent.trees_written,
-                    parent.files_written,
-                )
+            let (boundary, trees, files) = tip.map_or((0, 0, 0), |parent| {
+                (parent.boundary, parent.trees_written, parent.files_written)
             });
-            let position = line.position(new_height);
             let record = CommitRecord {
                 fork: (!is_on_main(position)).then_some(line.fork),
                 position,
@@ -452,6 +523,12 @@ impl Repository {
                 newest_incomplete: if left_out.is_some() { position } else { older_incomplete },
                 left_out: left_out.take(),
             };
+            if is_trunk {
+                written.extend(
+                    new.original_id.into_iter().chain([new.id]).map(|id| (GitKind::Commit, id)),
+                );
+                put_fingerprints(&written)?;
+            }
             self.store.put_commit(self.key, &record, new.original_id)?;
             counter!("trunkline_git_commits_derived_total").increment(1);
             tip = Some(record);
@@ -479,8 +556,7 @@ pub(crate) mod tests {
     ) -> Repository {
         let store = Store::new(folder, TrunkId([1; 16]), 1 << 20, CancellationToken::new());
         store.open_database().unwrap();
-        let repository =
-            Repository::new(RepositoryName::Trunk, Arc::new(store), Progress::default());
+        let repository = Repository::new(RepositoryName::Trunk, Arc::new(store), None, None);
         for (seq, (path, hashed)) in (1..).zip(files) {
             let (file, mut batch) = (pack_content(path.as_bytes(), Mode::File).0, Batch::default());
             batch.put_blob(file, *hashed);

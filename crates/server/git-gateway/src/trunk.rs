@@ -15,7 +15,7 @@ use trunkline_protocol::{Error, FeedEvent, Landed, LogRequest, Result, Revocatio
 use crate::limits::{FEED_WAIT, RECENT_LANDS_BYTES, RETRY_PAUSE};
 use crate::store::{CommitRecord, Store};
 
-const LOST_LANDS: &str = "the replicas have lost lands that this gateway has seen";
+pub(crate) const LOST_LANDS: &str = "the replicas have lost lands that this gateway has seen";
 
 pub(crate) struct TrunkState {
     store: Arc<Store>,

@@ -20,9 +20,9 @@ use trunkline_protocol::wire::{
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, FeedEvent,
-    FindPeersCall, GitHeadOffer, LandRequest, LandsByRequest, LogRequest, ManifestRequest,
-    PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result,
-    SaveRequest, Stream, SubmitRequest,
+    FindPeersCall, GitHeadOffer, GitIndexRequest, LandRequest, LandsByRequest, LogRequest,
+    ManifestRequest, PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery,
+    ReleaseUpdate, Result, SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -126,6 +126,9 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         })
         .write(RoutePolicy::LAND, |node, context, request: LandRequest| async move {
             node.land(&context, request).await
+        })
+        .write(RoutePolicy::READ, |node, context, request: GitIndexRequest| async move {
+            node.git_index(&context, request).await
         })
         .write(RoutePolicy::READ.prompt(), |node, context, offer: GitHeadOffer| async move {
             node.offer_git_head(&context, offer).await

@@ -14,9 +14,10 @@ use trunkline_model::{
     TreeSource,
 };
 use trunkline_protocol::{
-    AdminReply, AdminRequest, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, LandRequest,
-    LandsByRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision, PeerOffer,
-    ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, Status, Stream, Summary,
+    AdminReply, AdminRequest, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply,
+    GitIndexRequest, LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester,
+    PackedObject, PathRevision, PeerOffer, ReleaseQuery, ReleaseUpdate, Releases, Result,
+    Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{
     AdminService, HeldView, PieceCache, Popularity, ReadService, RequestContext, WriteService,
@@ -262,6 +263,14 @@ impl WriteService for RegionalCache {
             self.replicas.client_for(context.caller())?.send_release_update(update),
         )
         .await
+    }
+
+    async fn git_index(
+        &self,
+        context: &RequestContext,
+        request: GitIndexRequest,
+    ) -> Result<GitIndexReply> {
+        self.replicas.client_for(context.caller())?.git_index(request).await
     }
 
     async fn offer_git_head(

@@ -13,10 +13,10 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
-    FeedEvent, FindPeersCall, Freshness, GitHeadOffer, LandRequest, LandsByRequest, LogRequest,
-    ObjectRequester, PackedObject, PathRevision, PeerOffer, QueuePage, QueueQuery, ReleaseQuery,
-    ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status, Stream, SubmitRequest,
-    Submitted, Summary, VoidedEvents,
+    FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest,
+    LandsByRequest, LogRequest, ObjectRequester, PackedObject, PathRevision, PeerOffer, QueuePage,
+    QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status,
+    Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 
 use crate::{PieceCache, Popularity, RequestContext};
@@ -209,6 +209,13 @@ pub trait WriteService: Send + Sync + 'static {
         context: &RequestContext,
         update: ReleaseUpdate,
     ) -> Result<Releases>;
+
+    /// Reads or changes the Git index.
+    async fn git_index(
+        &self,
+        context: &RequestContext,
+        request: GitIndexRequest,
+    ) -> Result<GitIndexReply>;
 
     /// Records the head that a Git gateway is about to offer, and gives the newest such head.
     async fn offer_git_head(

@@ -8,7 +8,8 @@ use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, check_feature_level,
-    drafts, git_heads, policies, quotas, releases, retained, rule, staging, tokens, uploads, weeks,
+    drafts, git_heads, git_index, policies, quotas, releases, retained, rule, staging, tokens,
+    uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -178,6 +179,8 @@ fn execute(
         Command::RecordToken(record) => tokens::record(state, &record)?,
         Command::RecordQuotaUse { id, added } => quotas::record(state, id, added)?,
         Command::OfferGitHead { repository, seq } => git_heads::offer(state, &repository, seq)?,
+        Command::AddToGitIndex(page) => git_index::add(state, &page)?,
+        Command::ClearGitIndex(epoch) => git_index::clear(state, epoch)?,
         Command::Noop => {}
     }
     Ok(Ok(Outcome::Done))

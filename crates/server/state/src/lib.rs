@@ -39,6 +39,7 @@ mod command;
 mod convert;
 mod drafts;
 mod git_heads;
+pub mod git_index;
 mod history;
 mod history_scan;
 mod index;

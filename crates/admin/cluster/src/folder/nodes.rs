@@ -208,6 +208,8 @@ fn write_git_gateway(
         token_file: keys.install_token(&folder, &gateway_token_name(name))?,
         memory_bytes: gateway.memory_bytes,
         warm: gateway.warm,
+        trees_max: gateway.trees_max,
+        derive_all: gateway.derive_all,
         fetch: gateway.fetch,
         server: trunkline_auth::ListenConfig {
             listen: host.listen_address(gateway.port),

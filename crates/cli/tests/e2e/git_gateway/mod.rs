@@ -3,6 +3,7 @@
 mod behind;
 mod fetching;
 mod ids;
+mod index;
 mod libraries;
 mod like_upload_pack;
 mod node;

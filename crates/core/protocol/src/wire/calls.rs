@@ -12,11 +12,11 @@ use super::{Call, CompressedManifestCall, Frame, Wire};
 use crate::land::object_bytes;
 use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, CountedJobsCall, Draft, DraftEvents, DraftPage,
-    DraftQuery, DraftUpdate, FindPeersCall, Freshness, GitHeadOffer, LandRequest, LandsByRequest,
-    LogRequest, Manifest, ManifestRequest, ObjectRequester, PackedObject, PathRevision, PeerOffer,
-    PeerRequest, PopularFiles, PopularFilesRequest, QueuePage, QueueQuery, ReadReport,
-    ReleaseQuery, ReleaseUpdate, Releases, Result, SaveRequest, Status, SubmitRequest, Submitted,
-    Summary, VoidedEvents,
+    DraftQuery, DraftUpdate, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply,
+    GitIndexRequest, LandRequest, LandsByRequest, LogRequest, Manifest, ManifestRequest,
+    ObjectRequester, PackedObject, PathRevision, PeerOffer, PeerRequest, PopularFiles,
+    PopularFilesRequest, QueuePage, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Releases,
+    Result, SaveRequest, Status, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 
 /// The most objects that one call may ask for.
@@ -255,6 +255,7 @@ calls! {
     "find-change": FindChangeCall => Option<Seq>;
     "find-git-commit": FindGitCommitCall => Option<Seq>;
     "find-peers": FindPeersCall => Vec<PeerOffer>;
+    "git-index": GitIndexRequest => GitIndexReply, up to 512 << 10;
     "head": HeadCall => Seq;
     "land": LandRequest => Seq, up to 1 << 30;
     "lands-by": LandsByRequest => Option<Vec<Summary>>, up to 256 << 10;
@@ -308,6 +309,7 @@ as_message! {
     CountedJobsCall, PopularFilesRequest, PopularFiles,
     CompressedManifestCall, FindPeersCall, PeerRequest, TreeNodesCall, TreeNodes,
     AuthorsCall, LandsByRequest,
+    GitIndexRequest, GitIndexReply,
     QueuePage, QueueQuery,
     crate::SearchRequest, crate::SearchPage,
     ReleaseQuery, ReleaseUpdate, Releases,

@@ -8,7 +8,10 @@ use trunkline_model::*;
 use trunkline_model::{Branch, BranchNumber, RefName, ReleaseEvent, Tag};
 use trunkline_protocol::wire::*;
 use trunkline_protocol::*;
-use trunkline_protocol::{ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases};
+use trunkline_protocol::{
+    GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit, ReleaseAction, ReleaseQuery,
+    ReleaseUpdate, Releases,
+};
 
 pub struct Sample {
     pub name: &'static str,
@@ -380,6 +383,25 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             "GitHeadOffer",
             trunkline_protocol::GitHeadOffer { repository: [1; 16], seq: Seq(2) },
         ),
+        message("GitIndexRequest::Tips", GitIndexRequest::Tips),
+        message("GitIndexRequest::Commits", GitIndexRequest::Commits(vec![1])),
+        message("GitIndexRequest::Find", GitIndexRequest::Find(vec![(1, 2)])),
+        message("GitIndexRequest::Clear", GitIndexRequest::Clear(1)),
+        message(
+            "GitIndexRequest::Add",
+            GitIndexRequest::Add(GitIndexPage {
+                epoch: 1,
+                first: 2,
+                land: (Seq(3), ChangesetId([4; 32])),
+                part: 5,
+                commits: vec![indexed_commit()],
+                objects: vec![6],
+            }),
+        ),
+        message(
+            "GitIndexReply",
+            GitIndexReply { epoch: 1, positions: vec![2], commits: vec![None] },
+        ),
         message("VoidedEventsCall", VoidedEventsCall(Some(ChangeId::new("a").unwrap()))),
         message(
             "VoidedEvents",
@@ -517,6 +539,21 @@ fn search_page() -> trunkline_protocol::SearchPage {
     let line = FoundLine { number: 3, text: "x".into(), is_context: false, spans: vec![[0, 1]] };
     let file = MatchedFile { path: RepoPath::new("a").unwrap(), lines: vec![line] };
     SearchPage { land: ChangesetId([5; 32]), files: vec![file], next: Some(search_request().after) }
+}
+
+fn indexed_commit() -> IndexedCommit {
+    IndexedCommit {
+        position: 1,
+        seq: Seq(2),
+        id: [3; 20],
+        tree: [4; 20],
+        boundary: 5,
+        trees_written: 6,
+        files_written: 7,
+        newest_incomplete: 8,
+        fork: Some(9),
+        left_out: Some(("a".parse().unwrap(), 10)),
+    }
 }
 
 fn branch_name() -> RefName {

@@ -10,6 +10,7 @@ use trunkline_git_format::request::Deepen;
 use trunkline_model::Timestamp;
 use trunkline_protocol::{Error, Result};
 
+use super::objects::too_large;
 use crate::line::{Line, height, is_on_main};
 use crate::repository::Repository;
 
@@ -18,7 +19,7 @@ use crate::repository::Repository;
 pub(super) struct Positions(Vec<Range<u64>>);
 
 impl Positions {
-    fn new(mut ranges: Vec<Range<u64>>) -> Self {
+    pub(super) fn new(mut ranges: Vec<Range<u64>>) -> Self {
         ranges.retain(|range| !range.is_empty());
         ranges.sort_unstable_by_key(|range| range.start);
         ranges.dedup_by(|next, kept| {
@@ -65,7 +66,30 @@ pub(super) struct CommitSelection {
     pub(super) unshallowed: BTreeSet<GitId>,
 }
 
+/// Consecutive commits that a pack has.
+pub(super) struct Run {
+    pub(super) positions: Range<u64>,
+    /// Deepening sends the commits before one that the client has, so it walks backward.
+    pub(super) is_backward: bool,
+    /// The commit with which the first of the walk is compared. By default, that is the last of the run before.
+    pub(super) neighbour: Option<u64>,
+}
+
 impl CommitSelection {
+    pub(super) fn runs(&self, repository: &Repository) -> Result<Vec<Run>> {
+        let mut newest_had = self.had.ranges().last().map(|range| range.end - 1);
+        let to_run = |range: &Range<u64>| {
+            let parent =
+                Line::of(&repository.commit(range.start)?).position(height(range.start) - 1);
+            let is_backward = !self.had.contains(parent) && self.had.contains(range.end);
+            let edge = if is_backward { range.end } else { parent };
+            let has_edge = self.had.contains(edge) || !is_backward && self.sent.contains(edge);
+            let neighbour = has_edge.then_some(edge).or(newest_had.take());
+            Ok(Run { positions: range.clone(), is_backward, neighbour })
+        };
+        self.sent.ranges().iter().map(to_run).collect()
+    }
+
     /// Follows the rules of `git upload-pack`. All arguments are positions.
     pub(super) fn new(
         repository: &Repository,
@@ -73,6 +97,7 @@ impl CommitSelection {
         haves: &[u64],
         shallows: BTreeSet<u64>,
         deepen: Option<Deepen>,
+        commits_max: u64,
     ) -> Result<Self> {
         // The heights from `newest` back to the first commit whose parent the repository lacks, or the
         // first that is in `ends`.
@@ -98,7 +123,7 @@ impl CommitSelection {
                 Deepen::Relative(depth) => height(start).saturating_sub(depth),
                 Deepen::Since(time) => {
                     let walked = line.newest_among(&measured, height(start)).unwrap_or(0);
-                    let oldest = oldest_since(repository, line, &whole, time, walked)?;
+                    let oldest = oldest_since(repository, line, &whole, time, walked, commits_max)?;
                     measured.extend(oldest.map(|_| start));
                     // An old branch or tag must not keep the recent ones from being fetched.
                     oldest.unwrap_or(height(start))
@@ -171,8 +196,12 @@ fn oldest_since(
     heights: &Range<u64>,
     time: Timestamp,
     walked: u64,
+    commits_max: u64,
 ) -> Result<Option<u64>> {
     for at in (heights.start.max(walked)..heights.end).rev() {
+        if heights.end - at > commits_max {
+            return Err(too_large());
+        }
         if repository.commit(line.position(at))?.time < time {
             return Ok(Some(at + 1).filter(|oldest| *oldest < heights.end));
         }

@@ -18,8 +18,8 @@ use trunkline_git_format::packet::{Band, DELIMITER, FLUSH, put_band, put_bare, p
 use trunkline_git_format::request::{Fetch, ListRefs, Version0};
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
-use self::history::CommitSelection;
-use self::objects::{PackList, Wants};
+use self::history::{CommitSelection, Positions};
+use self::objects::{PackList, Wants, trees_needed};
 use crate::heads::{GitClient, Lag, LagNotice, OfferedHead};
 use crate::limits::LISTED_REF_BYTES;
 use crate::line::{branch_bits, is_of_layer, is_on_main};
@@ -184,26 +184,33 @@ impl GitGateway {
         request: Fetch,
     ) -> Result<Stream<Bytes>> {
         let request = Arc::new(request);
-        let attempt = |repository: Arc<Repository>, refs: Arc<ReleaseRefs>| {
-            let (own_payer, request) = (payer.clone(), request.clone());
-            let (limits, token_name) = (self.fetch_limits, token_name.to_owned());
-            payer.compute(move || {
-                answer(&repository, &refs, &own_payer, limits, &token_name, &request)
-            })
+        let attempt = async |repository, refs, is_current| {
+            let fetch = FetchRound {
+                repository,
+                refs,
+                request: request.clone(),
+                limits: self.fetch_limits,
+            };
+            self.while_preparing("old commits", self.answer(payer, fetch, token_name, is_current))
+                .await
         };
         let repository = self.open(payer, name).await?;
         let refs = self.remembered_refs(&repository);
-        let Answer { mut opening, pack, newest } = match attempt(repository.clone(), refs.clone())
-            .await
-        {
-            // The client may have learned the id from another gateway, or before this one was wiped.
-            Err(error) if error.code == ErrorCode::NotFound => {
-                let catalog = self.catalog(payer).await?;
-                let current = self.open_current(payer, name).await?;
-                attempt(current.clone(), self.release_refs(payer, &current, catalog).await?).await?
-            }
-            answer => answer?,
-        };
+        let Answer { mut opening, pack, newest } =
+            match attempt(repository.clone(), refs.clone(), false).await {
+                // The client may have learned the id from another gateway, or before this one was wiped.
+                Err(error) if error.code == ErrorCode::NotFound => {
+                    let catalog = self.catalog(payer).await?;
+                    let current = self.open_current(payer, name).await?;
+                    attempt(
+                        current.clone(),
+                        self.release_refs(payer, &current, catalog).await?,
+                        true,
+                    )
+                    .await?
+                }
+                answer => answer?,
+            };
         let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
         // A client that asks for an old tag has not mistaken it for the head.
         let may_be_head = |commit: &CommitRecord| {
@@ -238,14 +245,60 @@ fn put_release_refs(out: &mut Vec<u8>, refs: &ReleaseRefs, request: ListRefs) {
     }
 }
 
-fn answer(
-    repository: &Repository,
-    refs: &ReleaseRefs,
-    payer: &Payer,
+/// One request of a fetch.
+struct FetchRound {
+    repository: Arc<Repository>,
+    refs: Arc<ReleaseRefs>,
+    request: Arc<Fetch>,
     limits: FetchLimits,
-    token_name: &str,
-    request: &Fetch,
-) -> Result<Answer> {
+}
+
+/// What a negotiation has come to.
+struct PackPlan {
+    wants: Wants,
+    haves: Vec<u64>,
+    selection: CommitSelection,
+    trees_needed: Positions,
+    has_unasked_boundary: bool,
+}
+
+impl GitGateway {
+    /// Unless the repository `is_current`, an unknown object is more likely to be new than old.
+    async fn answer(
+        &self,
+        payer: &Payer,
+        fetch: FetchRound,
+        token_name: &str,
+        is_current: bool,
+    ) -> Result<Answer> {
+        let fetch = Arc::new(fetch);
+        let FetchRound { repository, refs, request, .. } = &*fetch;
+        let untagged = |id: &GitId| refs.tag_objects.get(id).map_or(*id, |(commit, _)| *commit);
+        let wanted = Vec::from_iter(request.wants.iter().map(untagged));
+        repository
+            .find_old_commits(payer, [&wanted[..], &request.haves, &request.shallows].concat())
+            .await?;
+        if is_current {
+            repository.find_old_objects(payer, wanted).await?;
+        }
+        let own = fetch.clone();
+        let (opening, plan) = payer.compute(move || negotiate(&own)).await?;
+        let Some(plan) = plan else { return Ok(Answer { opening, pack: None, newest: None }) };
+        for range in plan.trees_needed.ranges() {
+            self.build_trees(payer, repository, range.clone()).await?;
+        }
+        if request.filter.depth_limit == 0 {
+            let sent = plan.selection.sent.ranges().iter().cloned().flatten().collect();
+            repository.prefetch_commits(payer, sent).await?;
+        }
+        let (own_payer, token_name) = (payer.clone(), token_name.to_owned());
+        payer.compute(move || list_pack(&fetch, &own_payer, &token_name, opening, plan)).await
+    }
+}
+
+/// Gives the start of the response, and the plan for a pack if the negotiation is over.
+fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
+    let FetchRound { repository, refs, request, limits } = fetch;
     let wants = Wants::find(repository, refs, &request.wants)?;
     let (mut common, mut haves, mut shallows) = (Vec::new(), Vec::new(), BTreeSet::new());
     for &id in &request.haves {
@@ -256,8 +309,14 @@ fn answer(
     for &id in &request.shallows {
         shallows.extend(repository.positions(id)?);
     }
-    let selection =
-        CommitSelection::new(repository, &wants.commits, &haves, shallows, request.deepen)?;
+    let selection = CommitSelection::new(
+        repository,
+        &wants.commits,
+        &haves,
+        shallows,
+        request.deepen,
+        limits.objects_max,
+    )?;
 
     // Unless it clones, Git ignores a ref behind a boundary that it did not ask for, and exits 0.
     let has_unasked_boundary = request.deepen.is_none() && !selection.new_shallows.is_empty();
@@ -270,7 +329,7 @@ fn answer(
         None => negotiate_in_version_2(&mut opening, request, round, &selection),
     };
     if !sends_pack {
-        return Ok(Answer { opening, pack: None, newest: None });
+        return Ok((opening, None));
     }
     // Git rejects only the refs behind such a boundary, and says so. An old branch must not stop `main`.
     let main_boundary = repository.tip().map(|tip| tip.boundary).filter(|position| *position > 0);
@@ -293,15 +352,28 @@ fn answer(
     if request.wants.is_empty() {
         return Err(Error::invalid("the fetch names no object that it wants"));
     }
+    let trees_needed = trees_needed(repository, *limits, &selection, request.filter)?;
+    Ok((opening, Some(PackPlan { wants, haves, selection, trees_needed, has_unasked_boundary })))
+}
+
+fn list_pack(
+    fetch: &FetchRound,
+    payer: &Payer,
+    token_name: &str,
+    mut opening: Vec<u8>,
+    plan: PackPlan,
+) -> Result<Answer> {
+    let FetchRound { repository, refs, request, limits } = fetch;
+    let PackPlan { wants, haves, selection, has_unasked_boundary, .. } = plan;
     let mut pack =
-        PackList::new(repository, &payer.budget, limits, &wants, &selection, request.filter)?;
+        PackList::new(repository, &payer.budget, *limits, &wants, &selection, request.filter)?;
     pack.add_tags(refs, &wants, request.includes_tags);
     let newest_on_main = wants.commits.iter().rfind(|position| is_on_main(**position));
     let newest = newest_on_main.map(|position| repository.commit(*position)).transpose()?;
     // A push must bring the files of a draft, because their stored contents can expire.
     let newest_landed = wants.commits.iter().rfind(|position| !is_of_layer(**position));
     if let Some(position) = newest_on_main.or(newest_landed) {
-        repository.store.record_fetch(
+        repository.store.main().record_fetch(
             repository.key,
             token_name,
             repository.commit(*position)?.id,

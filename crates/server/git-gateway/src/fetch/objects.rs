@@ -15,9 +15,8 @@ use trunkline_git_format::tree::{Entry, EntryKind};
 use trunkline_model::{FileEntry, Mode};
 use trunkline_protocol::{Error, Result};
 
-use super::history::CommitSelection;
+use super::history::{CommitSelection, Positions, Run};
 use crate::limits::{LISTED_OBJECT_BYTES, MEMORY_STEP_BYTES};
-use crate::line::{Line, height};
 use crate::releases::{ReleaseRef, ReleaseRefs};
 use crate::repository::Repository;
 use crate::store::Store;
@@ -103,9 +102,6 @@ impl PackList {
         selection: &CommitSelection,
         filter: Filter,
     ) -> Result<Self> {
-        if estimate_objects(repository, selection, filter)? > limits.objects_max {
-            return Err(too_large());
-        }
         let store = &*repository.store;
         let (list, seen) = Default::default();
         let mut walk =
@@ -119,16 +115,9 @@ impl PackList {
         for id in &wants.trees {
             walk.add_tree(None, *id, 0)?;
         }
-        let newest_had = selection.had.ranges().last().map(|range| range.end - 1);
-        let mut neighbour =
-            newest_had.map(|at| repository.commit(at)).transpose()?.map(|it| it.tree);
-        for range in selection.sent.ranges() {
-            let parent =
-                Line::of(&repository.commit(range.start)?).position(height(range.start) - 1);
-            // Deepening sends the commits before one that the client has, so it walks backward.
-            let is_backward = !selection.had.contains(parent) && selection.had.contains(range.end);
-            let edge = if is_backward { range.end } else { parent };
-            if selection.had.contains(edge) || !is_backward && selection.sent.contains(edge) {
+        let mut neighbour = None;
+        for Run { positions: range, is_backward, neighbour: edge } in selection.runs(repository)? {
+            if let Some(edge) = edge {
                 neighbour = Some(repository.commit(edge)?.tree);
             }
             for step in 0..range.end - range.start {
@@ -153,6 +142,21 @@ impl PackList {
     }
 }
 
+/// The commits whose trees [`PackList::new`] will read.
+pub(super) fn trees_needed(
+    repository: &Repository,
+    limits: FetchLimits,
+    selection: &CommitSelection,
+    filter: Filter,
+) -> Result<Positions> {
+    if estimate_objects(repository, selection, filter)? > limits.objects_max {
+        return Err(too_large());
+    }
+    let runs = selection.runs(repository)?.into_iter().filter(|_| filter.depth_limit > 0);
+    let with_neighbour = |run: Run| [run.neighbour.map_or(0..0, |at| at..at + 1), run.positions];
+    Ok(Positions::new(runs.flat_map(with_neighbour).collect()))
+}
+
 /// An estimate from the commits' running totals, so that a hopeless clone is refused at once.
 fn estimate_objects(
     repository: &Repository,
@@ -164,16 +168,16 @@ fn estimate_objects(
         let [first, last] = [repository.commit(range.start)?, repository.commit(range.end - 1)?];
         objects += range.end - range.start;
         if filter.depth_limit == u64::MAX {
-            objects += last.trees_written - first.trees_written;
+            objects += last.trees_written.saturating_sub(first.trees_written);
         }
         if filter == Filter::default() {
-            objects += last.files_written - first.files_written;
+            objects += last.files_written.saturating_sub(first.files_written);
         }
     }
     Ok(objects)
 }
 
-fn too_large() -> Error {
+pub(super) fn too_large() -> Error {
     Error::too_large(
         "this fetch is too large; clone one folder with a URL that ends in \
          /trunk.git:/SOME/FOLDER.git, or run `git clone --depth 1 --filter=blob:none --sparse URL`",
@@ -247,6 +251,10 @@ impl Walk<'_> {
         let mut visited = BTreeSet::new();
         while let Some(id) = trees.pop() {
             self.budget.check_cancelled()?;
+            // The client already has an old commit whose tree was not built for this pack.
+            if !self.store.has_tree(id)? {
+                continue;
+            }
             for entry in self.store.tree(Some(id))?.entries() {
                 if stand_ins.contains(&entry.id) {
                     return Err(crafted_blob(entry.id));
@@ -323,7 +331,7 @@ mod tests {
         let fetch = |id, filter| {
             let wants = Wants::find(&repository, &ReleaseRefs::default(), &[id])?;
             let commits =
-                CommitSelection::new(&repository, &wants.commits, &[], BTreeSet::new(), None)?;
+                CommitSelection::new(&repository, &wants.commits, &[], BTreeSet::new(), None, 9)?;
             let (budget, limits) = (Budget::unlimited(), FetchLimits::default());
             let list = PackList::new(&repository, &budget, limits, &wants, &commits, filter)?;
             Ok(Vec::from_iter(list.crafted.into_iter().map(stand_in::id)))

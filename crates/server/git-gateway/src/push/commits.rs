@@ -416,5 +416,5 @@ impl ChangeReader<'_> {
 }
 
 fn missing(kind: &str, id: GitId) -> Error {
-    Error::invalid(format!("the push lacks the {kind} {id}; check the clone with `git fsck`"))
+    Error::not_found(format!("the push lacks the {kind} {id}; check the clone with `git fsck`"))
 }

@@ -7,6 +7,7 @@
 mod commits;
 mod drafts;
 mod land;
+mod old_objects;
 mod outer_rules;
 mod releases;
 mod renames;
@@ -79,12 +80,15 @@ impl GitGateway {
         let releases = self.release_refs(payer, &repository, catalog).await?;
         payer.budget.keep(payer.budget.reserve(releases.by_name.len() * LISTED_REF_BYTES).await?);
         let token_name = caller.grant.name.clone();
+        let tip = repository.tip().map_or(0, |tip| tip.position);
+        let distances = (0..u64::BITS).map(|bits| (1 << bits) - 1).take_while(|it| *it < tip);
+        let positions =
+            Vec::from_iter(distances.map(|distance| tip - distance).chain((tip > 0).then_some(1)));
+        repository.prefetch_commits(payer, positions.clone()).await?;
         let list = move || {
             let mut ids =
-                BTreeSet::from_iter(repository.store.fetched(repository.key, &token_name)?);
-            let tip = repository.tip().map_or(0, |tip| tip.position);
-            let distances = (0..u64::BITS).map(|bits| (1 << bits) - 1).take_while(|it| *it < tip);
-            for position in distances.map(|distance| tip - distance).chain((tip > 0).then_some(1)) {
+                BTreeSet::from_iter(repository.store.main().fetched(repository.key, &token_name)?);
+            for position in positions {
                 ids.insert(repository.commit(position)?.id);
             }
             // With the tags' names, `git push --tags` sends only the new ones.
@@ -168,13 +172,11 @@ impl GitGateway {
             }
         };
         let line = branch.as_ref().map(|branch| branch.line).unwrap_or_default();
-        let (budget, objects, pushed_to, update) =
-            (payer.budget.clone(), push.objects.clone(), repository.clone(), update.clone());
-        let read = move || commits::read(&pushed_to, line, &budget, &objects, &update);
-        let mut chain = payer.compute(read).await?;
+        let read = old_objects::read_commits(payer, &repository, line, &push.objects, update);
+        let mut chain = self.while_preparing("old commits", read).await?;
         // A rename is only a hint for history. A push must be able to replace a file that
         // cannot be read.
-        if let Err(error) = renames::pair_edited_files(&self.store, payer, &mut chain).await {
+        if let Err(error) = renames::pair_edited_files(&repository.store, payer, &mut chain).await {
             tracing::debug!(%error, "cannot compare the files that a push may have moved");
         }
         let push = PushInProgress {

@@ -118,6 +118,7 @@ async fn lands_of(
     repository: &Arc<Repository>,
     commit: GitId,
 ) -> Result<Vec<Seq>> {
+    repository.find_old_commits(push.payer, vec![commit]).await?;
     let repository = repository.clone();
     let find = move || {
         let landed = repository.positions(commit)?.into_iter().filter(|at| !is_of_layer(*at));

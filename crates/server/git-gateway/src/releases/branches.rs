@@ -8,7 +8,7 @@ use trunkline_protocol::Result;
 use super::KnownBranch;
 use crate::lands::lands_between;
 use crate::line::{Line, height};
-use crate::repository::{Progress, Repository};
+use crate::repository::{Progress, Repository, next_hashed_batch};
 use crate::store::{BranchProgress, CommitRecord};
 use crate::{GitGateway, Payer};
 
@@ -26,12 +26,13 @@ impl GitGateway {
         if progress.through >= head {
             return Ok((line, progress.tip));
         }
+        repository.build_tree(payer, progress.tip.as_ref()).await?;
         let mut lands =
             lands_between(&self.trunk, payer, &repository.name, progress.through, head).await;
         let mut held_back = None;
         while progress.through < head {
             let (batch, repository) = (
-                self.next_hashed_batch(payer, &mut lands, &mut held_back).await?,
+                next_hashed_batch(&repository.store, payer, &mut lands, &mut held_back).await?,
                 repository.clone(),
             );
             let apply = move || {
@@ -84,12 +85,14 @@ impl Repository {
         // A land makes at most one commit. For the whole trunk, that leaves nearly nothing to search.
         let mut low = too_high.saturating_sub(later.seq.0 - seq.0);
         too_high = too_high.min(seq.next().0);
+        // The lowest height is by far the most likely, so the first step tests it.
+        let mut middle = low + 1;
         while low + 1 < too_high {
-            let middle = low.midpoint(too_high);
             match self.commit(line.position(middle))?.seq <= seq {
                 true => low = middle,
                 false => too_high = middle,
             }
+            middle = low.midpoint(too_high);
         }
         (low > 0).then(|| self.commit(line.position(low))).transpose()
     }

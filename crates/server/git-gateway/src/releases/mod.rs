@@ -70,14 +70,15 @@ impl Catalog {
 /// What a gateway remembers of branches and tags.
 pub(crate) struct ReleaseCache {
     catalog: Mutex<Arc<Catalog>>,
-    lists: Cache<RepositoryKey, Arc<ReleaseRefs>, ListWeight>,
+    /// By the store's number and the repository.
+    lists: Cache<(u64, RepositoryKey), Arc<ReleaseRefs>, ListWeight>,
 }
 
 #[derive(Clone)]
 struct ListWeight;
 
-impl Weighter<RepositoryKey, Arc<ReleaseRefs>> for ListWeight {
-    fn weight(&self, _: &RepositoryKey, refs: &Arc<ReleaseRefs>) -> u64 {
+impl Weighter<(u64, RepositoryKey), Arc<ReleaseRefs>> for ListWeight {
+    fn weight(&self, _: &(u64, RepositoryKey), refs: &Arc<ReleaseRefs>) -> u64 {
         refs.memory_bytes() as u64
     }
 }

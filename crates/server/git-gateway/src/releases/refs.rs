@@ -11,7 +11,7 @@ use trunkline_model::{BranchNumber, RefName, ReleaseEvent, Seq, Tag};
 use trunkline_protocol::{Error, Result};
 
 use super::{BRANCH_PREFIX, Catalog, KnownBranch, TAG_PREFIX};
-use crate::limits::{DERIVE_WAIT, LAND_READERS_PER_CALLER, LISTED_REF_BYTES, TURN_WAIT};
+use crate::limits::{LAND_READERS_PER_CALLER, LISTED_REF_BYTES, TURN_WAIT};
 use crate::repository::Repository;
 use crate::store::CommitRecord;
 use crate::{GitGateway, Payer};
@@ -55,7 +55,7 @@ pub(crate) struct ReleaseRefs {
 impl GitGateway {
     /// The refs as they were last listed, if this gateway remembers them.
     pub(crate) fn remembered_refs(&self, repository: &Repository) -> Arc<ReleaseRefs> {
-        self.releases.lists.get(&repository.key).unwrap_or_default()
+        self.releases.lists.get(&(repository.store.number, repository.key)).unwrap_or_default()
     }
 
     /// The refs of a catalog or of a later one. While the repository is behind the trunk, a ref at a
@@ -76,14 +76,9 @@ impl GitGateway {
         if let Some(refs) = current() {
             return Ok(refs);
         }
-        let slow = |_| {
-            Error::unavailable(
-                "the gateway is preparing the branches of this repository; try again, and it will go on from there",
-            )
-        };
         let refs =
-            timeout(DERIVE_WAIT, self.updated_refs(payer, repository)).await.map_err(slow)??;
-        self.releases.lists.insert(repository.key, refs.clone());
+            self.while_preparing("the branches", self.updated_refs(payer, repository)).await?;
+        self.releases.lists.insert((repository.store.number, repository.key), refs.clone());
         Ok(refs)
     }
 
@@ -103,6 +98,13 @@ impl GitGateway {
 
         let pending = refs.pending_branches.iter().map(|number| catalog.branches[number].clone());
         let ready = Vec::from_iter(pending.filter(|branch| branch.base <= repository.through()));
+        // Few lands make no commit, and those are usually of the first import.
+        let skipped = repository.tip().map_or(0, |tip| tip.seq.0.saturating_sub(tip.position));
+        let tagged = refs.pending_tags.values().map(|tag| tag.at).filter(|at| !at.is_on_branch());
+        let lands = tagged.chain(ready.iter().map(|branch| branch.base));
+        let likely = lands.map(|seq| seq.0.saturating_sub(skipped));
+        let likely = likely.flat_map(|at| at..=at + skipped.min(1)).collect();
+        repository.prefetch_commits(payer, likely).await?;
         let derive = |branch: KnownBranch| async move {
             let (_, tip) = self.derive_branch(payer, repository, &branch).await?;
             Ok::<_, Error>((branch, tip.map(|tip| tip.position)))

@@ -381,6 +381,10 @@ impl WriteService for Node {
         unscripted()
     }
 
+    async fn git_index(&self, _: &RequestContext, _: GitIndexRequest) -> Result<GitIndexReply> {
+        Ok(GitIndexReply::default())
+    }
+
     async fn offer_git_head(&self, _: &RequestContext, _: GitHeadOffer) -> Result<Option<Seq>> {
         unscripted()
     }

@@ -13,12 +13,7 @@ pub(super) async fn offer(
     context: &RequestContext,
     GitHeadOffer { repository, seq }: GitHeadOffer,
 ) -> Result<Option<Seq>> {
-    if !context.caller().is_git_gateway() {
-        return Err(Error::forbidden(
-            "only a Git gateway's own token may record a Git head; give the gateway a token whose \
-             name starts with `git:`",
-        ));
-    }
+    check_is_gateway(context)?;
     replica.confirm().await?;
     if replica.state.info().feature_level < GIT_HEADS_FEATURE_LEVEL {
         return Ok(None);
@@ -32,4 +27,14 @@ pub(super) async fn offer(
     }
     replica.propose(Command::OfferGitHead { repository, seq }.encode()).await?;
     Ok(Some(seq))
+}
+
+pub(super) fn check_is_gateway(context: &RequestContext) -> Result<()> {
+    if !context.caller().is_git_gateway() {
+        return Err(Error::forbidden(
+            "only a Git gateway's own token may record Git commits; give the gateway a token whose \
+             name starts with `git:`",
+        ));
+    }
+    Ok(())
 }

@@ -10,6 +10,7 @@ mod drafts;
 mod feed;
 mod git_files;
 mod git_heads;
+mod git_index;
 mod history;
 mod informed_nodes;
 mod kept_modes;
@@ -50,8 +51,9 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, GitHeadOffer,
-    LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester, PackedObject, PathRevision,
-    ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, Status, Stream, Summary,
+    GitIndexReply, GitIndexRequest, LandRequest, LandsByRequest, LogRequest, NodeRole,
+    ObjectRequester, PackedObject, PathRevision, ReleaseQuery, ReleaseUpdate, Releases, Result,
+    Revocations, Status, Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 use trunkline_state::{
@@ -536,6 +538,14 @@ impl WriteService for Replica {
         update: ReleaseUpdate,
     ) -> Result<Releases> {
         self.on_one_state(releases::update(self, context, update)).await
+    }
+
+    async fn git_index(
+        &self,
+        context: &RequestContext,
+        request: GitIndexRequest,
+    ) -> Result<GitIndexReply> {
+        self.on_one_state(git_index::answer(self, context, request)).await
     }
 
     async fn offer_git_head(

@@ -309,6 +309,12 @@ pub enum Command {
         #[n(1)]
         seq: Seq,
     },
+    /// Adds a page to the Git index. A duplicate changes nothing.
+    #[n(120)]
+    AddToGitIndex(#[n(0)] Box<trunkline_protocol::GitIndexPage>),
+    /// Empties the Git index if it has this epoch. A duplicate changes nothing.
+    #[n(121)]
+    ClearGitIndex(#[n(0)] u64),
     /// Changes the branches or the tags. A duplicate finds its retry id, and changes nothing.
     #[n(80)]
     ChangeReleases(#[n(0)] Box<crate::ReleaseCommand>),
@@ -597,7 +603,9 @@ impl Command {
             Command::Audited { .. } | Command::RestoreAuditEvent(_) => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
-            Command::OfferGitHead { .. } => GIT_HEADS_FEATURE_LEVEL,
+            Command::OfferGitHead { .. }
+            | Command::AddToGitIndex(_)
+            | Command::ClearGitIndex(_) => GIT_HEADS_FEATURE_LEVEL,
         }
     }
 }

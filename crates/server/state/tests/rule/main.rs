@@ -3,6 +3,7 @@
 mod audit;
 mod drafts;
 mod fine_points;
+mod git_index;
 mod histories;
 mod log_entries;
 mod naive;

@@ -3,38 +3,29 @@
 //! Nothing here is synced, because everything can be derived again. All rows share one table, so a
 //! power cut can only undo the most recent writes. After any error, the database is discarded.
 
+mod lifecycle;
+mod trunk;
+
 use std::collections::{BTreeSet, HashMap};
-use std::io::{self, ErrorKind};
 use std::ops::Bound;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
-use std::{fmt, fs};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fastcdc::v2020::FastCDC;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use quick_cache::{OptionsBuilder, Weighter};
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
-use trunkline_database::{Database, DiskFolder, Durability, TableOptions};
+use trunkline_database::Durability;
 use trunkline_git_format::tree::GitTree;
 use trunkline_git_format::{Collision, GitId};
 use trunkline_model::{
-    BranchNumber, ChangesetId, FileEntry, Mode, RepoPath, Seq, Timestamp, TrunkId, codec,
+    BranchNumber, ChangesetId, FileEntry, Mode, RepoPath, Seq, Timestamp, codec,
 };
-use trunkline_protocol::{Error, Result};
+use trunkline_protocol::Result;
 
-use crate::limits::{
-    FETCHED_HEADS_MAX, FOLDER_CHECK_INTERVAL, TREE_PIECE_BYTES, UNSHARED_COMMIT_BYTES_MAX,
-};
+pub(crate) use self::lifecycle::{Store, is_disk_full};
+use crate::limits::{FETCHED_HEADS_MAX, TREE_PIECE_BYTES, UNSHARED_COMMIT_BYTES_MAX};
 use crate::line::is_on_main;
 
-/// Part of the database folder's name. Raise it to discard databases with another layout.
-const LAYOUT_VERSION: u32 = 3;
 const TABLE: usize = 0;
 
 /// The first byte of a key, which says what follows and what the row holds.
@@ -65,6 +56,12 @@ enum Row {
     Content = b'n',
     /// A repository and a token's name give the commits that the token fetched last.
     Fetched = b'f',
+    /// Gives the [`IndexedTips`](crate::index::IndexedTips) from which this database started.
+    IndexedTips = b's',
+    /// A position and one of its lands give the fingerprints of the objects that the land brought.
+    Fingerprints = b'o',
+    /// A height and a position give the land and the tree of an old commit whose tree is stored.
+    BaseTree = b'a',
 }
 
 impl Row {
@@ -158,29 +155,6 @@ struct StoredTree {
     tail: Bytes,
 }
 
-#[derive(Clone)]
-struct TreeWeight;
-
-impl Weighter<GitId, Bytes> for TreeWeight {
-    fn weight(&self, _: &GitId, tree: &Bytes) -> u64 {
-        tree.len() as u64 + 192
-    }
-}
-
-pub(crate) struct Store {
-    /// Empty while the disk has no room for a database.
-    database: OnceLock<Database>,
-    trees: Cache<GitId, Bytes, TreeWeight>,
-    /// Held while a row with a list is read and written back.
-    list_lock: Mutex<()>,
-    restart: CancellationToken,
-    /// Unlike `restart`, this is not cancelled when the gateway is merely stopped.
-    discarded: CancellationToken,
-    data_dir: PathBuf,
-    /// The folder that holds the database's generations.
-    folder: PathBuf,
-}
-
 /// Rows that are written together or not at all.
 #[derive(Default)]
 pub(crate) struct Batch(HashMap<Vec<u8>, Vec<u8>>);
@@ -218,116 +192,6 @@ fn content_key(file: FileEntry) -> Vec<u8> {
 }
 
 impl Store {
-    /// A store that has no database yet. Until it has one, every read and write fails as retryable.
-    pub(crate) fn new(
-        data_dir: &Path,
-        trunk: TrunkId,
-        memory_bytes: u64,
-        restart: CancellationToken,
-    ) -> Self {
-        let options = OptionsBuilder::new()
-            // A tree must fit in its shard, and a folder of a million files takes 40 MB.
-            .shards(4)
-            .weight_capacity(memory_bytes)
-            .estimated_items_capacity(65_536)
-            .build()
-            .expect("both capacities are given");
-        let trees = Cache::with_options(options, TreeWeight, <_>::default(), <_>::default());
-        let (database, list_lock, discarded) = Default::default();
-        let folder = data_dir.join("git").join(format!("{trunk}-{LAYOUT_VERSION}"));
-        let data_dir = data_dir.to_owned();
-        Store { database, trees, list_lock, restart, discarded, data_dir, folder }
-    }
-
-    /// Opens this trunk's database, and replaces it if it is damaged. Other databases are deleted.
-    pub(crate) fn open_database(&self) -> io::Result<()> {
-        let Store { data_dir, folder: path, .. } = self;
-        trunkline_auth::make_private_folder(data_dir)?;
-        let siblings = fs::read_dir(data_dir.join("git")).into_iter().flatten().flatten();
-        let databases = siblings.filter(|entry| TrunkId::names_folder(&entry.file_name()));
-        for leftover in databases.map(|entry| entry.path()).filter(|other| other != path) {
-            // A leftover only wastes space, which is no reason to keep the gateway from starting.
-            let _ = fs::remove_dir_all(leftover);
-        }
-        let table = TableOptions { name: "rows".into(), has_large_values: true };
-        let folder = DiskFolder::new(path.clone(), vec![table]);
-        let open = || {
-            let mut generation = folder.newest()?;
-            generation += u64::from(path.join(discarded_marker(generation)).exists());
-            let open = || Database::open(&folder, generation);
-            match trunkline_http::wait_for_previous_process("the database", open) {
-                Err(cause) if cause.kind() == ErrorKind::InvalidData => {
-                    tracing::warn!(%cause, "the database is damaged; starting with an empty one");
-                    Database::open(&folder, generation + 1)
-                }
-                opened => opened,
-            }
-        };
-        let database = open().inspect_err(|cause| {
-            // The old database may be what fills the disk, and a new one may be half made.
-            if is_disk_full(cause) {
-                let _ = fs::remove_dir_all(path);
-            }
-        })?;
-        folder.remove_all_but(database.generation())?;
-        self.database.get_or_init(|| database);
-        Ok(())
-    }
-
-    fn database(&self) -> Result<&Database> {
-        self.database.get().ok_or_else(|| {
-            Error::unavailable(
-                "this gateway cannot keep a database, and its disk may be full; try again",
-            )
-        })
-    }
-
-    pub(crate) fn check_has_database(&self) -> Result<()> {
-        self.database().map(drop)
-    }
-
-    /// Gives up this database, and restarts the gateway with an empty one.
-    pub(crate) fn discard(&self, cause: impl fmt::Display) -> Error {
-        if !self.restart.is_cancelled() {
-            tracing::error!(%cause, "discarding the database, and starting afresh");
-            let mark = |database: &Database| {
-                fs::create_dir_all(self.folder.join(discarded_marker(database.generation())))
-            };
-            // A disk without room for the marker needs the database's room anyway. If the deletion
-            // fails too, the old database is opened, and fails again.
-            if self.database.get().is_none_or(|database| mark(database).is_err()) {
-                let _ = fs::remove_dir_all(&self.folder);
-            }
-            self.restart.cancel();
-        }
-        self.discarded.cancel();
-        starting_afresh()
-    }
-
-    /// Runs work that waits for derivation, which ends for good when the database is discarded.
-    pub(crate) async fn unless_discarded<T>(
-        &self,
-        work: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        self.discarded.run_until_cancelled(work).await.ok_or_else(starting_afresh)?
-    }
-
-    /// Makes the database once there is room for it. Then it restarts the gateway if somebody
-    /// deletes the database's folder. Open files would hide that for a while.
-    pub(crate) async fn watch_folder(self: Arc<Self>) {
-        while self.database.get().is_none() {
-            sleep(FOLDER_CHECK_INTERVAL).await;
-            let store = self.clone();
-            if let Ok(Err(cause)) = spawn_blocking(move || store.open_database()).await {
-                tracing::debug!(%cause, "still cannot keep a database");
-            }
-        }
-        while self.database.get().is_some_and(|database| database.is_on_disk()) {
-            sleep(FOLDER_CHECK_INTERVAL).await;
-        }
-        self.discard("its files were deleted");
-    }
-
     pub(crate) fn write(&self, batch: Batch) -> Result<()> {
         let mut writes = batch.0.iter().map(|(key, value)| (TABLE, &key[..], Some(&value[..])));
         self.database()?
@@ -362,6 +226,29 @@ impl Store {
         replaced: Option<GitId>,
     ) -> Result<()> {
         let mut batch = Batch::default();
+        if is_on_main(commit.position) {
+            batch.put(Row::Tip.key(&repository, b""), &commit.position);
+        }
+        self.write_with_commit(batch, repository, commit, replaced)
+    }
+
+    /// Adds a commit from before the newest one.
+    pub(crate) fn put_old_commit(
+        &self,
+        repository: RepositoryKey,
+        commit: &CommitRecord,
+        replaced: Option<GitId>,
+    ) -> Result<()> {
+        self.write_with_commit(Batch::default(), repository, commit, replaced)
+    }
+
+    fn write_with_commit(
+        &self,
+        mut batch: Batch,
+        repository: RepositoryKey,
+        commit: &CommitRecord,
+        replaced: Option<GitId>,
+    ) -> Result<()> {
         let mut stored = StoredCommit { record: commit.clone(), shared_text: None };
         if commit.bytes.len() > UNSHARED_COMMIT_BYTES_MAX {
             let is_own = |line: &&[u8]| line.starts_with(b"tree ") || line.starts_with(b"parent ");
@@ -379,7 +266,6 @@ impl Store {
             return self.write(batch);
         }
         batch.put(Row::Position.key(&commit.id.0, &repository), &commit.position);
-        batch.put(Row::Tip.key(&repository, b""), &commit.position);
         if let Some(replaced) = replaced {
             batch.put(Row::Replaced.key(&replaced.0, &repository), &commit.position);
         }
@@ -480,7 +366,7 @@ impl Store {
     }
 
     pub(crate) fn find_tree(&self, id: GitId) -> Result<Option<Bytes>> {
-        if let Some(tree) = self.trees.get(&id) {
+        if let Some(tree) = self.trees.get(&(self.number, id)) {
             return Ok(Some(tree));
         }
         let Some(StoredTree { pieces, tail }) = self.get(&Row::Tree.key(&id.0, b""))? else {
@@ -489,7 +375,7 @@ impl Store {
         let pieces: Result<Vec<_>> =
             pieces.iter().map(|hash| self.piece(hash)).chain([Ok(tail)]).collect();
         let tree = Bytes::from(pieces?.concat());
-        self.trees.insert(id, tree.clone());
+        self.trees.insert((self.number, id), tree.clone());
         Ok(Some(tree))
     }
 
@@ -499,10 +385,11 @@ impl Store {
         id: GitId,
     ) -> impl Iterator<Item = Result<Bytes>> + Send + use<> {
         let [.., piece_bytes_max] = TREE_PIECE_BYTES;
-        let stored = match self.trees.get(&id).filter(|tree| tree.len() <= piece_bytes_max) {
-            Some(tail) => Ok(StoredTree { pieces: Vec::new(), tail }),
-            None => self.get(&Row::Tree.key(&id.0, b"")).and_then(|row| self.required(row)),
-        };
+        let stored =
+            match self.trees.get(&(self.number, id)).filter(|tree| tree.len() <= piece_bytes_max) {
+                Some(tail) => Ok(StoredTree { pieces: Vec::new(), tail }),
+                None => self.get(&Row::Tree.key(&id.0, b"")).and_then(|row| self.required(row)),
+            };
         let (pieces, last) = match stored {
             Ok(StoredTree { pieces, tail }) => (pieces, Ok(tail)),
             Err(error) => (Vec::new(), Err(error)),
@@ -529,7 +416,7 @@ impl Store {
         }
         batch.put(Row::Tree.key(&id.0, b""), &StoredTree { pieces, tail: tree.slice(end..) });
         self.write(batch)?;
-        self.trees.insert(id, tree);
+        self.trees.insert((self.number, id), tree);
         Ok(())
     }
 
@@ -573,22 +460,13 @@ impl Store {
     }
 }
 
-fn starting_afresh() -> Error {
-    Error::unavailable("this gateway is starting afresh; try again")
-}
-
-/// Whether a gateway could not make its database for want of room, so that a later try may succeed.
-pub(crate) fn is_disk_full(cause: &io::Error) -> bool {
-    matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-}
-
-/// An entry in a database's folder that says not to open that database again.
-fn discarded_marker(generation: u64) -> String {
-    format!("{generation}/discarded")
-}
-
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
+    use tokio_util::sync::CancellationToken;
+    use trunkline_model::TrunkId;
+
     use super::*;
 
     fn open(folder: &Path) -> Store {

@@ -1,0 +1,74 @@
+//! Keeps the Git index, from which a new gateway starts.
+
+use std::io;
+
+use trunkline_model::codec;
+use trunkline_protocol::{
+    Error, ErrorCode, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary,
+};
+use trunkline_repo::RequestContext;
+use trunkline_state::{Command, GIT_HEADS_FEATURE_LEVEL, LandRecord, git_index, summary};
+
+use super::git_heads::check_is_gateway;
+use super::{Replica, disk_error};
+use crate::state::LiveState;
+
+/// A list of commits ends once it has this size. One more commit may add as much again.
+const REPLY_BYTES: usize = 1 << 20;
+
+pub(super) async fn answer(
+    replica: &Replica,
+    context: &RequestContext,
+    request: GitIndexRequest,
+) -> Result<GitIndexReply> {
+    // A gateway takes a commit that is missing for a loss, so no answer may be old.
+    replica.confirm().await?;
+    if replica.state.info().feature_level < GIT_HEADS_FEATURE_LEVEL {
+        let message = "there is no Git index until all replicas have been upgraded";
+        return Err(Error::new(ErrorCode::Unsupported, message));
+    }
+    let command = match request {
+        GitIndexRequest::Add(page) => Command::AddToGitIndex(Box::new(page)),
+        GitIndexRequest::Clear(epoch) => Command::ClearGitIndex(epoch),
+        GitIndexRequest::Find(ranges) if ranges.len() > GitIndexRequest::RANGES_MAX => {
+            return Err(Error::too_large("the search names too many objects; send it in parts"));
+        }
+        query => {
+            let _memory = context.budget.reserve(2 * REPLY_BYTES).await?;
+            let read = |_: &Replica, live: &LiveState| read(live, query).map_err(disk_error);
+            return replica.compute(&context.budget, read).await;
+        }
+    };
+    check_is_gateway(context)?;
+    replica.propose(command.encode()).await.map(|_| GitIndexReply::default())
+}
+
+fn read(live: &LiveState, query: GitIndexRequest) -> io::Result<GitIndexReply> {
+    let (mut reply, mut bytes) = (GitIndexReply::default(), 0);
+    // If the index is emptied during this read, the reply must not count against the new epoch.
+    reply.epoch = git_index::epoch(live)?;
+    match query {
+        GitIndexRequest::Find(ranges) => reply.positions = git_index::find(live, ranges)?,
+        GitIndexRequest::Commits(positions) => {
+            for position in positions {
+                let item = commit_with_context(live, position)?;
+                bytes += codec::encoded_len(&item);
+                reply.commits.push(item);
+                if bytes >= REPLY_BYTES {
+                    break;
+                }
+            }
+        }
+        _ => reply.positions = git_index::tips(live)?,
+    }
+    Ok(reply)
+}
+
+fn commit_with_context(
+    live: &LiveState,
+    position: u64,
+) -> io::Result<Option<(IndexedCommit, Option<IndexedCommit>, Summary)>> {
+    let Some(commit) = git_index::commit(live, position)? else { return Ok(None) };
+    let parent = git_index::commit(live, commit.parent_position())?;
+    Ok(LandRecord::read(live, commit.seq)?.map(|land| (commit, parent, summary(land))))
+}
