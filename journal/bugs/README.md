@@ -17,6 +17,7 @@ Bugs with one cause share a file.
 - [Looking up a candidate's Git id emptied the gateway](git-id-of-a-candidate-empties-the-gateway.md)
 - [A pushed tag named another branch](git-tag-names-another-branch.md)
 - [`undo --to` could not bring back some files](wc-undo-could-not-reach-some-files.md)
+- [A pulled rule hid a renamed file](wc-pulled-rule-hides-a-renamed-file.md)
 - [A script could take a late Git head for the head](git-late-head-without-a-notice.md)
 - [`checkout --reuse` left the next job the last job's files or modes](job-reuse-left-the-last-jobs-files-or-modes.md)
 - [A restored cluster could start on an older copy of its blob store](runs-restored-cluster-starts-on-an-older-store.md)

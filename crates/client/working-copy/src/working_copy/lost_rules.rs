@@ -31,7 +31,7 @@ impl WorkingCopy<'_> {
     pub(super) fn note_change_of_rules(
         &mut self,
         command: Command,
-        transaction: &Transaction,
+        transaction: &mut Transaction,
     ) -> Result<()> {
         // A file that the transaction's work has is meant to count.
         let counted = transaction.after.work.written_paths();
@@ -40,6 +40,12 @@ impl WorkingCopy<'_> {
             let uncommitted = transaction.after.work.uncommitted().flatten();
             let added = uncommitted.filter(|(_, edit)| edit.old.is_none());
             self.state.head.newly_ignored.extend(added.map(|(path, _)| path.clone()));
+            // If a rule hid the new name of a renamed file, only its deletion would land.
+            for mut layer in transaction.after.work.uncommitted().cloned() {
+                self.record_renames(&mut layer);
+                let renamed = layer.into_iter().filter(|(_, edit)| edit.copied_from.is_some());
+                transaction.after.tracked.extend(renamed.map(|(path, _)| path));
+            }
         }
         Ok(())
     }

@@ -233,9 +233,12 @@ impl WorkingCopy<'_> {
         self.keep_tracked(command, &mut transaction, &bases)?;
         let changed = transaction.base_changes.iter().map(|change| &change.path);
         let mut changed = changed.chain(planned.steps.iter().map(|step| &step.path));
-        let changes_rules = transaction.changes_outer_rules || changed.any(is_rules_path);
+        // The rules may have changed since the work was shelved.
+        let changes_rules = command == Command::Unshelve
+            || transaction.changes_outer_rules
+            || changed.any(is_rules_path);
         if changes_rules {
-            self.note_change_of_rules(command, &transaction)?;
+            self.note_change_of_rules(command, &mut transaction)?;
         }
         self.note_outcome(command, &mut transaction, &planned, number);
 

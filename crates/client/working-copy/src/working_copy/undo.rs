@@ -224,6 +224,7 @@ impl WorkingCopy<'_> {
         let mut transaction = self.begin()?;
         transaction.after.shelves.remove(name);
         let own = std::mem::replace(&mut transaction.after.work, work);
+        self.record_renames(&mut transaction.after.work.edits);
         transaction.after.work.add_edits(own.edits);
         let remainders = self.subtract_lands(&mut transaction, &old_base, &lands)?;
         let renames = self.follow_trunk_renames(&mut transaction, base)?;

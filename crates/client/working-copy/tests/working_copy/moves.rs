@@ -117,3 +117,27 @@ fn an_edited_rename_that_was_committed_offline_is_recorded_before_it_lands() {
     sandbox.open().land(None).unwrap();
     assert_eq!(sandbox.trunk.history().lands[1].1[0].copied_from, "old".parse().ok());
 }
+
+#[test]
+fn a_pulled_rule_hides_new_files_with_a_warning_and_never_a_renamed_one() {
+    for is_shelved in [false, true] {
+        let sandbox = with_ignored_files();
+        rename(&sandbox, "app/main.c", "src/moved.out");
+        sandbox.write("src/new.out", "new");
+        if is_shelved {
+            sandbox.open().shelve("task").unwrap();
+        }
+        let edited = numbers(10) + "theirs\n";
+        sandbox.trunk.land_texts(&[
+            ("app/main.c", Some(&edited), None),
+            ("src/.gitignore", Some("*.out\n"), None),
+        ]);
+        sandbox.open().pull().unwrap();
+        if is_shelved {
+            sandbox.open().unshelve("task").unwrap();
+        }
+        assert_eq!(sandbox.open().newly_ignored().unwrap(), select("src/new.out").paths());
+        sandbox.open().land(Some("Move")).unwrap();
+        assert_eq!(sandbox.trunk.texts_at(Seq(3))["src/moved.out"], edited);
+    }
+}
