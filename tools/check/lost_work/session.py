@@ -97,7 +97,8 @@ class Session:
     def write(self, old: Tree, new: Tree) -> None:
         print("edit", {path: new.get(path) for path in differing(old, new)})
         write_tree(self.copy.root, old, new, in_place=self.rng.random() < 0.5)
-        self.colleague.waived |= marks(old.values()) - marks(new.values())
+        for path, file in old.items():
+            self.colleague.waived |= marks([file]) - marks([new.get(path)])
         self.colleague.waived_modes |= marks(old[path] for path in old if path in new and old[path].mode != new[path].mode)
 
     def edit(self) -> None:
