@@ -61,6 +61,10 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "The whole trunk's Git repository is far behind on {{ $labels.instance }}" }
+      - alert: TrunklineGitIndexWrong
+        expr: increase(trunkline_git_index_mismatches_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} disagreed with the Git index, and has emptied it" }
 
   - name: nodes
     rules:

@@ -170,6 +170,8 @@ impl GitGateway {
         if config.warm || gateway.store.has_trunk_store() {
             gateway.trunk_is_used.notify_one();
         }
+        // An alert sees a rise only in a counter that existed before.
+        metrics::counter!("trunkline_git_index_mismatches_total").increment(0);
         let (mut tasks, follower) = (JoinSet::new(), gateway.clone());
         tasks.spawn(async move { follower.trunk.follow(&follower.client).await });
         tasks.spawn(gateway.clone().keep_trunk_current());

@@ -10,7 +10,7 @@ use super::{expect_refusal, for_git, small_cluster};
 use crate::harness::Cluster;
 
 /// A history with a merge in its middle, a signature and a time zone.
-const OLD_REPOSITORY: &str = r#"
+pub(super) const OLD_REPOSITORY: &str = r#"
     git init -q -b main old; cd old
     export GIT_AUTHOR_DATE='1700000000 +0530' GIT_COMMITTER_DATE='1700000100 -0800'
     save() { mkdir -p $(dirname $1); echo $2 > $1; git add -A; git commit -qm "Write $1"; }

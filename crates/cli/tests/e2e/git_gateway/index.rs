@@ -2,9 +2,14 @@
 
 use rustix::process::Signal;
 use trunkline_client::{Client, Config};
-use trunkline_protocol::{ErrorCode, GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit};
+use trunkline_model::{Change, ChangeId, Changes, Mode, Seq, Timestamp, pack_content};
+use trunkline_protocol::{
+    Authorship, ErrorCode, GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit,
+    LandRequest, NewChangeset,
+};
 
 use super::for_git;
+use super::ids::OLD_REPOSITORY;
 use crate::harness::{Cluster, wait_until};
 
 /// 1,100 commits that fill one page of the index. Files are edited, deleted and replaced by folders.
@@ -125,6 +130,52 @@ fn a_new_gateway_takes_pushes_that_rely_on_old_objects_and_finds_old_ids() {
         git show-ref; git ls-remote --heads --tags $URL";
     assert_eq!(cluster.against("git-1", list), cluster.against("git-2", list));
     assert!(cluster.metric("git-2", DERIVED) > 1100);
+}
+
+#[test]
+fn a_new_gateway_serves_an_imported_merge_a_commit_of_several_lands_and_a_page_of_several_parts() {
+    let cluster = for_git(Cluster::with("--replicas 1 --caches 1 --git-gateways 2"));
+    cluster.shell(&format!("({OLD_REPOSITORY}); trunkline import git old")).ok();
+    let manifest = cluster.manifest();
+    let client = Client::new(Config::new(&manifest.url, &manifest.token)).unwrap();
+    let (runtime, split) =
+        (tokio::runtime::Runtime::new().unwrap(), format!("git:{}", "1".repeat(40)));
+    // Each deep file brings 100 trees.
+    let deep =
+        (0..300).map(|number| format!("deep/{number}/{}{number}", "a/".repeat(99))).collect();
+    let one = |path: &str| vec![path.to_owned()];
+    let lands = [
+        (format!("{split}:1"), one("x")),
+        (split, one("y")),
+        ("edit".into(), one("x")),
+        ("deep".into(), deep),
+    ];
+    for (base, (id, paths)) in (5..).zip(lands) {
+        let (file, objects) = pack_content(id.as_bytes(), Mode::File);
+        let changes = paths.iter().map(|path| Change::write(path.parse().unwrap(), file));
+        let changeset = NewChangeset {
+            change_id: ChangeId::new(id).unwrap(),
+            message: "Imported\n".into(),
+            authorship: Some(Authorship { author: "Ada".into(), time: Timestamp(1) }),
+            changes: Changes::new(changes.collect()).unwrap(),
+            git_commit: None,
+        };
+        let objects = objects.into_iter().map(Into::into).collect();
+        let request =
+            LandRequest { base: Seq(base), stack: vec![changeset], objects, ..Default::default() };
+        runtime.block_on(client.land(request)).unwrap();
+    }
+    cluster.shell("for at in 2 6 7 8; do trunkline tag create at-$at --at $at; done; git ls-remote $GIT/trunk.git").ok();
+    wait_until("the commits are indexed", || {
+        cluster.ask_index(GitIndexRequest::Tips).positions == [8]
+    });
+    for script in [
+        "git clone -q --bare --filter=blob:none -b at-7 --depth 1 $GIT/trunk.git .; git remote set-url origin $URL; git show at-7:x",
+        "git clone -q --single-branch -b at-8 $URL .; git fsck --strict; git log --raw; cat .git/shallow; git ls-remote $URL",
+    ] {
+        assert_eq!(cluster.against("git-2", script), cluster.against("git-1", script));
+    }
+    assert_eq!(cluster.ask_index(GitIndexRequest::Tips).epoch, 0);
 }
 
 #[test]

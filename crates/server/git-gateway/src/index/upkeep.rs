@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use metrics::{counter, gauge};
+use metrics::gauge;
 use tokio::time::sleep;
 use trunkline_model::codec;
 use trunkline_protocol::{ErrorCode, GitIndexPage, GitIndexRequest, IndexedCommit, Result};
@@ -58,7 +58,6 @@ impl GitGateway {
     /// Keeps the index current until this repository has too many trees, and then gives its successor.
     pub(crate) async fn keep_index_current(&self, repository: &Arc<Repository>) -> Repository {
         let (mut compared, mut last_code) = (HashMap::new(), None);
-        counter!("trunkline_git_index_mismatches_total").increment(0);
         loop {
             match self.update_index(repository, &mut compared).await {
                 Ok(Some(successor)) => return successor,
