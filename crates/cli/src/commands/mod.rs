@@ -24,6 +24,7 @@ mod git_url;
 mod grep;
 mod head;
 mod highlight;
+mod hook;
 mod import;
 mod init;
 mod land;
@@ -99,6 +100,7 @@ pub enum Command {
 
     // Releases.
     Branch(branch::Args),
+    Hook(hook::Args),
     Tag(tag::Args),
 
     // Reading the trunk.
@@ -145,6 +147,7 @@ impl Command {
             Command::Backout(args) => backout::run(context, args),
             Command::Backup(args) => context.block_on(backup::run(context, args)),
             Command::Blame(args) => blame::run(context, args),
+            Command::Hook(args) => context.block_on(hook::run(context, args)),
             Command::Branch(args) => context.block_on(branch::run(context, args)),
             Command::Bypass(args) => bypass::run(context, args),
             Command::Cat(args) => context.block_on(cat::run(context, args)),

@@ -19,6 +19,7 @@ mod garage;
 mod garbage;
 mod git;
 mod git_gateway;
+mod hooks;
 mod house_rules;
 mod http_api;
 mod http_history;

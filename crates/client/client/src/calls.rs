@@ -12,7 +12,7 @@ use trunkline_protocol::wire::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
-    GitIndexReply, GitIndexRequest, LandRequest, LandsByRequest, LogRequest, Manifest,
+    GitIndexReply, GitIndexRequest, HookChange, HookList, LandRequest, LandsByRequest, LogRequest, Manifest,
     ManifestRequest, NewChangeset, PackedObject, PathRevision, Result, Revocations, SearchPage,
     SearchRequest, Status, Summary,
 };
@@ -275,6 +275,14 @@ impl Client {
         match self.admin(AdminRequest::ReadAudit(from)).await? {
             AdminReply::Audit(events) => Ok(events),
             _ => Err(Error::unavailable("the cluster answered with no audit events; try again")),
+        }
+    }
+
+    /// The hooks with their secrets, after this change if there is one.
+    pub async fn hooks(&self, change: Option<HookChange>) -> Result<HookList> {
+        match self.admin(change.map_or(AdminRequest::ListHooks, AdminRequest::ChangeHooks)).await? {
+            AdminReply::Hooks(list) => Ok(list),
+            _ => Err(Error::unsupported("the node did not answer with the hooks; upgrade it")),
         }
     }
 

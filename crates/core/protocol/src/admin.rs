@@ -290,6 +290,12 @@ pub enum AdminRequest {
         #[n(0)]
         name: String,
     },
+    /// Lists the hooks.
+    #[n(150)]
+    ListHooks,
+    /// Changes the hooks, and then lists them.
+    #[n(151)]
+    ChangeHooks(#[n(0)] crate::HookChange),
     /// Lists the members, as the answering replica sees them.
     #[n(2)]
     ListMembers,
@@ -430,6 +436,9 @@ pub enum AdminReply {
     /// The new token.
     #[n(1)]
     Token(#[n(0)] String),
+    /// The hooks.
+    #[n(150)]
+    Hooks(#[n(0)] crate::HookList),
     /// The members, sorted by name.
     #[n(2)]
     Members(#[n(0)] Vec<MemberInfo>),

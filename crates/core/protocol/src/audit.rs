@@ -111,6 +111,30 @@ pub enum AuditKind {
         #[n(0)]
         name: String,
     },
+    #[n(50)]
+    HookAdded {
+        #[n(0)]
+        id: String,
+        #[n(1)]
+        host: String,
+        #[n(2)]
+        on: Vec<String>,
+    },
+    #[n(51)]
+    HookRemoved {
+        #[n(0)]
+        id: String,
+    },
+    #[n(52)]
+    HookPaused {
+        #[n(0)]
+        id: String,
+    },
+    #[n(53)]
+    HookResumed {
+        #[n(0)]
+        id: String,
+    },
     /// An administrator asked to add a replica. Raft changes its members outside the state machine,
     /// so the request is recorded first, and the change may then fail.
     #[n(30)]

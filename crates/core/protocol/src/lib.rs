@@ -13,6 +13,7 @@ mod git_head;
 mod git_index;
 mod history;
 mod history_name;
+mod hook;
 mod land;
 mod peers;
 mod popularity;
@@ -45,6 +46,7 @@ pub use git_head::GitHeadOffer;
 pub use git_index::{GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit};
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;
+pub use hook::{FeedPosition, Hook, HookChange, HookList, HookProgress, HookSettings};
 pub use land::{Authorship, LandRequest, NewChangeset};
 pub use peers::{FindPeersCall, PEER_OFFER_LIFETIME, PeerOffer, PeerRequest, PeerSecret};
 pub use popularity::{

@@ -1,4 +1,4 @@
-//! What drafts and the policy gate need of the replica that they run on.
+//! What drafts, the policy gate and hooks need of the replica that they run on.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -114,7 +114,7 @@ pub trait Host: TreeSource + Send + Sync {
 
 impl dyn Host + '_ {
     /// Like [`Host::run`], for work that has a result.
-    pub(crate) async fn compute<T: Send + 'static>(
+    pub async fn compute<T: Send + 'static>(
         &self,
         budget: &Budget,
         work: impl FnOnce(&dyn Host, &dyn Tables) -> Result<T> + Send + 'static,
@@ -134,7 +134,8 @@ impl dyn Host + '_ {
         self.queue_index().read(live, self.open_count(), look)
     }
 
-    pub(crate) async fn reach(
+    /// Like [`Host::reach_state`], for a closure.
+    pub async fn reach(
         &self,
         condition: impl Fn(&StateInfo) -> bool + Send + 'static,
     ) -> StateInfo {

@@ -8,7 +8,7 @@ use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, check_feature_level,
-    drafts, git_heads, git_index, policies, quotas, releases, retained, rule, staging, tokens,
+    drafts, git_heads, git_index, hooks, policies, quotas, releases, retained, rule, staging, tokens,
     uploads, weeks,
 };
 
@@ -46,6 +46,7 @@ pub fn apply(tables: &dyn Tables, entries: &[Bytes]) -> io::Result<Applied> {
                 let reply = execute(&mut state, header, Command::decode(entry)?)?;
                 assert!(reply.is_ok() || state.info == before, "a refusal changed the state");
                 state.info.assert_follows(&before);
+                hooks::record_order(&mut state, before.feeds_end());
                 reply
             }
             Err(refusal) => Err(refusal),
@@ -134,6 +135,8 @@ fn execute(
             }
         }
         Command::RestoreAuditEvent(entry) => audit::append(state, *entry),
+        Command::ChangeHooks(command) => return hooks::apply(state, *command),
+        Command::RecordHookProgress(reports) => hooks::record_progress(state, reports)?,
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,
@@ -168,6 +171,7 @@ fn execute(
         Command::RestoreDraftEvent(entry) => drafts::restore(state, *entry)?,
         Command::FinishRestore => {
             state.info.was_restored = Some(true);
+            hooks::pause_all(state)?;
             drafts::skip_at_next_save(&mut state.info)
         }
         Command::FollowLoss(loss) => drafts::follow_loss(state, loss)?,

@@ -74,6 +74,9 @@ pub struct StateInfo {
     /// The id of the two blob stores that name each other, unless the leader is changing that.
     #[n(26)]
     pub store_pair: Option<u64>,
+    /// Counts the changes to the hooks' settings, once there has been one.
+    #[n(29)]
+    pub hooks_version: Option<u64>,
     /// The last numbers of branches and of their events, once there is a branch or a tag.
     #[n(80)]
     pub releases: Option<ReleaseTotals>,
@@ -185,6 +188,7 @@ impl Default for StateInfo {
             ticks: None,
             retained: None,
             seal: None,
+            hooks_version: None,
             last_audit_event: None,
             store_pair: None,
             releases: None,

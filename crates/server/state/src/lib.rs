@@ -42,6 +42,7 @@ mod git_heads;
 pub mod git_index;
 mod history;
 mod history_scan;
+mod hooks;
 mod index;
 mod info;
 mod limits;
@@ -81,12 +82,13 @@ pub use convert::{disk_error, proposal_error, refusal_error, summary, token_id, 
 pub use drafts::queue::{EntryPlan, QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, QueueTotals};
 pub use drafts::{
     DRAFT_KEY_PREFIX, DataLoss, DraftRecord, DraftRoom, KeptNumbers, drafts_in_state,
-    read_candidate, read_draft_event, read_version, records_after, version_changes,
-    version_landed_as, waiting_drafts,
+    first_version_changes_under, read_candidate, read_draft_event, read_version, records_after,
+    version_changes, version_landed_as, waiting_drafts,
 };
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, find_change};
 pub use history_scan::scan_lands;
+pub use hooks::{HOOKS_FEATURE_LEVEL, HookCommand, next_position, read_hooks};
 pub use index::{files_beneath, last_write, touched_since};
 pub use info::{
     Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, Seal, StateInfo,
@@ -100,7 +102,7 @@ pub use proposal::{InvalidProposal, Proposal};
 pub use quotas::{QuotaUse, quota_uses};
 pub use releases::{
     Named, RELEASES_FEATURE_LEVEL, ReleaseCommand, ReleaseTotals, branch_name, branches_after,
-    find_name, read_branch, release_events_after, tags_after,
+    find_name, read_branch, read_release_event, release_events_after, tags_after,
 };
 pub use reply::{
     DraftReceipt, Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply,

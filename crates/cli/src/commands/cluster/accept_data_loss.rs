@@ -53,7 +53,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
         format_args!(
             "The new trunk {trunk} continues from {survivor}.\n{next_step}Every old token is void. \
              The new admin token is in {}.\nCreate new tokens, and run `trunkline pull --reattach` in \
-             each working copy.",
+             each working copy. Any hooks are paused; see `trunkline hook list`.",
             cluster.settings_file().display()
         ),
     )

@@ -65,6 +65,13 @@ pub(super) async fn admin(
         AdminRequest::ListUninformedNodes { version } => {
             list_uninformed(replica, context, version).await
         }
+        AdminRequest::ListHooks => {
+            trunkline_hooks::list(replica, context).await.map(AdminReply::Hooks)
+        }
+        AdminRequest::ChangeHooks(change) => {
+            replica.reach_feature_level(trunkline_state::HOOKS_FEATURE_LEVEL).await?;
+            trunkline_hooks::change(replica, context, change).await.map(AdminReply::Hooks)
+        }
         AdminRequest::GetFileLimit => Ok(AdminReply::FileLimit(replica.limits.file_bytes_max)),
         AdminRequest::ListMembers => {
             Ok(AdminReply::Members(replica.log.members().into_iter().map(member_info).collect()))

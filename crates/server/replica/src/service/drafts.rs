@@ -7,9 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use tokio::time::sleep;
 use trunkline_admission::{Budget, QuotaPurpose, Workload};
-use trunkline_consensus::Role;
 use trunkline_drafts::{Condition, Host, QueueIndex, ReviewedVersion, Work};
 use trunkline_model::{
     ChangeId, DraftChange, DraftVersion, EventNumber, ObjectId, Page, RepoPath, Seq, TreeId,
@@ -26,25 +24,6 @@ use trunkline_state::{DraftCommand, Reply, StateInfo, Tables, Week};
 
 use super::quota::QuotaCharge;
 use super::{Replica, git_files, land, objects, staging, token_list, validate, views};
-
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
-
-/// Lands the waiting drafts whenever this replica leads. Runs for as long as the replica does.
-pub(crate) async fn keep_landing(replica: Replica) {
-    let mut status = replica.log.status();
-    while status.wait_for(|status| status.role == Role::Leader).await.is_ok() {
-        let deposed =
-            async { status.wait_for(|status| status.role != Role::Leader).await.map(drop) };
-        tokio::select! {
-            biased;
-            _ = deposed => {}
-            Err(error) = trunkline_drafts::land_waiting_drafts(Arc::new(replica.clone())) => {
-                tracing::debug!(%error, "the waiting submits will be read again");
-                sleep(RETRY_PAUSE).await;
-            }
-        }
-    }
-}
 
 #[async_trait]
 impl DraftService for Replica {

@@ -15,6 +15,7 @@ mod history;
 mod informed_nodes;
 mod kept_modes;
 mod land;
+mod leading;
 mod lost_contents;
 mod objects;
 mod pacing;
@@ -61,6 +62,7 @@ use trunkline_state::{
 };
 use trunkline_store::BlobStore;
 
+use self::leading::whenever_leading;
 pub(crate) use self::objects::will_be_stored;
 pub(crate) use self::uploads::stage_overflow;
 use crate::state::{LiveState, State, refusal_error};
@@ -165,7 +167,11 @@ impl Replica {
         tasks.spawn(write_behind::keep_storing(replica.clone()));
         tasks.spawn(seals::keep_requiring(replica.clone()));
         tasks.spawn(garbage::keep_collecting(replica.clone()));
-        tasks.spawn(drafts::keep_landing(replica.clone()));
+        tasks.spawn(whenever_leading(replica.clone(), trunkline_drafts::land_waiting_drafts));
+        let trunk = replica.trunk_id();
+        tasks.spawn(whenever_leading(replica.clone(), move |host| {
+            trunkline_hooks::deliver(host, trunk)
+        }));
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         tasks.spawn(informed_nodes::keep_confirming(replica.clone()));

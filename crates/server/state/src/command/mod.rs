@@ -315,6 +315,13 @@ pub enum Command {
     /// Empties the Git index if it has this epoch. A duplicate changes nothing.
     #[n(121)]
     ClearGitIndex(#[n(0)] u64),
+    /// Changes the hooks. A duplicate names an old version of them, and changes nothing.
+    #[n(150)]
+    ChangeHooks(#[n(0)] Box<crate::HookCommand>),
+    /// Records how far the hooks with these ids have come. No place ever goes back, so a late duplicate
+    /// at worst shows an old failure.
+    #[n(151)]
+    RecordHookProgress(#[n(0)] Vec<(String, trunkline_protocol::HookProgress)>),
     /// Changes the branches or the tags. A duplicate finds its retry id, and changes nothing.
     #[n(80)]
     ChangeReleases(#[n(0)] Box<crate::ReleaseCommand>),
@@ -606,6 +613,7 @@ impl Command {
             Command::OfferGitHead { .. }
             | Command::AddToGitIndex(_)
             | Command::ClearGitIndex(_) => GIT_HEADS_FEATURE_LEVEL,
+            Command::ChangeHooks(_) | Command::RecordHookProgress(_) => crate::HOOKS_FEATURE_LEVEL,
         }
     }
 }

@@ -24,6 +24,7 @@ pub(crate) use numbering::skip_at_next_save;
 pub(crate) use restore::restore;
 pub use room::DraftRoom;
 pub use rows::{
-    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, read_candidate, read_draft_event, read_version,
-    records_after, version_changes, version_landed_as, waiting_drafts,
+    DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, first_version_changes_under, read_candidate,
+    read_draft_event, read_version, records_after, version_changes, version_landed_as,
+    waiting_drafts,
 };

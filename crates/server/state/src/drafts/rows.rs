@@ -5,7 +5,7 @@ use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Actor, BranchNumber, Candidate, CandidateNumber, ChangeId, ChangesDigest, CheckReport,
+    Actor, BranchNumber, Candidate, CandidateNumber, Change, ChangeId, ChangesDigest, CheckReport,
     DraftChange, DraftEvent, DraftEventKind, DraftState, DraftVersion, Ejection, EventNumber, Page,
     RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
 };
@@ -295,16 +295,35 @@ pub fn version_changes(
     version: &DraftVersion,
     after: &RepoPath,
 ) -> io::Result<Page<DraftChange, RepoPath>> {
+    let mut page = version_page(tables, version, |end| end <= after)?;
+    page.items.retain(|item| item.change.path > *after);
+    Ok(page)
+}
+
+/// A version's changes at or beneath `path`, from the first page that can hold any.
+pub fn first_version_changes_under(
+    tables: &dyn Tables,
+    version: &DraftVersion,
+    path: &RepoPath,
+) -> io::Result<Vec<Change>> {
+    let items = version_page(tables, version, |end| end < path)?.items.into_iter();
+    Ok(items.map(|item| item.change).filter(|change| path.covers(&change.path)).collect())
+}
+
+/// The first page of a version's file list whose last path is not too early.
+fn version_page(
+    tables: &dyn Tables,
+    version: &DraftVersion,
+    is_too_early: impl Fn(&RepoPath) -> bool,
+) -> io::Result<Page<DraftChange, RepoPath>> {
     if version.change_count == 0 {
         return Ok(Page { items: Vec::new(), next: None });
     }
     let lost = || damaged(format!("the file list of {} is lost", version.number));
     let row: VersionRow =
         read(tables, Table::History, &version_key(version.number))?.ok_or_else(lost)?;
-    let page = row.page_ends.partition_point(|end| end <= after);
-    let mut items: Vec<DraftChange> =
-        read(tables, Table::History, &page_key(version.number, page))?.ok_or_else(lost)?;
-    items.retain(|item| item.change.path > *after);
+    let page = row.page_ends.partition_point(is_too_early);
+    let items = read(tables, Table::History, &page_key(version.number, page))?.ok_or_else(lost)?;
     Ok(Page { items, next: row.page_ends.get(page).cloned() })
 }
 

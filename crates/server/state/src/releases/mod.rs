@@ -11,7 +11,7 @@ pub use apply::ReleaseCommand;
 pub(crate) use apply::{apply, perform, record_land};
 pub(crate) use rows::existing_branch;
 pub use rows::{
-    Named, ReleaseTotals, branch_name, branches_after, find_name, read_branch,
+    Named, ReleaseTotals, branch_name, branches_after, find_name, read_branch, read_release_event,
     release_events_after, tags_after,
 };
 

@@ -134,6 +134,12 @@ pub fn tags_after(
     tables.scan(Table::History, &NameKind::Tag.keys_after(after)).map(|row| decode(&row?.1))
 }
 
+/// An event whose number has been given out.
+pub fn read_release_event(tables: &dyn Tables, number: u64) -> io::Result<ReleaseEvent> {
+    let event = read(tables, Table::History, &event_key(number))?;
+    event.ok_or_else(|| damaged(format!("the event {number} of the branches and tags is lost")))
+}
+
 /// The events that follow the first `count`.
 pub fn release_events_after(
     tables: &dyn Tables,
