@@ -1,5 +1,5 @@
 use clap::ArgGroup;
-use trunkline_model::{CheckResult, Guard, RevisionName};
+use trunkline_model::{CheckResult, CheckRun, Guard, RevisionName};
 use trunkline_protocol::DraftAction;
 
 use crate::context::Context;
@@ -28,6 +28,9 @@ pub struct Args {
     /// The check failed
     #[arg(long, group = "outcome")]
     fail: bool,
+    /// The check has started; this changes no earlier result
+    #[arg(long, group = "outcome", conflicts_with = "guard")]
+    running: bool,
     /// Where a person can read about the run
     #[arg(long, value_name = "URL")]
     link: Option<String>,
@@ -37,18 +40,30 @@ pub struct Args {
     guard: Vec<String>,
 }
 
-pub fn run(context: &Context, Args { id, name, at, pass, link, guard, .. }: Args) -> Result {
+pub fn run(
+    context: &Context,
+    Args { id, name, at, pass, running, link, guard, .. }: Args,
+) -> Result {
     let client = context.client()?;
     let at = context.block_on(client.resolve(at))?;
     let tested = context.named(at)?.text();
     let outcome = format!(
         "Recorded that {} {} at {tested}.",
         harmless(&name),
-        if pass { "passed" } else { "failed" }
+        if running {
+            "is running"
+        } else if pass {
+            "passed"
+        } else {
+            "failed"
+        }
     );
     let guard = Guard::parse(&guard).map_err(|cause| CommandError::usage(cause.to_string()))?;
-    let result = CheckResult { name, at, passed: pass, link, guard };
-    let draft = NamedDraft::find(context, &id)?.update(context, DraftAction::Check(result))?;
+    let action = match running {
+        true => DraftAction::StartCheck(CheckRun { name, at, link }),
+        false => DraftAction::Check(CheckResult { name, at, passed: pass, link, guard }),
+    };
+    let draft = NamedDraft::find(context, &id)?.update(context, action)?;
     let tested = at.version().unwrap_or(draft.newest().number);
     context.ui.result(&draft, format_args!("{outcome}\n{}", readiness(&draft, tested)))
 }

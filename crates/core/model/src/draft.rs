@@ -247,6 +247,22 @@ pub struct CheckResult {
     pub guard: Option<Guard>,
 }
 
+/// A run of a check that has no result yet. It only informs people, and changes nothing that a draft needs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
+pub struct CheckRun {
+    /// The check's name in the policy.
+    #[n(0)]
+    pub name: String,
+    /// The revision that is being tested.
+    #[n(1)]
+    #[schema(value_type = String, example = "d7")]
+    pub at: Revision,
+    /// Where a person can follow the run. It begins with `http://` or `https://`.
+    #[n(2)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub link: Option<String>,
+}
+
 /// One reporter's newest result of one check on a draft.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema, Encode, Decode)]
 pub struct CheckReport {
@@ -477,6 +493,16 @@ pub enum DraftEventKind {
     /// The queue made a candidate for the draft.
     #[n(72)]
     Candidate(#[n(0)] Candidate),
+    /// A check reported that it is running.
+    #[n(150)]
+    CheckStarted(#[n(0)] CheckRun),
+    /// An author asked a person for a review.
+    #[n(151)]
+    ReviewRequested {
+        /// The name on that person's token.
+        #[n(0)]
+        reviewer: String,
+    },
 }
 
 /// The stored form of a renewal is that of a save with one field.

@@ -45,7 +45,7 @@ pub use content::{
 pub use cost::{LandCost, LandTooLarge};
 pub use deceptive::is_deceptive;
 pub use draft::{
-    Actor, ChangeSinceReview, CheckReport, CheckResult, Comment, DraftChange, DraftEvent,
+    Actor, ChangeSinceReview, CheckReport, CheckResult, CheckRun, Comment, DraftChange, DraftEvent,
     DraftEventKind, DraftState, DraftVersion, EventNumber, RetryId, Review, Vote,
 };
 pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};

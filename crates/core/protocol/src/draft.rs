@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    Actor, ChangeId, ChangesetId, CheckReport, CheckResult, Comment, DraftEvent, DraftState,
-    DraftVersion, Ejection, EventNumber, RefName, RepoPath, RetryId, Review, Revision, Seq,
-    Timestamp, VersionNumber, Vote, encode_as,
+    Actor, ChangeId, ChangesetId, CheckReport, CheckResult, CheckRun, Comment, DraftEvent,
+    DraftState, DraftVersion, Ejection, EventNumber, RefName, RepoPath, RetryId, Review, Revision,
+    Seq, Timestamp, VersionNumber, Vote, encode_as,
 };
 use utoipa::ToSchema;
 
@@ -76,6 +76,12 @@ pub enum DraftAction {
     /// Takes back a waiting submit.
     #[n(4)]
     CancelSubmit,
+    /// Reports that a check is running.
+    #[n(150)]
+    StartCheck(#[n(0)] CheckRun),
+    /// Asks these people for a review.
+    #[n(151)]
+    RequestReview(#[n(0)] Vec<String>),
 }
 
 /// What a reviewer sends.
@@ -205,6 +211,14 @@ pub struct Draft {
     #[n(14)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ejected: Option<Ejection>,
+    /// The checks that are running on the newest version of an open draft, or on its candidate.
+    #[n(15)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub running_checks: Option<Vec<CheckRun>>,
+    /// Who has been asked to review an open draft, and has not voted since.
+    #[n(16)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub requested_reviewers: Option<BTreeSet<String>>,
     /// The release branch that the draft is for. Its `seq` and each `base` are numbers on that branch.
     #[n(80)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -421,7 +435,7 @@ pub struct DraftQuery {
     /// Drafts that this name, or one of its agents, has saved.
     #[n(1)]
     pub author: Option<String>,
-    /// Drafts on which this name has voted, or which still need an approval that it can give.
+    /// Drafts on which this name has voted or is asked for a review, or which still need an approval that it can give.
     #[n(2)]
     pub reviewer: Option<String>,
     /// Drafts whose newest version touches this file, or anything in this folder.
@@ -474,8 +488,8 @@ pub struct DraftSummary {
     /// What this draft and those beneath it need before they can land.
     #[n(5)]
     pub needs: Vec<NeedKind>,
-    /// Whether the draft waits for the query's `reviewer`: for an approval, or to lift a block
-    /// after a new save.
+    /// Whether the draft waits for the query's `reviewer`: for a requested review, for an approval, or
+    /// to lift a block after a new save.
     #[n(6)]
     pub awaits_reviewer: bool,
     /// The reviewers of an open draft whose approval counts.

@@ -154,8 +154,10 @@ impl Search<'_> {
         let needed = needs.iter().filter_map(|need| need.check.as_ref());
         let failed = Vec::from_iter(needed.filter(|name| failed.contains(name)).cloned());
         summary.failed_checks = Some(failed).filter(|names| !names.is_empty());
-        summary.awaits_reviewer =
-            self.query.reviewer.as_ref().is_some_and(|name| self.awaits(summary, &needs, name));
+        let mut requested = draft.reviewed.record.requested_reviewers.iter();
+        summary.awaits_reviewer = self.query.reviewer.as_ref().is_some_and(|name| {
+            requested.any(|asked| asked.contains(name)) || self.awaits(summary, &needs, name)
+        });
     }
 
     /// Whether it is this reviewer's turn.

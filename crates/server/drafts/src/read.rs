@@ -1,9 +1,11 @@
 //! Reads one draft, and the feed of events.
 
+use std::collections::BTreeMap;
+
 use tokio::time::timeout;
 use trunkline_model::{
-    ChangeId, DraftChange, DraftEvent, DraftEventKind, DraftState, DraftVersion, EventNumber, Page,
-    RepoPath, VersionNumber, codec,
+    CandidateNumber, ChangeId, CheckRun, DraftChange, DraftEvent, DraftEventKind, DraftState,
+    DraftVersion, EventNumber, Layer, Page, RepoPath, VersionNumber, codec,
 };
 use trunkline_policy::Standing;
 use trunkline_protocol::{Draft, DraftEvents, FEED_BATCH_BYTES, PostedComment, Result, Thread};
@@ -52,6 +54,9 @@ pub(crate) async fn as_known(
         let (threads, events) = read_history(live, &record)?;
         let checks = record.checks.iter().chain(record.candidate_checks()).cloned().collect();
         let DraftRecord { authors, reviews, landed_as: seq, waiting, ejection, .. } = record;
+        let is_open = state == DraftState::Open;
+        let candidate = queue.as_ref().and_then(|entry| entry.candidate);
+        let running = running_checks(&events, newest.number, candidate);
         let waiting = waiting.map(|waiting| waiting.actor);
         Ok(Draft {
             branch: branch_name(live, record.branch).map_err(disk_error)?,
@@ -67,12 +72,37 @@ pub(crate) async fn as_known(
             needs,
             waiting,
             queue,
-            ejected: ejection.filter(|_| state == DraftState::Open),
+            ejected: ejection.filter(|_| is_open),
+            running_checks: Some(running).filter(|runs| is_open && !runs.is_empty()),
+            requested_reviewers: record
+                .requested_reviewers
+                .filter(|names| is_open && !names.is_empty()),
             lapsed_approvals: names_with(&standings, Standing::Lapsed),
             approvals_without_ownership: names_with(&standings, Standing::NotAnOwner),
         })
     };
     host.compute(&context.budget, read).await
+}
+
+/// The runs on this version or this candidate that have started, and have had no result since.
+fn running_checks(
+    events: &[DraftEvent],
+    newest: VersionNumber,
+    candidate: Option<CandidateNumber>,
+) -> Vec<CheckRun> {
+    let current = [Some(Layer::Draft(newest)), candidate.map(Layer::Candidate)];
+    let mut running = BTreeMap::new();
+    for event in events {
+        let (name, at, run) = match &event.kind {
+            DraftEventKind::CheckStarted(run) => (&run.name, run.at, Some(run)),
+            DraftEventKind::Checked(result) => (&result.name, result.at, None),
+            _ => continue,
+        };
+        if let Some(tested) = current.iter().position(|layer| *layer == at.layer()) {
+            running.insert((tested, name, &event.actor.name), run);
+        }
+    }
+    running.into_values().flatten().cloned().collect()
 }
 
 /// `None` in place of an empty list.

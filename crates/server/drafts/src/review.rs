@@ -1,12 +1,13 @@
-//! Votes, comments, check results, and giving a draft or its waiting submit up.
+//! Requests for a review, votes, comments, reports of checks, and giving a draft or its waiting submit up.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftEventKind, EventNumber, RetryId, Revision, VersionNumber,
-    Vote,
+    ChangeId, CheckResult, CheckRun, Comment, DraftEventKind, EventNumber, RetryId, Revision,
+    VersionNumber, Vote,
 };
-use trunkline_policy::{Exemptions, Policies};
+use trunkline_policy::{Exemptions, Policies, simplified_name};
 use trunkline_protocol::{Caller, Error, ErrorCode, NewReview, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
@@ -24,7 +25,9 @@ use crate::stack::LoadedVersion;
 const COMMENT_BYTES_MAX: usize = 64 << 10;
 /// The comments and resolutions of one review, each of which is an event.
 const REVIEW_ITEMS_MAX: usize = 200;
-const CHECK_NAME_BYTES_MAX: usize = 513;
+/// How many people one draft may wait for.
+const REVIEWERS_MAX: usize = 32;
+const NAME_BYTES_MAX: usize = 513;
 const LINK_BYTES_MAX: usize = 2048;
 
 /// Reads an open draft, and records the operation that `decide` makes of it.
@@ -86,6 +89,55 @@ pub(crate) async fn review(
         let is_owner =
             policies.govern(&draft.files, Exemptions::default()).has_owner(&caller.actor().name);
         Ok(DraftOperation::Review { version, vote, comments, resolutions, is_owner })
+    })
+    .await
+}
+
+pub(crate) async fn request_review(
+    host: &dyn Host,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+    names: Vec<String>,
+) -> Result<()> {
+    let names = BTreeSet::from_iter(names.iter().map(|name| name.trim().to_owned()));
+    let is_person = |name: &String| is_one_line(name, NAME_BYTES_MAX) && !name.starts_with('@');
+    if !(1..=REVIEWERS_MAX).contains(&names.len()) || !names.iter().all(is_person) {
+        return Err(Error::invalid(format!(
+            "name 1 to {REVIEWERS_MAX} reviewers as their tokens do, and no group"
+        )));
+    }
+    let known = host.compute(&context.budget, |host, live| host.token_names(live)).await?;
+    update(host, context, id, retry_id, move |_, caller, ReviewedVersion { record, .. }, _| {
+        if !caller.grant.is_full_admin() && !record.has_author(&caller.actor()) {
+            return Err(Error::forbidden(
+                "only an author or an administrator may ask for a review",
+            ));
+        }
+        if let Some(author) = names.iter().find(|name| record.authors.contains(name)) {
+            return Err(Error::invalid(format!(
+                "{author} is an author of the draft; ask somebody else"
+            )));
+        }
+        // A person may have no token at the moment, so only a near miss is certainly a mistake.
+        for name in names.difference(&known) {
+            let simplified = simplified_name(name);
+            if let Some(token) = known.iter().find(|token| simplified_name(token) == simplified) {
+                return Err(Error::invalid(format!(
+                    "nobody is named {name:?}; write {token:?}, as the token does"
+                )));
+            }
+        }
+        if record
+            .requested_reviewers
+            .iter()
+            .any(|asked| asked.union(&names).count() > REVIEWERS_MAX)
+        {
+            return Err(Error::too_large(format!(
+                "a draft may wait for {REVIEWERS_MAX} reviewers; ask fewer"
+            )));
+        }
+        Ok(DraftOperation::RequestReview(Vec::from_iter(names)))
     })
     .await
 }
@@ -153,10 +205,37 @@ pub(crate) async fn check(
     retry_id: RetryId,
     result: CheckResult,
 ) -> Result<()> {
-    let CheckResult { name, at, link, .. } = &result;
-    if !is_one_line(name, CHECK_NAME_BYTES_MAX) {
+    let run = CheckRun { name: result.name.clone(), at: result.at, link: result.link.clone() };
+    let operation = |version, is_required| DraftOperation::Check { version, result, is_required };
+    report(host, context, id, retry_id, run, operation).await
+}
+
+pub(crate) async fn start_check(
+    host: &dyn Host,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+    run: CheckRun,
+) -> Result<()> {
+    let started = run.clone();
+    let operation =
+        |version, is_required| DraftOperation::StartCheck { version, run: started, is_required };
+    report(host, context, id, retry_id, run, operation).await
+}
+
+/// `operation` gets the tested version, and whether the policy requires this check from this caller.
+async fn report(
+    host: &dyn Host,
+    context: &RequestContext,
+    id: &ChangeId,
+    retry_id: RetryId,
+    run: CheckRun,
+    operation: impl FnOnce(VersionNumber, bool) -> DraftOperation + Send + 'static,
+) -> Result<()> {
+    let CheckRun { name, at, link } = &run;
+    if !is_one_line(name, NAME_BYTES_MAX) {
         return Err(Error::invalid(format!(
-            "a check's name must be one line of 1 to {CHECK_NAME_BYTES_MAX} bytes"
+            "a check's name must be one line of 1 to {NAME_BYTES_MAX} bytes"
         )));
     }
     // The web view shows the link, so it must not be able to run a script.
@@ -178,17 +257,17 @@ pub(crate) async fn check(
         check_tested_number(live, &info, &draft.record, at)?;
         let (version, reporter) = (tested_version(live, &draft.record, at)?, caller.actor().name);
         let required = policies.govern(&draft.files, Exemptions::default()).checks();
-        let reporters = required.iter().filter(|(name, _)| *name == result.name).map(|(_, by)| *by);
+        let reporters = required.iter().filter(|(name, _)| *name == run.name).map(|(_, by)| *by);
         let reporters = Vec::from_iter(reporters);
         let is_required = reporters.iter().any(|by| policies.includes(by, &reporter));
         if !is_required && !reporters.is_empty() {
             return Err(Error::forbidden(format!(
                 "the policy lets only {} report the check `{}`, and this token's name is {reporter}",
                 reporters.join(" and "),
-                result.name
+                run.name
             )));
         }
-        Ok(DraftOperation::Check { version, result, is_required })
+        Ok(operation(version, is_required))
     })
     .await
 }

@@ -23,6 +23,12 @@ pub async fn update(
         let outcome = match action {
             DraftAction::Review(new) => review::review(host, context, &id, retry_id, new).await,
             DraftAction::Check(result) => review::check(host, context, &id, retry_id, result).await,
+            DraftAction::StartCheck(run) => {
+                review::start_check(host, context, &id, retry_id, run).await
+            }
+            DraftAction::RequestReview(names) => {
+                review::request_review(host, context, &id, retry_id, names).await
+            }
             DraftAction::Rebase => rebase::rebase(host, context, &id, retry_id, None).await,
             DraftAction::Abandon => review::abandon(host, context, &id, retry_id).await,
             DraftAction::CancelSubmit => review::cancel_submit(host, context, &id, retry_id).await,

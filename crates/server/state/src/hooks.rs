@@ -12,7 +12,7 @@ use crate::tables::read;
 use crate::transaction::Transaction;
 use crate::{Outcome, Refusal, Reply, StateInfo, Table, Tables, TokenId, audit, tokens};
 
-/// From this level on, the state holds hooks.
+/// From this level on, the state holds hooks, running checks and requests for a review.
 pub const HOOKS_FEATURE_LEVEL: u32 = 5;
 
 /// The hooks are few, so one row holds all of them.

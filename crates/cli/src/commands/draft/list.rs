@@ -18,7 +18,7 @@ pub struct Args {
     /// Only drafts saved by this person or by one of their agents
     #[arg(long, value_name = "NAME")]
     author: Option<String>,
-    /// Only drafts on which this person has voted, or which need an approval that they can give
+    /// Only drafts on which this person has voted or is asked for a review, or which need an approval that they can give
     #[arg(long, value_name = "NAME")]
     reviewer: Option<String>,
     /// Only drafts that touch this file or folder

@@ -1,5 +1,5 @@
 use serde_json::{Value, json};
-use trunkline_protocol::ErrorCode;
+use trunkline_protocol::{DraftAction, ErrorCode};
 use trunkline_working_copy::{Error, SaveOptions, SaveOutcome};
 
 use crate::context::Context;
@@ -26,6 +26,9 @@ pub struct Args {
     /// Also replace versions that were saved from other working copies
     #[arg(long)]
     force: bool,
+    /// Ask this person to review each of the drafts; repeat the flag for each person
+    #[arg(long, value_name = "NAME")]
+    reviewer: Vec<String>,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
@@ -64,6 +67,13 @@ pub fn run(context: &Context, args: Args) -> Result {
             "warning: there were no edits for a new commit, so the message was not used; \
              `trunkline commit --amend -m MESSAGE` changes the newest commit's message",
         );
+    }
+    for (commit, version) in drafts.iter().filter(|_| !args.reviewer.is_empty()) {
+        let (client, request) =
+            (context.client()?, DraftAction::RequestReview(args.reviewer.clone()));
+        context.block_on(client.update_draft(commit.change_id.clone(), request)).map_err(|error| {
+            CommandError::from(error).hint(format!("the drafts are saved, but the review of {version} was not requested; save again to ask for it"))
+        })?;
     }
     let listed: Value = drafts
         .iter()

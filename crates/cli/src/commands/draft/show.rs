@@ -1,6 +1,6 @@
 use console::style;
 use serde_json::json;
-use trunkline_model::{CheckReport, Comment, DraftVersion, Review, Vote};
+use trunkline_model::{CheckReport, CheckRun, Comment, DraftVersion, Review, Vote};
 use trunkline_protocol::{Draft, Thread};
 
 use crate::commands::show::{change_json, describe};
@@ -35,8 +35,13 @@ pub fn run(context: &Context, args: Args) -> Result {
             "Versions:",
             Vec::from_iter(draft.versions.iter().map(|version| version_line(draft, version))),
         ),
+        (
+            "Asked for a review:",
+            draft.requested_reviewers.iter().flatten().map(|name| harmless(name).into()).collect(),
+        ),
         ("Votes:", draft.reviews.iter().map(|review| vote_line(draft, review)).collect()),
         ("Checks:", draft.checks.iter().map(|report| check_line(draft, report)).collect()),
+        ("Running checks:", draft.running_checks.iter().flatten().map(run_line).collect()),
         ("Comments:", draft.threads.iter().flat_map(thread_lines).collect()),
     ];
     for (title, lines) in sections.iter().filter(|(_, lines)| !lines.is_empty()) {
@@ -87,13 +92,21 @@ fn check_line(draft: &Draft, report: &CheckReport) -> String {
     let CheckReport { actor, result, .. } = report;
     let caveat = if draft.result_holds(report) { "" } else { " (lapsed)" };
     let outcome = if result.passed { style("passed").green() } else { style("failed").red() };
-    let link = result.link.as_ref().map_or(String::new(), |link| format!(": {}", harmless(link)));
+    let link = link_text(result.link.as_deref());
     format!(
         "{} {outcome} at {}{caveat}, says {}{link}",
         harmless(&result.name),
         result.at,
         actor_text(actor)
     )
+}
+
+fn run_line(CheckRun { name, at, link }: &CheckRun) -> String {
+    format!("{} is running at {at}{}", harmless(name), link_text(link.as_deref()))
+}
+
+fn link_text(link: Option<&str>) -> String {
+    link.map_or(String::new(), |link| format!(": {}", harmless(link)))
 }
 
 fn thread_lines(Thread { id, resolved, comments }: &Thread) -> Vec<String> {

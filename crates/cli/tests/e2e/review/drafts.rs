@@ -310,3 +310,40 @@ fn a_move_of_a_large_folder_is_saved() {
     let deleted = old.iter().map(|path| (path.as_str(), "-"));
     ada.save("move", &Vec::from_iter(deleted.chain(new.iter().map(|path| (path.as_str(), "")))));
 }
+
+#[test]
+fn a_requested_review_waits_until_its_vote_and_a_running_check_until_its_result() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("POLICY", "[check.test]\nby = 'ci'")]);
+    let (ci, _) = (Person::named(&cluster, "ci"), Person::named(&cluster, "pat"));
+    cluster.shell("trunkline checkout work; cd work; echo 1 > a; trunkline commit -m Fix").ok();
+    assert!(
+        cluster.run_in("work", "draft save --reviewer Pat").to_string().contains(r#"write "pat""#)
+    );
+    for _ in 0..2 {
+        cluster.run_in("work", "draft save --reviewer pat").ok();
+    }
+    let id = ci.list("reviewer=pat").remove(0);
+    let start =
+        json!({"name": "test", "at": "d1", "running": true, "link": "https://ci.example/1"});
+    Person::admin(&cluster).act(&id, "check", start.clone()).refused(403, "forbidden");
+    ci.act(&id, "check", start).ok();
+    cluster.run("check d1 lint --at d1 --running").ok();
+    ci.act(&id, "request-review", json!({"reviewers": ["sam"]})).refused(403, "forbidden");
+    ci.submit(&id).needs();
+
+    cluster.run("backup saved").ok();
+    let cluster = crate::backups::destroy_and_restore(cluster, "saved");
+    let [ci, pat] = ["ci", "pat"].map(|name| Person::named(&cluster, name));
+    let shown = cluster.run("draft show d1").ok();
+    assert!(shown.contains("Asked for a review:\n  pat\n"), "{shown}");
+    assert!(shown.contains("test is running at d1: https://ci.example/1"), "{shown}");
+    assert_eq!(pat.draft(&id)["events"].to_string().matches("review_requested").count(), 1);
+    ci.check(&id, "test", "1+d1", true).ok();
+    pat.vote(&id, "d1", "approve");
+    let draft = pat.draft(&id);
+    assert_eq!(draft["running_checks"], json!([{"name": "lint", "at": "d1"}]));
+    assert!(draft["requested_reviewers"].is_null());
+    pat.save_with(&id, &[("a", "2")], json!({"replaces": "d1"})).ok();
+    assert!(pat.draft(&id)["running_checks"].is_null());
+}

@@ -168,6 +168,8 @@ mod tests {
             branch: None,
             lapsed_approvals: None,
             approvals_without_ownership: None,
+            running_checks: None,
+            requested_reviewers: None,
             id: commit.change_id.clone(),
             state: DraftState::Open,
             seq: None,

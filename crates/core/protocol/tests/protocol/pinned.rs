@@ -290,6 +290,8 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         branch: None,
         lapsed_approvals: None,
         approvals_without_ownership: None,
+        running_checks: None,
+        requested_reviewers: None,
         id: id(),
         state: DraftState::Landed,
         seq: Some(base),

@@ -13,7 +13,7 @@ use http::{HeaderMap, StatusCode, Uri};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
-    ChangeId, CheckResult, Comment, DraftState, EventNumber, Guard, RepoPath, RetryId,
+    ChangeId, CheckResult, CheckRun, Comment, DraftState, EventNumber, Guard, RepoPath, RetryId,
     RevisionName, Seq, VersionNumber, Vote, codec,
 };
 use trunkline_protocol::{
@@ -51,6 +51,7 @@ pub(super) fn routes(app: &Arc<App>) -> Router {
             protect(save_policy, put(save)).merge(protect(RoutePolicy::READ, get(show))),
         )
         .route("/v1/draft/{id}/review", protect(update, post(review)))
+        .route("/v1/draft/{id}/request-review", protect(update, post(request_review)))
         .route("/v1/draft/{id}/check", protect(report, post(check)))
         .route("/v1/draft/{id}/rebase", protect(update, post(rebase)))
         .route("/v1/draft/{id}/abandon", protect(update, post(abandon)))
@@ -268,7 +269,11 @@ struct CheckBody {
     /// The revision that was tested, such as `d7`, `41+d7` or the candidate `c12`.
     #[schema(example = "d7")]
     at: String,
-    passed: bool,
+    /// It is needed unless the check is `running`.
+    passed: Option<bool>,
+    /// Reports that the run has started. That changes no result.
+    #[serde(default)]
+    running: bool,
     /// An http or https URL at which a person can read about the run.
     link: Option<String>,
     /// For the merge queue: the files and folders, from the root, on which the result depends. The
@@ -278,7 +283,7 @@ struct CheckBody {
     retry_id: Option<String>,
 }
 
-/// Report the result of a check
+/// Report the start or the result of a check
 ///
 /// It holds for the version that was tested, and for those of its rebases that merge no file.
 #[utoipa::path(post, path = "/v1/draft/{id}/check", params(DraftPath), request_body = CheckBody,
@@ -293,11 +298,44 @@ pub(super) async fn check(
         let mut body: CheckBody = parse(body)?;
         Ok((Guard::parse(&body.guard.take().unwrap_or_default())?, body))
     };
-    let (guard, CheckBody { name, at, passed, link, retry_id, .. }) =
+    let (guard, CheckBody { name, at, passed, running, link, retry_id, .. }) =
         parse_body(&repo, body, read).await?;
     let at = repo.resolve(RevisionName::parse_fixed(&at)?).await?;
-    let result = CheckResult { name, at, passed, link, guard };
-    update(&app, &repo, &uri, retry_id, DraftAction::Check(result)).await
+    let action = match (passed, running) {
+        (Some(passed), false) => DraftAction::Check(CheckResult { name, at, passed, link, guard }),
+        (None, true) if guard.is_none() => DraftAction::StartCheck(CheckRun { name, at, link }),
+        _ => {
+            return Err(
+                Error::invalid("send either `passed`, or `running` without a `guard`").into()
+            );
+        }
+    };
+    update(&app, &repo, &uri, retry_id, action).await
+}
+
+/// Whom to ask for a review.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ReviewRequest {
+    /// The names on their tokens.
+    reviewers: Vec<String>,
+    /// Any text. If the same request is sent again with the same text, it takes effect once.
+    retry_id: Option<String>,
+}
+
+/// Ask people for a review
+///
+/// The draft then waits in each person's list until that person votes.
+#[utoipa::path(post, path = "/v1/draft/{id}/request-review", params(DraftPath), request_body = ReviewRequest,
+    responses((status = 200, description = "The draft after the request", body = Draft)))]
+pub(super) async fn request_review(
+    State(app): State<Arc<App>>,
+    Extension(repo): Extension<Repo>,
+    uri: Uri,
+    body: Bytes,
+) -> ApiResult<Json<Draft>> {
+    let ReviewRequest { reviewers, retry_id } = parse(&body)?;
+    update(&app, &repo, &uri, retry_id, DraftAction::RequestReview(reviewers)).await
 }
 
 /// A body that may be left out.
@@ -448,7 +486,7 @@ pub(super) async fn submit(
 struct ListQuery {
     /// Only drafts that this name, or one of its agents, has saved.
     author: Option<String>,
-    /// Only drafts on which this name has voted, or which need an approval that it can give.
+    /// Only drafts on which this name has voted or is asked for a review, or which need an approval that it can give.
     reviewer: Option<String>,
     /// Only drafts that touch this file, or anything in this folder.
     path: Option<String>,

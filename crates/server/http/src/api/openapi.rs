@@ -18,6 +18,7 @@ use super::{diff, drafts, files, grep, history, land, log, node, queue, releases
         land::land, history::head, files::file, files::tree, history::changeset, history::change,
         log::log, log::blame, diff::diff, grep::grep,
         watch::watch, drafts::save, drafts::show, drafts::review, drafts::check, drafts::rebase,
+        drafts::request_review,
         drafts::abandon, drafts::submit, drafts::cancel_submit, drafts::list, drafts::watch_drafts,
         queue::queue,
         releases::create_branch, releases::show_branch, releases::close_branch, releases::list_branches,

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Actor, ChangeId, CheckResult, Comment, DraftVersion, EventNumber, RepoPath, RetryId, Timestamp,
-    VersionNumber, Vote, codec,
+    Actor, ChangeId, CheckResult, CheckRun, Comment, DraftVersion, EventNumber, RepoPath, RetryId,
+    Timestamp, VersionNumber, Vote, codec,
 };
 
 use super::TokenId;
@@ -127,6 +127,22 @@ pub enum DraftOperation {
     /// its receipt.
     #[n(8)]
     Refuse,
+    /// Records that a check is running.
+    #[n(150)]
+    StartCheck {
+        /// The version that is being tested.
+        #[n(0)]
+        version: VersionNumber,
+        /// The run.
+        #[n(1)]
+        run: CheckRun,
+        /// As for [`Self::Check`].
+        #[n(2)]
+        is_required: bool,
+    },
+    /// Asks those of these people for a review who have not been asked since their last vote.
+    #[n(151)]
+    RequestReview(#[n(0)] Vec<String>),
     /// Changes a waiting submit's part in the merge queue.
     #[n(70)]
     Queue {

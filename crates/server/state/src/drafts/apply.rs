@@ -116,6 +116,7 @@ pub(super) fn new_record(id: ChangeId) -> DraftRecord {
         candidate_reports: None,
         ejection: None,
         landed_from_queue: None,
+        requested_reviewers: None,
         branch: None,
         administrators: None,
     }
@@ -132,7 +133,13 @@ fn is_late_review(
     record: &DraftRecord,
     operation: &DraftOperation,
 ) -> io::Result<bool> {
-    if !matches!(operation, DraftOperation::Review { .. } | DraftOperation::Check { .. }) {
+    if !matches!(
+        operation,
+        DraftOperation::Review { .. }
+            | DraftOperation::Check { .. }
+            | DraftOperation::StartCheck { .. }
+            | DraftOperation::RequestReview(_)
+    ) {
         return Ok(false);
     }
     let newest = read_version(state, record.newest())?;
@@ -241,6 +248,9 @@ impl<'a, 'b> Edit<'a, 'b> {
                 let Some(vote) = vote else { return Ok(()) };
                 self.record.reviews.retain(|review| review.actor.name != self.actor.name);
                 self.record.reviews.push(Review { actor: self.actor.clone(), vote, version });
+                if let Some(requested) = &mut self.record.requested_reviewers {
+                    requested.remove(&self.actor.name);
+                }
                 self.note_token(None, vote == Vote::Approve);
                 self.emit(version, DraftEventKind::Voted { vote });
             }
@@ -267,6 +277,23 @@ impl<'a, 'b> Edit<'a, 'b> {
                     self.note_token(Some(result.name.clone()), result.passed);
                 }
                 self.emit(version, DraftEventKind::Checked(result));
+            }
+            DraftOperation::StartCheck { version, run, .. } => {
+                self.emit(version, DraftEventKind::CheckStarted(run));
+                return Ok(());
+            }
+            DraftOperation::RequestReview(reviewers) => {
+                for reviewer in reviewers {
+                    if self
+                        .record
+                        .requested_reviewers
+                        .iter()
+                        .all(|asked| !asked.contains(&reviewer))
+                    {
+                        self.request_review(reviewer);
+                    }
+                }
+                return Ok(());
             }
             DraftOperation::RequestChecks { names, .. } => {
                 self.request_checks(names);
@@ -378,6 +405,11 @@ impl<'a, 'b> Edit<'a, 'b> {
                 self.emit(version, DraftEventKind::Run { run, at: Revision::Draft(version) });
             }
         }
+    }
+
+    pub(super) fn request_review(&mut self, reviewer: String) {
+        self.record.requested_reviewers.get_or_insert_default().insert(reviewer.clone());
+        self.emit(self.record.newest(), DraftEventKind::ReviewRequested { reviewer });
     }
 
     fn cancel_wait(&mut self, reason: &str) {

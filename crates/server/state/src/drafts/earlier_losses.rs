@@ -96,6 +96,8 @@ fn doubtful_saves(state: &Transaction<'_>, count: u64) -> io::Result<Vec<DraftEv
             | DraftEventKind::Commented(_)
             | DraftEventKind::Resolved { .. }
             | DraftEventKind::Checked(_)
+            | DraftEventKind::CheckStarted(_)
+            | DraftEventKind::ReviewRequested { .. }
             | DraftEventKind::Renewed { .. }
             | DraftEventKind::SubmitWaiting => committed = committed.max(Some(event.version)),
             // These can follow from commands that name no version.

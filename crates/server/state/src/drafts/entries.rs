@@ -27,6 +27,9 @@ impl DraftCommand {
     pub(crate) fn feature_level(&self) -> u32 {
         match &self.operation {
             DraftOperation::Renew { .. } => RENEWAL_FEATURE_LEVEL,
+            DraftOperation::StartCheck { .. } | DraftOperation::RequestReview(_) => {
+                crate::HOOKS_FEATURE_LEVEL
+            }
             DraftOperation::Refuse => LASTING_REFUSALS_FEATURE_LEVEL,
             DraftOperation::Queue { .. } | DraftOperation::Wait { entry: Some(_), .. } => {
                 QUEUE_FEATURE_LEVEL

@@ -95,10 +95,12 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                 edit.record.requested_checks.retain(|requested| *requested != run);
                 edit.request_checks(vec![run]);
             }
+            (DraftEventKind::ReviewRequested { reviewer }, _) => edit.request_review(reviewer),
             (DraftEventKind::Abandoned, _) => edit.perform(DraftOperation::Abandon)?,
             (
                 kind @ (DraftEventKind::Commented(_)
                 | DraftEventKind::Resolved { .. }
+                | DraftEventKind::CheckStarted(_)
                 | DraftEventKind::Run { .. }
                 | DraftEventKind::Queued { .. }
                 | DraftEventKind::Dequeued { .. }

@@ -125,9 +125,11 @@ pub(super) fn check_room(
                 (names, 1, None)
             }
         }
-        DraftOperation::Wait { .. } | DraftOperation::Renew { .. } => {
-            (0, own_share, Some(own_bytes_max))
-        }
+        DraftOperation::StartCheck { is_required: true, .. } if !is_author => (0, 2, None),
+        DraftOperation::Wait { .. }
+        | DraftOperation::Renew { .. }
+        | DraftOperation::StartCheck { .. }
+        | DraftOperation::RequestReview(_) => (0, own_share, Some(own_bytes_max)),
         DraftOperation::RequestChecks { .. } => (0, 2, Some(own_bytes_max)),
         DraftOperation::CancelWait { .. }
         | DraftOperation::Queue { .. }

@@ -168,6 +168,9 @@ pub struct DraftRecord {
     /// Set if the draft was an entry of the queue when it landed.
     #[n(19)]
     pub landed_from_queue: Option<bool>,
+    /// Who has been asked for a review, and has not voted since.
+    #[n(20)]
+    pub requested_reviewers: Option<BTreeSet<String>>,
     /// The release branch that the draft is for. Its first save decides that.
     #[n(80)]
     pub branch: Option<BranchNumber>,

@@ -227,12 +227,16 @@ fn event(event: &DraftEvent) -> Option<Markup> {
             "landed " (version) " as " (layout::number(*seq))
             @if let Some(reason) = override_reason { ", overriding the policy: " (text::subject(reason)) }
         },
+        DraftEventKind::ReviewRequested { reviewer } => {
+            html! { "asked " b { (text::subject(reviewer)) } " for a review" }
+        }
         DraftEventKind::Abandoned => html! { "abandoned the draft" },
         DraftEventKind::Commented(_)
         | DraftEventKind::Resolved { .. }
         | DraftEventKind::Renewed { .. }
         | DraftEventKind::Queued { .. }
         | DraftEventKind::Candidate(_)
+        | DraftEventKind::CheckStarted(_)
         | DraftEventKind::Run { .. } => return None,
     };
     Some(html! { p.event { (actor(&event.actor)) " " (what) " " (time(event.time)) } })

@@ -37,10 +37,17 @@ pub(super) fn card(review: &Review) -> Markup {
                         (if result.passed { " passed" } else { " failed" }) " at " (result.at)
                         ", reported by " (actor(reporter))
                         @if !holds { ". It does not count for " (newest.number) }
-                        @if let Some(link) = result.link.as_ref().filter(|it| is_web_address(it)) {
-                            a.details href=(link) rel="noreferrer" { "Details" }
-                        }
+                        (details(result.link.as_deref()))
                     }
+                }
+                @for run in draft.running_checks.iter().flatten() {
+                    li.running {
+                        "The check " b { (text::subject(&run.name)) } " is running at " (run.at)
+                        (details(run.link.as_deref()))
+                    }
+                }
+                @for name in draft.requested_reviewers.iter().flatten() {
+                    li.requested { b { (text::subject(name)) } " has been asked for a review" }
                 }
                 @for need in &draft.needs {
                     li.need {
@@ -56,6 +63,14 @@ pub(super) fn card(review: &Review) -> Markup {
                 }
             }
             @if review.is_open() && review.is_newest() { (buttons(review)) }
+        }
+    }
+}
+
+fn details(link: Option<&str>) -> Markup {
+    html! {
+        @if let Some(link) = link.filter(|link| is_web_address(link)) {
+            a.details href=(link) rel="noreferrer" { "Details" }
         }
     }
 }
