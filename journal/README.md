@@ -29,6 +29,7 @@ section "What holds today", and leave the rest.
 | 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
 | 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |
 | 227 | [Hooks read the feeds, and keep only a place](227-hooks.md) |
+| 228 | [Requested reviews, running checks and owners by pattern](228-reviewers-running-checks-and-patterns.md) |
 | 125 | [One follower of the feed](125-one-follower-of-the-feed.md) |
 | 127 | [Retain stored contents, and seal the store's folder](127-retain-and-read-back.md) |
 | 128 | [`token revoke` waits until every node has confirmed](128-confirmed-revocations.md) |

@@ -257,3 +257,21 @@ fn the_guide_connects_a_stock_runner() {
     wait_until("the draft lands", || ada.draft("fix")["state"] == "landed");
     assert!(ada.draft("fix")["checks"].to_string().contains(r#""at":"c1""#));
 }
+
+#[test]
+fn a_watch_and_a_hook_find_their_path_on_any_page_of_a_land() {
+    let cluster = Cluster::small();
+    let receiver = Receiver::start(200);
+    receiver.add_to(&cluster, "--on landed --path lib");
+    for (text, last) in [("1", "lib.rs"), ("2", "lib/a")] {
+        let paths = (0..4200).map(|number| format!("app/{number}")).chain([last.into()]);
+        cluster
+            .land_changes("Large", paths.map(|path| json!({"path": path, "text": text})).collect());
+    }
+    cluster.land("Beside", &[("library", "1")]);
+    cluster.land("Inside", &[("lib/a", "3")]);
+    receiver.expect(&["landed 2", "landed 4"]);
+    let watch = Running::start(&mut cluster.trunkline("watch --from 1 --path lib/ --json"));
+    let next = || serde_json::from_str::<Value>(&watch.next_line()).unwrap()["seq"].take();
+    assert_eq!([next(), next()], [2, 4]);
+}

@@ -6,11 +6,12 @@ use serde::Deserialize;
 use trunkline_model::RepoPath;
 
 use crate::ContentPattern;
+use crate::inputs::Inputs;
 use crate::limits::{
     CHECKS_MAX, CONTENT_PATTERNS_MAX, DEADLINE_SECONDS_DEFAULT, DEADLINE_SECONDS_MAX,
-    NAME_BYTES_MAX, NAMES_MAX,
+    NAME_BYTES_MAX, NAMES_MAX, PATTERNS_MAX,
 };
-use crate::queue_keys::{Inputs, MergePatterns};
+use crate::patterns::{PatternOwners, Patterns};
 
 /// The folder that `path` governs, if `path` names a `POLICY` file.
 pub fn policy_folder(path: &RepoPath) -> Option<RepoPath> {
@@ -50,7 +51,8 @@ pub struct Policy {
     pub(crate) groups: BTreeMap<String, BTreeSet<String>>,
     pub(crate) queue: Option<bool>,
     pub(crate) inputs: Option<Inputs>,
-    pub(crate) merge: Option<MergePatterns>,
+    pub(crate) merge: Option<Patterns>,
+    pub(crate) pattern: Option<Vec<PatternOwners>>,
     pub(crate) refuse_content: Option<Vec<ContentPattern>>,
 }
 
@@ -74,9 +76,14 @@ impl Policy {
             let start = cause.span().map_or(0, |span| span.start);
             let line = 1 + text.bytes().take(start).filter(|byte| *byte == b'\n').count();
             // A key that is appended to a file belongs to its last table.
-            let hint = match cause.message().contains("expected `by`") {
-                true => "; keys of the whole policy go above the first `[check.NAME]`",
-                false => "",
+            let hint = match cause.message() {
+                text if text.contains("expected `by`") => {
+                    "; keys of the whole policy go above the first `[check.NAME]`"
+                }
+                text if text.contains("expected `files`") => {
+                    "; keys of the whole policy go above the first `[[pattern]]`"
+                }
+                _ => "",
             };
             InvalidPolicy(format!("line {line}: {:.300}{hint}", cause.message()))
         })?;
@@ -106,6 +113,7 @@ impl Policy {
         self.queue.is_some()
             || self.inputs.is_some()
             || self.merge.is_some()
+            || self.pattern.is_some()
             || self.refuse_content.is_some()
             || self.check.values().any(|check| check.deadline_seconds.is_some())
     }
@@ -115,11 +123,16 @@ impl Policy {
         Policy { owners: vec!["@".into()], inherit: Some(false), ..Policy::default() }
     }
 
+    pub(crate) fn patterns(&self) -> &[PatternOwners] {
+        self.pattern.as_deref().unwrap_or_default()
+    }
+
     fn names(&self) -> impl Iterator<Item = &String> {
         self.owners
             .iter()
             .chain(&self.direct)
             .chain(&self.release_owners)
+            .chain(self.patterns().iter().flat_map(|pattern| &pattern.owners))
             .chain(self.check.values().map(|check| &check.by))
     }
 
@@ -138,6 +151,26 @@ impl Policy {
         }
         if self.refuse_content.iter().flatten().count() > CONTENT_PATTERNS_MAX {
             return Err(format!("`refuse_content` may list {CONTENT_PATTERNS_MAX} patterns"));
+        }
+        let mut patterns = self.patterns().iter().flat_map(|pattern| &pattern.files.lines);
+        let is_whole = |pattern: &PatternOwners| {
+            !pattern.files.lines.is_empty() && (1..=NAMES_MAX).contains(&pattern.owners.len())
+        };
+        if patterns.clone().count() > PATTERNS_MAX || !self.patterns().iter().all(is_whole) {
+            return Err(format!(
+                "each `[[pattern]]` needs `files` and 1 to {NAMES_MAX} `owners`, and all of them \
+                 together may list {PATTERNS_MAX} patterns"
+            ));
+        }
+        // Each of these would match no file, and so would guard nothing.
+        if let Some(line) = patterns.find(|line| {
+            ["./", "../", "#"].iter().any(|start| line.starts_with(start))
+                || line.contains(['\\', '{'])
+        }) {
+            return Err(format!(
+                "{line:?} is not a pattern such as \"*.proto\" or \"/api/\"; write it with no backslash, \
+                 no braces and no leading `./`, `../` or `#`"
+            ));
         }
         if self.check.len() > CHECKS_MAX {
             return Err(format!("one file may require {CHECKS_MAX} checks"));

@@ -20,10 +20,11 @@
 
 mod file;
 mod growth;
+mod inputs;
 mod limits;
 mod needs;
+mod patterns;
 mod queue;
-mod queue_keys;
 mod refused_content;
 mod release_owners;
 mod rules;

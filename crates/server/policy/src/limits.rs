@@ -44,8 +44,8 @@ pub(crate) const LISTED_OWNERS_MAX: usize = 128;
 /// The length of `inputs`, which is that of a guard.
 pub(crate) const INPUTS_MAX: usize = 1000;
 
-/// The length of `merge`. Each merged file is compared with each pattern.
-pub(crate) const MERGE_PATTERNS_MAX: usize = 64;
+/// The length of `merge`, and of all `files` of one policy. Each changed file is compared with each pattern.
+pub(crate) const PATTERNS_MAX: usize = 64;
 
 /// How long the queue waits for a run of a check, unless the policy says otherwise.
 pub(crate) const DEADLINE_SECONDS_DEFAULT: u32 = 3600;

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use trunkline_model::{RepoPath, VersionNumber};
 
 use crate::limits::POLICY_EDITS_MAX;
+use crate::patterns::PatternOwners;
 use crate::set::PolicyFile;
 use crate::{Policies, Policy, policy_folder};
 
@@ -43,10 +44,23 @@ pub struct Exemptions {
     pub imported_policies: bool,
 }
 
+/// Who owns the files of a rule.
+#[derive(Clone, Copy)]
+enum Owners<'a> {
+    /// Those of the policy, with those that it inherits.
+    OfFolder,
+    /// Only those of a pattern that the files match.
+    OfPattern(&'a PatternOwners),
+    /// Those of the folder and of all the policy's patterns. Such a rule holds changed `POLICY` files,
+    /// so that nobody can lift the patterns unreviewed where other files need no approval.
+    All,
+}
+
 /// One policy, linked to the nearest policy above it.
 pub(crate) struct Rule<'a> {
     file: &'a PolicyFile,
     parent: Option<usize>,
+    owners: Owners<'a>,
     /// The files that have no nearer policy.
     pub(crate) own_files: Vec<&'a TouchedFile>,
     /// Other changed `POLICY` files that must also satisfy this policy: those in the folders above,
@@ -62,6 +76,8 @@ pub struct Governed<'a> {
     /// change that many at once.
     pub(crate) excess_policy_files: Vec<&'a TouchedFile>,
     rule_of_folder: HashMap<&'a [u8], usize>,
+    /// By a folder's rule, and the owners that take the place of that rule's own.
+    rule_of_pattern: HashMap<(usize, &'a [String]), usize>,
     exemptions: Exemptions,
 }
 
@@ -80,6 +96,7 @@ impl Policies {
             rules: Vec::new(),
             excess_policy_files: Vec::new(),
             rule_of_folder: HashMap::new(),
+            rule_of_pattern: HashMap::new(),
             exemptions,
         };
         if self.is_empty() {
@@ -99,8 +116,12 @@ impl Policies {
                 }
             }
             if let Some(nearest) = nearest {
-                governed.rules[nearest].own_files.push(file);
+                let rule = governed.pattern_rule(nearest, &file.path).unwrap_or(nearest);
+                governed.rules[rule].own_files.push(file);
             }
+        }
+        if policy_edits > 0 {
+            governed.protect_patterns();
         }
         governed
     }
@@ -131,9 +152,36 @@ impl<'a> Governed<'a> {
             return None;
         }
         Some(*self.rule_of_folder.entry(file.folder.as_bytes()).or_insert_with(|| {
-            self.rules.push(Rule { file, parent, own_files: Vec::new(), policy_files: Vec::new() });
+            self.rules.push(Rule::new(file, parent, Owners::OfFolder));
             self.rules.len() - 1
         }))
+    }
+
+    /// The rule of a file that matches a pattern. The last match of the nearest policy holds.
+    fn pattern_rule(&mut self, nearest: usize, path: &RepoPath) -> Option<usize> {
+        let rule @ &Rule { file, parent, .. } = &self.rules[nearest];
+        let found =
+            self.chain_of_files(rule).zip(self.inherited(rule)).find_map(|(file, policy)| {
+                let matches = |pattern: &&PatternOwners| {
+                    pattern.files.verdict(&file.folder, path) == Some(true)
+                };
+                policy.patterns().iter().rfind(matches)
+            });
+        let pattern = found.filter(|_| !path.is_policy_file())?;
+        Some(*self.rule_of_pattern.entry((nearest, &pattern.owners)).or_insert_with(|| {
+            self.rules.push(Rule::new(file, parent, Owners::OfPattern(pattern)));
+            self.rules.len() - 1
+        }))
+    }
+
+    fn protect_patterns(&mut self) {
+        let with_patterns =
+            self.rules.iter().filter(|rule| !rule.file.policy().patterns().is_empty());
+        let added = Vec::from_iter(with_patterns.map(|rule| Rule {
+            policy_files: rule.files().filter(|file| file.path.is_policy_file()).collect(),
+            ..Rule::new(rule.file, rule.parent, Owners::All)
+        }));
+        self.rules.extend(added);
     }
 
     /// A `POLICY` file can weaken the policies above it and add owners to those beneath it, so it
@@ -190,7 +238,13 @@ impl<'a> Governed<'a> {
     }
 
     pub(crate) fn owners<'s>(&'s self, rule: &'s Rule<'a>) -> impl Iterator<Item = &'a str> + 's {
-        self.inherited(rule).flat_map(|policy| &policy.owners).map(String::as_str)
+        let (of_folder, patterns) = match rule.owners {
+            Owners::OfFolder => (Some(self.inherited(rule)), &[][..]),
+            Owners::OfPattern(pattern) => (None, std::slice::from_ref(pattern)),
+            Owners::All => (Some(self.inherited(rule)), rule.file.policy().patterns()),
+        };
+        let of_folder = of_folder.into_iter().flatten().flat_map(|policy| &policy.owners);
+        of_folder.chain(patterns.iter().flat_map(|pattern| &pattern.owners)).map(String::as_str)
     }
 
     pub(crate) fn is_owner(&self, rule: &Rule<'a>, name: &str) -> bool {
@@ -199,7 +253,10 @@ impl<'a> Governed<'a> {
 
     pub(crate) fn approvals(&self, rule: &Rule<'a>) -> u32 {
         let stated = self.inherited(rule).find_map(|policy| policy.approvals);
-        stated.unwrap_or_else(|| self.owners(rule).next().is_some().into())
+        match rule.owners {
+            Owners::OfFolder => stated.unwrap_or_else(|| self.owners(rule).next().is_some().into()),
+            Owners::OfPattern(_) | Owners::All => stated.unwrap_or(0).max(1),
+        }
     }
 
     pub(crate) fn may_land_directly(&self, rule: &Rule<'a>, name: &str) -> bool {
@@ -254,6 +311,10 @@ fn checks_in(policy: &Policy) -> impl Iterator<Item = (&str, &str)> {
 }
 
 impl<'a> Rule<'a> {
+    fn new(file: &'a PolicyFile, parent: Option<usize>, owners: Owners<'a>) -> Self {
+        Rule { file, parent, owners, own_files: Vec::new(), policy_files: Vec::new() }
+    }
+
     pub(crate) fn files(&self) -> impl Iterator<Item = &'a TouchedFile> {
         self.own_files.iter().chain(&self.policy_files).copied()
     }

@@ -238,3 +238,43 @@ fn tokens_that_fill_the_room_for_policies_leave_some_for_a_newcomer() {
     assert_eq!(land("mallory", "search-0"), Err(TooManyPolicies::InTrunk));
     assert_eq!([land("mallory", "team-0"), land("olga", "team-1")], [Ok(()), Ok(())]);
 }
+
+#[test]
+fn the_last_pattern_of_the_nearest_policy_names_a_files_owners() {
+    let pattern = |files: &str, owner: &str| {
+        format!("[[pattern]]\r\nfiles = [{files}]\r\nowners = ['{owner}']\r\n")
+    };
+    let root = pattern("' *.proto', 'a'", "api") + &pattern("'/docs/', '!*.txt'", "writer");
+    let policies = policies(&[
+        ("", &root),
+        ("app", "owners = ['olga']\napprovals = 0"),
+        ("lib", &format!("owners = ['olga']\n{}", pattern("'*'", "sam"))),
+        ("own", "owners = ['pat']\ninherit = false"),
+    ]);
+    let expected = [
+        "Approval 1 of app/x.proto,deep/er/x.proto from api",
+        "Approval 1 of own/x.proto from pat",
+        "Approval 1 of lib/x.proto from sam",
+        "Approval 1 of docs/x.proto from writer",
+    ];
+    let paths = "x app/x app/docs/x app/x.proto deep/er/x.proto docs/x.proto docs/x.txt lib/x.proto own/x.proto";
+    assert_eq!(direct(&policies, "ada", paths), expected);
+    assert_eq!(drafted(&policies, &["writer"], &[]), ["Approval 1 of a from api"]);
+    assert_eq!(drafted(&policies, &["api"], &[]), NOTHING);
+
+    // Either file could lift the patterns.
+    assert_eq!(
+        direct(&policies, "ada", "new/POLICY"),
+        ["Approval 1 of new/POLICY from api,writer"]
+    );
+    assert!(
+        direct(&policies, "ada", "POLICY").contains(&"Approval 1 of POLICY from api,writer".into())
+    );
+    assert!(
+        direct(&policies, "ada", "lib/POLICY")
+            .contains(&"Approval 1 of lib/POLICY from olga".into())
+    );
+    for files in ["", "'./api'", r"'api\x'", "'*.{c,h}'", &["'x'"; 65].join(",")] {
+        assert!(Policy::parse(&pattern(files, "api"), true).is_err(), "{files}");
+    }
+}
