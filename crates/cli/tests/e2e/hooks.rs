@@ -238,7 +238,7 @@ fn the_guide_connects_a_stock_runner() {
         let (_, rest) = guide.split_once(&format!("```{language}\n")).unwrap();
         rest.split_once("```").unwrap().0
     };
-    let policy = format!("queue = true\n{}", block("toml"));
+    let policy = format!("queue = true\ndirect = ['admin']\n{}", block("toml"));
     cluster.land("Start", &[("app/POLICY", &policy), ("app/test.sh", "grep -q good code")]);
     cluster.write("hooks.json", block("json"));
     cluster.write("run-check", block("bash"));
@@ -252,7 +252,7 @@ fn the_guide_connects_a_stock_runner() {
         ada.save("fix", &[("app/code", code)]);
         wait_until("the runner reports", || ada.draft("fix")["checks"][0]["passed"] == passes);
     }
-    cluster.land("Meanwhile", &[("beside", "1")]);
+    cluster.land("Meanwhile", &[("app/other", "1")]);
     ada.act("fix", "submit", json!({"wait": true}));
     wait_until("the draft lands", || ada.draft("fix")["state"] == "landed");
     assert!(ada.draft("fix")["checks"].to_string().contains(r#""at":"c1""#));
