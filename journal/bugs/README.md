@@ -15,6 +15,7 @@ Bugs with one cause share a file.
 - [A restore lost an administrator's approval of a draft for a branch](restore-loses-an-administrators-approval.md)
 - [A picked rename left the branch's edits behind, and `cat` read the trunk](picked-rename-leaves-edits-behind.md)
 - [Looking up a candidate's Git id emptied the gateway](git-id-of-a-candidate-empties-the-gateway.md)
+- [Links and labels of the web view misled their reader](web-links-and-labels-misled.md)
 - [A pushed tag named another branch](git-tag-names-another-branch.md)
 - [`undo --to` could not bring back some files](wc-undo-could-not-reach-some-files.md)
 - [A pulled rule hid a renamed file](wc-pulled-rule-hides-a-renamed-file.md)

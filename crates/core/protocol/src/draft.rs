@@ -450,6 +450,9 @@ pub struct DraftQuery {
     /// Asks for a page that costs little: it is shorter, and does not tell what the drafts need.
     #[n(6)]
     pub is_brief: Option<bool>,
+    /// Drafts whose newest version lies directly on a version of this draft.
+    #[n(7)]
+    pub on_top_of: Option<ChangeId>,
 }
 
 /// One page of the answer to a [`DraftQuery`].

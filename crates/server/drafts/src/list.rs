@@ -59,9 +59,14 @@ pub async fn list(
         let work_max =
             if query.is_brief == Some(true) { BRIEF_PAGE_WORK_MAX } else { PAGE_WORK_MAX };
         let mut drafts = Vec::new();
+        let beneath = query.on_top_of.as_ref().map(|id| read_record(live, id)).transpose()?;
         for row in drafts_in_state(live, stored, query.after) {
             let (newest, id) = row.map_err(disk_error)?;
-            drafts.extend(search.summary_if_wanted(&id)?);
+            // A version is always newer than the one beneath it.
+            if beneath.as_ref().is_some_and(|lower| newest < lower.versions[0]) {
+                break;
+            }
+            drafts.extend(search.summary_if_wanted(&id, beneath.as_ref())?);
             if drafts.len() == PAGE_DRAFTS_MAX || search.work >= work_max {
                 return Ok(DraftPage { drafts, next: Some(newest) });
             }
@@ -83,7 +88,11 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    fn summary_if_wanted(&mut self, id: &ChangeId) -> Result<Option<DraftSummary>> {
+    fn summary_if_wanted(
+        &mut self,
+        id: &ChangeId,
+        beneath: Option<&DraftRecord>,
+    ) -> Result<Option<DraftSummary>> {
         let DraftQuery { author, reviewer, path, only_awaiting, is_brief, .. } = self.query;
         let record = read_record(self.live, id)?;
         self.work += DRAFT_WORK;
@@ -92,7 +101,10 @@ impl Search<'_> {
         }
         let newest = read_existing_version(self.live, record.newest())?;
         let state = state_of(&record, &newest, &self.info);
-        if state != self.wanted {
+        let lies_on = |lower: &DraftRecord| {
+            newest.parent.is_some_and(|parent| lower.versions.contains(&parent))
+        };
+        if state != self.wanted || !beneath.is_none_or(lies_on) {
             return Ok(None);
         }
         let tells_needs = state == DraftState::Open && *is_brief != Some(true);

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::DefaultBodyLimit;
+use axum::extract::{DefaultBodyLimit, Request};
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
-use http::{StatusCode, Uri};
+use http::StatusCode;
+use http::header::ACCEPT;
+use tower::ServiceExt;
 use trunkline_protocol::Error;
 use trunkline_protocol::wire::ROUTE_PREFIX;
 
@@ -15,7 +17,18 @@ use crate::app::App;
 use crate::{api, rpc, telemetry};
 
 pub(crate) fn router(app: &Arc<App>, extra_routes: Router) -> Router {
-    let unknown_route = async |uri: Uri| ApiError(unknown_route(uri.path()));
+    let pages = extra_routes.clone();
+    let unknown_route = async move |request: Request| {
+        // A browser gets the web view's own answer.
+        match request
+            .headers()
+            .get(ACCEPT)
+            .is_some_and(|kinds| kinds.as_bytes().starts_with(b"text/html"))
+        {
+            true => pages.oneshot(request).await.into_response(),
+            false => ApiError(unknown_route(request.uri().path())).into_response(),
+        }
+    };
     let wrong_method = async || {
         let error = Error::invalid("this route takes another method; see /openapi.json");
         (StatusCode::METHOD_NOT_ALLOWED, ApiError(error)).into_response()

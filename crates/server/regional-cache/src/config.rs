@@ -25,7 +25,7 @@ pub struct Config {
     /// objects. Those caches must not fill from any region themselves.
     #[serde(default)]
     pub fills_from: Vec<String>,
-    /// The URLs of the Git gateways, which it names to clients and never calls itself.
+    /// The URLs of the Git gateways, which it names to clients and shows in the web view.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub git_gateways: Vec<String>,
     /// The key with which it checks tokens, which also names the trunk.

@@ -138,6 +138,23 @@ function takeToken() {
   signIn(token);
 }
 
+// Shows what the fragment names. The node never sees a fragment, so a line may be on another page.
+function showFragment() {
+  const name = new URLSearchParams(location.hash.slice(1)).keys().next().value ?? "";
+  const line = Number(name.match(/^L(\d+)$/)?.[1]);
+  const bar = document.querySelector("[data-page-lines]");
+  for (const tab of bar?.querySelectorAll(".tabs :is([href^='/tree'], [href^='/blame'])") ?? []) {
+    tab.href = tab.pathname + (line ? location.hash : "");
+  }
+  const target = document.getElementById(`heading-${name}`) ?? document.getElementById(name);
+  if (target) return target.scrollIntoView();
+  if (!bar || !line) return;
+  const address = new URL(location);
+  address.searchParams.set("view", "source");
+  address.searchParams.set("from", line - ((line - 1) % bar.dataset.pageLines));
+  if (address.href !== location.href) location.replace(address);
+}
+
 // The node renders the live part, and names in it the address of the next.
 async function keepFresh(pulse) {
   let isPaused = false;
@@ -170,6 +187,9 @@ async function keepFresh(pulse) {
 
 takeToken();
 addEventListener("hashchange", takeToken);
+addEventListener("hashchange", showFragment);
+// After the reload that ends a sign-in, the browser first restores the old scroll position.
+addEventListener("load", () => setTimeout(showFragment));
 document.getElementById("sign-in")?.addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(event.target.querySelector("input").value);

@@ -60,7 +60,7 @@ fn document(title: &str, bar: Markup, content: Markup) -> Markup {
     }
 }
 
-pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) -> ApiResult {
+fn navigation(section: Option<Section>) -> Markup {
     let sections = [
         (Section::Timeline, "/", "Timeline"),
         (Section::Drafts, "/drafts", "Drafts"),
@@ -69,15 +69,21 @@ pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) 
         (Section::Releases, "/branches", "Releases"),
         (Section::Cluster, "/cluster", "Cluster"),
     ];
-    let bar = html! {
+    html! {
         nav {
             @for (own, address, name) in sections {
-                a href=(address) aria-current=[(own == section).then_some("page")] { (name) }
+                a href=(address) aria-current=[(Some(own) == section).then_some("page")] { (name) }
             }
         }
         form.find action="/search/head" role="search" {
             input type="search" name="pattern" placeholder="Search the trunk" aria-label="Search the trunk" required;
         }
+    }
+}
+
+pub(crate) fn page(repo: &Repo, section: Section, title: &str, content: Markup) -> ApiResult {
+    let bar = html! {
+        (navigation(Some(section)))
         form.who method="post" action="/sign-out" data-name=(repo.context().caller().grant.name) {
             span { (text::subject(&repo.context().caller().grant.name)) }
             button { "Sign out" }
@@ -98,7 +104,7 @@ pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
         tabs.extend(is_file.then_some(("blame", "Blame")));
     }
     html! {
-        .bar {
+        .bar data-page-lines=[(is_file && current != "log").then_some(crate::code::PAGE_LINES)] {
             (place.breadcrumbs())
             form.at action="/go" {
                 input type="hidden" name="to" value=(place.when(Seq::ZERO).link(current));
@@ -149,6 +155,10 @@ pub(crate) fn number(seq: Seq) -> Markup {
     html! { a.seq href=(link(page, seq, b"")) { (seq) } }
 }
 
+pub(crate) async fn unknown_address() -> ApiResult {
+    Err(Error::not_found("there is no page at this address").into())
+}
+
 /// Turns errors into pages, and adds the headers.
 pub(crate) async fn finish(request: Request, next: Next) -> Response {
     let has_token = request.headers().contains_key(AUTHORIZATION);
@@ -194,5 +204,6 @@ fn error_page(error: &Error) -> Markup {
             }
         }
     };
-    document(title, html! {}, content)
+    let bar = html! { @if error.code != ErrorCode::Unauthenticated { (navigation(None)) } };
+    document(title, bar, content)
 }

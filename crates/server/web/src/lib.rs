@@ -29,6 +29,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::handler::Handler;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{MethodRouter, get, post};
 pub use highlight::run_highlighter;
@@ -101,4 +102,5 @@ fn router(auth: &AuthLayer, web: Arc<Web>) -> Router {
         .route("/icon.svg", asset("image/svg+xml", include_str!("../assets/icon.svg")))
         .route_layer(from_fn(layout::finish))
         .route_layer(from_fn_with_state(web.clone(), session::show_token))
+        .fallback(layout::unknown_address.layer(from_fn(layout::finish)))
 }

@@ -4,6 +4,7 @@
 //! the repository. An image is shown only if it is in the repository, because loading any other would
 //! tell its host who is reading.
 
+use std::collections::HashMap;
 use std::io::Cursor;
 
 use maud::{Markup, PreEscaped, html};
@@ -11,7 +12,7 @@ use percent_encoding::percent_decode_str;
 use pulldown_cmark::{CodeBlockKind, CowStr, Event, Options, Parser, Tag, TagEnd};
 use trunkline_model::{FileEntry, RepoPath};
 
-use crate::link::{Place, link};
+use crate::link::{Place, encode, link};
 use crate::text;
 
 /// A longer text is shown as plain text.
@@ -19,6 +20,8 @@ const MARKDOWN_BYTES_MAX: usize = 256 << 10;
 /// The parser visits every open list for each line, and cannot be cancelled. So a text whose lists or
 /// quotes nest beyond this column is shown as plain text.
 const NESTING_COLUMNS_MAX: usize = 160;
+/// Keeps an author from giving a heading an id that the script relies on. `web.js` knows it too.
+const HEADING_ID_PREFIX: &str = "heading-";
 
 pub(crate) fn is_markdown(path: &RepoPath) -> bool {
     matches!(text::extension(path).as_str(), "md" | "markdown")
@@ -54,38 +57,52 @@ fn render(source: &[u8], place: &Place, line_break: Event<'static>) -> Markup {
         Options::ENABLE_TABLES | Options::ENABLE_STRIKETHROUGH | Options::ENABLE_TASKLISTS;
     // An image that becomes a link must also end as a link.
     let mut image_ends = Vec::new();
-    let events = Parser::new_ext(&source, options).map(|event| match event {
-        Event::Text(text) | Event::Html(text) | Event::InlineHtml(text) => {
-            Event::Text(spelled_out(&text))
-        }
-        Event::Start(Tag::HtmlBlock) => Event::Start(Tag::Paragraph),
-        Event::End(TagEnd::HtmlBlock) => Event::End(TagEnd::Paragraph),
-        // The language would become a class, and the stylesheet's classes are not the author's to use.
-        Event::Start(Tag::CodeBlock(_)) => Event::Start(Tag::CodeBlock(CodeBlockKind::Indented)),
-        Event::SoftBreak => line_break.clone(),
-        Event::Start(Tag::Link { link_type, dest_url, title, id }) => {
-            let is_email = link_type == pulldown_cmark::LinkType::Email;
-            let dest_url = if is_email { dest_url } else { link_target(&dest_url, place).into() };
-            Event::Start(Tag::Link { link_type, dest_url, title: spelled_out(&title), id })
-        }
-        Event::Start(Tag::Image { link_type, dest_url, title, id }) => {
-            let title = spelled_out(&title);
-            let tag = match repository_path(&dest_url, place) {
-                Some(path) => {
-                    let dest_url = link("image", place.at, &path).into();
-                    Tag::Image { link_type, dest_url, title, id }
-                }
-                None => {
-                    let dest_url = link_target(&dest_url, place).into();
-                    Tag::Link { link_type, dest_url, title, id }
-                }
-            };
-            image_ends.push(tag.to_end());
-            Event::Start(tag)
-        }
-        Event::End(TagEnd::Image) => Event::End(image_ends.pop().unwrap_or(TagEnd::Image)),
-        other => other,
-    });
+    let mut anchor_counts = HashMap::<String, usize>::new();
+    let events =
+        Parser::new_ext(&source, options).into_offset_iter().map(|(event, range)| match event {
+            // A page can hold many remarks, whose headings would share their ids.
+            Event::Start(Tag::Heading { level, classes, attrs, .. }) if !place.path.is_root() => {
+                let anchor = anchor(&source[range], options);
+                let earlier = anchor_counts.entry(anchor.clone()).or_default();
+                let suffix = if *earlier > 0 { format!("-{earlier}") } else { String::new() };
+                *earlier += 1;
+                let id = Some(format!("{HEADING_ID_PREFIX}{anchor}{suffix}").into());
+                Event::Start(Tag::Heading { level, id, classes, attrs })
+            }
+            Event::Text(text) | Event::Html(text) | Event::InlineHtml(text) => {
+                Event::Text(spelled_out(&text))
+            }
+            Event::Start(Tag::HtmlBlock) => Event::Start(Tag::Paragraph),
+            Event::End(TagEnd::HtmlBlock) => Event::End(TagEnd::Paragraph),
+            // The language would become a class, and the stylesheet's classes are not the author's to use.
+            Event::Start(Tag::CodeBlock(_)) => {
+                Event::Start(Tag::CodeBlock(CodeBlockKind::Indented))
+            }
+            Event::SoftBreak => line_break.clone(),
+            Event::Start(Tag::Link { link_type, dest_url, title, id }) => {
+                let is_email = link_type == pulldown_cmark::LinkType::Email;
+                let dest_url =
+                    if is_email { dest_url } else { link_target(&dest_url, place).into() };
+                Event::Start(Tag::Link { link_type, dest_url, title: spelled_out(&title), id })
+            }
+            Event::Start(Tag::Image { link_type, dest_url, title, id }) => {
+                let title = spelled_out(&title);
+                let tag = match repository_path(&dest_url, place) {
+                    Some(path) => {
+                        let dest_url = link("image", place.at, &path).into();
+                        Tag::Image { link_type, dest_url, title, id }
+                    }
+                    None => {
+                        let dest_url = link_target(&dest_url, place).into();
+                        Tag::Link { link_type, dest_url, title, id }
+                    }
+                };
+                image_ends.push(tag.to_end());
+                Event::Start(tag)
+            }
+            Event::End(TagEnd::Image) => Event::End(image_ends.pop().unwrap_or(TagEnd::Image)),
+            other => other,
+        });
     let mut buffer = vec![0; rendered_bytes_max(source.len())];
     let mut rendered = Cursor::new(&mut buffer[..]);
     if pulldown_cmark::html::write_html_io(&mut rendered, events).is_err() {
@@ -93,6 +110,16 @@ fn render(source: &[u8], place: &Place, line_break: Event<'static>) -> Markup {
     }
     let length = rendered.position() as usize;
     html! { .prose { (PreEscaped(String::from_utf8_lossy(&buffer[..length]))) } }
+}
+
+/// The name that GitHub gives to the heading with this source, since documents link by that name.
+fn anchor(heading: &str, options: Options) -> String {
+    let words = Parser::new_ext(heading, options).filter_map(|event| match event {
+        Event::Text(text) | Event::Code(text) => Some(text.to_lowercase().replace(' ', "-")),
+        _ => None,
+    });
+    String::from_iter(words)
+        .replace(|letter: char| !letter.is_alphanumeric() && !"-_".contains(letter), "")
 }
 
 /// The parser turns an entity such as `&rlm;` into its character, so parsed text is escaped once more.
@@ -135,7 +162,15 @@ fn link_target(address: &str, place: &Place) -> String {
     if is_web_address(address) || address.starts_with("mailto:") {
         return address.to_owned();
     }
-    repository_path(address, place).map_or("#".to_owned(), |path| link("tree", place.at, &path))
+    let fragment = address.split_once('#').map(|(_, name)| {
+        let is_line = name.strip_prefix('L').is_some_and(|digits| digits.parse::<u32>().is_ok());
+        let prefix = if is_line { "" } else { HEADING_ID_PREFIX };
+        format!("#{prefix}{}", encode(&Vec::from_iter(percent_decode_str(name))))
+    });
+    match repository_path(address, place) {
+        Some(path) => link("tree", place.at, &path) + &fragment.unwrap_or_default(),
+        None => fragment.filter(|_| address.starts_with('#')).unwrap_or("#".into()),
+    }
 }
 
 pub(crate) fn is_web_address(address: &str) -> bool {
@@ -199,7 +234,10 @@ mod tests {
     #[test]
     fn links_and_images_stay_in_the_repository_or_are_plain_web_links() {
         for (source, expected) in [
-            ("[x](b.md#top)", r#"<a href="/tree/3/docs/b.md">"#),
+            ("[x](b.md#top)", r#"<a href="/tree/3/docs/b.md#heading-top">"#),
+            ("[x](b.rs#L12)", r#"<a href="/tree/3/docs/b.rs#L12">"#),
+            ("[x](#token=a)", r##"<a href="#heading-token%3Da">"##),
+            ("# Use `a.b`, *now*\n# Use ab now", r#"<h1 id="heading-use-ab-now-1">"#),
             ("[x](../src/a%20b.rs)", r#"<a href="/tree/3/src/a%20b.rs">"#),
             ("![x](/logo.png)", r#"<img src="/image/3/logo.png""#),
             ("![x](https://example.org/a.png)", r#"<a href="https://example.org/a.png">x</a>"#),

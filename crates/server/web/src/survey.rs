@@ -30,7 +30,7 @@ struct State {
 
 pub(crate) struct Sample {
     pub(crate) time: Instant,
-    /// By URL. `None` if the node did not answer.
+    /// By URL: the replicas, the caches, and then the Git gateways. `None` if the node did not answer.
     pub(crate) nodes: Vec<(String, Option<Reading>)>,
 }
 
@@ -82,16 +82,17 @@ impl Survey {
 
     async fn sample(&self, repo: &Repo, client: &mut Option<Client>) -> Result<Sample> {
         let (own, token) = (repo.status(), &repo.context().caller().token);
-        let urls = [&own.replicas[..], &own.region].concat();
-        let Some(first) = urls.first() else {
+        let mut urls = [&own.replicas[..], &own.region].concat();
+        let Some(first) = urls.first().cloned() else {
             let nodes = vec![(String::new(), Some(Reading::new(own, &metrics_text())))];
             return Ok(Sample { time: Instant::now(), nodes });
         };
+        urls.extend(own.git_gateways.into_iter().flatten());
         let client = match client {
             Some(client) => client,
             None => client.insert(Client::new(Config {
                 ca_file: self.ca_file.clone(),
-                ..Config::new(first, token)
+                ..Config::new(&first, token)
             })?),
         };
         let (client, time) = (&client.with_token(token)?, Instant::now());

@@ -2,6 +2,7 @@
 
 mod browser;
 mod in_browser;
+mod links;
 mod queue;
 mod review;
 

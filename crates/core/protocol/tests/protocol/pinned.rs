@@ -323,6 +323,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     let query = DraftQuery {
         only_awaiting: None,
         is_brief: None,
+        on_top_of: None,
         state: Some(DraftState::Expired),
         author,
         reviewer,

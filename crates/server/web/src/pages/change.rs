@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
+use axum::response::{IntoResponse, Redirect};
 use http::Uri;
 use maud::{Markup, html};
 use tokio::time::timeout;
 use trunkline_http::ApiResult;
 use trunkline_model::{Change, Page, RefName, RepoPath, Seq, VersionNumber};
-use trunkline_protocol::{Error, Freshness, LogRequest, Result, Summary};
+use trunkline_protocol::{Error, ErrorCode, Freshness, LogRequest, Result, Summary};
 use trunkline_repo::Repo;
 
 use super::files_at;
@@ -31,7 +32,13 @@ pub(crate) async fn change(
 ) -> ApiResult {
     let (at, is_one_file, after) = (place.seq()?, !place.path.is_root(), query(&uri, "after"));
     let (summary, page) =
-        changes(&repo, at, &place.path, RepoPath::file_or_folder(&after)?).await?;
+        match changes(&repo, at, &place.path, RepoPath::file_or_folder(&after)?).await {
+            // Blame links by a file's present name, which it may not have had at this land.
+            Err(error) if error.code == ErrorCode::NotFound && is_one_file => {
+                return Ok(Redirect::temporary(&link("change", at, b"")).into_response());
+            }
+            found => found?,
+        };
     let before = Seq(at.0 - 1);
     let olds =
         files_at(&repo, before, &Vec::from_iter(page.items.iter().map(|it| &it.path))).await?;

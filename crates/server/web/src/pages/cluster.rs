@@ -8,7 +8,7 @@ use axum::Extension;
 use axum::extract::State;
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
-use trunkline_protocol::{NodeRole, Result};
+use trunkline_protocol::{NodeRole, Result, Status};
 use trunkline_repo::Repo;
 
 use crate::layout::{self, Section};
@@ -21,7 +21,7 @@ const STEP_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) async fn page(State(web): Site, Extension(repo): Extension<Repo>) -> ApiResult {
     let scope = match repo.status().role {
-        NodeRole::Cache => "The replicas, and the caches of this region.",
+        NodeRole::Cache => "The replicas, the caches of this region, and the Git gateways.",
         _ => "This replica alone. A regional cache's page shows the other nodes too.",
     };
     let content = html! {
@@ -38,8 +38,8 @@ pub(crate) async fn live(State(web): Site, Extension(repo): Extension<Repo>) -> 
 
 async fn board(web: &Web, repo: &Repo) -> Result<Markup> {
     let samples = web.survey.samples(repo).await?;
-    let render =
-        move || html! { div data-live="/live/cluster" { (plots(&samples)) (nodes(&samples)) } };
+    let own = repo.status();
+    let render = move || html! { div data-live="/live/cluster" { (outage(&samples, &own)) (plots(&samples)) (nodes(&samples, &own)) } };
     Ok(repo.context().budget.compute(render).await?)
 }
 
@@ -132,8 +132,29 @@ fn plots(samples: &[Arc<Sample>]) -> Markup {
     }
 }
 
-fn nodes(samples: &[Arc<Sample>]) -> Markup {
+fn outage(samples: &[Arc<Sample>], own: &Status) -> Markup {
+    let replica_count = own.replicas.len();
+    let roles = Vec::from_iter(
+        (0..replica_count).filter_map(|node| Some(reading(samples.last()?, node)?.status.role)),
+    );
+    html! {
+        @if replica_count > 0 && (2 * roles.len() <= replica_count || !roles.contains(&NodeRole::Leader)) {
+            p.note.warning #outage {
+                "As far as this node can tell, lands have stopped. They need a leader and a majority of the replicas, and "
+                (roles.len()) " of " (replica_count) " answer."
+            }
+        }
+    }
+}
+
+fn nodes(samples: &[Arc<Sample>], own: &Status) -> Markup {
     let Some(now) = samples.last() else { return html! {} };
+    // Only a node itself tells its name.
+    let kind = |url| match (own.replicas.contains(url), own.region.contains(url)) {
+        (true, _) => "a replica",
+        (_, true) => "a regional cache",
+        _ => "a Git gateway",
+    };
     let titles =
         ["Node", "Role", "Address", "Head", "Lag", "Hits since start", "Unstored", "Memory"];
     html! {
@@ -141,7 +162,7 @@ fn nodes(samples: &[Arc<Sample>]) -> Markup {
             tr { @for title in titles { th { (title) } } }
             @for (node, (url, reading)) in now.nodes.iter().enumerate() {
                 tr {
-                    td { b { (last_reading(samples, node).map_or("?", |last| &last.status.name)) } }
+                    td { b { (last_reading(samples, node).map_or(kind(url), |last| &last.status.name)) } }
                     @if let Some(Reading { status, hits, misses, backlog, memory_bytes, .. }) = reading {
                         td {
                             span.state.well[status.ready] { (format!("{:?}", status.role).to_lowercase()) }
@@ -151,7 +172,7 @@ fn nodes(samples: &[Arc<Sample>]) -> Markup {
                         td { (status.head) }
                         td { (lag(now, node).unwrap_or(0)) }
                         td { @if let Some(percent) = hit_percent(*hits, *misses) { (format!("{percent:.1}%")) } }
-                        td { @if status.role != NodeRole::Cache { (backlog) } }
+                        td { @if !matches!(status.role, NodeRole::Cache | NodeRole::Git) { (backlog) } }
                         td { (text::size(*memory_bytes as u64)) }
                     } @else {
                         td { span.state.down { "no answer" } }

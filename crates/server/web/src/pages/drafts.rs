@@ -97,6 +97,7 @@ async fn filtered(repo: &Repo, uri: &Uri, state: DraftState) -> Result<Markup> {
         reviewer: query_text(uri, "reviewer"),
         only_awaiting: query_text(uri, "awaiting").map(|_| true),
         is_brief: None,
+        on_top_of: None,
         path: (!path.is_root()).then_some(path),
         after: after.map_err(|cause| Error::invalid(format!("{cause}")))?,
     };
@@ -154,7 +155,8 @@ fn tags(draft: &DraftSummary) -> Markup {
     html! {
             @if let Some(branch) = &draft.branch { span.tag { "for " (branch) } }
             @if let Some(seq) = draft.seq { span.tag { "landed as " (seq) } }
-            @if approvals > 0 { span.tag.added { (text::count(approvals as u64, "approval")) } }
+            @if let Some(parent) = draft.newest.parent { a.tag href=(review_link(parent)) { "on top of " (parent) } }
+        @if approvals > 0 { span.tag.added { (text::count(approvals as u64, "approval")) } }
             @if draft.waiting.is_some() { span.tag { "submit waiting" } }
             @if let Some(reason) = &draft.submit_cancelled { span.tag.removed title=(reason) { "submit cancelled" } }
             @for &need in &draft.needs {

@@ -18,7 +18,7 @@ use super::files_at;
 use crate::code::{self, PAGE_LINES, TEXT_BYTES_MAX, line_pager, mode_tag};
 use crate::highlight::{Colours, question};
 use crate::layout::{self, Section, place_bar};
-use crate::link::{Place, link, query};
+use crate::link::{Place, query};
 use crate::{Site, Web, markdown, text};
 
 pub(crate) async fn blame(
@@ -111,7 +111,7 @@ pub(super) async fn show(
                 @else if is_binary { p.empty { "This is a binary file." } }
                 .code { table {
                     @for (index, line) in (skipped..).zip(&passage.lines) {
-                        @let writer = blame.as_ref().map(|blame| writer(blame, index, skipped));
+                        @let writer = blame.as_ref().map(|blame| writer(&place, blame, index, skipped));
                         tr id={ "L" (index + 1) } .run[matches!(writer, Some(Some(_)))] {
                             @if let Some(writer) = writer { td.writer { (writer.unwrap_or_default()) } }
                             th { a href={ "#L" (index + 1) } { (index + 1) } }
@@ -141,14 +141,14 @@ pub(super) fn document(place: &Place, source: &[u8]) -> Markup {
 }
 
 /// The land that wrote a line, unless it also wrote the one above it on this page.
-fn writer(blame: &Blame, index: usize, first_on_page: usize) -> Option<Markup> {
+fn writer(file: &Place, blame: &Blame, index: usize, first_on_page: usize) -> Option<Markup> {
     let seq = *blame.lines.get(index)?;
     if index > first_on_page && blame.lines[index - 1] == seq {
         return None;
     }
     let land = &blame.lands[blame.lands.binary_search_by(|land| seq.cmp(&land.seq)).ok()?].header;
     Some(html! {
-        a href=(link("change", seq, b"")) title=(text::day_and_time(land.time).0) {
+        a href=(file.when(seq).link("change")) title=(text::day_and_time(land.time).0) {
             span.seq { (seq) }
             span.subject { (text::subject(&land.message)) }
             span.author { (text::subject(land.author_name())) }

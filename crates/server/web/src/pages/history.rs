@@ -10,8 +10,9 @@ use trunkline_protocol::{Freshness, LogRequest, Result, Summary};
 use trunkline_repo::Repo;
 
 use super::files_at;
+use crate::edits::PAGE_FILES;
 use crate::layout::{self, Section, place_bar};
-use crate::link::{Place, link, query_number};
+use crate::link::{Place, encode, link, query_number};
 use crate::text;
 
 const PAGE_LANDS: u32 = 60;
@@ -43,7 +44,7 @@ async fn newest(repo: &Repo, head: Seq, seen: Seq) -> Result<Markup> {
             @if lands.is_empty() {
                 p.empty { "Nothing has landed yet. Try " code { "trunkline import git PATH" } "." }
             }
-            (list(&place, &lands, seen))
+            (list(&place, &lands, seen, false))
             (older(&place, lands.last()))
         }
     })
@@ -59,7 +60,7 @@ pub(crate) async fn log(place: Place, Extension(repo): Extension<Repo>) -> ApiRe
     let content = html! {
         (place_bar(&place, "log", is_file))
         @if lands.is_empty() { p.empty { "No land up to " (place.at) " touched this." } }
-        (list(&place, &lands, seq))
+        (list(&place, &lands, seq, is_file))
         @if let Some((seq, path)) = source {
             .pager {
                 a.button rel="next" href=(link("log", Seq(seq.0 - 1), path.as_bytes())) {
@@ -93,7 +94,16 @@ fn older(place: &Place, last: Option<&Summary>) -> Markup {
     }
 }
 
-fn list(place: &Place, lands: &[Summary], seen: Seq) -> Markup {
+fn list(place: &Place, lands: &[Summary], seen: Seq, is_file: bool) -> Markup {
+    let path = place.path.as_bytes();
+    let diff_link = |seq: Seq, change_count: u64| match is_file {
+        true => link("change", seq, path),
+        // The first page of a large land may lack the folder.
+        false if !path.is_empty() && change_count > PAGE_FILES as u64 => {
+            format!("{}?after={}", link("change", seq, b""), encode(path))
+        }
+        false => link("change", seq, b""),
+    };
     let day = |land: &Summary| text::day_and_time(land.header.time).0;
     html! {
         @for lands in lands.chunk_by(|a, b| day(a) == day(b)) {
@@ -102,7 +112,7 @@ fn list(place: &Place, lands: &[Summary], seen: Seq) -> Markup {
                 @for Summary { seq, header, change_count, .. } in lands {
                     li.fresh[*seq > seen] {
                         (layout::number(*seq))
-                        a.subject href=(link("change", *seq, b"")) { (text::subject(&header.message)) }
+                        a.subject href=(diff_link(*seq, *change_count)) { (text::subject(&header.message)) }
                         span.author { (text::subject(header.author_name())) }
                         span.faint.files { (text::count(*change_count, "file")) }
                         time.faint { (text::day_and_time(header.time).1) }

@@ -73,8 +73,9 @@ async fn readme(repo: &Repo, folder: &Place) -> Result<Markup> {
 /// Where the form that changes the revision leads. `to` is one of our pages, at 0.
 pub(crate) async fn go(uri: Uri) -> ApiResult {
     let to = String::from_utf8_lossy(&query(&uri, "to")).into_owned();
-    let at = query_text(&uri, "at").filter(|at| at.trim().parse::<RevisionName>().is_ok());
-    let at = at.map_or("head".to_owned(), |at| encode_revision(at.trim()));
+    let at = query_text(&uri, "at").unwrap_or_default();
+    at.trim().parse::<RevisionName>()?;
+    let at = encode_revision(at.trim());
     let is_ours = ["/tree/0", "/log/0", "/blame/0"].iter().any(|page| to.starts_with(page));
     if !is_ours || !to.bytes().all(|byte| byte.is_ascii_graphic()) {
         return Err(Error::invalid("that is not the address of a page").into());

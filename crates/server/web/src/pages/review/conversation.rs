@@ -3,20 +3,29 @@
 //! Each thread is shown once: beneath its line if the page shows that line, else at the end of its
 //! file, and else in the conversation at the end of the page.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use maud::{Markup, html};
-use trunkline_model::{Comment, DraftEvent, DraftEventKind, Revision, Timestamp, Vote};
+use trunkline_model::{
+    Comment, ContentId, DraftEvent, DraftEventKind, FileEntry, Revision, Timestamp, Vote,
+};
 use trunkline_protocol::{Draft, Thread};
+use trunkline_repo::Repo;
 
 use super::files::{beneath, own};
 use super::{Review, actor, version_link};
 use crate::diff_view::{Annotations, Side};
 use crate::edits::Edit;
 use crate::link::{encode, review_link};
+use crate::pages::files_at;
 use crate::{layout, markdown, text};
 
 /// A page shows the newest threads that together have at most this many comments and bytes of text.
 const SHOWN_COMMENTS_MAX: usize = 2000;
 const SHOWN_TEXT_BYTES_MAX: usize = 512 << 10;
+/// A page looks up this many files, to keep the comments on other versions beneath their lines.
+const COMMENTED_FILES_MAX: usize = 200;
 /// The markup around one comment or event, with a thread's form.
 const ENTRY_BYTES: usize = 1024;
 
@@ -45,7 +54,34 @@ pub(super) fn memory_bytes(draft: &Draft) -> usize {
         + draft.events.len() * ENTRY_BYTES)
 }
 
+/// The revision in which a thread's line number counts.
+fn counted_in(draft: &Draft, thread: &Thread) -> Option<Revision> {
+    let first = &thread.comments[0];
+    let version = draft.versions.iter().find(|version| version.number == first.version)?;
+    Some(if first.comment.old_side { beneath(version) } else { own(version) })
+}
+
+/// By a thread's id, the content in which its line number counts.
+type CommentedFiles = Arc<HashMap<u64, ContentId>>;
+
+pub(super) async fn commented_files(repo: &Repo, draft: &Draft, edits: &[Edit]) -> CommentedFiles {
+    let places = shown_threads(draft).into_iter().rev().filter_map(|thread| {
+        let Comment { path, line, .. } = &thread.comments[0].comment;
+        let edit = edits.iter().find(|edit| line.is_some() && Some(&edit.path) == path.as_ref())?;
+        Some((thread.id, counted_in(draft, thread)?, &edit.path))
+    });
+    let mut contents = HashMap::new();
+    for (thread, at, path) in Vec::from_iter(places.take(COMMENTED_FILES_MAX)) {
+        // An old version may have expired. Its threads are then shown at the end of their files.
+        if let Ok([Some(file)]) = files_at(repo, at, &[path]).await.as_deref() {
+            contents.insert(thread, file.content);
+        }
+    }
+    Arc::new(contents)
+}
+
 pub(super) struct Conversation<'a> {
+    commented_files: CommentedFiles,
     review: &'a Review,
     /// The threads that have not been shown yet.
     threads: Vec<&'a Thread>,
@@ -54,9 +90,14 @@ pub(super) struct Conversation<'a> {
 }
 
 impl<'a> Conversation<'a> {
-    pub(super) fn new(review: &'a Review) -> Self {
+    pub(super) fn new(review: &'a Review, commented_files: CommentedFiles) -> Self {
         let threads = shown_threads(&review.draft);
-        Conversation { review, left_out: review.draft.threads.len() - threads.len(), threads }
+        Conversation {
+            review,
+            commented_files,
+            left_out: review.draft.threads.len() - threads.len(),
+            threads,
+        }
     }
 
     /// The events, the threads that no diff has shown, and the reader's own review.
@@ -163,21 +204,19 @@ impl Annotations for Conversation<'_> {
     }
 
     fn after_line(&mut self, edit: &Edit, side: Side, number: usize) -> Option<Markup> {
-        let (versions, shown_at) = (
-            &self.review.draft.versions,
-            if side == Side::Old { edit.old_at } else { edit.new_at },
-        );
-        // The revision in which a thread's line number counts.
-        let counted_in = |thread: &Thread| -> Option<Revision> {
-            let first = &thread.comments[0];
-            let version = versions.iter().find(|it| it.number == first.version)?;
-            Some(if first.comment.old_side { beneath(version) } else { own(version) })
-        };
+        let is_old = side == Side::Old;
+        let (shown_at, shown) =
+            if is_old { (edit.old_at, edit.old) } else { (edit.new_at, edit.new) };
+        let (review, commented_files) = (self.review, self.commented_files.clone());
         self.take(false, |thread| {
-            let Comment { path, line, .. } = &thread.comments[0].comment;
+            let Comment { path, line, old_side, .. } = &thread.comments[0].comment;
+            let is_same_file = |file: FileEntry| {
+                *old_side == is_old && commented_files.get(&thread.id) == Some(&file.content)
+            };
             *line == Some(number as u32)
                 && path.as_ref() == Some(&edit.path)
-                && counted_in(thread) == Some(shown_at)
+                && (counted_in(&review.draft, thread) == Some(shown_at)
+                    || shown.is_some_and(is_same_file))
         })
     }
 
@@ -201,6 +240,10 @@ fn time(time: Timestamp) -> Markup {
 /// `None` for an event that another part of the page shows.
 fn event(event: &DraftEvent) -> Option<Markup> {
     let version = version_link(event.version);
+    // The server does these things in the submitter's name, and the reason names anybody who did them.
+    let without_actor = |what: &str, reason| {
+        Some(html! { p.event { (what) ": " (text::subject(reason)) " " (time(event.time)) } })
+    };
     let what = match &event.kind {
         DraftEventKind::Saved => html! { "saved " (version) },
         DraftEventKind::Rebased => html! { "rebased the draft, which made " (version) },
@@ -216,12 +259,14 @@ fn event(event: &DraftEvent) -> Option<Markup> {
         DraftEventKind::Queued { place, .. } if *place == event.number => {
             html! { "entered the queue" }
         }
-        DraftEventKind::Dequeued { reason } => html! { "left the queue: " (text::subject(reason)) },
+        DraftEventKind::Dequeued { reason } => {
+            return without_actor("The draft left the queue", reason);
+        }
         DraftEventKind::SubmitCancelled { reason, cause: Some(_) } => {
-            html! { "was ejected from the queue: " (text::subject(reason)) }
+            return without_actor("The queue ejected the draft", reason);
         }
         DraftEventKind::SubmitCancelled { reason, .. } => {
-            html! { "ended the waiting submit: " (text::subject(reason)) }
+            return without_actor("The waiting submit ended", reason);
         }
         DraftEventKind::Landed { seq, override_reason, .. } => html! {
             "landed " (version) " as " (layout::number(*seq))

@@ -18,7 +18,9 @@ use trunkline_http::ApiResult;
 use trunkline_model::{
     Actor, DraftState, DraftVersion, Layer, RepoPath, Revision, Seq, VersionNumber,
 };
-use trunkline_protocol::{Draft, Error, ErrorCode, Freshness, Result, Role};
+use trunkline_protocol::{
+    Draft, DraftQuery, DraftSummary, Error, ErrorCode, Freshness, Result, Role,
+};
 use trunkline_repo::Repo;
 
 use self::conversation::Conversation;
@@ -38,6 +40,8 @@ struct Review {
     against: Option<DraftVersion>,
     /// Whether the reader may comment and vote. Only an open draft accepts either.
     may_write: bool,
+    /// Whether the reader is an author or an administrator.
+    may_abandon: bool,
 }
 
 impl Review {
@@ -78,9 +82,18 @@ pub(crate) async fn review(
         repo.context().caller().grant.role >= Role::Land && draft.state == DraftState::Open;
     let budget = repo.context().budget.clone();
     budget.keep(budget.reserve(conversation::memory_bytes(&draft)).await?);
-    let review = Review { draft, version, against, may_write };
+    let caller = repo.context().caller();
+    let may_abandon = caller.grant.is_full_admin()
+        || caller.actor().names().any(|name| draft.authors.contains(name));
+    let review = Review { draft, version, against, may_write, may_abandon };
 
     let stack = versions_beneath(&repo, &review.version).await?;
+    let above = DraftQuery { on_top_of: Some(review.draft.id.clone()), ..DraftQuery::default() };
+    let mut above = repo.drafts().list_drafts(repo.context(), above).await?.drafts;
+    // A replica of 0.1.0 ignores `on_top_of`.
+    above.retain(|upper| {
+        review.draft.versions.iter().any(|own| Some(own.number) == upper.newest.parent)
+    });
     let (is_one_file, after) = (!path.is_root(), query(&uri, "after"));
     let compare = async {
         // The file lists are kept for good, so reading them does not tell of expiry.
@@ -99,8 +112,10 @@ pub(crate) async fn review(
         Err(error) if error.code == ErrorCode::Expired => Err(error.message),
         other => Ok(other?),
     };
+    let edits = compared.as_ref().map_or(&[][..], |((edits, _), _)| edits);
+    let commented_files = conversation::commented_files(&repo, &review.draft, edits).await;
     let render = move || {
-        let mut conversation = Conversation::new(&review);
+        let mut conversation = Conversation::new(&review, commented_files);
         let files = match compared {
             Err(reason) => html! { p.card.empty { (reason) } },
             Ok(((mut edits, colours), next)) => {
@@ -119,6 +134,7 @@ pub(crate) async fn review(
         let content = html! {
             .review data-act={ "/act/" (number) } {
                 (heading(&review, &stack))
+                (drafts_above(&above))
                 @if let Some(amended) = amended {
                     p.note.warning #amended {
                         "The rebase has also taken in " (version_link(amended))
@@ -127,6 +143,7 @@ pub(crate) async fn review(
                 }
                 (status::card(&review))
                 (versions(&review))
+                (earlier_message(&review))
                 (files)
                 (conversation.rest())
             }
@@ -202,6 +219,31 @@ fn heading(review: &Review, stack: &[Parent]) -> Markup {
                     }
                 }
                 @if stack.last().is_some_and(|last| last.version.parent.is_some()) { li.faint { "…" } }
+            }
+        }
+    }
+}
+
+fn drafts_above(above: &[DraftSummary]) -> Markup {
+    html! {
+        @if !above.is_empty() {
+            ul.stack.card #above {
+                li.faint { "These open drafts lie on top of this one:" }
+                @for DraftSummary { newest, .. } in above {
+                    li { a href=(review_link(newest.number)) { span.seq { (newest.number) } " " (text::subject(&newest.message)) } }
+                }
+            }
+        }
+    }
+}
+
+/// The message of the compared version, if the shown version has another.
+fn earlier_message(review: &Review) -> Markup {
+    html! {
+        @if let Some(older) = review.against.as_ref().filter(|older| older.message != review.version.message) {
+            section.card #earlier-message {
+                .caption { "The message has changed. In " (older.number) " it was:" }
+                .comment { (markdown::remark(&older.message, &review.root())) }
             }
         }
     }

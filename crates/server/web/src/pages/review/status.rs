@@ -108,7 +108,9 @@ fn buttons(review: &Review) -> Markup {
                 }
                 button.primary[needs_rebase] name="action" value="rebase" { "Rebase" }
                 a.button href="#your-review" { "Review" }
-                button.removed name="action" value="abandon" data-confirm="Abandon this draft?" { "Abandon" }
+                @if review.may_abandon {
+                    button.removed name="action" value="abandon" data-confirm="Abandon this draft?" { "Abandon" }
+                }
                 output {}
             }
         } @else {
