@@ -13,7 +13,10 @@ const GROUPS: [(&str, &str); 8] = [
     ("Ship a release (release owners)", "branch pick tag"),
     ("Read the trunk (everyone; no working copy needed)", "head log show blame cat ls grep watch"),
     ("Work with Git", "git-url git-hook import export"),
-    ("Run a cluster (operators)", "up down init serve cluster token audit hook backup restore verify"),
+    (
+        "Run a cluster (operators)",
+        "up down init serve cluster token audit hook backup restore verify",
+    ),
 ];
 /// The heading for every command that `GROUPS` does not name.
 const LAST_GROUP: &str = "Set up this machine";

@@ -1,4 +1,4 @@
-//! The part of a backup that only an administrator's token can read: the audit stream.
+//! The part of a backup that only an administrator's token can read: the audit stream and the hooks.
 //!
 //! Runs with a `read` token and with an admin token may share one backup, so this part stays out of
 //! the index. Each file holds consecutive events, is named `audit/LAST-CHECKSUM`, and never changes.
@@ -9,8 +9,8 @@ use trunkline_protocol::{AuditEvent, ErrorCode};
 use trunkline_state::AdminRecord;
 use trunkline_store::BlobStore;
 
-use crate::drafts::hash_of;
-use crate::{Backup, BackupError};
+use crate::drafts::{hash_of, read_checked};
+use crate::{Backup, BackupError, hooks};
 
 const FOLDER: &str = "audit";
 
@@ -18,7 +18,7 @@ const FOLDER: &str = "audit";
 type AuditFile = (u64, ContentId);
 
 impl Backup {
-    /// Adds the new events. Returns false if the token may not read them, or the cluster keeps none.
+    /// Adds the new events, and the hooks as they are now. Returns false if the token may not read them, or the cluster keeps none.
     pub async fn update_admin_part(&self, client: &Client) -> Result<bool, BackupError> {
         let mut last = match list(&self.store).await?.pop() {
             Some(file) => read_file(&self.store, file).await?.pop(),
@@ -39,7 +39,9 @@ impl Backup {
                 return Err(BackupError::OtherAudit(from));
             }
             let bytes = codec::encode(events.as_slice());
-            let Some(newest) = events.next_back() else { return Ok(true) };
+            let Some(newest) = events.next_back() else {
+                return hooks::update(&self.store, client).await.map(|()| true);
+            };
             self.store.put_named(&path_of((newest.number, hash_of(&bytes))), bytes.into()).await?;
             last = Some(newest);
         }
@@ -61,6 +63,7 @@ pub(crate) async fn read(store: &BlobStore) -> Result<Vec<AdminRecord>, BackupEr
             }
         }
     }
+    records.extend(hooks::read(store).await?.map(AdminRecord::Hooks));
     Ok(records)
 }
 
@@ -80,14 +83,5 @@ async fn list(store: &BlobStore) -> Result<Vec<AuditFile>, BackupError> {
 }
 
 async fn read_file(store: &BlobStore, file: AuditFile) -> Result<Vec<AuditEvent>, BackupError> {
-    let (path, (_, checksum)) = (path_of(file), file);
-    let bytes = store.get_named(&path).await?.unwrap_or_default();
-    if hash_of(&bytes) != checksum {
-        return Err(BackupError::Damaged(format!(
-            "{path} is damaged: it does not match its checksum"
-        )));
-    }
-    codec::decode(&bytes).map_err(|_| {
-        BackupError::Damaged(format!("{path} holds an unknown kind of event; upgrade trunkline"))
-    })
+    read_checked(store, &path_of(file), file.1).await
 }

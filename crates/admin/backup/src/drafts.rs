@@ -111,6 +111,23 @@ pub(crate) fn hash_of(bytes: &[u8]) -> ContentId {
     identify_content(bytes, Mode::File).expect("memory is readable").content
 }
 
+/// Reads a file whose name holds its checksum.
+pub(crate) async fn read_checked<T: for<'a> minicbor::Decode<'a, ()>>(
+    store: &trunkline_store::BlobStore,
+    path: &str,
+    checksum: ContentId,
+) -> Result<T, BackupError> {
+    let bytes = store.get_named(path).await?.unwrap_or_default();
+    if hash_of(&bytes) != checksum {
+        return Err(BackupError::Damaged(format!(
+            "{path} is damaged: it does not match its checksum"
+        )));
+    }
+    codec::decode(&bytes).map_err(|_| {
+        BackupError::Damaged(format!("{path} holds an unknown kind of record; upgrade trunkline"))
+    })
+}
+
 /// A renewal has the hash of a save, as in the indexes and lists that backups already hold.
 pub(crate) fn event_hash(event: &DraftEvent) -> ContentId {
     let mut event = event.clone();

@@ -19,6 +19,7 @@ mod draft_copier;
 mod drafts;
 mod format_1;
 mod history_file;
+mod hooks;
 mod index;
 mod listing;
 mod progress;

@@ -11,7 +11,7 @@ use crate::render::count;
 ///
 /// A later run with the same destination adds only what is new. An interrupted run leaves a
 /// complete backup of an earlier trunk number. A token with the role `read` is enough for
-/// everything but the audit stream, which needs an admin token.
+/// everything but the audit stream and the hooks, which need an admin token.
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder, or a TOML file with a `[store.s3]` table that names a bucket

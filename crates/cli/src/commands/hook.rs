@@ -91,7 +91,7 @@ async fn change(
 }
 
 async fn list(context: &Context) -> Result {
-    let HookList { hooks, end } = context.client()?.hooks(None).await?;
+    let HookList { hooks, end, .. } = context.client()?.hooks(None).await?;
     if hooks.is_empty() && !context.ui.is_json() {
         context.ui.note("There are no hooks.");
         return Ok(());

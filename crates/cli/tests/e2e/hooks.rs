@@ -227,6 +227,36 @@ fn a_loss_of_data_pauses_the_hooks_and_a_reused_number_is_a_new_event() {
 }
 
 #[test]
+fn only_an_administrators_backup_holds_the_hooks_and_they_come_back_paused() {
+    let cluster = Cluster::small();
+    let receiver = Receiver::start(500);
+    let id = receiver.add_to(&cluster, "--on landed,saved");
+    let removed = receiver.add_to(&cluster, "--on landed");
+    cluster.run("backup saved").ok();
+    cluster.run(&format!("hook remove {removed}")).ok();
+    cluster.land("Undelivered", &[("a", "1")]);
+    Person::admin(&cluster).save("fix", &[("b", "1")]);
+    cluster
+        .shell("trunkline backup plain --token $(trunkline token create --name job --role read)")
+        .ok();
+    cluster.run("backup saved").ok();
+    assert_eq!(cluster.shell("find plain saved -path '*/hooks/*' | cut -d/ -f1").ok(), "saved\n");
+
+    let cluster = crate::backups::destroy_and_restore(cluster, "saved");
+    receiver.answer_with(200);
+    cluster.land("New", &[("a", "2")]);
+    assert_eq!(
+        [&listed(&cluster, 0)["paused"], &listed(&cluster, 1)],
+        [&json!(true), &Value::Null]
+    );
+    assert!(receiver.events(0).is_empty());
+    cluster.run(&format!("hook resume {id}")).ok();
+    receiver.expect(&["landed 1", "saved d1", "landed 2"]);
+    let audit = cluster.run("audit --json").ok();
+    assert!(audit.matches("hook_").count() == 4 && !audit.contains("private"), "{audit}");
+}
+
+#[test]
 fn the_guide_connects_a_stock_runner() {
     if !needs::programs(&["webhook"]) {
         return;

@@ -167,4 +167,7 @@ pub struct HookList {
     /// Where the feeds end.
     #[n(1)]
     pub end: FeedPosition,
+    /// Rises with each change to the hooks' settings. It is `None` before the first.
+    #[n(2)]
+    pub version: Option<u64>,
 }

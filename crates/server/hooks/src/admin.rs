@@ -10,9 +10,11 @@ use crate::receiver::parse_url;
 
 /// The hooks, as far as this replica has applied the log.
 pub async fn list(host: &dyn Host, context: &RequestContext) -> Result<HookList> {
+    // The version is read first, so that no command can name a later version than its proposer has seen.
+    let version = host.info().hooks_version;
     let hooks =
         host.compute(&context.budget, |_, live| read_hooks(live).map_err(disk_error)).await?;
-    Ok(HookList { hooks, end: host.info().feeds_end() })
+    Ok(HookList { hooks, end: host.info().feeds_end(), version })
 }
 
 /// Carries out a change, and gives the hooks after it.
@@ -30,7 +32,6 @@ pub async fn change(
     };
     // A round fails only if another administrator's change has succeeded.
     loop {
-        let version = host.info().hooks_version;
         let list = list(host, context).await?;
         if is_in_effect(&change, &list.hooks)? {
             return Ok(list);
@@ -39,7 +40,7 @@ pub async fn change(
         let command = HookCommand {
             token,
             time,
-            version,
+            version: list.version,
             change: change.clone(),
             host: receiver_host.clone(),
         };

@@ -137,6 +137,7 @@ fn execute(
         Command::RestoreAuditEvent(entry) => audit::append(state, *entry),
         Command::ChangeHooks(command) => return hooks::apply(state, *command),
         Command::RecordHookProgress(reports) => hooks::record_progress(state, reports)?,
+        Command::RestoreHooks(restored) => hooks::restore(state, restored),
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,

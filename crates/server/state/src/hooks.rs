@@ -113,6 +113,27 @@ pub(crate) fn record_progress(
     Ok(())
 }
 
+pub(crate) fn restore(state: &mut Transaction<'_>, mut hooks: Vec<Hook>) {
+    let end = state.info.feeds_end();
+    for Hook { progress, .. } in &mut hooks {
+        // The receiver may have had events that the backup lacks. New events will take their numbers.
+        let FeedPosition { trunk, releases, drafts } = progress.position;
+        let position = FeedPosition {
+            trunk: trunk.min(end.trunk),
+            releases: releases.min(end.releases),
+            drafts: drafts.min(end.drafts),
+        };
+        *progress = HookProgress { position, failure: None };
+    }
+    put_new_version(state, &hooks);
+    // A backup does not order the feeds, but its undelivered events must come before all new ones.
+    let positions = hooks.iter().map(|hook| hook.progress.position);
+    record_order(
+        state,
+        positions.min_by_key(|position| count_beside_trunk(*position)).unwrap_or(end),
+    );
+}
+
 /// A restored cluster may be only a trial, and a loss of data may have undone a hook's removal.
 pub(crate) fn pause_all(state: &mut Transaction<'_>) -> io::Result<()> {
     let mut hooks = read_hooks(state)?;

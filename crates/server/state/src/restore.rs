@@ -44,6 +44,9 @@ pub enum AdminRecord {
     /// The next event of the audit stream.
     #[n(0)]
     Audit(#[n(0)] trunkline_protocol::AuditEntry),
+    /// All hooks, with their secrets.
+    #[n(1)]
+    Hooks(#[n(0)] Vec<trunkline_protocol::Hook>),
 }
 
 /// An event of a draft, with everything that is needed to repeat it.

@@ -424,6 +424,23 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         ),
         message("DraftPage", DraftPage { drafts: vec![summary], next: Some(number) }),
         message("DraftQuery", query),
+        message(
+            "DraftUpdate::RequestReview",
+            update(DraftAction::RequestReview(vec!["pat".into()])),
+        ),
+        message(
+            "DraftUpdate::StartCheck",
+            update(DraftAction::StartCheck(CheckRun {
+                name: "test".into(),
+                at: Revision::Draft(VersionNumber(7)),
+                link: Some("https://ci".into()),
+            })),
+        ),
+        message(
+            "AdminRequest::ChangeHooks",
+            AdminRequest::ChangeHooks(HookChange::Add(hooks().hooks.remove(0).settings)),
+        ),
+        message("AdminReply::Hooks", AdminReply::Hooks(hooks())),
         message("DraftUpdate::Abandon", update(DraftAction::Abandon)),
         message("DraftUpdate::CancelSubmit", update(DraftAction::CancelSubmit)),
         message("DraftUpdate::Check", update(DraftAction::Check(result()))),
@@ -556,6 +573,23 @@ fn indexed_commit() -> IndexedCommit {
         newest_incomplete: 8,
         fork: Some(9),
         left_out: Some(("a".parse().unwrap(), 10)),
+    }
+}
+
+fn hooks() -> HookList {
+    let settings = HookSettings {
+        id: "h1".into(),
+        url: "https://ci".into(),
+        secret: [6; 32],
+        kinds: vec!["run".into()],
+        paths: Selection::everything(),
+    };
+    let position = FeedPosition { trunk: 1, releases: 2, drafts: 3 };
+    let progress = HookProgress { position, failure: Some((Timestamp(7), "why".into())) };
+    HookList {
+        hooks: vec![Hook { settings, progress, is_paused: true }],
+        end: position,
+        version: Some(4),
     }
 }
 

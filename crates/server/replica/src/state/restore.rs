@@ -72,6 +72,7 @@ impl State {
         }
         self.restore_command(match record {
             AdminRecord::Audit(entry) => Command::RestoreAuditEvent(entry.into()),
+            AdminRecord::Hooks(hooks) => Command::RestoreHooks(hooks),
         })
     }
 

@@ -322,6 +322,9 @@ pub enum Command {
     /// at worst shows an old failure.
     #[n(151)]
     RecordHookProgress(#[n(0)] Vec<(String, trunkline_protocol::HookProgress)>),
+    /// Brings back the hooks of a backup, after its history. It is applied directly, and never enters the log.
+    #[n(152)]
+    RestoreHooks(#[n(0)] Vec<trunkline_protocol::Hook>),
     /// Changes the branches or the tags. A duplicate finds its retry id, and changes nothing.
     #[n(80)]
     ChangeReleases(#[n(0)] Box<crate::ReleaseCommand>),
@@ -613,7 +616,9 @@ impl Command {
             Command::OfferGitHead { .. }
             | Command::AddToGitIndex(_)
             | Command::ClearGitIndex(_) => GIT_HEADS_FEATURE_LEVEL,
-            Command::ChangeHooks(_) | Command::RecordHookProgress(_) => crate::HOOKS_FEATURE_LEVEL,
+            Command::ChangeHooks(_) | Command::RestoreHooks(_) | Command::RecordHookProgress(_) => {
+                crate::HOOKS_FEATURE_LEVEL
+            }
         }
     }
 }
