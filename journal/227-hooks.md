@@ -23,6 +23,16 @@ A stock CI runner expects a webhook and a Git ref. The plan on paper was short: 
 - **A role of its own.** It would need its own election. The hooks instead share one worker thread on the leader, and hold it for at most 256 events.
 - **Giving up on an event, or on a receiver that answers 410.** Both lose events without anybody deciding so.
 
+## One run
+
+A debug build with three replicas took 3,600 lands at 80 a second, on a busy machine, and its leader was killed twice. Four receivers on loopback checked each signature with the Python library of Standard Webhooks. Two of them used HTTPS.
+
+- All four got every land in order. Each healthy receiver got 333 or 334 repeats.
+- One answered 500 throughout, and so fell behind by two hours' worth of an ordinary day's lands. It then caught up in 1.1 s. Its first retries came after 0.26, 0.77, 1.8, 3.8 and 7.8 s.
+- No receiver has failed for a real hour. Nothing in the code depends on how long a failure lasts. The effect of hooks on the latency of lands has not been measured.
+
+By arithmetic, the places add 0.25% to the log's entries at 80 lands a second, and at most 43% at 40,000 lands a day. Events that are more than 5 s apart each cost one small entry.
+
 ## Git refs of drafts
 
 A draft is one commit on its base, as a candidate is. A draft for a release branch has two forks in its history, and the gateway's positions allow one. So its line repeats the branch's commits, which are few.

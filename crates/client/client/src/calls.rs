@@ -12,9 +12,9 @@ use trunkline_protocol::wire::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
-    GitIndexReply, GitIndexRequest, HookChange, HookList, LandRequest, LandsByRequest, LogRequest, Manifest,
-    ManifestRequest, NewChangeset, PackedObject, PathRevision, Result, Revocations, SearchPage,
-    SearchRequest, Status, Summary,
+    GitIndexReply, GitIndexRequest, HookChange, HookList, LandRequest, LandsByRequest, LogRequest,
+    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, Result, Revocations,
+    SearchPage, SearchRequest, Status, Summary,
 };
 
 use crate::Client;

@@ -8,8 +8,8 @@ use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, check_feature_level,
-    drafts, git_heads, git_index, hooks, policies, quotas, releases, retained, rule, staging, tokens,
-    uploads, weeks,
+    drafts, git_heads, git_index, hooks, policies, quotas, releases, retained, rule, staging,
+    tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.

@@ -28,7 +28,11 @@ fn every_call_and_reply_survives_an_unknown_field() {
             .any(|it| sample.name.starts_with(it))
         {
             // An enum is the number of its variant, then that variant's fields.
-            true => [&sample.bytes[..2], &with_unknown_field(&sample.bytes[2..])].concat().into(),
+            true => {
+                let (variant, fields) =
+                    sample.bytes.split_at(1 + value_len(&sample.bytes[1..]).unwrap());
+                [variant, &with_unknown_field(fields)].concat().into()
+            }
             false => with_unknown_field(&sample.bytes),
         };
         assert_eq!((sample.re_encode)(newer), Ok(sample.bytes), "{}", sample.name);
