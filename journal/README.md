@@ -67,6 +67,9 @@ section "What holds today", and leave the rest.
 | 185 | [Recovery of a long history: copied trees, a record for `verify`, and a faster restore](185-recovery-of-a-long-history.md) |
 | 186 | [A new Git gateway still starts at the first land](186-a-new-git-gateway.md) |
 | 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
+| 224 | [Refusing contents by pattern](224-refusing-contents.md) |
+| 225 | [A purge that takes nothing else with it](225-tombstones.md) |
+| 226 | [Erasing a content from every tier](226-erasing-every-tier.md) |
 | 192 | [The merge queue](192-the-merge-queue.md) |
 | 193 | [Driving a long queue](193-driving-a-long-queue.md) |
 | 196 | [Release branches and tags](196-branches-and-tags.md) |

@@ -15,7 +15,7 @@ const GROUPS: [(&str, &str); 8] = [
     ("Work with Git", "git-url git-hook import export"),
     (
         "Run a cluster (operators)",
-        "up down init serve cluster token audit hook backup restore verify",
+        "up down init serve cluster token audit hook purge backup restore verify",
     ),
 ];
 /// The heading for every command that `GROUPS` does not name.

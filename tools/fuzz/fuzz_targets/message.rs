@@ -40,6 +40,8 @@ const DECODERS: &[fn(Bytes)] = &[
     check::<PopularFilesRequest>,
     check::<PopularFiles>,
     check::<RevocationNews>,
+    check::<trunkline_model::Tombstones>,
+    check::<trunkline_protocol::wire::ReportErasedCall>,
     check::<ConfirmRevocationsCall>,
     check::<LandsByRequest>,
     check::<GitHeadOffer>,

@@ -77,12 +77,8 @@ impl Backup {
         self.index.drafts.lost.iter().map(|lost| lost.name.clone()).collect()
     }
 
-    /// Adds every land and every event of a draft that was acknowledged before the call, and says how many objects it copied.
-    /// The caller must then report [`Self::lost_draft_files`].
-    ///
-    /// Histories are compared by hash and not by trunk id, so a cluster that was restored from this
-    /// backup can go on with it.
-    pub async fn update(
+    /// See [`Self::update`].
+    pub(crate) async fn update_once(
         &mut self,
         client: &Client,
         on_progress: OnProgress<'_>,
@@ -99,6 +95,7 @@ impl Backup {
         self.check_same_releases(&releases)?;
         let drafts_end = DraftsEnd::of_cluster(client).await?;
         self.check_same_drafts(client, drafts_end).await?;
+        self.erase_purged(client).await?;
         self.index.drafts.week = drafts_end.week;
 
         let source = ObjectSource::Cluster(client, ObjectRequester::Client);
@@ -212,6 +209,7 @@ impl Backup {
             last_event: self.index.drafts.last_event(),
             week: self.index.drafts.week,
         });
+        self.restore_tombstones(target, history).await?;
         let admin_records = crate::admin_part::read(&self.store).await?;
         announce_admin_records(history, admin_records.len())?;
         let mut history = HistoryWriter::begin(

@@ -148,10 +148,11 @@ pub(crate) async fn copy_unlisted(
     target: StoreArea<'_>,
     on_object: &(dyn Fn() + Sync),
 ) -> Result<(), BackupError> {
-    let is_unlisted = |id: &ObjectId| !listing.has(id);
+    let purged = target.store.erased().await;
+    let is_unlisted = |id: &ObjectId| !listing.has(id) && !purged.covers(*id);
     copy_objects(files.keys().copied().filter(is_unlisted).collect(), source, target, on_object)
         .await?;
-    for (id, file) in files.iter().filter(|(_, file)| file.is_chunked()) {
+    for (id, file) in files.iter().filter(|(id, file)| file.is_chunked() && !purged.covers(**id)) {
         let mut chunks = chunks_of(file, &target.get(*id).await?)?;
         chunks.retain(is_unlisted);
         copy_objects(chunks, source, target, on_object).await?;

@@ -98,6 +98,12 @@ pub fn read_history(
 ) -> io::Result<impl Iterator<Item = io::Result<HistoryItem>>> {
     let mut line = String::new();
     file.by_ref().take(200).read_line(&mut line)?;
+    let tombstones = crate::tombstones::read_from_history(&line, &mut file)?;
+    if tombstones.is_some() {
+        line.clear();
+        file.by_ref().take(200).read_line(&mut line)?;
+    }
+    let tombstones = Vec::from_iter(tombstones.unwrap_or_default().iter().cloned().map(Box::new));
     let admin_count = line.strip_prefix(LABEL_OF_ADMIN_RECORDS);
     let admin_count: u64 = admin_count.and_then(|count| count.trim().parse().ok()).unwrap_or(0);
     if admin_count > 0 {
@@ -181,7 +187,8 @@ pub fn read_history(
         .saturating_add(last_event)
         .saturating_add(admin_count))
         .flat_map(read)
-        .chain(empty))
+        .chain(empty)
+        .chain(tombstones.into_iter().map(HistoryItem::Tombstone).map(Ok)))
 }
 
 fn read_one(file: &mut impl Read) -> Option<Vec<u8>> {

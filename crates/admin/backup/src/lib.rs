@@ -24,6 +24,7 @@ mod index;
 mod listing;
 mod progress;
 mod releases;
+mod tombstones;
 mod verify;
 mod verify_record;
 mod verify_trees;
@@ -76,6 +77,9 @@ pub enum BackupError {
         "the backup holds branches or tags that this cluster does not have; back up to a new place"
     )]
     OtherReleases,
+    /// The cluster may land a content again that the backup would leave out.
+    #[error("the backup holds a purge that this cluster does not have; back up to a new place")]
+    OtherPurges,
     /// Adding to the backup would mix two audit streams.
     #[error(
         "the backup ends at an audit event {0} that this cluster does not have; back up to a new place"

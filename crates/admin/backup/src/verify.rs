@@ -9,9 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use trunkline_client::Client;
 use trunkline_model::{
-    Changeset, ContentId, EventNumber, ObjectId, RefName, ReleaseEvent, Revision, Seq,
+    Changeset, ContentId, EventNumber, ObjectId, RefName, ReleaseEvent, Revision, Seq, Tombstones,
 };
-use trunkline_protocol::ObjectRequester;
+use trunkline_protocol::{ErrorCode, ObjectRequester};
 use trunkline_state::{DraftHistoryEntry, PolicyEdit, ReleaseHistoryEntry, Week, oldest_live_week};
 
 use crate::chain::{ChainEnd, next_batch};
@@ -53,6 +53,10 @@ impl Backup {
         let lands = record.lands.plan(self.seq().0);
         let mut check = Verification::new(record, &lands, on_progress);
         check.damage.extend(self.index_damage.clone());
+        match self.tombstones().await {
+            Ok(tombstones) => check.tombstones = tombstones,
+            Err(error) => check.damage.push(error.to_string()),
+        }
         // Segments are found by their ends, which the earliest indexes hold without a checksum.
         let land_ends = self.index.segments.iter().map(|segment| segment.through.seq.0);
         let event_ends = self.index.drafts.segments.iter().map(|segment| segment.through);
@@ -132,6 +136,9 @@ pub async fn verify_cluster(
 ) -> io::Result<VerifyReport> {
     let lands = record.lands.plan(head.0);
     let mut check = Verification::new(record, &lands, on_progress);
+    for known in join_all(replicas.iter().map(|(_, client)| client.tombstones())).await {
+        check.tombstones = check.tombstones.union(&known.unwrap_or_default());
+    }
     for span in lands {
         check
             .on_each(&mut replicas, async |client, check| read_lands(client, span, check).await)
@@ -248,6 +255,8 @@ struct Verification<'a> {
     lands: u64,
     damage: Vec<String>,
     record: VerifyRecord,
+    /// A purged content is not expected to exist.
+    tombstones: Tombstones,
     /// The last land that the record's list of policies reflects.
     policies_through: u64,
 }
@@ -259,6 +268,7 @@ impl<'a> Verification<'a> {
             progress: ProgressCounter::new(lands, on_progress),
             lands,
             damage: Vec::new(),
+            tombstones: Tombstones::default(),
             policies_through: record.lands.checked_through,
             record,
         }
@@ -378,7 +388,8 @@ impl<'a> Verification<'a> {
         if self.damage.len() >= DAMAGE_MAX {
             return failures;
         }
-        let mut arrivals = source.fetch(files.keys().copied().collect());
+        let mut arrivals =
+            source.fetch(files.keys().copied().filter(|id| !self.tombstones.covers(*id)).collect());
         while let Some((id, object)) = arrivals.next().await {
             self.progress.add_object();
             match object.and_then(|object| chunks_of(&files[&id], &object)) {
@@ -393,6 +404,8 @@ impl<'a> Verification<'a> {
                 failures.extend(chunk.err().map(|error| (id, error)));
             }
         }
+        // A content may have been purged since the check began.
+        failures.retain(|_, error| !matches!(error, BackupError::Cluster(error) if error.code == ErrorCode::Purged));
         failures
     }
 

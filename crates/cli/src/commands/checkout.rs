@@ -86,7 +86,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let spinner = trunkline_daemon::without_signals(|| context.ui.progress("Checking out", None));
     let selection = Selection::from(paths);
     let earlier = if reuse { EarlierCheckout::Reuse } else { EarlierCheckout::Refuse };
-    let CheckedOut { revision, base, files, fetched_bytes, method, absent, conversions } =
+    let CheckedOut { revision, base, files, fetched_bytes, method, absent, conversions, purged } =
         daemon.check_out(&folder, at, &selection, method, earlier)?;
     drop(spinner);
     let revision = context.named(revision)?.over(base);
@@ -100,6 +100,16 @@ pub fn run(context: &Context, args: Args) -> Result {
         context.ui.note(format_args!("warning: {more} more paths are left out too"));
     }
     let mut body = json!({"files": files, "fetched_bytes": fetched_bytes, "method": method});
+    for path in &purged {
+        let path = path.to_string();
+        context.ui.note(format_args!(
+            "warning: left out {}, which an administrator has purged",
+            harmless(&path)
+        ));
+    }
+    if !purged.is_empty() {
+        body["purged"] = paths_json(&purged);
+    }
     if !absent.is_empty() {
         body["absent"] = paths_json(&absent);
     }

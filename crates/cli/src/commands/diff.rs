@@ -133,7 +133,7 @@ pub fn print(
         let content = |file: Option<FileEntry>| file.map(|file| file.content);
         let edited = batch.iter().filter(|(_, edit)| content(edit.old) != content(edit.new));
         let stored = edited.flat_map(|(_, edit)| stored_sides(edit)).flatten();
-        contents.prefetch(stored.filter(|file| file.size <= TEXT_BYTES_MAX))?;
+        contents.prefetch_unless_purged(stored.filter(|file| file.size <= TEXT_BYTES_MAX))?;
         for (from, edit) in batch {
             let patch = patch_of(from, edit)?;
             let (mut change, [added, removed]) = (edit_json(edit), line_counts(&patch));

@@ -32,5 +32,10 @@ pub async fn run(context: &Context, Args { to: System::Git }: Args) -> Result {
     for path in report.skipped {
         context.ui.note(format_args!("warning: left out {path:?}, which Git cannot hold"));
     }
+    for path in report.purged {
+        context.ui.note(format_args!(
+            "warning: left out a version of {path:?}, which an administrator has purged"
+        ));
+    }
     out.flush().map_err(CommandError::output)
 }

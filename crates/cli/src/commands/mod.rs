@@ -37,6 +37,7 @@ mod pick;
 mod prefetch;
 mod prewarm;
 mod pull;
+mod purge;
 mod queue;
 mod release;
 mod resolve;
@@ -134,6 +135,7 @@ pub enum Command {
     // The rest.
     Daemon(daemon::Args),
     Prewarm(prewarm::Args),
+    Purge(purge::Args),
     Config(config::Args),
     Completions(completions::Args),
     #[command(hide = true)]
@@ -181,6 +183,7 @@ impl Command {
             Command::Paths(args) => paths::run(context, args),
             Command::Pick(args) => pick::run(context, args),
             Command::Prefetch(args) => prefetch::run(context, args),
+            Command::Purge(args) => context.block_on(purge::run(context, args)),
             Command::Prewarm(args) => prewarm::run(context, args),
             Command::Pull(args) => pull::run(context, args),
             Command::Release(args) => release::run(context, args),

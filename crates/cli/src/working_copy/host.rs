@@ -202,6 +202,17 @@ impl<'a> NodeHost<'a> {
         }
     }
 
+    fn manifest_pages(
+        &self,
+        at: Revision,
+        since: Revision,
+        selection: &Selection,
+    ) -> Result<calls::ManifestPages> {
+        let (at_draft, since_draft, selection) = (at.layer(), since.layer(), selection.clone());
+        let (at, since) = (self.trunk_seq(at)?, self.trunk_seq(since)?);
+        self.call(calls::GetManifest { at, since, selection, at_draft, since_draft })
+    }
+
     /// Fails if the settings name another history than the working copy's.
     pub fn client(&self) -> Result<&Client> {
         if let Some(client) = self.client.get() {
@@ -236,15 +247,20 @@ impl WorkingCopyHost for NodeHost<'_> {
         since: Revision,
         selection: &Selection,
     ) -> Result<Manifest> {
-        let (at_draft, since_draft, selection) = (at.layer(), since.layer(), selection.clone());
-        let (at, since) = (self.trunk_seq(at)?, self.trunk_seq(since)?);
-        Ok(self
-            .call(calls::GetManifest { at, since, selection, at_draft, since_draft })?
-            .decode()?)
+        Ok(self.manifest_pages(at, since, selection)?.decode()?)
+    }
+
+    fn manifest_with_purged(
+        &self,
+        at: Revision,
+        since: Revision,
+        selection: &Selection,
+    ) -> Result<Manifest> {
+        Ok(self.manifest_pages(at, since, selection)?.decode_with_purged()?)
     }
 
     fn touched_since(&self, at: Seq, since: Seq) -> Result<Manifest> {
-        Ok(self.call(calls::GetTouchedSince { at, since })?.decode()?)
+        Ok(self.call(calls::GetTouchedSince { at, since })?.decode_with_purged()?)
     }
 
     fn is_file(&self, at: Seq, path: &RepoPath) -> Result<bool> {

@@ -448,3 +448,25 @@ fn a_node_whose_port_was_taken_for_a_moment_still_comes_up() {
     let port = ("127.0.0.1", garage.sandbox.port(2));
     wait_until("it serves", || std::net::TcpStream::connect(port).is_ok());
 }
+
+#[test]
+fn a_purge_deletes_landed_and_staged_objects_from_a_bucket() {
+    let garage = Garage::start();
+    let cluster = garage.cluster();
+    cluster.land("Leak", &[("key", "landed")]);
+    let draft = crate::review::Person::admin(&cluster).save("leak", &[("other", "staged")]);
+    cluster.wait_until_stored(cluster.land("Clean", &[("key", "none")]));
+    let id = |text: &str| trunkline_model::ObjectKind::Blob.id_of(text.as_bytes());
+    let copy_count = || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let store = garage.store();
+            let staged = store.find_staged(0..1, vec![id("staged")]).await.unwrap();
+            staged.len() + store.get(id("landed")).await.unwrap().iter().count()
+        })
+    };
+    assert_eq!(copy_count(), 2);
+    cluster.purge("key", 1);
+    cluster.purge("other", draft);
+    cluster.wait_until_erased();
+    assert_eq!(copy_count(), 0);
+}

@@ -1,6 +1,7 @@
 //! The real binary against real clusters. A module for each topic; see [`harness`] to add one.
 
 mod harness;
+mod purge;
 
 mod access;
 mod audit;

@@ -71,6 +71,7 @@ pub struct Client {
     retry_policy: Option<RetryPolicy>,
     /// If set, counts what this client and its clones receive.
     pub(crate) meter: Option<Arc<AtomicU64>>,
+    pub(crate) tombstone_listener: Option<crate::purges::TombstoneListener>,
 }
 
 /// How long a call keeps trying.
@@ -188,6 +189,7 @@ impl Client {
             trunk,
             retry_policy: None,
             meter: None,
+            tombstone_listener: None,
         })
     }
 

@@ -45,6 +45,7 @@ mod hedging;
 mod node;
 mod objects;
 mod popularity;
+mod purges;
 mod releases;
 mod request;
 mod retry;

@@ -10,7 +10,8 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 use trunkline_protocol::wire::{
-    Call, Frame, FrameReader, REQUEST_ID_HEADER, TRUNK_HEADER, UploadCall, VERSION_HEADER,
+    Call, Frame, FrameReader, REQUEST_ID_HEADER, TOMBSTONES_HEADER, TRUNK_HEADER, UploadCall,
+    VERSION_HEADER,
 };
 use trunkline_protocol::{
     AdminRequest, DraftUpdate, Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result,
@@ -140,6 +141,12 @@ impl Client {
         response: Response<Incoming>,
     ) -> Result<ResponseBody> {
         let (head, body) = response.into_parts();
+        if let Some(listener) = &self.tombstone_listener
+            && let Some(count) = head.headers.get(TOMBSTONES_HEADER)
+            && let Ok(Ok(count)) = count.to_str().map(str::parse)
+        {
+            listener(node.url(), count);
+        }
         let answer = ResponseBody {
             client: self.clone(),
             node: node.clone(),

@@ -270,6 +270,8 @@ messages! {
     ManifestPages {
         /// At least one, each in the compact form that the cluster sends.
         #[cbor(n(0), with = "foreign")] pages: Vec<Bytes>,
+        /// The files that the pages show as absent, because they are purged.
+        #[n(14)] purged: Option<Vec<FileChange>>,
     }
     /// Brings contents into the cache.
     Prefetch {
@@ -421,6 +423,17 @@ impl GetManifest {
 }
 
 impl ManifestPages {
+    /// Like [`Self::decode`], with the purged files as they have landed.
+    pub fn decode_with_purged(mut self) -> trunkline_protocol::Result<Manifest> {
+        let (purged, mut manifest) = (self.purged.take(), self.decode()?);
+        if let Some(purged) = purged {
+            manifest.items.splice(..0, purged);
+            manifest.items.sort_by(|one, other| one.path.cmp(&other.path));
+            manifest.items.dedup_by(|later, kept| later.path == kept.path);
+        }
+        Ok(manifest)
+    }
+
     /// Joins the pages.
     pub fn decode(self) -> trunkline_protocol::Result<Manifest> {
         let empty = || trunkline_protocol::Error::invalid("the node cache sent an empty manifest");

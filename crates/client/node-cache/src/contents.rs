@@ -107,6 +107,7 @@ impl CachedContents {
     /// Brings these files into the cache, each in one piece, and keeps them there while the result
     /// lives. Everything that is missing is asked for at once.
     pub async fn pin(&self, files: &[FileEntry]) -> Result<PinnedFiles> {
+        self.refuse_purged(files.iter().map(|file| file.content.into()))?;
         let wanted = |file: &FileEntry| {
             let key = match file.is_chunked() {
                 true => Key::LargeFile(file.content),
@@ -130,6 +131,7 @@ impl CachedContents {
 
     /// Objects of any kind, in the order asked for. They are all in memory at once.
     pub async fn objects(&self, ids: &[ObjectId]) -> Result<Vec<UnpackedObject>> {
+        self.refuse_purged(ids.iter().copied())?;
         let mut found: Vec<_> = ids.iter().map(|id| self.cached(*id)).collect();
         for _ in 0..ATTEMPTS_MAX {
             let missing = ids.iter().zip(&found).filter(|(_, object)| object.is_none());

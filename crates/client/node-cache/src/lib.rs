@@ -23,6 +23,7 @@ mod bundles;
 mod cache;
 mod contents;
 mod deliver;
+mod erase;
 mod fetch;
 mod file_stamp;
 mod in_flight;

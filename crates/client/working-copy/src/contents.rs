@@ -66,6 +66,11 @@ impl<'a> ContentStore<'a> {
         if wanted.is_empty() { Ok(()) } else { self.host.prefetch(&wanted) }
     }
 
+    /// Like [`Self::prefetch`], for a caller that can do without a purged file.
+    pub fn prefetch_unless_purged(&self, files: impl IntoIterator<Item = FileEntry>) -> Result<()> {
+        crate::error::unless_purged(self.prefetch(files)).map(drop)
+    }
+
     /// Like [`Self::prefetch`], but gives up if the trunk does not answer soon. Says whether they have come.
     pub(crate) fn prefetch_soon(&self, mut files: Vec<FileEntry>) -> bool {
         files.retain(|file| !self.is_local(file));

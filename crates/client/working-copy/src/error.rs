@@ -290,6 +290,14 @@ impl From<InvalidChanges> for Error {
     }
 }
 
+/// Gives `None` if a read has failed because an administrator has purged the content.
+pub fn unless_purged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Trunk(error)) if error.code == trunkline_protocol::ErrorCode::Purged => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 /// Adds the file's path to an I/O error.
 pub(crate) trait WithPath<T> {
     fn at(self, path: impl AsRef<Path>) -> Result<T>;

@@ -48,6 +48,16 @@ pub trait WorkingCopyHost: Sync {
         selection: &Selection,
     ) -> Result<Manifest>;
 
+    /// Like [`Self::manifest_between`], which treats a purged file as absent. This lists it as it landed.
+    fn manifest_with_purged(
+        &self,
+        at: Revision,
+        since: Revision,
+        selection: &Selection,
+    ) -> Result<Manifest> {
+        self.manifest_between(at, since, selection)
+    }
+
     /// For a mount: every file that differs between `since` and `at`, as it is at `at`, in path order.
     /// It may also list files that were changed and then changed back.
     fn touched_since(&self, at: Seq, since: Seq) -> Result<Manifest>;
@@ -146,9 +156,10 @@ pub fn edits_between(
     selection: &Selection,
 ) -> Result<Vec<FileEdit>> {
     let (old, new) = (old.into(), new.into());
-    let forward = host.manifest_between(new, old, selection)?.items;
+    let forward = host.manifest_with_purged(new, old, selection)?.items;
     if forward.is_empty() {
         return Ok(Vec::new());
     }
-    Ok(FileList::of_manifest(host.manifest_between(old, new, selection)?.items).edits_by(forward))
+    Ok(FileList::of_manifest(host.manifest_with_purged(old, new, selection)?.items)
+        .edits_by(forward))
 }

@@ -55,7 +55,7 @@ mod working_copy;
 pub use checked_files::CheckedFiles;
 pub use contents::ContentStore;
 pub use disk::{STATE_FOLDER, SYNC_ATTRIBUTE};
-pub use error::{DoubtfulMove, Error, Result, UnfinishedPull};
+pub use error::{DoubtfulMove, Error, Result, UnfinishedPull, unless_purged};
 pub use files::{FileEdit, Rename};
 pub use host::{ChangedPaths, WorkingCopyHost, edits_between};
 pub use limits::TEXT_BYTES_MAX;

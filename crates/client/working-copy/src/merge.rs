@@ -116,7 +116,7 @@ impl Merger<'_> {
         self.store(&text.concat(), mode).map(Merged::Markers)
     }
 
-    /// Gives `None` unless every file is text. A missing file reads as empty.
+    /// Gives `None` if a file is not text, or is purged. A missing file reads as empty.
     fn read_texts<const N: usize>(
         self,
         files: [Option<FileEntry>; N],
@@ -126,7 +126,9 @@ impl Merger<'_> {
         }
         let mut texts = files.map(|_| Vec::new());
         for (text, file) in texts.iter_mut().zip(files) {
-            *text = file.map(|file| self.contents.read(&file)).transpose()?.unwrap_or_default();
+            let read = file.map(|file| self.contents.read(&file)).transpose();
+            let Some(read) = crate::error::unless_purged(read)? else { return Ok(None) };
+            *text = read.unwrap_or_default();
         }
         Ok(texts.iter().all(|text| is_text(text)).then_some(texts))
     }

@@ -3,7 +3,7 @@
 use gix_imara_diff::{Algorithm, Diff, InternedInput};
 use trunkline_model::{FileEntry, FilePatch, RepoPath};
 
-use crate::error::Result;
+use crate::error::{Result, unless_purged};
 use crate::files::FileEdit;
 use crate::limits::TEXT_BYTES_MAX;
 
@@ -26,8 +26,9 @@ pub fn rename_patch(
     let (patch, mut texts) =
         (FilePatch { from, to: &edit.path, old: edit.old, new: edit.new }, None);
     if patch.needs_texts(TEXT_BYTES_MAX) {
-        let old = edit.old.as_ref().map(read_old).transpose()?.unwrap_or_default();
-        texts = Some([old, edit.new.as_ref().map(read_new).transpose()?.unwrap_or_default()]);
+        let old = unless_purged(edit.old.as_ref().map(read_old).transpose())?;
+        let new = unless_purged(edit.new.as_ref().map(read_new).transpose())?;
+        texts = old.zip(new).map(|(old, new)| [old, new].map(Option::unwrap_or_default));
     }
     let changed_lines = |old: &[u8], new: &[u8]| {
         let diff = compare(&InternedInput::new(old, new));

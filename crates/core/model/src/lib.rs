@@ -33,6 +33,7 @@ mod revision;
 mod selection;
 mod seq;
 mod similarity;
+mod tombstone;
 mod tree;
 mod view;
 
@@ -68,6 +69,7 @@ pub use revision::{
 pub use selection::Selection;
 pub use seq::{BranchNumber, Seq};
 pub use similarity::{FileLines, pair_equal_files, pair_similar_files};
+pub use tombstone::{Tombstone, Tombstones};
 pub use tree::{
     DerivedTree, FileVisitor, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeLevel, TreeNode,
     TreeShard, TreeSource, derive, resolve,

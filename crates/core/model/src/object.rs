@@ -150,6 +150,11 @@ impl Object {
         Ok(Object { id, kind, packed })
     }
 
+    /// The id of packed bytes, if they are a whole object.
+    pub fn identify(packed: &[u8]) -> Option<ObjectId> {
+        open(packed).ok().map(|(kind, plain)| kind.id_of(&plain))
+    }
+
     /// Takes back the packed bytes of an object that this node has verified before. The caller has
     /// shown by a checksum, which also covers the id, that they are unchanged.
     pub fn from_intact_copy(id: ObjectId, packed: Bytes) -> Option<Self> {

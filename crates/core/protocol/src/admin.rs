@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use trunkline_model::{Actor, Page, RepoPath, Timestamp};
+use trunkline_model::{Actor, Page, RepoPath, Timestamp, Tombstones};
 
 /// What a token may do. Each role includes those before it.
 #[derive(
@@ -163,8 +163,10 @@ impl fmt::Debug for Caller {
 
 /// For each revoked name, the highest serial that is revoked. A later token with that name is
 /// valid, so revocation does not depend on any clock.
+///
+/// The tombstones come along, because every node must learn of a purge just as soon.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
-pub struct Revocations(#[n(0)] pub BTreeMap<String, u64>);
+pub struct Revocations(#[n(0)] pub BTreeMap<String, u64>, #[n(14)] pub Tombstones);
 
 impl Revocations {
     /// A node stops serving once its news of revocations is this old. That is far longer than an
@@ -205,6 +207,7 @@ impl Revocations {
     #[must_use]
     pub fn merged_with(&self, known: Option<&Revocations>) -> Revocations {
         let mut all = known.cloned().unwrap_or_default();
+        all.1 = all.1.union(&self.1);
         for (name, through) in &self.0 {
             let highest = all.0.entry(name.clone()).or_default();
             *highest = (*highest).max(*through);
@@ -330,6 +333,9 @@ pub enum AdminRequest {
         #[n(0)]
         after: Option<TokenCursor>,
     },
+    /// Purges a content, or asks about purges.
+    #[n(140)]
+    Purge(#[n(0)] Box<crate::PurgeRequest>),
     /// Asks for the size of the largest file that the answering replica lets land.
     #[n(20)]
     GetFileLimit,
@@ -448,6 +454,12 @@ pub enum AdminReply {
     /// A page of tokens.
     #[n(10)]
     Tokens(#[n(0)] Page<TokenInfo, TokenCursor>),
+    /// The files that bear on a purge.
+    #[n(140)]
+    WrittenFiles(#[n(0)] crate::WrittenFiles),
+    /// Every purge, oldest first.
+    #[n(141)]
+    Purges(#[n(0)] Vec<crate::PurgeStatus>),
     /// The size of the largest file that may land, in bytes.
     #[n(20)]
     FileLimit(#[n(0)] u64),

@@ -135,6 +135,16 @@ pub enum AuditKind {
         #[n(0)]
         id: String,
     },
+    /// An administrator purged a content.
+    #[n(40)]
+    Purged {
+        #[n(0)]
+        content: String,
+        #[n(1)]
+        path: String,
+        #[n(2)]
+        reason: String,
+    },
     /// An administrator asked to add a replica. Raft changes its members outside the state machine,
     /// so the request is recorded first, and the change may then fail.
     #[n(30)]

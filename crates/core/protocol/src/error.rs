@@ -50,13 +50,15 @@ pub enum ErrorCode {
     Expired,
     /// The draft has landed, so it can no longer change.
     Landed,
+    /// An administrator has purged the content.
+    Purged,
     /// A refusal whose code comes from a newer version of Trunkline. Its message still applies.
     #[serde(other)]
     Unknown,
 }
 
 /// The number of a code on the wire is its position in this list, so add new codes at the end.
-const CODES: [ErrorCode; 16] = {
+const CODES: [ErrorCode; 17] = {
     use ErrorCode::*;
     [
         Unknown,
@@ -75,6 +77,7 @@ const CODES: [ErrorCode; 16] = {
         Policy,
         Expired,
         Landed,
+        Purged,
     ]
 };
 
@@ -115,7 +118,7 @@ impl ErrorCode {
             | ErrorCode::Stale
             | ErrorCode::Policy
             | ErrorCode::Landed => 409,
-            ErrorCode::Expired => 410,
+            ErrorCode::Expired | ErrorCode::Purged => 410,
             ErrorCode::TooLarge => 413,
             ErrorCode::Overloaded => 429,
             ErrorCode::Unavailable => 503,
@@ -253,6 +256,13 @@ impl Error {
     /// Whether this comes from [`Self::lost_content`].
     pub fn is_lost_content(&self) -> bool {
         self.code == ErrorCode::Unavailable && self.message.contains(LOST_BY_STORE)
+    }
+
+    /// A read names a purged object.
+    pub fn purged(id: impl std::fmt::Display) -> Self {
+        let message =
+            format!("an administrator has purged the content {id}; read another revision");
+        Error::new(ErrorCode::Purged, message)
     }
 
     /// The caller builds on a land that this trunk does not have.

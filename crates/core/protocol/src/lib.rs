@@ -17,6 +17,7 @@ mod hook;
 mod land;
 mod peers;
 mod popularity;
+mod purge;
 mod queue;
 mod read;
 mod receive_buffer;
@@ -52,6 +53,7 @@ pub use peers::{FindPeersCall, PEER_OFFER_LIFETIME, PeerOffer, PeerRequest, Peer
 pub use popularity::{
     CountedJobsCall, PopularFiles, PopularFilesRequest, PopularityRank, ReadReport,
 };
+pub use purge::{HistoryPosition, NewPurge, PurgeRequest, PurgeStatus, WrittenFile, WrittenFiles};
 pub use queue::{EntryStatus, QueuePage, QueueQuery};
 pub use read::{
     FeatureLevels, Freshness, LandsByRequest, LogRequest, Manifest, ManifestRequest, NodeRole,

@@ -112,6 +112,12 @@ impl Consensus {
         outcome.unwrap_or_else(|_| Err(Error::unavailable("this replica lags behind the leader")))
     }
 
+    /// Returns once no file of this replica's log holds a command that was applied before the call. A peer
+    /// that is down then needs a snapshot.
+    pub async fn erase_applied(&self) -> Result<(), Error> {
+        self.node.session()?.erase_applied().await.map_err(Error::unavailable)
+    }
+
     /// This replica's role and leader.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.node.status.subscribe()

@@ -89,6 +89,14 @@ pub trait Engine: Send + Sync {
     /// Fills an empty table, durably. Each key must be above the last, and under 64 KiB.
     async fn fill(&self, table: usize, rows: BoxStream<'_, io::Result<Row>>) -> io::Result<()>;
 
+    /// Returns once no file holds a value that this table had dropped before the call. The table must
+    /// have large values, and they must have been ingested, since the journal keeps what was committed.
+    ///
+    /// An engine without files has nothing to do.
+    fn erase_dead_values(&self, _table: usize) -> io::Result<()> {
+        Ok(())
+    }
+
     /// False once the database's files have been deleted or replaced.
     fn is_on_disk(&self) -> bool;
 }

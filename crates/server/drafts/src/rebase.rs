@@ -85,13 +85,15 @@ async fn try_rebase(
     let authors = merged_authors(&drafts, &lists, &amended);
     host.validate_stack(&stack, &context.caller().grant)?;
     read_edits(host, context, base, &stack, &objects).await?;
+    let tombstone_count = host.info().tombstone_count();
     let week = host.stage(context, &stack, objects).await?;
 
     let mut parent = None;
     for ((changeset, draft), (changes, authors)) in
         stack.iter().zip(&drafts).zip(lists.into_iter().zip(authors))
     {
-        let (unsaved, old) = (Unsaved { changeset, base, parent, week }, &draft.reviewed.version);
+        let (unsaved, old) =
+            (Unsaved { changeset, base, parent, week, tombstone_count }, &draft.reviewed.version);
         // Only the top draft's receipt stands for the whole request. A draft beneath it may have
         // to be rebased again by a later attempt, onto a later head.
         let is_top = changeset.change_id == stack[stack.len() - 1].change_id;

@@ -43,6 +43,8 @@ pub(crate) struct Unsaved<'a> {
     pub(crate) base: Seq,
     pub(crate) parent: Option<VersionNumber>,
     pub(crate) week: Week,
+    /// As it was before the contents were staged.
+    pub(crate) tombstone_count: Option<u64>,
 }
 
 /// Saves a version of each draft of a stack, and gives their numbers.
@@ -118,11 +120,12 @@ pub async fn save(
     read_edits(host, context, base, &stack, &objects).await?;
     let refused = refused_content::find(host, context, host.policies().1, &stack, &objects).await?;
     refused.map_or(Ok(()), |need| Err(refused_content::refusal(need)))?;
+    let tombstone_count = host.info().tombstone_count();
     let week = host.stage(context, &stack, objects).await?;
 
     let (mut parent, mut numbers) = (parent, Vec::new());
     for ((changeset, before), replaced) in stack.iter().zip(befores).zip(replaced) {
-        let unsaved = Unsaved { changeset, base, parent, week };
+        let unsaved = Unsaved { changeset, base, parent, week, tombstone_count };
         let saved = save_one(host, context, retry_id, &unsaved, &before, replaced).await?;
         numbers.push(saved);
         parent = Some(saved);
@@ -490,6 +493,7 @@ impl Unsaved<'_> {
             week: self.week,
             merged_authors,
         };
+        let tombstone_count = self.tombstone_count;
         let prepare = move |host: &dyn Host, live: &dyn Tables| {
             let (_, policies) = host.policies();
             let files = Vec::from_iter(changes.iter().map(|it| touched_file(&it.change)));
@@ -516,6 +520,7 @@ impl Unsaved<'_> {
             let mut new =
                 NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks);
             new.for_submit = for_submit;
+            new.tombstone_count = tombstone_count;
             Ok(new)
         };
         let new = host.compute(&context.budget, prepare).await?;

@@ -6,6 +6,7 @@
 //!
 //! A [`Relay`] passes the calls of such a node on to the regional caches.
 
+mod erasing;
 mod relay;
 
 use std::convert::Infallible;
@@ -20,6 +21,8 @@ use tokio::time::sleep;
 use trunkline_client::Client;
 use trunkline_model::{ChangesetId, Seq};
 use trunkline_protocol::{Error, ErrorCode, FeedEvent, Result, Revocations};
+
+pub use erasing::{Erase, keep_erasing};
 
 /// The pause before the feed is opened again.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);

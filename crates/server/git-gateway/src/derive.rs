@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use trunkline_git_format::tree::{Edit, EntryKind, GitTree};
 use trunkline_git_format::{Collision, GitId, GitKind, ObjectHasher};
 use trunkline_model::{Change, FileEntry, Mode, RepoPath, is_git_commit_id};
-use trunkline_protocol::Result;
+use trunkline_protocol::{Error, ErrorCode, Result};
 
 use crate::Payer;
 use crate::limits::CONTENT_BATCHES_AT_ONCE;
@@ -23,7 +23,18 @@ pub(crate) async fn hash_contents(
 ) -> Result<()> {
     let own_store = store.clone();
     let files = payer.compute(move || own_store.unhashed(files)).await?;
-    let _memory = payer.reserve_for_reading(&files).await?;
+    match hash_new_contents(store, payer, &files).await {
+        Err(error) if error.code == ErrorCode::Purged => {}
+        outcome => return outcome,
+    }
+    match crate::purged::take_ids_from_tombstones(store, payer, &files).await? {
+        true => Box::pin(hash_contents(store, payer, HashSet::from_iter(files))).await,
+        false => Err(Error::unavailable("a content has just been purged; try again")),
+    }
+}
+
+async fn hash_new_contents(store: &Arc<Store>, payer: &Payer, files: &[FileEntry]) -> Result<()> {
+    let _memory = payer.reserve_for_reading(files).await?;
     let hash_batch = |small_files: crate::contents::SmallFiles| {
         let store = store.clone();
         payer.compute(move || {
@@ -40,8 +51,8 @@ pub(crate) async fn hash_contents(
             store.write(batch)
         })
     };
-    payer.small_files(&files).try_for_each_concurrent(CONTENT_BATCHES_AT_ONCE, hash_batch).await?;
-    for file in files.into_iter().filter(FileEntry::is_chunked) {
+    payer.small_files(files).try_for_each_concurrent(CONTENT_BATCHES_AT_ONCE, hash_batch).await?;
+    for file in files.iter().copied().filter(FileEntry::is_chunked) {
         let (store, mut batch) = (store.clone(), Batch::default());
         match file.mode {
             Mode::Gitlink => batch.put_content(file, None),

@@ -29,6 +29,7 @@ mod layers;
 mod limits;
 mod line;
 mod lookup;
+mod purged;
 mod push;
 mod releases;
 mod repository;

@@ -15,8 +15,9 @@ use trunkline_protocol::wire::{
     AuthorsCall, Call, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall,
     DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall,
     FeedCall, FindChangeCall, Frame, HeadCall, LayerBaseCall, MissingBlobsCall,
-    MissingDraftBlobsCall, ObjectsCall, OverlayCall, RevisionsCall, RevocationNews,
-    RevocationNewsCall, StatusCall, UploadCall, ViewCall, VoidedEventsCall, Wire, encode_objects,
+    MissingDraftBlobsCall, ObjectsCall, OverlayCall, ReportErasedCall, RevisionsCall,
+    RevocationNews, RevocationNewsCall, StatusCall, TOMBSTONES_HEADER, TombstonesCall, UploadCall,
+    ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
     AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, FeedEvent,
@@ -178,6 +179,10 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
                 node.confirm_revocations(&context, &known).await
             },
         )
+        .call(RoutePolicy::READ, |repo, TombstonesCall| async move { repo.tombstones() })
+        .write(RoutePolicy::READ, |node, context, ReportErasedCall(contents)| async move {
+            node.report_erased(&context, contents).await
+        })
         .write(RoutePolicy::ADMIN, |node, context, request: AdminRequest| async move {
             node.admin(&context, request).await
         })
@@ -283,7 +288,12 @@ impl Routes<'_> {
                 C::decode(body)
             };
             let call = if is_short { decode() } else { repo.context().compute(decode).await }?;
-            ApiResult::Ok(handle(repo, call).await?)
+            // That is how a node cache learns of a purge without asking.
+            let purged = Some(repo.tombstone_count()).filter(|count| *count > 0);
+            ApiResult::Ok((
+                purged.map(|count| [(TOMBSTONES_HEADER, count)]),
+                handle(repo, call).await?,
+            ))
         };
         let route =
             self.app.protect(RoutePolicy { body_bytes_max: C::BYTES_MAX, ..policy }, post(handler));

@@ -10,8 +10,8 @@ use tokio::time::timeout;
 use trunkline_admission::Budget;
 use trunkline_auth::VerifiedToken;
 use trunkline_model::{
-    Change, ChangeId, Chunk, Layer, ObjectId, Overlay, Page, RepoPath, Seq, TreeId, TreeNode,
-    TreeSource,
+    Change, ChangeId, Chunk, ContentId, Layer, ObjectId, Overlay, Page, RepoPath, Seq, TreeId,
+    TreeNode, TreeSource,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply,
@@ -284,6 +284,14 @@ impl WriteService for RegionalCache {
 
 #[async_trait]
 impl AdminService for RegionalCache {
+    async fn report_erased(
+        &self,
+        context: &RequestContext,
+        contents: Vec<ContentId>,
+    ) -> Result<()> {
+        self.replicas.client_for(context.caller())?.report_erased(contents).await
+    }
+
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply> {
         self.replicas.client_for(context.caller())?.admin(request).await
     }

@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::{BackgroundPriority, FairPool};
 use trunkline_client::Client;
+use trunkline_follower::keep_erasing;
 use trunkline_model::TrunkId;
 use trunkline_repo::{PieceWeight, Popularity};
 use trunkline_store::{BlobStore, DiskCache, StoredRevocations};
@@ -100,6 +101,8 @@ async fn assemble(
     tasks.spawn(async move { watched.peers.watch().await });
     let watched = objects.clone();
     tasks.spawn(async move { watched.peers.watch_warming().await });
+    let (own_client, known, held) = (replicas.client(), trunk.clone(), objects.clone());
+    tasks.spawn(async move { keep_erasing(own_client, || known.revocations(), &held.local).await });
     let send_queues = Arc::<SendQueues>::default();
     let probe = CongestionProbe::new(
         replicas.leader_first().into_iter().cloned().collect(),

@@ -301,7 +301,9 @@ async fn compare_section(
         return Ok(Pass::BothEmpty);
     }
     let (area, mut pass) = (section.area(), Pass::Equal);
-    for (source, target, ids) in differences(pair, [first, second]) {
+    for (source, target, mut ids) in differences(pair, [first, second]) {
+        let tombstones = replica.state.tombstones();
+        ids.retain(|id| !tombstones.covers(*id));
         let released = replica.state.read(move |live| without_pending(live, area, ids));
         for batch in released.await.map_err(disk_error)?.chunks(BATCH_OBJECTS) {
             // An object may have reached both stores between the two listings.

@@ -12,7 +12,8 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::{Member, Position, Takeover, Witness};
 use trunkline_model::TrunkId;
-use trunkline_state::Command;
+use trunkline_protocol::Revocations;
+use trunkline_state::{Command, PURGE_FEATURE_LEVEL};
 use trunkline_store::{BlobStore, StoredRevocations};
 
 use crate::feature_level::BASE_LEVEL;
@@ -46,7 +47,12 @@ impl TrunkTakeover {
             // gets no more news of revocations, and stops serving when its lease ends.
             StoreWitness::new(self.store.clone(), trunk).add_commit(Position::CLOSED).await?;
             let copies = StoredRevocations::new(self.store.clone(), trunk);
-            let missing = copies.close(&known).await.map_err(io::Error::other)?.0;
+            let Revocations(missing, tombstones) =
+                copies.close(&known).await.map_err(io::Error::other)?;
+            for tombstone in tombstones.iter() {
+                commands.push(Command::RaiseFeatureLevel(PURGE_FEATURE_LEVEL));
+                commands.push(Command::RestoreTombstone(Box::new(tombstone.clone())));
+            }
             commands.extend(
                 missing.into_iter().map(|(name, through)| Command::Revoke { name, through }),
             );

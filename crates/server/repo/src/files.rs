@@ -224,11 +224,7 @@ impl Repo {
     }
 
     async fn object(&self, id: ObjectId) -> Result<UnpackedObject> {
-        let found = self
-            .service()
-            .objects(self.context(), vec![id], ObjectRequester::Client)
-            .try_concat()
-            .await;
+        let found = self.unpurged_objects(vec![id], ObjectRequester::Client).try_concat().await;
         match found.map_err(Error::of_landed_object)?.iter().find(|object| object.id == id) {
             Some(object) => {
                 object.unpack().map_err(|damage| Error::unavailable(damage.to_string()))

@@ -8,7 +8,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trunkline_admission::Permit;
 use trunkline_model::{
-    Change, ChangeId, DraftChange, ObjectId, Page, RepoPath, Revision, Seq, VersionNumber,
+    Change, ChangeId, DraftChange, ObjectId, Page, RepoPath, Revision, Seq, Tombstones,
+    VersionNumber,
 };
 use trunkline_protocol::{
     Error, FeedEvent, Freshness, LandsByRequest, LogRequest, ObjectRequester, PackedObject,
@@ -121,7 +122,36 @@ impl Repo {
         ids: Vec<ObjectId>,
         requester: ObjectRequester,
     ) -> Stream<Vec<PackedObject>> {
-        self.while_authorized(self.service().objects(&self.context, ids, requester))
+        self.while_authorized(self.unpurged_objects(ids, requester))
+    }
+
+    /// Every read of a content passes through here. The error for a purged object follows the others.
+    pub(crate) fn unpurged_objects(
+        &self,
+        mut ids: Vec<ObjectId>,
+        requester: ObjectRequester,
+    ) -> Stream<Vec<PackedObject>> {
+        let known = match self.service().known_revocations() {
+            Ok(known) => known,
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        let purged =
+            (!known.1.is_empty()).then(|| ids.extract_if(.., |id| known.1.covers(*id)).last());
+        let others = self.service().objects(&self.context, ids, requester);
+        match purged.flatten() {
+            Some(id) => others.chain(stream::iter([Err(Error::purged(id))])).boxed(),
+            None => others,
+        }
+    }
+
+    /// The purged contents, as far as this node knows.
+    pub fn tombstones(&self) -> Result<Tombstones> {
+        Ok(self.service().known_revocations()?.1.clone())
+    }
+
+    /// How many those are, or 0 if the node cannot tell.
+    pub fn tombstone_count(&self) -> usize {
+        self.service().revocations().map_or(0, |known| known.1.len())
     }
 
     /// See [`ReadService::log`].

@@ -60,7 +60,7 @@ impl RevocationLease {
 
     /// Adds revocations that the log has not brought. Tells whether any is new.
     pub fn learn(&self, revocations: &Revocations) -> bool {
-        if revocations.0.is_empty() {
+        if revocations.0.is_empty() && revocations.1.is_empty() {
             return false;
         }
         let mut learned = self.learned.write();
@@ -124,8 +124,9 @@ mod tests {
 
     #[test]
     fn what_was_learned_stays_when_the_log_brings_more() {
-        let (lease, only) =
-            (RevocationLease::default(), |name: &str| Revocations([(name.into(), 5)].into()));
+        let (lease, only) = (RevocationLease::default(), |name: &str| {
+            Revocations([(name.into(), 5)].into(), Default::default())
+        });
         assert!(lease.learn(&only("ada")) && !lease.learn(&only("ada")));
         for name in ["bob", "eve"] {
             let all = lease.complete(Arc::new(only(name)));

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use trunkline_admission::Permit;
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, Layer, ObjectId, Overlay,
-    Page, RepoPath, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
+    Change, ChangeId, Chunk, ContentId, DraftChange, DraftVersion, EventNumber, Layer, ObjectId,
+    Overlay, Page, RepoPath, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
@@ -289,6 +289,11 @@ pub trait DraftService: Send + Sync + 'static {
 pub trait AdminService: Send + Sync + 'static {
     /// Carries out an administrator's request.
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply>;
+
+    /// Records that the calling node holds no copy of these purged contents.
+    async fn report_erased(&self, _: &RequestContext, _: Vec<ContentId>) -> Result<()> {
+        Err(Error::unsupported("only a replica or a regional cache takes this report"))
+    }
 
     /// Records that the calling regional cache knows these revocations, unless they are out of date.
     /// Only a replica does that.

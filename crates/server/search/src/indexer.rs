@@ -7,6 +7,7 @@ use itertools::Itertools;
 use metrics::gauge;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
+use trunkline_follower::retry_for_ever;
 use trunkline_model::{FileChange, RepoPath, Selection, Seq};
 use trunkline_protocol::Result;
 
@@ -21,6 +22,10 @@ pub(crate) async fn keep_index_current(node: &Arc<NodeState>) {
     node.loaded.cancel();
     let (stop, mut heads) = (&node.upstream.stop, node.head.subscribe());
     stop.run_until_cancelled(node.first_use.cancelled()).await;
+    // From now on this node stores contents, so every purge must wait for it, even while it is down.
+    let register =
+        retry_for_ever("register for purges", || node.upstream.client.report_erased(Vec::new()));
+    stop.run_until_cancelled(register).await;
     let mut last_problem = None;
     while !stop.is_cancelled() {
         let (head, began) = (*heads.borrow_and_update(), Instant::now());
@@ -37,7 +42,7 @@ pub(crate) async fn keep_index_current(node: &Arc<NodeState>) {
     }
 }
 
-async fn on_thread<T: Send + 'static>(
+pub(crate) async fn on_thread<T: Send + 'static>(
     node: &Arc<NodeState>,
     work: impl FnOnce(&NodeState) -> T + Send + 'static,
 ) -> T {
@@ -86,7 +91,11 @@ impl NodeState {
         })?
     }
 
-    fn build_segment(&self, versions: Vec<NewVersion<'_>>) -> Result<Segment> {
+    pub(crate) fn build_segment(&self, mut versions: Vec<NewVersion<'_>>) -> Result<Segment> {
+        let tombstones = self.tombstones();
+        for version in &mut versions {
+            version.source.take_if(|source| tombstones.covers(source.file.content));
+        }
         let sources = versions.iter().filter_map(|version| version.source.as_ref());
         let total_bytes = sources.map(|source| source.file.size).sum();
         let supply =

@@ -14,6 +14,7 @@
 mod config;
 mod contents;
 mod differences;
+mod erasing;
 mod forwarder;
 mod index;
 mod indexer;
@@ -34,7 +35,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use trunkline_client::Client;
-use trunkline_follower::RelayingNode;
+use trunkline_follower::{RelayingNode, keep_erasing};
 use trunkline_model::{Seq, TrunkId};
 use trunkline_protocol::{
     Caller, ErrorCode, Freshness, NodeRole, Result, Revocations, SearchPage, SearchRequest, Status,
@@ -105,7 +106,12 @@ impl SearchNode {
 
     /// Follows the trunk and keeps the index, until the node is told to stop.
     pub async fn run(&self) {
-        let polling = self.0.upstream.stop.run_until_cancelled(self.0.keep_polling());
+        let erasing = keep_erasing(self.0.upstream.client.clone(), || self.revocations(), self);
+        let polling = self
+            .0
+            .upstream
+            .stop
+            .run_until_cancelled(futures::future::join(self.0.keep_polling(), erasing));
         tokio::join!(polling, indexer::keep_index_current(&self.0));
     }
 }

@@ -41,6 +41,7 @@ pub(crate) fn search(
     let done_count = differences.items.partition_point(|change| change.path <= *range.after);
     let changes = &differences.items[done_count..];
     let threads = SEARCH_THREADS_MAX.min(*CORES);
+    let tombstones = node.tombstones();
     let mut candidates = index
         .candidates(snapshot, grep.required_trigrams(), &range, threads)?
         .merge_join_by(changes, |(path, _), change| (*path).cmp(&change.path))
@@ -50,7 +51,7 @@ pub(crate) fn search(
                 Some((&change.path, FileSource::upstream(change.file?)?))
             }
         })
-        .filter(|(path, _)| grep.includes(path))
+        .filter(|(path, source)| grep.includes(path) && !tombstones.covers(source.file.content))
         .peekable();
 
     let check_wanted = || {

@@ -8,8 +8,8 @@ use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, check_feature_level,
-    drafts, git_heads, git_index, hooks, policies, quotas, releases, retained, rule, staging,
-    tokens, uploads, weeks,
+    drafts, git_heads, git_index, hooks, policies, purges, quotas, releases, retained, rule,
+    staging, tokens, uploads, weeks,
 };
 
 /// The result of a batch of log entries.
@@ -42,8 +42,11 @@ pub fn apply(tables: &dyn Tables, entries: &[Bytes]) -> io::Result<Applied> {
         let (header, _) = EntryHeader::split(entry)?;
         let reply = match admit(&mut state.info, header) {
             Ok(()) => {
+                let command = Command::decode(entry)?;
+                let late_objects = purges::note_late_objects(&mut state, &command)?;
                 let before = state.info;
-                let reply = execute(&mut state, header, Command::decode(entry)?)?;
+                let reply = execute(&mut state, header, command)?;
+                late_objects.into_iter().for_each(|id| purges::drop_object(&mut state, id));
                 assert!(reply.is_ok() || state.info == before, "a refusal changed the state");
                 state.info.assert_follows(&before);
                 hooks::record_order(&mut state, before.feeds_end());
@@ -139,6 +142,9 @@ fn execute(
         Command::RecordHookProgress(reports) => hooks::record_progress(state, reports)?,
         Command::RestoreHooks(restored) => hooks::restore(state, restored),
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
+        Command::Purge { token, time, purge } => return purges::purge(state, &token, time, *purge),
+        Command::RestoreTombstone(tombstone) => purges::add(state, &tombstone)?,
+        Command::RecordErasure(report) => purges::record_report(state, report)?,
         Command::RefuseAttempt(attempt) => attempts::refuse(state, attempt),
         Command::AbandonLand(id) => staging::remove(state, id)?,
         Command::StoredThrough(number) => backlog::mark_stored(state, number)?,

@@ -40,6 +40,8 @@ pub fn refusal_error(refusal: Refusal) -> Error {
             Error { paths, touched_by, ..Error::new(ErrorCode::Stale, message) }
         }
         Refusal::DraftChanged => Error::new(ErrorCode::Stale, message),
+        Refusal::PurgeOutdated => Error::new(ErrorCode::Stale, message),
+        Refusal::PurgedMeanwhile => Error::unavailable(message),
         Refusal::DraftLanded(seq) => Error::new(ErrorCode::Landed, message).with_seq(seq),
         Refusal::NameTaken(_) => Error::new(ErrorCode::Conflict, message),
         Refusal::UnknownRelease => Error::not_found(message),

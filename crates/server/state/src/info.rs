@@ -50,6 +50,9 @@ pub struct StateInfo {
     /// Set for good if the cluster began with a restore or a loss of data. Programs before feature level 3 did not set it.
     #[n(12)]
     pub was_restored: Option<bool>,
+    /// What there is to erase, once a content has been purged.
+    #[n(34)]
+    pub purges: Option<crate::PurgeTotals>,
     /// The totals of the merge queue, once it has had an entry.
     #[n(27)]
     pub queue: Option<crate::QueueTotals>,
@@ -182,6 +185,7 @@ impl Default for StateInfo {
             drafts: None,
             policy_version: None,
             was_restored: None,
+            purges: None,
             queue: None,
             quotas_version: None,
             kept_numbers: None,

@@ -50,6 +50,7 @@ mod memory;
 mod path_key;
 mod policies;
 mod proposal;
+mod purges;
 mod quotas;
 mod releases;
 mod reply;
@@ -64,6 +65,7 @@ mod tokens;
 mod transaction;
 mod uploads;
 mod weeks;
+mod written_files;
 
 pub use apply::{Applied, apply};
 pub use attempts::{REFUSED_ATTEMPTS_FEATURE_LEVEL, is_attempt_refused};
@@ -99,6 +101,7 @@ pub use memory::MemoryTables;
 pub use path_key::{PathKey, PathWalk};
 pub use policies::policies_in_force;
 pub use proposal::{InvalidProposal, Proposal};
+pub use purges::{ErasureReport, PURGE_FEATURE_LEVEL, PurgeTotals, erasure_reports, tombstones};
 pub use quotas::{QuotaUse, quota_uses};
 pub use releases::{
     Named, RELEASES_FEATURE_LEVEL, ReleaseCommand, ReleaseTotals, branch_name, branches_after,
@@ -118,6 +121,7 @@ pub use tip::{Tip, changeset_id_at, land_at};
 pub use tokens::{informed_nodes, revocations, token_records};
 pub use uploads::{Upload, UploadEvent, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::{Week, oldest_live_week};
+pub use written_files::written_files;
 
 /// Reads an object that came in the log, with a land or ahead of one. If an accepted land names the
 /// object and this gives `None`, the blob store has it.

@@ -135,6 +135,13 @@ impl Proposal {
         self
     }
 
+    /// Makes the land fail as retryable unless the state has exactly this many tombstones.
+    #[must_use]
+    pub fn with_tombstone_count(mut self, count: Option<u64>) -> Self {
+        self.land.tombstone_count = count;
+        self
+    }
+
     /// What the land costs every replica.
     pub fn cost(&self) -> LandCost {
         self.cost

@@ -137,6 +137,14 @@ pub enum Refusal {
         "this very request has been refused before; to try again, send it with a new `retry_id`"
     )]
     RefusedBefore,
+    /// A content has been purged since the proposer checked those of a land or a save.
+    #[n(140)]
+    #[error("an administrator has just purged a content; send the request again")]
+    PurgedMeanwhile,
+    /// Since the maker of a purge looked, the history may have come to need one of its objects.
+    #[n(141)]
+    #[error("large files keep landing or being saved while the purge is checked; try again")]
+    PurgeOutdated,
     /// A new branch or tag clashes with the one that this text names.
     #[n(80)]
     #[error(

@@ -34,6 +34,8 @@ pub enum HistoryItem {
     Draft(Box<DraftHistoryEntry>),
     /// The next of the records that only an administrator's backup has.
     Admin(Box<AdminRecord>),
+    /// A purged content. Tombstones follow the lands and the drafts.
+    Tombstone(Box<trunkline_model::Tombstone>),
     /// The only item of a backup without lands and drafts. A new trunk has no item at all.
     EmptyBackup,
 }

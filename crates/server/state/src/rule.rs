@@ -2,8 +2,8 @@
 //!
 //! The checks run in a fixed order: the token, the change ids, the base, the drafts of those ids,
 //! conflicts with later lands, whether the changes fit the files at the head, the paths asserted to
-//! be unchanged, and last whether its uploads still exist. Before all of them, `apply` checks that
-//! the land was judged by the current policies.
+//! be unchanged, a purge in the meantime, and last whether its uploads still exist. Before all of
+//! them, `apply` checks that the land was judged by the current policies.
 //!
 //! The base says whether the land is for the trunk or for a release branch, and the rule is the same for both.
 
@@ -55,6 +55,8 @@ pub(crate) fn judge(
     let stale = stale_paths(tables, land, head)?;
     Ok(if !stale.is_empty() {
         Verdict::Refused(Refusal::Stale(stale))
+    } else if land.tombstone_count != info.tombstone_count() {
+        Verdict::Refused(Refusal::PurgedMeanwhile)
     } else if !uploads::all_exist(info, &land.uploads) {
         Verdict::Refused(Refusal::UploadExpired)
     } else {

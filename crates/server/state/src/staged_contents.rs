@@ -48,12 +48,16 @@ pub(crate) fn hold(state: &mut Transaction<'_>, objects: Vec<UploadedObject>, we
     }
 }
 
+pub(crate) fn forget(state: &mut Transaction<'_>, id: ObjectId) {
+    state.set(Table::Pending, &key(id), None);
+    state.set(Table::Contents, &key(id), None);
+}
+
 /// A content that was sent again in a later week stays, because a version may rely on that week's copy.
 pub(crate) fn release(state: &mut Transaction<'_>, ids: &[ObjectId], week: Week) -> io::Result<()> {
     for &id in ids {
         if StagedReceipt::read(state, id)?.is_some_and(|receipt| receipt.week == week) {
-            state.set(Table::Pending, &key(id), None);
-            state.set(Table::Contents, &key(id), None);
+            forget(state, id);
         }
     }
     Ok(())

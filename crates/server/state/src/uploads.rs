@@ -159,6 +159,12 @@ pub(crate) fn hold(
     number
 }
 
+/// Drops an object's copy and its receipt.
+pub(crate) fn forget(state: &mut Transaction<'_>, id: ObjectId) {
+    state.set(Table::Pending, &object_key(RECEIPT, id), None);
+    state.set(Table::Contents, &content_key(id), None);
+}
+
 /// Queues contents for the current week of staging.
 pub(crate) fn stage(
     state: &mut Transaction<'_>,

@@ -132,6 +132,7 @@ pub(crate) fn window(uri: &Uri, is_one_file: bool) -> Window {
 }
 
 async fn read_texts(repo: &Repo, edits: Vec<Edit>) -> Result<Vec<Edit>> {
+    let tombstones = repo.tombstones()?;
     let (mut bytes_left, mut reads) = (2 * TEXT_BYTES_MAX, Vec::new());
     for mut edit in edits {
         let files = [edit.old, edit.new];
@@ -145,6 +146,8 @@ async fn read_texts(repo: &Repo, edits: Vec<Edit>) -> Result<Vec<Edit>> {
             Some(Body::Note("An empty file."))
         } else if old_content == new_content {
             Some(Body::Note("The same contents."))
+        } else if files.into_iter().any(|file| tombstones.covers_file(file)) {
+            Some(Body::Note("An administrator has purged one of the two versions."))
         } else if sizes.iter().any(|size| *size > TEXT_BYTES_MAX) {
             Some(Body::Note("Too large to compare here."))
         } else if sizes[0] + sizes[1] > bytes_left {

@@ -10,7 +10,7 @@ use futures::{TryStreamExt, future};
 use trunkline_client::Client;
 use trunkline_model::{
     BranchNumber, Change, Changeset, FileEntry, Header, Mode, ObjectId, RefName, ReleaseEvent,
-    RepoPath, Seq, Tag, is_git_commit_id,
+    RepoPath, Seq, Tag, Tombstones, is_git_commit_id,
 };
 use trunkline_protocol::FeedEvent;
 
@@ -28,6 +28,8 @@ pub struct ExportReport {
     /// The files that were left out because Git cannot hold them. Only a history that began on an
     /// older server can have such files.
     pub skipped: BTreeSet<RepoPath>,
+    /// The files of which a version was left out because it is purged.
+    pub purged: BTreeSet<RepoPath>,
 }
 
 /// Writes every land up to the present head as a commit on `refs/heads/main`, and then the branches and tags.
@@ -40,7 +42,18 @@ pub async fn export(
     out.write_all(format::START).map_err(GitError::Output)?;
     let progress = TransferProgress { commits: head.0, ..TransferProgress::default() };
     let (commands, skipped) = (Vec::new(), BTreeSet::new());
-    let mut batch = Batch { client, out, commands, bytes: 0, skipped, progress, on_progress };
+    let (tombstones, purged) = (client.tombstones().await?, BTreeSet::new());
+    let mut batch = Batch {
+        client,
+        out,
+        commands,
+        bytes: 0,
+        skipped,
+        tombstones,
+        purged,
+        progress,
+        on_progress,
+    };
 
     let mut lands = client.feed(Seq(1)).try_filter_map(|event| {
         future::ok(if let FeedEvent::Landed(landed) = event { Some(landed) } else { None })
@@ -58,7 +71,7 @@ pub async fn export(
     batch.push_releases(events, head).await?;
     batch.flush().await?;
     batch.out.write_all(format::END).map_err(GitError::Output)?;
-    Ok(ExportReport { head, skipped: batch.skipped })
+    Ok(ExportReport { head, skipped: batch.skipped, purged: batch.purged })
 }
 
 enum Command {
@@ -86,6 +99,8 @@ struct Batch<'a, W> {
     commands: Vec<Command>,
     bytes: u64,
     skipped: BTreeSet<RepoPath>,
+    tombstones: Tombstones,
+    purged: BTreeSet<RepoPath>,
     progress: TransferProgress,
     on_progress: OnProgress<'a>,
 }
@@ -98,6 +113,10 @@ impl<W: Write> Batch<'_, W> {
         header: Header,
         mut changes: Vec<Change>,
     ) -> Result<(), GitError> {
+        for change in changes.iter_mut().filter(|change| self.tombstones.covers_file(change.file)) {
+            self.purged.insert(change.path.clone());
+            change.file = None;
+        }
         // Git applies the commands in order, so a deletion must come before the file that takes
         // its place: `a/b` is deleted before `a` is written.
         changes.sort_by_key(|change| change.file.is_some());

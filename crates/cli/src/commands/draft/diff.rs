@@ -5,7 +5,7 @@ use trunkline_model::{
     ChangeSinceReview, DraftChange, DraftVersion, FileEntry, RepoPath, VersionNumber,
 };
 use trunkline_working_copy::{
-    ContentStore, FileEdit, TEXT_BYTES_MAX, rename_patch, stored_renames,
+    ContentStore, FileEdit, TEXT_BYTES_MAX, rename_patch, stored_renames, unless_purged,
 };
 
 use super::readable_changes;
@@ -112,8 +112,12 @@ fn review_patch(
         warn("is too large to compare, so its lines are not shown");
         return rename_patch(from, edit, read, read);
     }
-    let (mut old, mut new) =
-        (edit.old.as_ref().map(read).transpose()?.unwrap_or_default(), read(&new)?);
+    let old = unless_purged(edit.old.as_ref().map(read).transpose())?;
+    let (Some(old), Some(mut new)) = (old, unless_purged(read(&new))?) else {
+        warn("has a side that an administrator has purged, so its lines are not shown");
+        return rename_patch(from, edit, read, read);
+    };
+    let mut old = old.unwrap_or_default();
     match (old.contains(&0), new.contains(&0)) {
         (false, false) => {}
         (true, false) => {

@@ -136,3 +136,20 @@ fn stacks_that_share_a_lower_draft_land_it_once_although_it_is_merged() {
     assert_eq!(["low", "left", "right"].map(|id| team.landed(id)), [3, 4, 5]);
     assert_eq!(cat(&cluster, "head", "app.lock"), edited("aei"));
 }
+
+#[test]
+fn an_entry_whose_content_is_purged_leaves_the_queue_and_holds_up_nobody() {
+    let cluster = Cluster::small();
+    let team = with_lock(&cluster, "");
+    let leak = team.prepare("leak", &[("key", "hunter2")]);
+    team.prepare("next", &[("app.lock", &edited("a"))]);
+    team.land_outside(&[("other", "1")]);
+    team.enqueue(&["leak", "next"]);
+    let (own, behind) = (team.candidate("leak"), team.candidate("next"));
+    cluster.run(&format!("purge key --at {leak} --reason leak")).ok();
+    team.ada.get(&format!("/v1/file/{behind}/key")).refused(410, "purged");
+    team.ci.check("leak", "test", &own, true).ok();
+    team.candidate_after("next", &behind);
+    team.report("next", true);
+    assert_eq!(team.landed("next"), 3);
+}

@@ -6,7 +6,7 @@ mod node;
 use crate::harness::{Cluster, wait_until};
 
 /// Makes the search node build its index, and waits until that has reached the head.
-fn wait_until_indexed(cluster: &Cluster) {
+pub fn wait_until_indexed(cluster: &Cluster) {
     assert_eq!(cluster.run("grep never-written").code(), 1);
     let head = cluster.run("head --json").json()["seq"].as_u64().unwrap();
     wait_until("the head is indexed", || {

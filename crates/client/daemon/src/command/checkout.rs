@@ -40,6 +40,8 @@ pub struct CheckedOut {
     pub absent: Vec<RepoPath>,
     /// The attributes in and above the checkout that would make Git convert files.
     pub conversions: Vec<String>,
+    /// The files that were left out because they are purged.
+    pub purged: Vec<RepoPath>,
 }
 
 /// What a checkout does if its folder is a working copy already.
@@ -126,10 +128,19 @@ impl DaemonClient {
                     (files.len() as u64, absent, used)
                 }
             };
-            let Session { fetched_bytes, conversions, .. } = session;
+            let Session { fetched_bytes, conversions, purged, .. } = session;
             // A process that a signal ended now would leave a checkout that it has not reported.
             std::mem::forget(signals);
-            Ok(CheckedOut { revision, base, files, fetched_bytes, method, absent, conversions })
+            Ok(CheckedOut {
+                revision,
+                base,
+                files,
+                fetched_bytes,
+                method,
+                absent,
+                purged,
+                conversions,
+            })
         })
         // A call that failed early may have left its reply unread.
         .inspect_err(|_| self.connection = None)
@@ -305,14 +316,23 @@ struct Session<'a> {
     interrupt: Option<BorrowedFd<'a>>,
     fetched_bytes: u64,
     conversions: Vec<String>,
+    purged: Vec<RepoPath>,
     unread: Bytes,
     has_all_contents: bool,
 }
 
 impl<'a> Session<'a> {
     fn new(connection: &'a mut Connection, interrupt: Option<BorrowedFd<'a>>) -> Self {
-        let (fetched_bytes, conversions, unread, has_all_contents) = Default::default();
-        Session { connection, interrupt, fetched_bytes, conversions, unread, has_all_contents }
+        let (fetched_bytes, conversions, purged, unread, has_all_contents) = Default::default();
+        Session {
+            connection,
+            interrupt,
+            fetched_bytes,
+            conversions,
+            purged,
+            unread,
+            has_all_contents,
+        }
     }
 
     fn receive<C: Call>(&mut self) -> Result<C::Reply> {
@@ -322,6 +342,8 @@ impl<'a> Session<'a> {
     fn receive_listing(&mut self) -> Result<CheckoutListing> {
         let mut reply = self.receive::<BeginCheckout>()?;
         self.fetched_bytes = reply.fetched_bytes;
+        self.purged =
+            reply.manifest.purged.iter().flatten().map(|file| file.path.clone()).collect();
         self.conversions = reply.conversions.take().unwrap_or_default();
         Ok(reply)
     }

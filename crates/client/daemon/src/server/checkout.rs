@@ -114,7 +114,7 @@ impl Request<'_> {
         });
         let conversions = Some(conversions(&attribute_files, &remote.contents).await?);
         let manifest = match summary {
-            Some(_) => ManifestPages { pages: Vec::new() },
+            Some(_) => ManifestPages { pages: Vec::new(), purged: listed.purged },
             None => listed.encode(),
         };
         let is_overlay = overlay.is_some();

@@ -13,6 +13,7 @@ use trunkline_protocol::{Error, ObjectRequester};
 
 use super::Daemon;
 use super::peer::Peer;
+use super::purges::PurgeWatch;
 use super::upstream::Sources;
 use crate::Result;
 use crate::calls::Access;
@@ -47,6 +48,7 @@ pub(super) struct Clusters {
 pub(super) struct Remote {
     pub client: Client,
     pub contents: CachedContents,
+    pub purges: Arc<PurgeWatch>,
     meter: Arc<AtomicU64>,
     /// Set for a caller on the shared socket.
     token_to_check: Option<String>,
@@ -70,7 +72,9 @@ impl Daemon {
             self.clusters.shared_client(&access.token)?
         };
         let meter = Arc::<AtomicU64>::default();
-        let client = client.with_token_of_any_trunk(&access.token)?.metered(meter.clone());
+        let client = client.with_token_of_any_trunk(&access.token)?;
+        let (purges, client) = PurgeWatch::start(client, self.cache.clone());
+        let client = client.metered(meter.clone());
         let sources = Sources {
             client: client.clone(),
             requester: ObjectRequester::Client,
@@ -85,7 +89,7 @@ impl Daemon {
             contents = contents.with_memory_share();
         }
         let token_to_check = (!peer.is_trusted()).then_some(access.token);
-        Ok(Remote { client, contents, meter, token_to_check })
+        Ok(Remote { client, contents, purges, meter, token_to_check })
     }
 }
 

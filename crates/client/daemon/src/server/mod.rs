@@ -9,6 +9,7 @@ mod mounts;
 mod orphans;
 mod peer;
 mod prewarm;
+mod purges;
 mod quota;
 mod read_report;
 mod reads;

@@ -33,6 +33,8 @@ pub(super) struct Listed {
     pub pages: Vec<Manifest>,
     /// What [`ManifestRequest::outer_name`] has added.
     pub outer_items: Vec<FileChange>,
+    /// See [`ManifestPages::purged`].
+    pub purged: Option<Vec<FileChange>>,
 }
 
 impl Listed {
@@ -41,7 +43,10 @@ impl Listed {
     }
 
     pub fn encode(&self) -> ManifestPages {
-        ManifestPages { pages: self.pages.iter().map(Wire::encode).collect() }
+        ManifestPages {
+            pages: self.pages.iter().map(Wire::encode).collect(),
+            purged: self.purged.clone(),
+        }
     }
 }
 
@@ -62,7 +67,7 @@ impl Request<'_> {
     pub async fn get_touched_since(&mut self, call: GetTouchedSince) -> Result<ManifestPages> {
         let (GetTouchedSince { at, since }, remote) = (call, self.remote().await?);
         Ok(match self.replay(&remote.client, at, since).await? {
-            Some(manifest) => ManifestPages { pages: vec![Wire::encode(&manifest)] },
+            Some(manifest) => ManifestPages { pages: vec![Wire::encode(&manifest)], purged: None },
             None => {
                 let selection = Selection::everything();
                 self.list(&remote, GetManifest::of_trunk(at, since, selection), None)
@@ -114,7 +119,8 @@ impl Request<'_> {
         let (mut pages, mut first_ids) = (Vec::new(), None);
         let (at, since) =
             (Revision::with_layer(at, at_draft), Revision::with_layer(since, since_draft));
-        let (mut next, mut outer_items) = (Some(RepoPath::root()), Vec::new());
+        let (mut next, mut outer_items, mut purged) =
+            (Some(RepoPath::root()), Vec::new(), Vec::new());
         let _listing = self.daemon.quotas.listings.take(self.peer, 1).await?;
         while let Some(after) = next {
             let asked = Instant::now();
@@ -135,6 +141,8 @@ impl Request<'_> {
                 );
             }
             self.memory.grow(listed_bytes(page.items.iter().map(|item| &item.path))).await?;
+            let left_out = remote.purges.take_purged(&mut page.items, since).await?;
+            purged.extend(left_out.into_iter().filter(|item| selection.covers(&item.path)));
             let is_outer = |item: &mut FileChange| {
                 item.path.elements().next_back() == outer_name.as_ref().map(Name::as_bytes)
                     && !selection.covers(&item.path)
@@ -143,7 +151,7 @@ impl Request<'_> {
             next = page.next.clone();
             pages.push(page);
         }
-        Ok(Listed { pages, outer_items })
+        Ok(Listed { pages, outer_items, purged: Some(purged).filter(|files| !files.is_empty()) })
     }
 
     /// Splits the files into batches, and charges the caller for the largest possible batch. The

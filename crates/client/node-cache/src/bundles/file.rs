@@ -95,8 +95,15 @@ impl Bundle {
     /// What both files take on the disk, if they hold this many objects.
     pub(super) fn disk_bytes(&self, object_count: usize) -> u64 {
         let table_bytes = (HEADER_BYTES + object_count * ROW_BYTES) as u64;
-        let object_bytes = self.stamp.lock().map_or(0, |stamp| stamp.size);
-        [table_bytes, object_bytes].map(|bytes| bytes.next_multiple_of(PAGE_BYTES)).iter().sum()
+        [table_bytes, self.object_bytes()]
+            .map(|bytes| bytes.next_multiple_of(PAGE_BYTES))
+            .iter()
+            .sum()
+    }
+
+    /// The size of the file of objects.
+    pub(super) fn object_bytes(&self) -> u64 {
+        self.stamp.lock().map_or(0, |stamp| stamp.size)
     }
 
     /// Whether somebody else has changed or removed the file of objects.

@@ -150,6 +150,17 @@ impl BundleIndex {
         Some(bundle)
     }
 
+    /// Forgets each bundle that has such an object, or bytes beyond its entries, as a crash can leave
+    /// them. The caller removes their files.
+    pub fn remove_holders(&mut self, is_purged: impl Fn(ObjectId) -> bool) -> Vec<Arc<Bundle>> {
+        let holders = self.bundles.values().filter(|IndexedBundle { bundle, entries, .. }| {
+            entries.iter().any(|entry| is_purged(entry.id))
+                || bundle.object_bytes() > entries.last().map_or(0, |last| last.end.into())
+        });
+        let numbers = Vec::from_iter(holders.map(|indexed| indexed.bundle.number));
+        numbers.into_iter().filter_map(|number| self.remove(number)).collect()
+    }
+
     /// Forgets bundles until the rest fit `limit_bytes` and the index. The caller removes their files.
     pub fn evict(&mut self, limit_bytes: u64) -> Vec<Arc<Bundle>> {
         let objects_max = INDEXED_OBJECTS_FLOOR.max((limit_bytes / INDEXED_OBJECT_BYTES) as usize);

@@ -5,19 +5,21 @@
 //! nothing in it is trusted: each process checks an object against its id before it first uses it.
 
 mod batch;
+mod erase;
 mod file;
 mod index;
 mod tag;
 
+use std::collections::HashMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
-use trunkline_model::{ObjectId, TrunkId};
+use trunkline_model::{ObjectId, Tombstones, TrunkId};
 use trunkline_protocol::PackedObject;
 
 use crate::limits::{BUNDLE_BYTES, BUNDLE_OBJECTS_MAX, BUNDLES_MIN, COUNTED_READS_MAX};
@@ -33,6 +35,8 @@ pub(crate) struct Bundles {
     unfilled: Mutex<Vec<UnfilledBundle>>,
     next_number: AtomicU32,
     tag_key: TagKey,
+    /// No bundle takes these objects any more. Each write holds the lock while it is under way.
+    tombstones: RwLock<HashMap<TrunkId, Tombstones>>,
 }
 
 struct UnfilledBundle {
@@ -76,6 +80,7 @@ impl Bundles {
             unfilled: Mutex::default(),
             next_number: numbers.last().map_or(0, |last| last.wrapping_add(1)).into(),
             tag_key: TagKey::random()?,
+            tombstones: RwLock::default(),
         })
     }
 
@@ -125,7 +130,9 @@ impl Bundles {
         verified: Verified,
         buffer: &mut Vec<u8>,
     ) -> io::Result<Option<Arc<Bundle>>> {
-        if objects.is_empty() {
+        let tombstones = self.tombstones.read();
+        let has_purged = |known: &Tombstones| objects.iter().any(|object| known.covers(object.id));
+        if objects.is_empty() || tombstones.get(&trunk).is_some_and(has_purged) {
             return Ok(None);
         }
         let full_bytes = BUNDLE_BYTES.min(self.index.lock().capacity_bytes / BUNDLES_MIN);

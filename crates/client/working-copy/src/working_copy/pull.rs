@@ -144,7 +144,8 @@ impl WorkingCopy<'_> {
         }
         let paths = work.paths();
         let contested = bases.edits.iter().filter(|edit| paths.contains(&edit.path));
-        self.contents.prefetch(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
+        self.contents
+            .prefetch_unless_purged(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
         let written = work.written_paths();
         let ours = work
             .names_in_base()

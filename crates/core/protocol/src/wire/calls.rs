@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::{
-    Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, Layer, ObjectId, Overlay,
-    Page, RepoPath, Revision, Seq, VersionNumber, View, codec,
+    Change, ChangeId, Chunk, ContentId, DraftChange, DraftVersion, EventNumber, Layer, ObjectId,
+    Overlay, Page, RepoPath, Revision, Seq, Tombstones, VersionNumber, View, codec,
 };
 
 use super::reader::{ListLength, NoFields, Reader, put_objects};
@@ -90,6 +90,14 @@ pub struct RevocationNews {
 pub struct ConfirmRevocationsCall(
     #[cbor(n(0), with = "trunkline_model::codec::foreign")] pub std::sync::Arc<crate::Revocations>,
 );
+
+/// Asks a node for the tombstones that it knows.
+#[derive(Debug, Encode, Decode)]
+pub struct TombstonesCall;
+
+/// Tells the replicas that the calling node holds no copy of these purged contents.
+#[derive(Debug, Encode, Decode)]
+pub struct ReportErasedCall(#[n(0)] pub Vec<ContentId>);
 
 /// Asks for every land from this number on, without end. A caller that understands the revocation of
 /// one token sets the flag, which release 0.1.0 does not.
@@ -234,7 +242,7 @@ macro_rules! calls {
 }
 
 calls! {
-    "admin": AdminRequest => AdminReply;
+    "admin": AdminRequest => AdminReply, up to 2 << 20;
     "authors": AuthorsCall => Option<Vec<String>>;
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
@@ -271,11 +279,13 @@ calls! {
     "queue": QueueQuery => QueuePage;
     "release-update": ReleaseUpdate => Releases, up to 256 << 10;
     "releases": ReleaseQuery => Releases;
+    "report-erased": ReportErasedCall => (), up to 2 << 20;
     "report-reads": ReadReport => (), up to ReadReport::BYTES_MAX;
     "revisions": RevisionsCall => Vec<PathRevision>;
     "revocation-news": RevocationNewsCall => RevocationNews;
     "search": crate::SearchRequest => crate::SearchPage, up to 1 << 20;
     "status": StatusCall => Status;
+    "tombstones": TombstonesCall => Tombstones;
     "tree-nodes": TreeNodesCall => TreeNodes, up to 34 * TREE_IDS_MAX + 32;
     "upload": UploadCall => (), up to 64 << 20;
     "upload-for-draft": DraftUploadCall => (), up to 64 << 20;
@@ -311,6 +321,7 @@ as_message! {
     AuthorsCall, LandsByRequest,
     GitIndexRequest, GitIndexReply,
     QueuePage, QueueQuery,
+    ReportErasedCall, TombstonesCall,
     crate::SearchRequest, crate::SearchPage,
     ReleaseQuery, ReleaseUpdate, Releases,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
@@ -335,7 +346,7 @@ macro_rules! as_single_field {
     )*};
 }
 
-as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, Vec<PeerOffer>, }
+as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, Vec<PeerOffer>, Tombstones, }
 as_single_field! { bool, u64, Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
 
 impl Wire for () {

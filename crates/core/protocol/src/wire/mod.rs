@@ -20,8 +20,9 @@ pub use calls::{
     AuthorsCall, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall, DraftChangesCall,
     DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall,
     FindGitCommitCall, HeadCall, LayerBaseCall, MissingBlobsCall, MissingDraftBlobsCall,
-    OBJECT_IDS_MAX, ObjectsCall, OverlayCall, RevisionsCall, RevocationNews, RevocationNewsCall,
-    StatusCall, TREE_IDS_MAX, TreeNodes, TreeNodesCall, UploadCall, ViewCall, VoidedEventsCall,
+    OBJECT_IDS_MAX, ObjectsCall, OverlayCall, ReportErasedCall, RevisionsCall, RevocationNews,
+    RevocationNewsCall, StatusCall, TREE_IDS_MAX, TombstonesCall, TreeNodes, TreeNodesCall,
+    UploadCall, ViewCall, VoidedEventsCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 pub use manifest::CompressedManifestCall;
@@ -37,6 +38,8 @@ pub const VERSION_HEADER: &str = "trunkline-wire";
 pub const TRUNK_HEADER: &str = "trunkline-trunk";
 /// In each response of a node whose machine lets it run only now and then. Callers should prefer others.
 pub const STARVED_HEADER: &str = "trunkline-starved";
+/// In the response to each call, once a content has been purged: how many tombstones the node knows.
+pub const TOMBSTONES_HEADER: &str = "trunkline-tombstones";
 /// Carries a [`RequestId`](crate::RequestId), both ways.
 pub const REQUEST_ID_HEADER: &str = "x-request-id";
 

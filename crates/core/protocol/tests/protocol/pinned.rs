@@ -90,7 +90,7 @@ pub fn samples() -> Vec<Sample> {
     let checkpoint = Checkpoint { seq: Seq(1), root: Some(TreeId([6; 32])) };
     let (at, since, selection) = (Seq(2).into(), Seq(1).into(), Selection::everything());
     let items = net_changes(changes.iter());
-    let revocations = Arc::new(Revocations([("ada".into(), 2)].into()));
+    let revocations = Arc::new(Revocations([("ada".into(), 2)].into(), Default::default()));
     let (name, address) = (|| "replica-1".to_owned(), "host:1".into());
     let revision = PathRevision { summary: summary(), file: Some(file), source: Some(path()) };
     let token = TokenInfo {

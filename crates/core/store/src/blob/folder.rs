@@ -132,7 +132,7 @@ impl Folder {
 
     /// Runs `work` on each batch. It never retries, because a second fsync can succeed although the
     /// data of the first was lost.
-    async fn run_on_threads<T: Send + 'static>(
+    pub(super) async fn run_on_threads<T: Send + 'static>(
         &self,
         batches: Vec<Vec<T>>,
         work: impl Fn(&Path, &[T]) -> io::Result<()> + Copy + Send + 'static,
@@ -188,7 +188,7 @@ fn subfolder(path: &Path, first_byte: u8) -> PathBuf {
     path.join(format!("{first_byte:02x}"))
 }
 
-fn temporary_folder(path: &Path, number: usize) -> PathBuf {
+pub(super) fn temporary_folder(path: &Path, number: usize) -> PathBuf {
     path.join(format!("drafts/{number}"))
 }
 

@@ -11,6 +11,7 @@
 mod circuit_breaker;
 mod config;
 mod endpoints;
+mod erase;
 mod failure;
 mod folder;
 mod health;
@@ -151,7 +152,14 @@ impl BlobStore {
     /// Stores the object durably, replacing any copy under its id, including a damaged one. An
     /// interrupted put never harms an existing copy.
     pub async fn put(&self, object: &Object) -> Result<(), Error> {
-        self.write(|store| store.put_in(Area::Permanent, object, false)).await
+        self.write(async |store| {
+            let erased = store.erased.read().await;
+            if erased.covers(object.id()) {
+                return Ok(());
+            }
+            store.put_in(Area::Permanent, object, false).await
+        })
+        .await
     }
 
     /// Stores many objects. After an error, any of them may or may not have been stored.

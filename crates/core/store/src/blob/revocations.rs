@@ -4,7 +4,7 @@
 
 use std::collections::HashSet;
 
-use trunkline_model::TrunkId;
+use trunkline_model::{Tombstone, Tombstones, TrunkId};
 use trunkline_protocol::Revocations;
 
 use super::{BlobStore, Error};
@@ -54,6 +54,16 @@ impl StoredRevocations {
         Ok(())
     }
 
+    /// Durably stores the copy of a tombstone.
+    pub async fn put_tombstone(&self, tombstone: &Tombstone) -> Result<(), Error> {
+        self.store.put_tombstone(&self.folder, tombstone).await
+    }
+
+    /// See [`BlobStore::erase`].
+    pub async fn erase(&self, tombstones: &Tombstones) -> Result<(), Error> {
+        self.store.erase(&self.folder, tombstones).await
+    }
+
     /// The stored revocations that `known` lacks. The next call continues one that was cancelled.
     ///
     /// Fails if the trunk is closed, because later revocations then go to its successor.
@@ -90,6 +100,9 @@ impl StoredRevocations {
                 self.read_serials.insert(through);
             }
         }
+        let purged =
+            self.store.read_tombstones(&self.folder, keys, &known.1.union(&self.missing.1)).await?;
+        self.missing.1 = self.missing.1.union(&purged);
         self.missing.0.retain(|name, through| !known.voids(name, *through));
         Ok(self.missing.clone())
     }

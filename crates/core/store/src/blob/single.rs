@@ -32,6 +32,8 @@ pub(super) struct SingleStore {
     probes: Arc<RequestPool>,
     pub(super) circuit_breaker: Arc<CircuitBreaker>,
     pub(super) folder: Option<Arc<Folder>>,
+    /// The objects that must not be put any more. Each batch holds the lock while it is under way.
+    pub(super) erased: Arc<tokio::sync::RwLock<trunkline_model::Tombstones>>,
     pub(super) location: u64,
     plain_put_bytes_max: usize,
 }
@@ -89,6 +91,7 @@ impl SingleStore {
             probes: pool(1, 1),
             circuit_breaker: Arc::new(CircuitBreaker::new()),
             folder: backend.folder.map(Arc::new),
+            erased: Arc::default(),
             plain_put_bytes_max: backend.plain_put_bytes_max,
         }
     }
@@ -168,9 +171,11 @@ impl SingleStore {
     pub(super) async fn put_all_in(
         &self,
         area: Area,
-        objects: Vec<Object>,
+        mut objects: Vec<Object>,
         is_urgent: bool,
     ) -> Result<(), Error> {
+        let erased = self.erased.read().await;
+        objects.retain(|object| !erased.covers(object.id()));
         if let Some(folder) = &self.folder {
             let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
             return folder.put_all(area, objects).await.inspect(|()| count_written(count, bytes));

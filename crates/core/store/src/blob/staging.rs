@@ -1,8 +1,8 @@
 //! Staging: the part of the blob store that holds contents which have not landed.
 //!
-//! A staged object has the key `staging/WEEK/ID`. The caller numbers the weeks. Deleting a week's
-//! prefix is the only way in which an object leaves the blob store, and no permanent key has that
-//! prefix.
+//! A staged object has the key `staging/WEEK/ID`. The caller numbers the weeks. Apart from a purge,
+//! deleting a week's prefix is the only way in which an object leaves the blob store, and no permanent
+//! key has that prefix.
 
 use std::sync::Arc;
 

@@ -4,6 +4,7 @@
 //! memory. A reader makes one system call for each run of neighbours, and changes threads only for
 //! what the page cache lacks. See journal/150-a-regional-caches-disk.md.
 
+mod erase;
 mod index;
 mod segment;
 mod writeback;
@@ -21,7 +22,7 @@ use parking_lot::RwLock;
 use segment::Segment;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
-use trunkline_model::{Object, ObjectId};
+use trunkline_model::{Object, ObjectId, Tombstones};
 use writer::{Task, Writer, queued_bytes};
 
 /// Objects are dropped while this many bytes wait for the disk.
@@ -127,6 +128,13 @@ impl DiskCache {
             self.state.queued_bytes.fetch_add(queued_bytes(object), Ordering::Relaxed);
             self.tasks.send(Task::Write(object.clone())).ok();
         }
+    }
+
+    /// Deletes each segment that may hold a purged object, and writes no such object from now on.
+    pub async fn erase(&self, tombstones: Tombstones) -> io::Result<()> {
+        let (done, outcome) = oneshot::channel();
+        self.tasks.send(Task::Erase(tombstones, done)).ok();
+        outcome.await.map_err(io::Error::other)?
     }
 
     /// Waits until every queued object has been written or dropped.

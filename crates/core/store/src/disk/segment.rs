@@ -21,7 +21,7 @@ use super::index::{Index, Location, key_of};
 
 const CHECKSUM_BYTES: usize = 8;
 const RECORD_HEADER_BYTES: usize = CHECKSUM_BYTES + size_of::<ObjectId>();
-const ENTRY_BYTES: usize = 16;
+pub(super) const ENTRY_BYTES: usize = 16;
 
 pub(super) struct Segment {
     number: u32,

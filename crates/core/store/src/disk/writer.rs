@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::{fs, io};
 
 use tokio::sync::oneshot;
-use trunkline_model::Object;
+use trunkline_model::{Object, Tombstones};
 
 use super::segment::{self, Segment, stored_bytes};
 use super::writeback::Writeback;
@@ -27,6 +27,8 @@ pub(super) enum Task {
     Write(Object),
     /// Answered once the earlier tasks are done.
     Flush(oneshot::Sender<()>),
+    /// Answered once no file holds a purged object.
+    Erase(Tombstones, oneshot::Sender<io::Result<()>>),
 }
 
 /// The memory that an object holds while it waits for the writer.
@@ -42,6 +44,8 @@ pub(super) struct Writer {
     next_number: u32,
     /// Only the first of a series of failures is logged.
     is_failing: bool,
+    /// These objects are never written again.
+    erased: Tombstones,
 }
 
 impl Writer {
@@ -61,8 +65,15 @@ impl Writer {
             }
         }
         let writeback = Writeback::start(folder.clone())?;
-        let writer =
-            Writer { folder, capacity_bytes, state, writeback, next_number, is_failing: false };
+        let writer = Writer {
+            folder,
+            capacity_bytes,
+            state,
+            writeback,
+            next_number,
+            is_failing: false,
+            erased: Tombstones::default(),
+        };
         // The capacity may be smaller than in the last run.
         writer.evict_for(0);
         Ok(writer)
@@ -78,6 +89,11 @@ impl Writer {
                         objects.push(object);
                     }
                     Task::Flush(done) => flushes.push(done),
+                    Task::Erase(tombstones, done) => {
+                        self.erased = self.erased.union(&tombstones);
+                        done.send(super::erase::erase(&self.folder, &self.state, &self.erased))
+                            .ok();
+                    }
                 }
                 if bytes as u64 >= BATCH_BYTES {
                     break;
@@ -91,6 +107,7 @@ impl Writer {
 
     fn write_or_drop(&mut self, mut objects: Vec<Object>) {
         objects.retain(|object| stored_bytes(object) <= self.capacity_bytes / 4);
+        objects.retain(|object| !self.erased.covers(object.id()));
         if objects.is_empty() {
             return;
         }

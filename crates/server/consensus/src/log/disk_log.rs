@@ -1,5 +1,6 @@
 //! The log's files, kept by `raft-engine`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -119,7 +120,7 @@ impl DiskLog {
             let mut engine = engine.write();
             *engine = None;
             prepare(&folder)?;
-            let opened = open_engine(&folder)?;
+            let opened = open_engine(&folder, |_| {})?;
             *anchors.lock() = Some(Anchors::new(folder)?);
             *engine = Some(opened);
             Ok(())
@@ -183,13 +184,27 @@ impl LogStore for DiskLog {
                     &mut entries,
                 )
             };
-            // raft-engine caches a block in each thread by file number and offset alone, so a
-            // pooled thread could answer with a block of a discarded log.
-            thread::scope(|scope| scope.spawn(fetch).join())
-                .map_err(|_| raft_engine::Error::Corruption("an entry is out of place".into()))??;
+            on_new_thread(fetch)?;
             Ok(entries.into_iter().map(|e| Bytes::from(e.value).slice(INDEX_BYTES..)).collect())
         })
         .await
+    }
+
+    async fn erase_dropped(&self) -> io::Result<()> {
+        let (engine, folder, anchors) =
+            (self.engine.clone(), self.folder.clone(), self.anchors.clone());
+        tokio::task::spawn_blocking(move || {
+            let mut engine = engine.write();
+            // Opening a folder that has been replaced would hide that from the next write.
+            anchors.lock().iter_mut().try_for_each(Anchors::check)?;
+            drop(engine.take().ok_or_else(|| io::Error::other("the log is closed"))?);
+            move_to_new_file(&folder)?;
+            let opened = open_engine(&folder, |_| {})?;
+            *anchors.lock() = Some(Anchors::new(folder)?);
+            *engine = Some(opened);
+            Ok(())
+        })
+        .await?
     }
 
     async fn discard(&self) -> io::Result<()> {
@@ -214,12 +229,70 @@ impl LogStore for DiskLog {
     }
 }
 
-fn open_engine(folder: &Path) -> io::Result<Engine> {
+/// Writes all that a closed log holds into a new file, and deletes every other file. The engine would
+/// keep its newest file, and would reuse dead files without clearing them.
+fn move_to_new_file(folder: &Path) -> io::Result<()> {
+    let files_ending_in = |ending| {
+        let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
+        let mut paths = paths.collect::<io::Result<BTreeSet<_>>>()?;
+        paths.retain(|path| path.to_string_lossy().ends_with(ending));
+        io::Result::Ok(paths)
+    };
+    // The oldest goes first, so that a crash leaves no gap.
+    let delete = |paths: BTreeSet<PathBuf>| {
+        paths.iter().try_for_each(|path| {
+            fs::remove_file(path).and_then(|()| fs::File::open(folder)?.sync_all())
+        })
+    };
+    delete(files_ending_in(".raftlog.reserved")?)?;
+    let old_files = files_ending_in(".raftlog")?;
+
+    // With this size, each write begins a new file.
+    let engine = open_engine(folder, |config| config.target_file_size = ReadableSize(1))?;
+    let (Range { start, end }, mut entries) = (held(&engine), Vec::new());
+    let mut copy = || {
+        if start < end {
+            engine.fetch_entries_to::<IndexedBytes>(
+                ENTRIES_GROUP,
+                start,
+                end,
+                None,
+                &mut entries,
+            )?;
+        }
+        // One batch takes effect whole or not at all.
+        let mut batch = LogBatch::default();
+        batch.add_command(ENTRIES_GROUP, Command::Clean);
+        batch.add_entries::<IndexedBytes>(ENTRIES_GROUP, &entries)?;
+        if let Some(header) = engine.get(HEADER_GROUP, HEADER_KEY) {
+            batch.put(HEADER_GROUP, HEADER_KEY.to_vec(), header)?;
+        }
+        engine.write(&mut batch, true).map(drop)
+    };
+    on_new_thread(&mut copy).map_err(to_io_error)?;
+    drop(engine);
+    if files_ending_in(".raftlog")?.last() <= old_files.last() {
+        return Err(io::Error::other("the log has begun no new file"));
+    }
+    delete(files_ending_in(".rewrite")?)?;
+    delete(old_files)
+}
+
+/// `raft-engine` caches a block in each thread by file number and offset alone, so a pooled thread
+/// could answer with a block of a discarded log.
+fn on_new_thread<T: Send>(
+    read: impl FnOnce() -> raft_engine::Result<T> + Send,
+) -> raft_engine::Result<T> {
+    thread::scope(|scope| scope.spawn(read).join())
+        .map_err(|_| raft_engine::Error::Corruption("an entry is out of place".into()))?
+}
+
+fn open_engine(folder: &Path, adjust: fn(&mut raft_engine::Config)) -> io::Result<Engine> {
     fs::create_dir_all(folder)?;
     fs::File::open(folder.join(".."))?.sync_all()?;
     check_alignments(folder)?;
     let dir = folder.to_str().ok_or_else(|| io::Error::other("the log's path is not UTF-8"))?;
-    let config = raft_engine::Config {
+    let mut config = raft_engine::Config {
         dir: dir.to_owned(),
         // Contents arrive compressed.
         batch_compression_threshold: ReadableSize(0),
@@ -229,6 +302,7 @@ fn open_engine(folder: &Path) -> io::Result<Engine> {
         recovery_threads: 1,
         ..Default::default()
     };
+    adjust(&mut config);
     replay_panic::guard(folder, || Engine::open(config).map_err(to_io_error))
 }
 

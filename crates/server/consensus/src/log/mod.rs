@@ -202,6 +202,12 @@ impl Log {
         receiver.await.map_err(|_| closed())?
     }
 
+    /// Returns once no file holds an entry that has been cut off. After a failure, the log is opened again.
+    pub async fn erase_dropped(&self) -> io::Result<()> {
+        self.flush().await?;
+        self.store.erase_dropped().await.inspect_err(|error| self.alarm.raise(error))
+    }
+
     pub async fn set_vote(&self, vote: Vote) -> io::Result<()> {
         self.state.lock().header.vote = Some(vote);
         self.flush().await

@@ -42,6 +42,12 @@ pub trait LogStore: Send + Sync + 'static {
     /// The first entries of `indexes`: at least one, then as many as fit in `bytes_max`.
     async fn read(&self, indexes: Range<u64>, bytes_max: u64) -> io::Result<Vec<Bytes>>;
 
+    /// Returns once no file holds an entry that earlier writes have dropped or replaced. A store
+    /// without files has nothing to do.
+    async fn erase_dropped(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Drops everything, damaged or not, and leaves the store open and empty.
     async fn discard(&self) -> io::Result<()>;
 

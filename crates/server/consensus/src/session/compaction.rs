@@ -10,6 +10,9 @@ use super::Session;
 use crate::node::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A purge waits for 10 s for peers that lag, and is then tried again.
+const ERASE_CHECKS_MAX: u32 = 40;
+
 /// The log is cut when it is this many times what is kept.
 const CUT_AT: u64 = 2;
 /// For a live peer that is catching up, it may grow to this many times. Otherwise a snapshot
@@ -28,10 +31,7 @@ pub(super) async fn keep_log_short(session: &Session, node: &Node) -> Infallible
         if start_of_tail(CUT_AT) <= first_index {
             continue;
         }
-        let membership = session.disk.membership();
-        let live_peers = membership.nodes().map(|(id, _)| *id).filter(|id| session.is_alive(*id));
-        let needed_from = live_peers.filter_map(|id| session.matched_count(id)).min();
-        let keep_from = start_of_tail(1).min(needed_from.unwrap_or(u64::MAX));
+        let keep_from = start_of_tail(1).min(session.first_index_that_peers_need());
         let keep_from = keep_from.max(start_of_tail(STRETCH_MAX));
         if keep_from <= first_index {
             continue;
@@ -42,5 +42,30 @@ pub(super) async fn keep_log_short(session: &Session, node: &Node) -> Infallible
             session.raft.trigger().snapshot().await.ok();
         }
         session.raft.trigger().purge_log(keep_from - 1).await.ok();
+    }
+}
+
+impl Session {
+    fn first_index_that_peers_need(&self) -> u64 {
+        let membership = self.disk.membership();
+        let live_peers = membership.nodes().map(|(id, _)| *id).filter(|id| self.is_alive(*id));
+        live_peers.filter_map(|id| self.matched_count(id)).min().unwrap_or(u64::MAX)
+    }
+
+    /// Cuts off every entry that has been applied so far, and erases them from the disk.
+    pub async fn erase_applied(&self) -> std::io::Result<()> {
+        let (keep_from, log) = (self.disk.progress.applied().next_index(), &self.disk.log);
+        for _ in 0..ERASE_CHECKS_MAX {
+            if log.header().purged.next_index() >= keep_from {
+                return log.erase_dropped().await;
+            }
+            if self.metrics(|metrics| metrics.snapshot.next_index()) < keep_from {
+                self.raft.trigger().snapshot().await.ok();
+            } else if self.first_index_that_peers_need() >= keep_from {
+                self.raft.trigger().purge_log(keep_from - 1).await.ok();
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+        Err(std::io::Error::other("the log cannot be cut yet"))
     }
 }

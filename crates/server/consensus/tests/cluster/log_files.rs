@@ -176,3 +176,31 @@ async fn discarding_a_log_keeps_the_other_files_in_its_folder() {
     assert_eq!(fs::read(folder.join("notes.txt")).unwrap(), b"mine");
     assert!(!root.path().join("log.discarded").exists());
 }
+
+#[tokio::test]
+async fn erasing_leaves_only_the_live_entries_in_the_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = DiskLog::new(folder.path().join("log"));
+    let append = |first_index, texts: &[&'static str], keep_from| {
+        let entries = texts.iter().map(|text| (*text).into()).collect();
+        log.write(LogWrite { first_index, entries, keep_from, header: "header".into() })
+    };
+    let is_on_disk = |text| {
+        let mut grep = std::process::Command::new("grep");
+        grep.args(["-rq", text]).arg(folder.path()).status().unwrap().success()
+    };
+    log.open().await.unwrap();
+    append(1, &["cut off", "live", "replaced"], 1).await.unwrap();
+    append(3, &["newest"], 2).await.unwrap();
+    assert!(is_on_disk("cut off") && is_on_disk("replaced"));
+    log.erase_dropped().await.unwrap();
+    assert!(!is_on_disk("cut off") && !is_on_disk("replaced"));
+    append(4, &["later"], 2).await.unwrap();
+    assert_eq!(log.open().await.unwrap().unwrap().held, 2..5);
+    assert_eq!(log.read(2..5, 1 << 20).await.unwrap(), ["live", "newest", "later"]);
+
+    append(5, &[], 5).await.unwrap();
+    log.erase_dropped().await.unwrap();
+    assert!(!is_on_disk("later"));
+    assert_eq!(log.open().await.unwrap().unwrap().header, "header");
+}

@@ -1,5 +1,6 @@
 //! Databases on a real disk. Each is a `fjall` database in a folder that is named by its generation.
 
+mod dead_values;
 mod preflight;
 mod stored_settings;
 
@@ -81,7 +82,7 @@ impl Folder for DiskFolder {
         let open = |table: &TableOptions| database.keyspace(&table.name, || table.for_fjall());
         let keyspaces = self.tables.iter().map(open).collect::<Result<_, _>>();
         let (keyspaces, anchor) = (keyspaces.map_err(io_error)?, Anchor::new(path.join("lock"))?);
-        Ok(Box::new(Fjall { keyspaces, database, anchor }))
+        Ok(Box::new(Fjall { keyspaces, database, anchor, writing: Default::default() }))
     }
 
     fn remove(&self, generation: u64) {
@@ -120,6 +121,8 @@ struct Fjall {
     keyspaces: Vec<Keyspace>,
     database: fjall::Database,
     anchor: Anchor,
+    /// Each write holds this for reading, so that [`dead_values`] can keep the rows from changing.
+    writing: parking_lot::RwLock<()>,
 }
 
 #[async_trait]
@@ -142,6 +145,7 @@ impl Engine for Fjall {
         writes: &mut dyn Iterator<Item = Write<'_>>,
         durability: Durability,
     ) -> io::Result<()> {
+        let _writing = self.writing.read();
         let mut batch = self.database.batch();
         if durability == Durability::Synced {
             // Sync before any table can be written out, so that a power cut leaves the tables in step.
@@ -156,8 +160,13 @@ impl Engine for Fjall {
         batch.commit().map_err(io_error)
     }
 
+    fn erase_dead_values(&self, table: usize) -> io::Result<()> {
+        dead_values::erase(self, table)
+    }
+
     /// The rows go straight into the table's files, and so are not written to the journal as well.
     fn ingest(&self, table: usize, rows: &[(&[u8], &[u8])]) -> io::Result<()> {
+        let _writing = self.writing.read();
         let mut rows = rows.iter().peekable();
         while rows.peek().is_some() {
             let mut ingestion = self.keyspaces[table].start_ingestion().map_err(io_error)?;

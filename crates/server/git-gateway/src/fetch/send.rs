@@ -31,7 +31,7 @@ pub(super) fn pack(
     let sender = PackSender { payer, parts, has_side_band };
     let work = async move {
         if let Err(error) = sender.send_all(repository, list).await {
-            let _ = sender.parts.send(Err(error)).await;
+            let _ = sender.parts.send(Err(crate::purged::with_advice(error))).await;
         }
     };
     let work = work.into_stream().filter_map(|()| future::ready(None));

@@ -59,7 +59,7 @@ struct ChangedFile {
     /// Of the new file in bytes, unless it was deleted.
     #[serde(skip_serializing_if = "Option::is_none")]
     size: Option<u64>,
-    /// A diff for `git apply`. It has no lines if a side is binary or has over 2 MiB.
+    /// A diff for `git apply`. It has no lines if a side is binary, is purged or has over 2 MiB.
     #[serde(skip_serializing_if = "Option::is_none")]
     patch: Option<String>,
     /// In place of `patch`, if that is not UTF-8.
@@ -119,7 +119,9 @@ pub(super) async fn diff(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
 async fn write_patch(repo: &Repo, file: &FileDifference, text_bytes: &mut u64) -> Result<Vec<u8>> {
     let FileDifference { path, old, new } = file.clone();
     let (budget, mut texts) = (repo.context().budget.clone(), None);
-    if (FilePatch { from: &path, to: &path, old, new }).needs_texts(TEXT_BYTES_MAX) {
+    let tombstones = repo.tombstones()?;
+    let is_purged = tombstones.covers_file(old) || tombstones.covers_file(new);
+    if !is_purged && (FilePatch { from: &path, to: &path, old, new }).needs_texts(TEXT_BYTES_MAX) {
         let bytes: u64 = [old, new].iter().flatten().map(|file| file.size).sum();
         *text_bytes += bytes;
         budget.keep(budget.reserve(DIFF_BYTES_PER_TEXT_BYTE * bytes as usize).await?);

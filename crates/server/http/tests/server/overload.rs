@@ -151,7 +151,8 @@ async fn a_large_land_does_not_hold_up_a_small_one_of_the_same_token() {
 }
 
 fn revoke(node: &Node, name: &str) {
-    node.script.lock().revocations = Arc::new(Revocations([(name.to_owned(), 1)].into()));
+    node.script.lock().revocations =
+        Arc::new(Revocations([(name.to_owned(), 1)].into(), Default::default()));
 }
 
 #[tokio::test]
@@ -215,7 +216,7 @@ async fn a_revocation_does_not_cut_a_connection_that_another_token_uses() {
     assert_eq!(answer.unwrap().status(), StatusCode::OK);
 
     let both = ["ada", "bob"].map(|name| (name.to_owned(), 1));
-    node.script.lock().revocations = Arc::new(Revocations(both.into()));
+    node.script.lock().revocations = Arc::new(Revocations(both.into(), Default::default()));
     assert!(responses.0.collect().await.is_err());
 }
 

@@ -212,3 +212,26 @@ async fn a_folder_is_sealed_while_the_other_is_down_and_the_other_can_return() {
     until(async || first.join(BlobStore::key(landed)).exists().then_some(())).await;
     assert!(!second.join(BlobStore::key(landed)).exists());
 }
+
+#[tokio::test]
+async fn a_purge_is_done_only_once_both_stores_have_lost_the_content() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    let stores = [cluster.store_folder().to_owned(), add_second_store(&mut cluster).await];
+    let id = land(&cluster, "secret").await;
+    cluster.client.land(request("clean", 1, &[("secret", "none")])).await.unwrap();
+    wait_until_dropped(&cluster, id).await;
+    let holders = || stores.each_ref().map(|store| store.join(BlobStore::key(id)).exists());
+    assert_eq!(holders(), [true, true]);
+
+    let away = stores[1].with_extension("away");
+    fs::rename(&stores[1], &away).unwrap();
+    trunkline_purge::purge(&cluster.client, &"secret".parse().unwrap(), Seq(1).into(), "leak")
+        .await
+        .unwrap();
+    let is_done = async || trunkline_purge::status(&cluster.client).await.unwrap()[0].done;
+    until(async || (!holders()[0]).then_some(())).await;
+    assert!(!is_done().await);
+    fs::rename(&away, &stores[1]).unwrap();
+    until(async || is_done().await.then_some(())).await;
+    assert_eq!(holders(), [false, false]);
+}

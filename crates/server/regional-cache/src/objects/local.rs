@@ -1,9 +1,12 @@
 //! The objects that this cache holds: in memory, and on its disk.
 
 use metrics::{counter, gauge};
+use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use trunkline_model::{Object, ObjectId};
+use trunkline_follower::Erase;
+use trunkline_model::{Object, ObjectId, Tombstones};
+use trunkline_protocol::{Error, Result};
 use trunkline_store::{DiskBatch, DiskCache, StoredObject};
 
 const USUAL_OBJECT_BYTES: u64 = 3 << 10;
@@ -13,6 +16,8 @@ const OVERHEAD_BYTES: usize = 192;
 pub(crate) struct LocalObjects {
     memory: Cache<ObjectId, Object, ObjectWeight>,
     disk: DiskCache,
+    /// These objects are never kept again.
+    erased: RwLock<Tombstones>,
 }
 
 #[derive(Clone)]
@@ -24,11 +29,21 @@ impl Weighter<ObjectId, Object> for ObjectWeight {
     }
 }
 
+impl Erase for LocalObjects {
+    async fn erase(&self, tombstones: &Tombstones) -> Result<()> {
+        *self.erased.write() = tombstones.clone();
+        tombstones.objects().iter().for_each(|id| drop(self.memory.remove(id)));
+        let erased = self.disk.erase(tombstones.clone()).await;
+        erased.map_err(|cause| Error::unavailable(format!("the cache's disk has failed: {cause}")))
+    }
+}
+
 impl LocalObjects {
     pub(crate) fn new(memory_bytes: u64, disk: DiskCache) -> Self {
         LocalObjects {
             memory: crate::memory::bounded(memory_bytes, USUAL_OBJECT_BYTES, ObjectWeight),
             disk,
+            erased: RwLock::default(),
         }
     }
 
@@ -72,7 +87,14 @@ impl LocalObjects {
     }
 
     pub(crate) fn insert_in_memory(&self, object: &Object) {
-        self.memory.insert(object.id(), object.clone());
+        let erased = self.erased.read();
+        if !erased.covers(object.id()) {
+            self.memory.insert(object.id(), object.clone());
+        }
+    }
+
+    pub(super) fn is_erased(&self, id: ObjectId) -> bool {
+        self.erased.read().covers(id)
     }
 
     pub(super) fn memory_bytes(&self) -> u64 {

@@ -97,7 +97,7 @@ impl ObjectCache {
         mut ids: Vec<ObjectId>,
         purpose: Purpose,
     ) -> Result<()> {
-        ids.retain(|id| !self.local.holds(*id));
+        ids.retain(|id| !self.local.holds(*id) && !self.local.is_erased(*id));
         let permit = Budget::unlimited().fetches(ids.len()).await;
         let mut receiver = self.start_fetch(ids, purpose, permit);
         while receiver.next().await.transpose()?.is_some() {}

@@ -72,6 +72,7 @@ pub(super) async fn admin(
             replica.reach_feature_level(trunkline_state::HOOKS_FEATURE_LEVEL).await?;
             trunkline_hooks::change(replica, context, change).await.map(AdminReply::Hooks)
         }
+        AdminRequest::Purge(request) => super::purges::answer(replica, context, *request).await,
         AdminRequest::GetFileLimit => Ok(AdminReply::FileLimit(replica.limits.file_bytes_max)),
         AdminRequest::ListMembers => {
             Ok(AdminReply::Members(replica.log.members().into_iter().map(member_info).collect()))

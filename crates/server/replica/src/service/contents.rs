@@ -143,8 +143,10 @@ impl Contents {
     /// Looks in the request and on this replica, and tells whether that was enough.
     pub(super) fn find_nearby(&mut self, replica: &Replica, live: &LiveState) -> Result<bool> {
         let (derived, mut elsewhere) = (replica.derived.current(), Vec::new());
+        let tombstones = replica.state.tombstones();
         while let Some(file) = self.sought.pop() {
             let id = file.content.into();
+            super::purges::refuse_purged(&tombstones, id)?;
             if let Some(object) = self.offered.remove(&id) {
                 self.inline.insert(id, object);
             }

@@ -183,6 +183,8 @@ impl Host for Replica {
         context: &RequestContext,
         ids: Vec<ObjectId>,
     ) -> Result<Vec<PackedObject>> {
+        let tombstones = self.state.tombstones();
+        ids.iter().try_for_each(|id| super::purges::refuse_purged(&tombstones, *id))?;
         objects::objects(self.clone(), context.clone(), ids, ObjectRequester::Client)
             .try_concat()
             .await

@@ -31,6 +31,7 @@ struct Cursor {
     next: Seq,
     /// A regional cache builds views itself, so it gets even the longest file lists.
     is_regional_cache: bool,
+    token: trunkline_state::TokenId,
     /// The page of the next land's file list that was sent most recently.
     page_sent: Option<Arc<ChangesPage>>,
     /// The last upload that was announced. Only a regional cache hears of uploads.
@@ -47,6 +48,7 @@ pub(super) fn feed(replica: Replica, context: &RequestContext, from: Seq) -> Str
     let cursor = Cursor {
         next: from.max(Seq(1)),
         is_regional_cache: context.caller().grant.is_regional_cache(),
+        token: trunkline_state::token_id(context.caller()),
         page_sent: None,
         upload_sent: replica.state.info().uploads.last,
         revocations_sent: None,
@@ -92,6 +94,13 @@ impl Cursor {
         let mut events = Vec::new();
         if self.revocations_sent.replace(info.revocations_version) != Some(info.revocations_version)
         {
+            // A cache of 0.1.0 erases nothing and reports nothing. Purges must wait for its upgrade.
+            if self.is_regional_cache && info.purges.is_some() {
+                let (replica, token) = (self.replica.clone(), self.token.clone());
+                tokio::spawn(async move {
+                    super::purges::record_report(&replica, token, Default::default()).await
+                });
+            }
             events
                 .push(FeedEvent::Revocations(self.replica.revocation_lease.complete(revocations)));
         }

@@ -3,6 +3,7 @@
 //! Each replica and each regional cache confirms the revocations in the log, when it starts and
 //! whenever they change. A node that has not confirmed may be cut off, and serves until its lease ends.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -19,11 +20,26 @@ const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 const REVOKED_CALLER_WAIT: Duration = Duration::from_millis(500);
 /// A new cluster raises its feature level about a second after it starts.
 const NEW_CLUSTER_WAIT: Duration = Duration::from_secs(3);
+pub(super) const REPLICA_PREFIX: &str = "replica:";
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 fn replica_name(name: &str) -> String {
-    format!("replica:{name}")
+    format!("{REPLICA_PREFIX}{name}")
+}
+
+/// A replica has no token, and no revocation reaches this serial.
+pub(super) fn own_token(replica: &Replica) -> TokenId {
+    TokenId::new(replica_name(&replica.name), u64::MAX)
+}
+
+/// A replica that has been removed keeps its row, and one that was just added has none yet.
+pub(super) fn match_members<T: Default>(replica: &Replica, rows: &mut BTreeMap<String, T>) {
+    let members = replica.log.members().into_iter();
+    let members = Vec::from_iter(members.map(|status| replica_name(&status.member.name)));
+    rows.retain(|name, _| !name.starts_with(REPLICA_PREFIX) || members.contains(name));
+    members.into_iter().for_each(|name| _ = rows.entry(name).or_default());
 }
 
 /// Confirms the revocations for this replica. Runs for as long as it is polled.
@@ -35,9 +51,7 @@ pub(super) async fn keep_confirming(replica: Replica) {
                 && info.revocations_version > confirmed
         };
         let version = replica.state.reach(is_due).await.revocations_version;
-        // A replica has no token, and no revocation reaches this serial.
-        let token = TokenId::new(replica_name(&replica.name), u64::MAX);
-        match record(&replica, token, version).await {
+        match record(&replica, own_token(&replica), version).await {
             Ok(()) => confirmed = version,
             Err(_) => sleep(RETRY_PAUSE).await,
         }
@@ -59,7 +73,8 @@ pub(super) async fn confirm(
         return Err(Error::new(ErrorCode::Unsupported, "the replicas are still being upgraded"));
     }
     let progress = replica.state.progress();
-    let is_current = progress.revocations.0.iter().all(|(name, serial)| known.voids(name, *serial));
+    let is_current = progress.revocations.0.iter().all(|(name, serial)| known.voids(name, *serial))
+        && known.1.includes(&progress.revocations.1);
     // This writes nothing for a cache that the log knows, so such a cache restarts without a majority.
     record(replica, token_id(caller), 0).await?;
     let version = progress.info.revocations_version;
@@ -90,12 +105,7 @@ pub(super) async fn list_uninformed(
     loop {
         let mut recorded =
             replica.state.read(|live| informed_nodes(live)).await.map_err(disk_error)?;
-        let members = Vec::from_iter(
-            replica.log.members().into_iter().map(|status| replica_name(&status.member.name)),
-        );
-        // A replica that has been removed keeps its row, and one that was just added has none yet.
-        recorded.retain(|name, _| !name.starts_with(&replica_name("")) || members.contains(name));
-        members.into_iter().for_each(|name| _ = recorded.entry(name).or_default());
+        match_members(replica, &mut recorded);
         recorded.retain(|_, confirmed| *confirmed < version);
         if recorded.is_empty() || Instant::now() >= deadline {
             return Ok(AdminReply::UninformedNodes {

@@ -158,7 +158,9 @@ async fn decide(
     let (own_context, own_gate, base) = (context.clone(), gate.clone(), request.base);
     let first_step = move |replica: &Replica, live: &LiveState| {
         let mut candidate = validate(&own_context, request, &own_gate, &replica.limits)?;
-        candidate.proposal = candidate.proposal.with_misfit_at_base(misfit);
+        let tombstone_count = replica.state.info().tombstone_count();
+        candidate.proposal =
+            candidate.proposal.with_misfit_at_base(misfit).with_tombstone_count(tombstone_count);
         next_step(replica, live, candidate)
     };
     let mut step = match is_batched {

@@ -7,6 +7,7 @@ mod check_batches;
 mod contents;
 mod deployment;
 mod drafts;
+mod erasing;
 mod feed;
 mod git_files;
 mod git_heads;
@@ -19,6 +20,7 @@ mod leading;
 mod lost_contents;
 mod objects;
 mod pacing;
+mod purges;
 mod quota;
 mod releases;
 mod staged_blobs;
@@ -47,8 +49,8 @@ use trunkline_auth::SigningKey;
 use trunkline_consensus::{self as consensus, Consensus, Role};
 use trunkline_derived::Derived;
 use trunkline_model::{
-    Change, ChangeId, Chunk, Layer, ObjectId, Overlay, Page, RepoPath, Seq, TreeId, TreeNode,
-    TreeSource,
+    Change, ChangeId, Chunk, ContentId, Layer, ObjectId, Overlay, Page, RepoPath, Seq, TreeId,
+    TreeNode, TreeSource,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, GitHeadOffer,
@@ -175,6 +177,7 @@ impl Replica {
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         tasks.spawn(informed_nodes::keep_confirming(replica.clone()));
+        tasks.spawn(erasing::keep_erasing(replica.clone()));
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
         (replica, tasks)
     }
@@ -567,6 +570,14 @@ impl WriteService for Replica {
 impl AdminService for Replica {
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply> {
         self.on_one_state(admin::admin(self, context, request)).await
+    }
+
+    async fn report_erased(
+        &self,
+        context: &RequestContext,
+        contents: Vec<ContentId>,
+    ) -> Result<()> {
+        self.on_one_state(purges::report_erased(self, context.caller(), contents)).await
     }
 
     async fn confirm_revocations(

@@ -16,7 +16,7 @@ use crate::write_behind::until_done;
 const MAJORITY_WAIT: Duration = Duration::from_secs(1);
 const STORE_WAIT: Duration = Duration::from_secs(10);
 
-fn copies(replica: &Replica) -> StoredRevocations {
+pub(super) fn copies(replica: &Replica) -> StoredRevocations {
     StoredRevocations::new(replica.store.clone(), replica.key.trunk())
 }
 

@@ -50,6 +50,8 @@ pub(super) async fn check_upload(
     replica.check_ready()?;
     let budget = context.budget.clone();
     let objects = replica.compute(&context.budget, move |_, _| verify(objects, &budget)).await?;
+    let tombstones = replica.state.tombstones();
+    objects.iter().try_for_each(|object| super::purges::refuse_purged(&tombstones, object.id()))?;
     // Readers are charged for an object before its size is known, so no object may be larger than a
     // file needs.
     let bytes_max = ChunkList::bytes_max(replica.limits.file_bytes_max);

@@ -170,6 +170,15 @@ impl LiveState {
         (0..Table::ALL.len()).flat_map(scan).try_for_each(|row| row.map(drop))
     }
 
+    /// Returns once no file holds a content that was dropped before the call.
+    pub(crate) fn erase_dropped_contents(&self) -> io::Result<()> {
+        self.flush()?;
+        let erased = self.database.erase_dead_values(Table::Contents as usize);
+        erased.map_err(|cause| {
+            if cause.kind() == ErrorKind::InvalidData { self.fail(cause) } else { cause }
+        })
+    }
+
     /// Records a failure, so that the next batch reports it and the replica leaves the cluster.
     pub(crate) fn fail(&self, cause: io::Error) -> io::Error {
         self.failure.record(cause)

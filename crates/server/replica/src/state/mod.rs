@@ -35,7 +35,7 @@ use trunkline_derived::LandSource;
 use trunkline_policy::Policies;
 use trunkline_protocol::Revocations;
 use trunkline_state::{
-    EntryHeader, PolicyEdit, QuotaUse, Reply, StateInfo, Table, Tables, Writes,
+    EntryHeader, PolicyEdit, PurgeTotals, QuotaUse, Reply, StateInfo, Table, Tables, Writes,
     check_feature_level, encode_reply, policies_in_force, quota_uses, revocations,
 };
 
@@ -92,6 +92,8 @@ struct Shared {
     backlog_shares: Mutex<BacklogShares>,
     upload_shares: Mutex<UploadShares>,
     verdict_pause: VerdictPause,
+    /// The reports of erasure that this replica's own disk held when it was last opened.
+    reports_on_disk: Mutex<BTreeMap<String, PurgeTotals>>,
     waiters: Mutex<Vec<Waiter>>,
     flush_wanted: Notify,
     flush_ended: Notify,
@@ -116,6 +118,7 @@ impl State {
             backlog_shares: Mutex::default(),
             upload_shares: Mutex::default(),
             verdict_pause: VerdictPause::default(),
+            reports_on_disk: Mutex::default(),
             waiters: Mutex::default(),
             flush_wanted: Notify::new(),
             flush_ended: Notify::new(),
@@ -182,6 +185,25 @@ impl State {
 
     pub(crate) fn generation(&self) -> u64 {
         self.0.progress.borrow().generation
+    }
+
+    /// The purged contents after the last batch.
+    pub(crate) fn tombstones(&self) -> trunkline_model::Tombstones {
+        self.0.progress.borrow().revocations.1.clone()
+    }
+
+    /// What the node of this name had erased, according to this replica's disk at its last opening.
+    pub(crate) fn erased_on_disk(&self, name: &str) -> Option<PurgeTotals> {
+        self.0.reports_on_disk.lock().get(name).copied()
+    }
+
+    /// Fails while a database that a snapshot has replaced, or one that is being received, is on the disk.
+    pub(crate) async fn check_no_replaced_database(&self) -> io::Result<()> {
+        let folder = self.0.folder.clone();
+        match self.threads().run(async move { folder.generations() }).await?.len() {
+            ..=1 => Ok(()),
+            _ => Err(io::Error::other("the state's folder holds a second database")),
+        }
     }
 
     pub(crate) fn progress(&self) -> Progress {
@@ -298,6 +320,7 @@ impl State {
         if may_be_damaged {
             live.verify_all()?;
         }
+        *self.0.reports_on_disk.lock() = trunkline_state::erasure_reports(&live)?;
         self.adopt(live)
     }
 
@@ -306,7 +329,7 @@ impl State {
         check_feature_level(info.feature_level)?;
         let progress = Progress {
             info,
-            revocations: Arc::new(Revocations(revocations(&live)?)),
+            revocations: read_revocations(&live)?,
             quota_uses: Arc::new(quota_uses(&live)?),
             policies: with_edits(Arc::default(), policies_in_force(&live)?),
             generation: live.database.generation(),
@@ -340,7 +363,7 @@ impl State {
             self.0.verdict_pause.begin(start);
         }
         if progress.info.revocations_version != applied.info.revocations_version {
-            progress.revocations = Arc::new(Revocations(revocations(&*live)?));
+            progress.revocations = read_revocations(&live)?;
         }
         if progress.info.quotas_version != applied.info.quotas_version {
             progress.quota_uses = Arc::new(quota_uses(&*live)?);
@@ -372,6 +395,11 @@ impl State {
         let adopted = made_current.and_then(|()| self.adopt(live));
         adopted.map(drop).inspect_err(|_| *self.0.live.write() = None)
     }
+}
+
+fn read_revocations(live: &LiveState) -> io::Result<Arc<Revocations>> {
+    let tombstones = trunkline_state::tombstones(live)?.into_iter().collect();
+    Ok(Arc::new(Revocations(revocations(live)?, tombstones)))
 }
 
 fn with_edits(mut policies: Arc<Policies>, edits: Vec<PolicyEdit>) -> Arc<Policies> {

@@ -7,7 +7,8 @@ use trunkline_consensus::Machine;
 use trunkline_model::ReleaseEvent;
 use trunkline_state::{
     AUDIT_FEATURE_LEVEL, AdminRecord, Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem,
-    Proposal, RELEASES_FEATURE_LEVEL, ReleaseHistoryEntry, TICKS_PER_WEEK, changeset_id_at,
+    PURGE_FEATURE_LEVEL, Proposal, RELEASES_FEATURE_LEVEL, ReleaseHistoryEntry, TICKS_PER_WEEK,
+    changeset_id_at,
 };
 
 use super::State;
@@ -37,6 +38,10 @@ impl State {
                     self.restore_command(Command::RestoreDraftEvent(entry))?
                 }
                 HistoryItem::Admin(record) => self.restore_admin_record(*record)?,
+                HistoryItem::Tombstone(tombstone) => {
+                    self.restore_command(Command::RaiseFeatureLevel(PURGE_FEATURE_LEVEL))?;
+                    self.restore_command(Command::RestoreTombstone(tombstone))?
+                }
                 HistoryItem::EmptyBackup => {}
             }
         }

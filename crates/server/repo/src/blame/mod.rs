@@ -73,6 +73,10 @@ impl Repo {
             return Err(Error::not_found(format!("{at} has no file {path:?} of up to 8 MiB")));
         };
         let (key, file) = (key.clone(), *file);
+        let tombstones = self.tombstones()?;
+        if tombstones.covers(file.content) {
+            return Err(Error::purged(file.content));
+        }
         if let Some(known) = self.node.blames.0.get(&key) {
             return Ok(known);
         }
@@ -82,6 +86,8 @@ impl Repo {
         let mut tracker = Tracker::new(line_count);
         let mut lands = Vec::new();
         while !tracker.is_done() {
+            // The lines of a purged version count as written by the next one.
+            versions.retain(|version| !tombstones.covers(version.file.content));
             let remembered =
                 |(index, it): (_, &Version)| Some((index, self.node.blames.0.get(&it.key)?));
             let known = versions.iter().enumerate().find_map(remembered);

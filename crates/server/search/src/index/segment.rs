@@ -134,6 +134,10 @@ impl Segment {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
+    pub(crate) fn holds_purged(&self, tombstones: &trunkline_model::Tombstones) -> bool {
+        self.versions.iter().any(|version| tombstones.covers_file(version.file))
+    }
+
     pub(super) fn first_path(&self) -> &RepoPath {
         &self.versions[0].path
     }

@@ -178,6 +178,9 @@ pub struct NewVersion {
     /// refused unless that submit still waits, and it cancels no submit.
     #[n(6)]
     pub for_submit: Option<(ChangeId, RetryId)>,
+    /// Against how many tombstones the proposer has checked the contents, if there were any.
+    #[n(14)]
+    pub tombstone_count: Option<u64>,
 }
 
 /// A request to land a draft once it needs nothing more.

@@ -325,6 +325,25 @@ pub enum Command {
     /// Brings back the hooks of a backup, after its history. It is applied directly, and never enters the log.
     #[n(152)]
     RestoreHooks(#[n(0)] Vec<trunkline_protocol::Hook>),
+    /// Adds a tombstone, and drops its objects. A duplicate finds the tombstone, and changes nothing.
+    #[n(140)]
+    Purge {
+        /// The administrator's token.
+        #[n(0)]
+        token: TokenId,
+        /// The proposer's clock.
+        #[n(1)]
+        time: Timestamp,
+        /// What to purge.
+        #[n(2)]
+        purge: Box<trunkline_protocol::NewPurge>,
+    },
+    /// Takes over a tombstone of an earlier trunk. It is applied directly, and never enters the log.
+    #[n(141)]
+    RestoreTombstone(#[n(0)] Box<trunkline_model::Tombstone>),
+    /// Records what a node has erased. A late duplicate changes nothing.
+    #[n(142)]
+    RecordErasure(#[n(0)] crate::ErasureReport),
     /// Changes the branches or the tags. A duplicate finds its retry id, and changes nothing.
     #[n(80)]
     ChangeReleases(#[n(0)] Box<crate::ReleaseCommand>),
@@ -387,6 +406,9 @@ pub struct PreparedLand {
     /// When the land was proposed, if it belongs in the audit stream. A header's time can be chosen.
     #[n(6)]
     pub(crate) audit_time: Option<Timestamp>,
+    /// Against how many tombstones the proposer has checked the contents, if there were any.
+    #[n(14)]
+    pub(crate) tombstone_count: Option<u64>,
     /// Of a land on a branch: how it fails to fit the files at its base.
     #[n(80)]
     pub(crate) misfit_at_base: Option<String>,
@@ -402,6 +424,7 @@ impl PreparedLand {
             unchanged: None,
             draft_revisions: None,
             audit_time: None,
+            tombstone_count: None,
             misfit_at_base: None,
         }
     }
@@ -609,6 +632,9 @@ impl Command {
             Command::RecordInformed { .. } => INFORMED_NODES_FEATURE_LEVEL,
             Command::ChangeReleases(_) | Command::RestoreReleaseEvent(_) => {
                 crate::RELEASES_FEATURE_LEVEL
+            }
+            Command::Purge { .. } | Command::RestoreTombstone(_) | Command::RecordErasure(_) => {
+                crate::PURGE_FEATURE_LEVEL
             }
             Command::Audited { .. } | Command::RestoreAuditEvent(_) => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,

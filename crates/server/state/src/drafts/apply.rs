@@ -60,6 +60,11 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     {
         return Ok(Err(Refusal::DraftChanged));
     }
+    if let DraftOperation::Save(new) = &operation
+        && new.tombstone_count != state.info.tombstone_count()
+    {
+        return Ok(Err(Refusal::PurgedMeanwhile));
+    }
     let receipt_key = receipt_key(&id, &actor.name, retry_id);
     if let Some(record) = &existing {
         if is_strict(&state.info) && is_late_review(state, record, &operation)? {

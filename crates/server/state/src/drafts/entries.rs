@@ -19,7 +19,16 @@ impl NewVersion {
         assert_eq!(version.change_count, changes.len() as u64);
         let sizes = changes.iter().map(|change| codec::encoded_len(change) as u64);
         let (pages, page_ends) = paginate(changes, sizes, |it| &it.change.path);
-        NewVersion { previous, version, pages, page_ends, checks, era: None, for_submit: None }
+        NewVersion {
+            previous,
+            version,
+            pages,
+            page_ends,
+            checks,
+            era: None,
+            for_submit: None,
+            tombstone_count: None,
+        }
     }
 }
 

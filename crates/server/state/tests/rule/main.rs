@@ -7,6 +7,7 @@ mod git_index;
 mod histories;
 mod log_entries;
 mod naive;
+mod purges;
 mod releases;
 mod scans;
 mod support;

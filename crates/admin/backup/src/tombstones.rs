@@ -1,0 +1,88 @@
+//! Purged contents in a backup and in a history file.
+//!
+//! A backup keeps a copy of each tombstone, and none of its objects. A history file with tombstones
+//! begins with a line that holds their size and hash. They follow, and then the usual file does.
+
+use std::io::{self, BufRead, Read, Write};
+
+use trunkline_client::Client;
+use trunkline_model::{Tombstones, codec};
+use trunkline_protocol::ErrorCode;
+use trunkline_store::BlobStore;
+
+use crate::drafts::hash_of;
+use crate::{Backup, BackupError, OnProgress};
+
+const FOLDER: &str = "tombstones";
+const LABEL: &str = "trunkline-tombstones";
+
+impl Backup {
+    /// Adds every land and every event of a draft that was acknowledged before the call, erases the
+    /// purged contents, and says how many objects it copied. The caller must then report [`Self::lost_draft_files`].
+    ///
+    /// Histories are compared by hash and not by trunk id, so a cluster that was restored from this
+    /// backup can go on with it.
+    pub async fn update(
+        &mut self,
+        client: &Client,
+        on_progress: OnProgress<'_>,
+    ) -> Result<u64, BackupError> {
+        loop {
+            match self.update_once(client, on_progress).await {
+                // A content was purged while it was being copied.
+                Err(BackupError::Cluster(error))
+                    if error.code == ErrorCode::Purged
+                        && !self.store.erased().await.includes(&client.tombstones().await?) =>
+                {
+                    *self = Backup::open(self.store.clone()).await?
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub(crate) async fn tombstones(&self) -> Result<Tombstones, BackupError> {
+        Ok(self.store.tombstones_in(FOLDER).await?)
+    }
+
+    /// Call this only once the backup is known to hold this cluster's history. Another history may need the objects.
+    pub(crate) async fn erase_purged(&self, client: &Client) -> Result<(), BackupError> {
+        let (own, current) = (self.tombstones().await?, client.tombstones().await?);
+        if !current.includes(&own) {
+            return Err(BackupError::OtherPurges);
+        }
+        Ok(self.store.erase(FOLDER, &current).await?)
+    }
+
+    /// Keeps a restore from putting back what this backup, or any trunk that has used `target`, has purged.
+    pub(crate) async fn restore_tombstones(
+        &self,
+        target: &BlobStore,
+        history: &mut impl Write,
+    ) -> Result<(), BackupError> {
+        let all = self.tombstones().await?.union(&target.tombstones_of_all_trunks().await?);
+        if !all.is_empty() {
+            target.erase("revocations/restored", &all).await?;
+            let encoded = codec::encode(&all);
+            writeln!(history, "{LABEL} {} {}", encoded.len(), hash_of(&encoded))?;
+            history.write_all(&encoded)?;
+        }
+        Ok(())
+    }
+}
+
+/// The tombstones that follow this first line of a history file, if it announces any.
+pub(crate) fn read_from_history(
+    line: &str,
+    file: &mut impl BufRead,
+) -> io::Result<Option<Tombstones>> {
+    let [LABEL, length, hash] = Vec::from_iter(line.split_whitespace())[..] else {
+        return Ok(None);
+    };
+    let mut encoded = Vec::new();
+    file.take(length.parse().unwrap_or(0)).read_to_end(&mut encoded)?;
+    let intact = codec::decode(&encoded).ok().filter(|_| hash_of(&encoded).to_string() == hash);
+    intact
+        .map(Some)
+        .ok_or_else(|| io::Error::other("the history's tombstones are damaged; copy it again"))
+}

@@ -1,0 +1,268 @@
+//! Works out what a purge may erase, and has the replicas log its tombstone.
+//!
+//! A large file shares chunks with other files, and a small file can be a chunk of a large one. So
+//! [`Purge`] reads the chunk list of every large file in the history. That can take minutes, which is
+//! why a client does it. The log accepts the tombstone only if nothing that was written since could
+//! need its objects. The nodes then erase those objects by themselves.
+
+use std::collections::{BTreeSet, HashSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use trunkline_client::Client;
+use trunkline_git_format::{GitKind, ObjectHasher};
+use trunkline_model::{
+    Content, ContentId, FileEntry, Mode, ObjectId, ObjectKind, RepoPath, Revision, Selection, Seq,
+    Tombstone, Tombstones,
+};
+use trunkline_protocol::{
+    AdminReply, AdminRequest, Error, ErrorCode, Freshness, HistoryPosition, NewPurge, PurgeRequest,
+    PurgeStatus, Result, WrittenFile,
+};
+
+const READS_AT_ONCE: usize = 32;
+
+/// An attempt fails only if a large file arrives between the last scan and the tombstone.
+const ATTEMPTS_MAX: usize = 200;
+
+/// Every purge, oldest first.
+pub async fn status(client: &Client) -> Result<Vec<PurgeStatus>> {
+    match ask(client, PurgeRequest::Status).await? {
+        AdminReply::Purges(purges) => Ok(purges),
+        _ => Err(unexpected_reply()),
+    }
+}
+
+/// Purges the content of a file. Doing so again changes nothing.
+pub async fn purge(client: &Client, path: &RepoPath, at: Revision, reason: &str) -> Result<Purge> {
+    let (mut purge, mut attempts) = (Purge::begin(client, path, at).await?, 0);
+    loop {
+        purge.check_history().await?;
+        attempts += 1;
+        match purge.record(reason).await {
+            Err(error) if error.code == ErrorCode::Stale && attempts < ATTEMPTS_MAX => {}
+            outcome => return outcome.map(|()| purge),
+        }
+        // Two purges must not each spare a chunk for the other's file.
+        if client.tombstones().await?.len() > purge.earlier.len() {
+            purge = Purge::begin(client, path, at).await?;
+        }
+    }
+}
+
+/// A purge, and what it has found in the history so far.
+pub struct Purge {
+    /// The file.
+    pub file: FileEntry,
+    /// The other contents that the path has had, each as it was first written.
+    pub other_versions: Vec<WrittenFile>,
+    /// The files for which some chunks of the purged file stay.
+    pub sharing_chunks: Vec<WrittenFile>,
+    client: Client,
+    path: RepoPath,
+    git_blob: Option<[u8; 20]>,
+    earlier: Tombstones,
+    chunks: BTreeSet<ObjectId>,
+    shared_chunks: BTreeSet<ObjectId>,
+    /// Every path at which the content was ever written.
+    paths: BTreeSet<RepoPath>,
+    listed_versions: HashSet<ContentId>,
+    compared_contents: HashSet<ContentId>,
+    checked: HistoryPosition,
+}
+
+impl Purge {
+    /// Reads the file. This changes nothing.
+    pub async fn begin(client: &Client, path: &RepoPath, at: Revision) -> Result<Self> {
+        let Some(file) = client.find_file(at, path).await? else {
+            let at = client.revision_text(at).await?;
+            return Err(Error::not_found(format!(
+                "there is no file {path:?} at {at}; name a revision that has the secret"
+            )));
+        };
+        // No empty file could ever land again.
+        if file.size == 0 {
+            return Err(Error::invalid(format!(
+                "{path:?} is empty there; name a revision that has the secret"
+            )));
+        }
+        let (earlier, mut chunks) = (client.tombstones().await?, BTreeSet::new());
+        let mut git_blob = None;
+        if !earlier.covers(file.content) {
+            let (mut pieces, mut hasher) =
+                (client.read_file(file), ObjectHasher::new(GitKind::Blob, file.size));
+            while let Some(piece) = pieces.try_next().await? {
+                hasher.update(&piece);
+                // A run of one byte holds no secret, and unrelated files will want that chunk too.
+                let is_run = piece.iter().all(|byte| *byte == piece[0]);
+                chunks
+                    .extend((file.is_chunked() && !is_run).then(|| ObjectKind::Blob.id_of(&piece)));
+            }
+            git_blob = hasher.finish().ok().map(|id| id.0);
+        }
+        let (
+            other_versions,
+            sharing_chunks,
+            shared_chunks,
+            paths,
+            listed_versions,
+            compared_contents,
+            checked,
+        ) = Default::default();
+        let (client, path) = (client.clone(), path.clone());
+        Ok(Purge {
+            file,
+            other_versions,
+            sharing_chunks,
+            client,
+            path,
+            git_blob,
+            earlier,
+            chunks,
+            shared_chunks,
+            paths,
+            listed_versions,
+            compared_contents,
+            checked,
+        })
+    }
+
+    /// Looks at all that has been written since the last call. Fails if the content is still needed.
+    pub async fn check_history(&mut self) -> Result<()> {
+        let objects = Vec::from_iter(self.chunks.iter().copied().chain([self.file.content.into()]));
+        let (mut must_check_heads, mut has_reached_end) = (false, false);
+        loop {
+            let scan = PurgeRequest::Scan {
+                after: self.checked,
+                path: self.path.clone(),
+                objects: objects.clone(),
+            };
+            let AdminReply::WrittenFiles(page) = ask(&self.client, scan).await? else {
+                return Err(unexpected_reply());
+            };
+            let (own, others): (Vec<_>, Vec<_>) = page
+                .files
+                .into_iter()
+                .partition(|written| written.file.content == self.file.content);
+            must_check_heads |= !own.is_empty() || page.next.branch != self.checked.branch;
+            for written in own {
+                refuse_unerasable(&written)?;
+                self.paths.insert(written.path);
+            }
+            self.compare_with(others).await?;
+            self.checked = page.next;
+            // All of this has taken time, so one more page leaves the log little to check.
+            if page.is_complete && std::mem::take(&mut must_check_heads) {
+                self.check_heads().await?;
+            } else if page.is_complete && std::mem::replace(&mut has_reached_end, true) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Logs the tombstone. This fails as `stale` if [`Self::check_history`] has more to look at.
+    pub async fn record(&self, reason: &str) -> Result<()> {
+        let tombstone = Tombstone {
+            content: self.file.content,
+            path: self.path.clone(),
+            git_blob: self.git_blob,
+            chunks: self.chunks.difference(&self.shared_chunks).copied().collect(),
+        };
+        let earlier_count = self.earlier.len() as u64;
+        let purge =
+            NewPurge { tombstone, reason: reason.into(), checked: self.checked, earlier_count };
+        ask(&self.client, PurgeRequest::Record(purge)).await.map(drop)
+    }
+
+    async fn compare_with(&mut self, mut files: Vec<WrittenFile>) -> Result<()> {
+        files.retain(|written| !self.earlier.covers(written.file.content));
+        let versions = files.iter().filter(|written| written.path == self.path);
+        self.other_versions.extend(
+            versions.filter(|written| self.listed_versions.insert(written.file.content)).cloned(),
+        );
+        files.retain(|written| self.compared_contents.insert(written.file.content));
+        let client = &self.client;
+        let read =
+            |written: WrittenFile| async move { (blobs_of(client, written.file).await, written) };
+        let mut lists = stream::iter(files).map(read).buffered(READS_AT_ONCE);
+        while let Some((blobs, written)) = lists.next().await {
+            let mut blobs = match blobs {
+                // The log will refuse this purge, because it knows of too few others.
+                Err(error) if error.code == ErrorCode::Purged => continue,
+                // The draft has just expired, or has lost its contents. It may be saved again.
+                Err(error) if error.is_missing_object() && written.at.layer().is_some() => {
+                    self.compared_contents.remove(&written.file.content);
+                    continue;
+                }
+                blobs => blobs?,
+            };
+            if blobs.contains(&self.file.content.into()) {
+                let (path, at) = (written.path, client.revision_text(written.at).await?);
+                return Err(Error::invalid(format!(
+                    "the content is a part of the large file {path:?} at {at}; purge that file first"
+                )));
+            }
+            blobs.retain(|blob| self.chunks.contains(blob));
+            self.sharing_chunks.extend((!blobs.is_empty()).then_some(written));
+            self.shared_chunks.extend(blobs);
+        }
+        Ok(())
+    }
+
+    async fn check_heads(&self) -> Result<()> {
+        let (client, paths) = (&self.client, &Selection::from(Vec::from_iter(self.paths.clone())));
+        if self.earlier.covers(self.file.content) {
+            return Ok(());
+        }
+        let open = client.branches().await?.into_iter().filter(|branch| !branch.is_closed);
+        let heads = [client.head(Freshness::Confirmed).await?]
+            .into_iter()
+            .chain(open.map(|branch| branch.head));
+        let check = |head: Seq| async move {
+            let mut files = client.manifest(head, Seq::ZERO, paths).await?.items.into_iter();
+            let Some(found) =
+                files.find(|item| item.file.is_some_and(|file| file.content == self.file.content))
+            else {
+                return Ok(());
+            };
+            let (place, or_close) = match client.branch_of(head).await? {
+                Some(name) => (format!("the branch {name}"), ", or close the branch"),
+                None => ("the head".into(), ""),
+            };
+            Err(Error::invalid(format!(
+                "{place} still has that content in {:?}; first land a change that replaces or deletes the file{or_close}",
+                found.path
+            )))
+        };
+        stream::iter(heads).map(check).buffered(READS_AT_ONCE).try_collect().await
+    }
+}
+
+fn refuse_unerasable(WrittenFile { at, path, file }: &WrittenFile) -> Result<()> {
+    let holder = match at.landed() {
+        Some(land) if path.is_policy_file() && !land.is_on_branch() => {
+            "the text of a policy is part of its changeset"
+        }
+        _ if file.mode == Mode::Gitlink => "a submodule's commit id is part of Git's trees",
+        _ => return Ok(()),
+    };
+    Err(Error::invalid(format!(
+        "{path:?} cannot be purged, because {holder}; replace the secret instead"
+    )))
+}
+
+async fn blobs_of(client: &Client, file: FileEntry) -> Result<Vec<ObjectId>> {
+    if file.is_chunked()
+        && let Content::Chunked(list) = file.open(client.object(file.content.into()).await?)?
+    {
+        return Ok(list.0.iter().map(|chunk| chunk.blob).collect());
+    }
+    Ok(vec![file.content.into()])
+}
+
+async fn ask(client: &Client, request: PurgeRequest) -> Result<AdminReply> {
+    client.admin(AdminRequest::Purge(request.into())).await
+}
+
+fn unexpected_reply() -> Error {
+    Error::unavailable("the answer does not fit the request; do all nodes run one version?")
+}

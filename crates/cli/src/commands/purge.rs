@@ -1,0 +1,107 @@
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+use trunkline_client::Client;
+use trunkline_model::RevisionName;
+use trunkline_protocol::{PurgeStatus, WrittenFile};
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::flags;
+use crate::render::{harmless, table};
+use crate::working_copy::locate;
+
+/// The text names this many files of each kind. JSON has all.
+const LISTED_FILES_MAX: usize = 20;
+
+const OTHER_COPIES: &str = "Node caches erase a content at their next contact, and backups at their \
+                            next run. Working copies and Git clones keep what they have.";
+
+/// Erase a leaked secret from every server, for good
+///
+/// This purges one version of a file, at every path and revision that has the same bytes. First land a
+/// change that takes it off the head and off each open branch. It can never be read or landed again.
+///
+/// Only an administrator may purge. Replace the secret too, because others may have read it.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// The file. In a working copy the path is relative to the current folder; elsewhere it starts
+    /// at the repository's root
+    #[arg(required = true)]
+    path: Option<PathBuf>,
+    /// A revision in which the file has the secret, such as `41` or `d7`
+    #[arg(long, value_name = "REV", required = true)]
+    at: Option<RevisionName>,
+    /// Why, for the audit stream
+    #[arg(long, value_name = "TEXT", required = true)]
+    reason: Option<String>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show which servers have yet to erase each purged content
+    Status,
+}
+
+pub async fn run(context: &Context, Args { action, path, at, reason }: Args) -> Result {
+    let (ui, client) = (&context.ui, context.client()?);
+    let (None, Some(path), Some(reason)) = (action, path, reason) else {
+        return status(context, trunkline_purge::status(&client).await?);
+    };
+    let (path, at) = (locate(&path)?, flags::resolve(at, &client).await?);
+    let spinner = ui.progress("Searching the history", None);
+    let purge = trunkline_purge::purge(&client, &path, at, reason.trim()).await?;
+    drop(spinner);
+    let content = purge.file.content;
+    let mut text = format!(
+        "Purged the content {content}. `trunkline purge status` shows when every server has erased it.\n"
+    );
+    let heading = "These other versions of the file stay, and may hold the same secret:";
+    let versions = describe(&client, heading, &purge.other_versions, &mut text).await?;
+    let heading = "These files share chunks with the purged file. Those chunks stay:";
+    let sharing = describe(&client, heading, &purge.sharing_chunks, &mut text).await?;
+    let body = json!({"content": content, "other_versions": versions, "sharing_chunks": sharing});
+    ui.result(&body, text + OTHER_COPIES)
+}
+
+/// Lists the files in `text`, and gives them as JSON.
+async fn describe(
+    client: &Client,
+    heading: &str,
+    files: &[WrittenFile],
+    text: &mut String,
+) -> Result<Vec<Value>> {
+    let mut described = Vec::new();
+    for WrittenFile { at, path, .. } in files {
+        let (at, path) = (client.revision_text(*at).await?, path.to_string());
+        *text += &match described.len() {
+            0 => format!("{heading}\n  {} at {at}\n", harmless(&path)),
+            1..LISTED_FILES_MAX => format!("  {} at {at}\n", harmless(&path)),
+            LISTED_FILES_MAX => {
+                format!("  and {} more, which --json lists\n", files.len() - LISTED_FILES_MAX)
+            }
+            _ => String::new(),
+        };
+        described.push(json!({"at": at, "path": path}));
+    }
+    Ok(described)
+}
+
+fn status(context: &Context, purges: Vec<PurgeStatus>) -> Result {
+    let row = |purge: &PurgeStatus| {
+        let progress = match purge.done {
+            true => "done".into(),
+            false => format!("waiting for {}", purge.waiting_for.join(", ")),
+        };
+        let content = format!("{:.12}", purge.content.to_string());
+        vec![content, harmless(&purge.path).into_owned(), harmless(&progress).into_owned()]
+    };
+    let text = match purges.is_empty() {
+        true => "Nothing has been purged.".into(),
+        false => format!("{}\n{OTHER_COPIES}", table(&Vec::from_iter(purges.iter().map(row)))),
+    };
+    context.ui.result(&json!({"purges": purges}), text)
+}

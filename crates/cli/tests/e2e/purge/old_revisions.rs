@@ -1,0 +1,95 @@
+//! Whatever reads history goes on working without the purged file.
+
+use serde_json::json;
+
+use crate::harness::{Cluster, needs};
+use crate::review::Person;
+
+/// Land 2 has the purged versions of `conf` and `key`. Land 3 cleans the first and deletes the second.
+fn purged_after(script: &str) -> Cluster {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("conf", "a\nb\n"), ("kept", "one\n")]);
+    cluster
+        .land("Leak", &[("conf", "a\nb\nhunter2\nc\n"), ("key", "hunter2\n"), ("kept", "two\n")]);
+    cluster.shell(script).ok();
+    Person::admin(&cluster)
+        .land("clean", &[("conf", "a\nb\nc\n"), ("key", "-"), ("kept", "three\n")])
+        .ok();
+    ["conf", "key"].into_iter().for_each(|path| drop(cluster.purge(path, 2)));
+    cluster
+}
+
+#[test]
+fn a_checkout_leaves_the_file_out_and_pulls_from_there() {
+    let cluster = purged_after("trunkline checkout cached");
+    for method in ["plain", "overlay", "memory"]
+        .into_iter()
+        .filter(|method| *method == "plain" || needs::overlays())
+    {
+        let run = cluster.run(&format!("checkout {method} --at 2 --method {method} --json"));
+        assert_eq!(run.json()["purged"], json!(["conf", "key"]));
+        assert_eq!(cluster.shell(&format!("cd {method}; ls; trunkline diff")).ok(), "kept\n");
+        let pull = format!("cd {method}; trunkline pull >&2; cat *; trunkline diff");
+        assert_eq!(cluster.shell(&pull).ok(), "a\nb\nc\nthree\n");
+    }
+    assert!(
+        cluster
+            .run("checkout text --at 2")
+            .to_string()
+            .contains("left out key, which an administrator has purged")
+    );
+    if needs::fuse() {
+        assert_eq!(
+            cluster.shell("trunkline mount mounted --at 2 >&2; cat mounted/kept").ok(),
+            "two\n"
+        );
+        cluster.expect_failure("cat mounted/key", "mounted/key");
+        assert_eq!(cluster.shell("cd mounted; trunkline pull >&2; cat *").ok(), "a\nb\nc\nthree\n");
+    }
+}
+
+#[test]
+fn a_working_copy_that_has_the_file_pulls_and_keeps_its_edits() {
+    let cluster =
+        purged_after("for name in clean edited committed; do trunkline checkout $name; done");
+    assert_eq!(cluster.shell("cd clean; trunkline pull >&2; cat *").ok(), "a\nb\nc\nthree\n");
+    let _ = cluster.shell("cd clean; trunkline undo");
+    assert_eq!(
+        cluster.shell("cd clean; trunkline pull >&2; cat *; trunkline diff").ok(),
+        "a\nb\nc\nthree\n"
+    );
+    for (name, step) in [("edited", "diff"), ("committed", "commit -m Mine")] {
+        cluster
+            .shell(&format!(
+                "cd {name}; echo mine | tee -a conf key; trunkline {step}; trunkline status"
+            ))
+            .ok();
+        let pull = cluster.shell(&format!("cd {name}; trunkline pull"));
+        assert!(pull.to_string().contains("did not merge"), "{pull}");
+        let resolve = "grep -q mine conf*; grep -q mine key*; rm conf* key*; echo mine > conf; trunkline pull --continue; trunkline status --json";
+        assert_eq!(cluster.shell(&format!("cd {name}; ({resolve}) | tail -n 1")).json()["base"], 3);
+    }
+}
+
+#[test]
+fn diffs_blame_and_an_export_work_and_a_backout_is_refused() {
+    let cluster = purged_after("trunkline show -p 2; trunkline blame conf");
+    for command in ["show -p 2", "show -p 3", "diff --from 2", "log -p", "export git"] {
+        let output = cluster.run(command).ok();
+        assert!(output.contains("two") && !output.contains("hunter2"), "{command}: {output}");
+    }
+    for page in ["/v1/diff/2/3/", "/v1/blame/3/conf"] {
+        assert_eq!(cluster.get("cache-1", page).status, 200, "{page}");
+    }
+    let blame = cluster.run("blame conf").ok();
+    assert_eq!(
+        Vec::from_iter(blame.lines().filter_map(|line| line.split_whitespace().next())),
+        ["1", "1", "3"]
+    );
+    cluster.shell("git init -q copy; trunkline export git | git -C copy fast-import").ok();
+    cluster.run("checkout work").ok();
+    for command in ["cat key --at 2", "blame conf --at 2", "backout 3"] {
+        cluster.expect_failure(&format!("cd work; trunkline {command}"), "has purged the content");
+    }
+    assert_eq!(cluster.shell("cd work; cat *; trunkline diff --stack").ok(), "a\nb\nc\nthree\n");
+}

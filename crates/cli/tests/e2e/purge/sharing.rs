@@ -1,0 +1,107 @@
+//! A purge takes nothing that another file needs.
+
+use serde_json::json;
+use tokio::runtime::Runtime;
+use trunkline_client::{Client, Config};
+use trunkline_model::{Mode, Seq, pack_content};
+use trunkline_protocol::ErrorCode;
+use trunkline_purge::Purge;
+
+use super::{Secret, text};
+use crate::harness::Cluster;
+use crate::review::Person;
+
+#[test]
+fn only_an_administrator_purges_and_only_what_no_head_has() {
+    let cluster = Cluster::small();
+    let purge = |path: &str| format!("trunkline purge {path} --at 1 --reason leak");
+    cluster.land(
+        "Leak",
+        &[("key", "secret"), ("copy", "secret"), ("empty", ""), ("lib/POLICY", "# secret")],
+    );
+    cluster.run("branch create one").ok();
+    cluster.land("Clean", &[("key", "none")]);
+    cluster.expect_failure(&purge("key"), "the head still has that content in \"copy\"");
+    cluster.land("Clean", &[("copy", "none"), ("empty", "none"), ("lib/POLICY", "# none")]);
+    cluster.expect_failure(&purge("key"), "the branch one still has that content");
+    cluster.run("branch close one").ok();
+    cluster.expect_failure(&purge("empty"), "is empty");
+    cluster.expect_failure(&purge("lib"), "there is no file");
+    cluster.expect_failure(&purge("lib/POLICY"), "part of its changeset");
+    for holder in ["ada", "olga --role admin --path key"] {
+        let token = Person::named(&cluster, holder).token;
+        assert_eq!(
+            cluster.shell(&format!("{} --json --token {token}", purge("key"))).error_json(1)["error"],
+            "forbidden"
+        );
+    }
+    assert_eq!(cluster.run("purge status --json").json(), json!({"purges": []}));
+    assert_eq!(cluster.purge("key", 1)["other_versions"], json!([{"at": "2", "path": "key"}]));
+    cluster.expect_purged_everywhere("1/copy");
+    assert!(cluster.run("audit --json").ok().contains(r#""reason":"a leak""#));
+}
+
+#[test]
+fn chunks_stay_for_each_file_that_arrives_while_a_purge_is_checked() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 8_000_000));
+    let (admin, runtime, manifest) =
+        (Person::admin(&cluster), Runtime::new().unwrap(), cluster.manifest());
+    let chunks = pack_content(secret.text.as_bytes(), Mode::File).1;
+    let chunk = |index: usize| String::from_utf8(chunks[index].unpack().plain.into()).unwrap();
+    cluster.land("Leak", &[("dump", &secret.text)]);
+    cluster.land("Clean", &[("dump", "none")]);
+    cluster.shell("trunkline branch create one; trunkline checkout one --at one").ok();
+    let client = Client::new(Config::new(&manifest.url, &manifest.token)).unwrap();
+    let mut purge =
+        runtime.block_on(Purge::begin(&client, &"dump".parse().unwrap(), Seq(1).into())).unwrap();
+
+    let (start, end) = (&secret.text[..1_500_000], &secret.text[6_000_000..]);
+    let arrivals: [&dyn Fn(); 3] = [
+        &|| _ = cluster.land("Share", &[("start", start)]),
+        &|| _ = admin.save("share", &[("end", end)]),
+        &|| {
+            cluster.write("one/chunk", chunk(4));
+            cluster.shell("cd one; trunkline commit -m Share; trunkline land").ok();
+        },
+    ];
+    for arrive in arrivals {
+        runtime.block_on(purge.check_history()).unwrap();
+        arrive();
+        assert_eq!(runtime.block_on(purge.record("leak")).unwrap_err().code, ErrorCode::Stale);
+    }
+    runtime.block_on(purge.check_history()).unwrap();
+    runtime.block_on(purge.record("leak")).unwrap();
+    assert_eq!(purge.sharing_chunks.len(), 3);
+    cluster.wait_until_erased();
+    secret.expect_gone(&cluster, "cluster/*");
+    for (file, expected) in [("start", start), ("end --at d1", end), ("chunk --at one", &chunk(4))]
+    {
+        assert!(cluster.run(&format!("cat {file}")).ok() == expected, "{file}");
+    }
+    cluster.run("verify").ok();
+    // Its chunks would be missing, so this file must not be accepted.
+    let longer = secret.text.clone() + "more";
+    admin.land("longer", &[("longer", &longer)]).refused(410, "purged");
+    admin.save_with("longer", &[("longer", &longer)], json!({})).refused(410, "purged");
+}
+
+#[test]
+fn a_shared_chunk_goes_with_the_last_version_that_has_it() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 4_000_000));
+    let first_chunk = pack_content(secret.text.as_bytes(), Mode::File).1[0].unpack().plain;
+    cluster
+        .land("Leak", &[("dump", &secret.text), ("part", str::from_utf8(&first_chunk).unwrap())]);
+    cluster.land("Extend", &[("dump", &(secret.text.clone() + "more"))]);
+    cluster.land("Clean", &[("dump", &text(1, 4_000_000)), ("part", "none")]);
+    cluster.expect_failure(
+        "trunkline purge part --at 1 --reason leak",
+        "a part of the large file \"dump\" at 1",
+    );
+    assert_eq!(cluster.purge("dump", 1)["sharing_chunks"][1], json!({"at": "2", "path": "dump"}));
+    cluster.wait_until_erased();
+    assert!(cluster.run("cat dump --at 2").ok().starts_with(&secret.text));
+    cluster.purge("dump", 2);
+    cluster.wait_until_erased();
+    secret.expect_gone(&cluster, "cluster/*");
+    cluster.run("verify").ok();
+}

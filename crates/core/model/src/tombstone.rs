@@ -1,0 +1,126 @@
+//! The records of purged contents.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use minicbor::{Decode, Decoder, Encode, Encoder};
+
+use crate::codec::EncodeResult;
+use crate::{ContentId, FileEntry, ObjectId, RepoPath};
+
+/// Says that a content has been purged. No node serves, keeps or accepts its objects ever again.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Tombstone {
+    /// The content.
+    #[n(0)]
+    pub content: ContentId,
+    /// The path by which the administrator named it.
+    #[n(1)]
+    pub path: RepoPath,
+    /// Its id as a Git blob, unless it was crafted for a SHA-1 collision.
+    #[cbor(n(2), with = "minicbor::bytes")]
+    pub git_blob: Option<[u8; 20]>,
+    /// Of a large file: the chunks that no other file had.
+    #[n(3)]
+    pub chunks: Vec<ObjectId>,
+}
+
+impl Tombstone {
+    /// The objects to erase.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectId> {
+        self.chunks.iter().copied().chain([self.content.into()])
+    }
+}
+
+/// A set of tombstones, which only ever grows. Cloning is cheap.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Tombstones {
+    by_content: Arc<BTreeMap<ContentId, Tombstone>>,
+    objects: Arc<BTreeSet<ObjectId>>,
+}
+
+impl Tombstones {
+    /// How many contents have been purged.
+    pub fn len(&self) -> usize {
+        self.by_content.len()
+    }
+
+    /// Whether nothing has been purged.
+    pub fn is_empty(&self) -> bool {
+        self.by_content.is_empty()
+    }
+
+    /// The tombstones, in the order of their contents' ids.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Tombstone> {
+        self.by_content.values()
+    }
+
+    /// The tombstone of a content.
+    pub fn get(&self, content: ContentId) -> Option<&Tombstone> {
+        self.by_content.get(&content)
+    }
+
+    /// Whether an object has been purged, as a content or as a chunk.
+    pub fn covers(&self, id: impl Into<ObjectId>) -> bool {
+        self.objects.contains(&id.into())
+    }
+
+    /// Whether there is a file, and its content has been purged.
+    pub fn covers_file(&self, file: Option<FileEntry>) -> bool {
+        file.is_some_and(|file| self.covers(file.content))
+    }
+
+    /// All purged objects.
+    pub fn objects(&self) -> &BTreeSet<ObjectId> {
+        &self.objects
+    }
+
+    /// Whether this set has every content of `other`.
+    pub fn includes(&self, other: &Tombstones) -> bool {
+        other.by_content.keys().all(|content| self.by_content.contains_key(content))
+    }
+
+    /// The tombstones of both sets.
+    #[must_use]
+    pub fn union(&self, other: &Tombstones) -> Tombstones {
+        match self.includes(other) {
+            true => self.clone(),
+            false => other.iter().chain(self.iter()).cloned().collect(),
+        }
+    }
+}
+
+impl FromIterator<Tombstone> for Tombstones {
+    fn from_iter<I: IntoIterator<Item = Tombstone>>(tombstones: I) -> Self {
+        let keyed = tombstones.into_iter().map(|tombstone| (tombstone.content, tombstone));
+        let by_content = Arc::new(BTreeMap::from_iter(keyed));
+        let objects = Arc::new(by_content.values().flat_map(Tombstone::objects).collect());
+        Tombstones { by_content, objects }
+    }
+}
+
+/// An empty set is left out of a message, like an absent field.
+impl<C> Encode<C> for Tombstones {
+    fn encode<W: minicbor::encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> EncodeResult<W> {
+        Vec::from_iter(self.iter()).encode(encoder, context)
+    }
+
+    fn is_nil(&self) -> bool {
+        self.is_empty()
+    }
+}
+
+impl<'b, C> Decode<'b, C> for Tombstones {
+    fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, minicbor::decode::Error> {
+        let listed: Option<Vec<Tombstone>> = decoder.decode_with(context)?;
+        Ok(listed.into_iter().flatten().collect())
+    }
+
+    fn nil() -> Option<Self> {
+        Some(Self::default())
+    }
+}

@@ -1,0 +1,110 @@
+//! The requests by which an administrator purges a content.
+
+use minicbor::{Decode, Encode};
+use serde::Serialize;
+use trunkline_model::{
+    BranchNumber, ContentId, EventNumber, FileEntry, ObjectId, RepoPath, Revision, Seq, Tombstone,
+};
+
+/// A step of a purge.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub enum PurgeRequest {
+    /// Asks for the next files that were written at this path, have one of these contents, or are chunked.
+    #[n(0)]
+    Scan {
+        /// The `next` of the page before.
+        #[n(0)]
+        after: HistoryPosition,
+        /// The path of the file to purge.
+        #[n(1)]
+        path: RepoPath,
+        /// Its content and its chunks.
+        #[n(2)]
+        objects: Vec<ObjectId>,
+    },
+    /// Logs a tombstone. This fails as `stale` if history may have come to need its objects.
+    #[n(1)]
+    Record(#[n(0)] NewPurge),
+    /// Asks how far each purge has come.
+    #[n(2)]
+    Status,
+}
+
+/// A tombstone, and what its maker knew.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct NewPurge {
+    /// What to purge.
+    #[n(0)]
+    pub tombstone: Tombstone,
+    /// Why, for the audit stream.
+    #[n(1)]
+    pub reason: String,
+    /// At this position no head had the content, and no other file had any of the objects.
+    #[n(2)]
+    pub checked: HistoryPosition,
+    /// How many tombstones there were. The files that they name need no chunks.
+    #[n(3)]
+    pub earlier_count: u64,
+}
+
+/// A place in each of the sequences by which files get into a revision.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+pub struct HistoryPosition {
+    /// The last land on the trunk.
+    #[n(0)]
+    pub land: Seq,
+    /// The last event of branches and tags.
+    #[n(1)]
+    pub release_event: u64,
+    /// The last branch that those events have created.
+    #[n(2)]
+    pub branch: BranchNumber,
+    /// The last event of drafts.
+    #[n(3)]
+    pub draft_event: EventNumber,
+}
+
+/// A file that a land, a draft's version or a candidate has written.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct WrittenFile {
+    /// What wrote the file.
+    #[n(0)]
+    pub at: Revision,
+    /// Where.
+    #[n(1)]
+    pub path: RepoPath,
+    /// The file.
+    #[n(2)]
+    pub file: FileEntry,
+}
+
+/// The answer to [`PurgeRequest::Scan`].
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct WrittenFiles {
+    /// There may be none although more follow.
+    #[n(0)]
+    pub files: Vec<WrittenFile>,
+    /// How far the scan has come.
+    #[n(1)]
+    pub next: HistoryPosition,
+    /// Whether that is the end of the history.
+    #[n(2)]
+    pub is_complete: bool,
+}
+
+/// How far one purge has come.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Encode, Decode)]
+pub struct PurgeStatus {
+    /// The content.
+    #[n(0)]
+    pub content: ContentId,
+    /// The path by which it was named.
+    #[n(1)]
+    pub path: String,
+    /// Whether every server has confirmed that it holds no copy.
+    #[n(2)]
+    pub done: bool,
+    /// The servers that have not, each with its kind in front, as in `cache:eu-1`.
+    #[n(3)]
+    pub waiting_for: Vec<String>,
+}

@@ -1,0 +1,154 @@
+//! The requests about purges. The file `purges.rs` of the crate `state` says why a purge loses nothing.
+
+use std::collections::BTreeSet;
+
+use trunkline_drafts::is_one_line;
+use trunkline_model::{ContentId, FileEntry, ObjectId, RepoPath, Tombstones, codec};
+use trunkline_protocol::{
+    AdminReply, Caller, Error, ErrorCode, Grant, NewPurge, PurgeRequest, PurgeStatus, Result,
+};
+use trunkline_repo::RequestContext;
+use trunkline_state::{
+    Command, ErasureReport, PURGE_FEATURE_LEVEL, PurgeTotals, TokenId, disk_error, erasure_reports,
+    informed_nodes, token_id, tombstones, written_files,
+};
+
+use super::informed_nodes::{REPLICA_PREFIX, list_uninformed, match_members};
+use super::{Replica, stored_revocations};
+use crate::state::LiveState;
+
+/// One page of a scan reads about this many changes, in well under a second.
+const SCAN_ROWS: u64 = 50_000;
+
+const REASON_BYTES_MAX: usize = 1024;
+
+/// All tombstones travel in one message with the revocations, which may have 4 MiB.
+const TOMBSTONES_BYTES_MAX: usize = 2 << 20;
+
+/// Fails if a land, a save or an upload names a purged object.
+pub(super) fn refuse_purged(tombstones: &Tombstones, id: ObjectId) -> Result<()> {
+    if !tombstones.covers(id) {
+        return Ok(());
+    }
+    let tombstone = tombstones.iter().find(|tombstone| tombstone.objects().any(|own| own == id));
+    let tombstone = tombstone.expect("each covered object has a tombstone");
+    let part = if ObjectId::from(tombstone.content) == id { "the content" } else { "a chunk" };
+    let message = format!(
+        "a file has {part} of a version of {:?} that an administrator has purged, which can never be \
+         stored again; take that file out of the change",
+        tombstone.path
+    );
+    Err(Error::new(ErrorCode::Purged, message))
+}
+
+pub(super) async fn answer(
+    replica: &Replica,
+    context: &RequestContext,
+    request: PurgeRequest,
+) -> Result<AdminReply> {
+    match request {
+        PurgeRequest::Scan { after, path, objects } => {
+            let objects = BTreeSet::from_iter(objects);
+            let is_wanted = move |written: &RepoPath, file: FileEntry| {
+                file.is_chunked() || *written == path || objects.contains(&file.content.into())
+            };
+            let scan = move |replica: &Replica, live: &LiveState| {
+                written_files(live, &replica.state.info(), after, SCAN_ROWS, is_wanted)
+                    .map_err(disk_error)
+            };
+            replica.compute(&context.budget, scan).await.map(AdminReply::WrittenFiles)
+        }
+        PurgeRequest::Record(purge) => record(replica, context, purge).await,
+        PurgeRequest::Status => {
+            let read =
+                |replica: &Replica, live: &LiveState| status(replica, live).map_err(disk_error);
+            replica.compute(&context.budget, read).await.map(AdminReply::Purges)
+        }
+    }
+}
+
+async fn record(
+    replica: &Replica,
+    context: &RequestContext,
+    purge: NewPurge,
+) -> Result<AdminReply> {
+    if !is_one_line(&purge.reason, REASON_BYTES_MAX) {
+        return Err(Error::invalid("the reason must be one line of 1 to 1,024 bytes"));
+    }
+    let (content, known) = (purge.tombstone.content, replica.state.tombstones());
+    let bytes = codec::encoded_len(&known) + codec::encoded_len(&purge.tombstone);
+    if bytes > TOMBSTONES_BYTES_MAX && !known.covers(content) {
+        return Err(Error::too_large(
+            "the tombstones of a trunk may have 2 MiB, which is about 15,000 files or 30 GB of large \
+             files; replace the secret instead",
+        ));
+    }
+    replica.reach_feature_level(PURGE_FEATURE_LEVEL).await?;
+    let (token, time) = (token_id(context.caller()), trunkline_auth::now());
+    replica.propose(Command::Purge { token, time, purge: Box::new(purge) }.encode()).await?;
+    replica.confirm().await?;
+    // Another request may have logged the tombstone first.
+    if let Some(tombstone) = replica.state.tombstones().get(content) {
+        stored_revocations::copies(replica).put_tombstone(tombstone).await.map_err(|cause| {
+            Error::unavailable(format!(
+                "the content is purged, but a restore or a loss of data could still undo that, \
+                 because the blob store has failed ({cause}); see `trunkline purge status`"
+            ))
+        })?;
+    }
+    list_uninformed(replica, context, replica.state.info().revocations_version).await
+}
+
+fn status(replica: &Replica, live: &LiveState) -> std::io::Result<Vec<PurgeStatus>> {
+    let mut reports = erasure_reports(live)?;
+    informed_nodes(live)?.into_keys().for_each(|name| _ = reports.entry(name).or_default());
+    match_members(replica, &mut reports);
+    let late_entries = replica.state.info().purges.unwrap_or_default().late_entries;
+    let is_replica = |name: &str| name.starts_with(REPLICA_PREFIX);
+    let statuses = tombstones(live)?.into_iter().zip(1..).map(|(tombstone, number)| {
+        let (finished, waiting): (Vec<_>, Vec<_>) = reports.iter().partition(|(name, erased)| {
+            erased.tombstones >= number
+                && (!is_replica(name) || erased.late_entries >= late_entries)
+        });
+        let mut waiting_for = Vec::from_iter(waiting.into_iter().map(|(name, _)| name.clone()));
+        // A replica reports only once it has erased the blob store too.
+        if !finished.iter().any(|(name, _)| is_replica(name)) {
+            waiting_for.insert(0, "blob-store".into());
+        }
+        let (content, path) = (tombstone.content, tombstone.path.to_string());
+        PurgeStatus { content, path, done: waiting_for.is_empty(), waiting_for }
+    });
+    Ok(statuses.collect())
+}
+
+/// Records a node's report. From then on, every purge waits for that node.
+pub(super) async fn report_erased(
+    replica: &Replica,
+    caller: &Caller,
+    contents: Vec<ContentId>,
+) -> Result<()> {
+    let is_search_node =
+        caller.issuer.is_none() && caller.grant.name.starts_with(Grant::SEARCH_NODE_PREFIX);
+    if !caller.grant.is_regional_cache() && !is_search_node {
+        return Err(Error::forbidden("only a node reports what it has erased"));
+    }
+    replica.confirm().await?;
+    let logged = replica.state.read(|live| tombstones(live)).await.map_err(disk_error)?;
+    let contents = BTreeSet::from_iter(contents);
+    let count = logged.iter().take_while(|tombstone| contents.contains(&tombstone.content)).count();
+    let erased = PurgeTotals { tombstones: count as u64, late_entries: 0 };
+    record_report(replica, token_id(caller), erased).await
+}
+
+/// Logs a report, unless the state has it already.
+pub(super) async fn record_report(
+    replica: &Replica,
+    token: TokenId,
+    erased: PurgeTotals,
+) -> Result<()> {
+    let reports = replica.state.read(|live| erasure_reports(live)).await.map_err(disk_error)?;
+    if reports.get(&token.name) < Some(&erased) {
+        replica.propose(Command::RecordErasure(ErasureReport { token, erased }).encode()).await?;
+    }
+    Ok(())
+}
