@@ -5,6 +5,7 @@ tools=${XDG_CACHE_HOME:-$HOME/.cache}/trunkline/tools
 export PATH=$PATH:$tools/bin
 schemathesis=$tools/schemathesis-4.32.5/bin/schemathesis
 git_libraries=$tools/git-libraries-1
+identity_provider=$tools/oidc-provider-9.17.0
 python_linters=$tools/python-linters-1
 
 # Once a run, and only as root; anybody else makes do with the lists that are there.
@@ -59,6 +60,13 @@ need_git_libraries() {
   [[ -d $git_libraries/node_modules/isomorphic-git ]] && return
   need_package node nodejs && need_package npm npm &&
     npm install --silent --ignore-scripts --prefix "$git_libraries" isomorphic-git@1.47.2
+}
+
+# The OpenID Connect provider at which the tests sign in.
+need_identity_provider() {
+  [[ -d $identity_provider/node_modules/oidc-provider ]] && return
+  need_package node nodejs && need_package npm npm &&
+    npm install --silent --ignore-scripts --prefix "$identity_provider" "oidc-provider@${identity_provider##*-}"
 }
 
 # Every script builds the same targets. Another choice would change the dependencies' features, and

@@ -38,10 +38,11 @@ impl Context {
     /// A client of the cluster that the settings name. It connects when it is first used.
     pub fn client(&self) -> Result<Client> {
         let settings = self.settings()?;
-        Ok(match &settings.daemon {
+        let client = match &settings.daemon {
             Some(socket) => trunkline_daemon::proxied_client(socket, settings.token()?)?,
             None => Client::new(settings.client_config()?)?,
-        })
+        };
+        Ok(client.renewing(settings.login_in_use.clone()))
     }
 
     /// Runs a future to its end, on a runtime with a worker for each core.

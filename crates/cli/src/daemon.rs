@@ -29,7 +29,13 @@ pub fn client(settings: &Settings) -> Result<DaemonClient> {
     let (token, ca_file) = (settings.token()?.to_owned(), settings.ca.clone());
     Ok(client_with(
         settings,
-        Some(Access { token, urls, ca_file, cache_bytes: settings.cache_bytes }),
+        Some(Access {
+            token,
+            urls,
+            ca_file,
+            cache_bytes: settings.cache_bytes,
+            login_file: settings.login_in_use.clone(),
+        }),
     ))
 }
 

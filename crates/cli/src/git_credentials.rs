@@ -1,5 +1,6 @@
-//! Hands a token to Git through its credential helper `store`, so that no URL needs to hold it.
+//! Hands a token to Git through a credential helper, so that no URL needs to hold it.
 
+use std::path::Path;
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -15,11 +16,6 @@ const SETTINGS_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Makes Git send `token` to `origin`, which has the form `https://USER@HOST`.
 pub fn save(ui: &Ui, origin: &str, token: &str) -> Result {
-    // Scripts set this to /dev/null, which Git would replace with a file if it has the right to.
-    let settings = env::var_os("GIT_CONFIG_GLOBAL").and_then(|path| fs::metadata(path).ok());
-    if settings.is_some_and(|settings| !settings.is_file()) {
-        return Err(CommandError::failed("GIT_CONFIG_GLOBAL names no file that can hold settings"));
-    }
     let file = std::path::absolute(git_credentials_file())?;
     let folder = file.parent().expect("the file is in a folder");
     fs::create_dir_all(folder).map_err(|cause| {
@@ -32,11 +28,30 @@ pub fn save(ui: &Ui, origin: &str, token: &str) -> Result {
         &format!("url={origin}\npassword={token}\n"),
     )?;
 
+    set_helper(ui, origin, format!("store --file {}", quoted(&file)))
+}
+
+/// Makes Git ask this program for the current token of a sign-in.
+pub fn use_login(ui: &Ui, origin: &str, login_file: &Path, name: &str) -> Result {
+    let program = quoted(&env::current_exe()?.to_string_lossy());
+    let (file, name) = (quoted(&login_file.to_string_lossy()), quoted(name));
+    set_helper(ui, origin, format!("!{program} git-credential -- {file} {name}"))
+}
+
+/// Git runs a helper through the shell.
+fn quoted(word: &str) -> String {
+    format!("'{}'", word.replace('\'', r"'\''"))
+}
+
+fn set_helper(ui: &Ui, origin: &str, helper: String) -> Result {
+    // Scripts set this to /dev/null, which Git would replace with a file if it has the right to.
+    let settings = env::var_os("GIT_CONFIG_GLOBAL").and_then(|path| fs::metadata(path).ok());
+    if settings.is_some_and(|settings| !settings.is_file()) {
+        return Err(CommandError::failed("GIT_CONFIG_GLOBAL names no file that can hold settings"));
+    }
     let key = format!("credential.{origin}.helper");
     // The token is saved for all of the gateway's repositories, whatever the user has set for other hosts.
     let by_path = format!("credential.{origin}.useHttpPath");
-    // Git runs a helper through the shell.
-    let helper = format!("store --file '{}'", file.replace('\'', r"'\''"));
     let mut attempts = 1;
     // The empty value turns off the user's other helpers for this URL, which may hold an older token.
     let values = format!("\n{helper}\n");

@@ -7,6 +7,7 @@
 
 mod backup;
 mod branch_names;
+mod browser_sign_in;
 mod cluster;
 mod commands;
 mod context;

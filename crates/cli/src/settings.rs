@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
+use trunkline_client::LoginFile;
 
 use crate::error::{CommandError, Result};
 
@@ -54,7 +56,13 @@ pub struct SettingsFile {
 /// The settings in force. Paths are absolute, so that they can be handed to the node cache.
 pub struct Settings {
     url: Option<String>,
-    token: Option<String>,
+    token: OnceLock<String>,
+    /// Set if the token comes from `trunkline login`.
+    pub login_in_use: Option<PathBuf>,
+    /// Where `trunkline login` keeps its token for this cluster.
+    pub login_file: LoginFile,
+    /// Whether a setting gives a token, which then counts instead of a login.
+    pub has_own_token: bool,
     /// The node cache's folder, which may not exist yet.
     pub cache_dir: PathBuf,
     /// How much the node cache may hold, unless its default is to be used.
@@ -90,6 +98,8 @@ impl Settings {
             .clone()
             .or_else(|| path_variable("TRUNKLINE_DAEMON"))
             .or(file.daemon.take());
+        let own_token =
+            flags.token.clone().or_else(|| variable("TRUNKLINE_TOKEN")).or(file.token.take());
         // With no cluster named anywhere, use the one that a plain `trunkline up` made. A shared
         // node cache chooses its own cluster.
         if url.is_none()
@@ -97,18 +107,32 @@ impl Settings {
             && daemon.is_none()
             && let Some(local) = SettingsFile::read(&default_cluster_dir().join("client.toml"))?
         {
-            let (token, ca) = (file.token.or(local.token), file.ca.or(local.ca));
-            file = SettingsFile { url: local.url, token, ca, ..file };
+            file = SettingsFile {
+                url: local.url,
+                token: local.token,
+                ca: file.ca.or(local.ca),
+                ..file
+            };
         }
+        let (url, daemon) = (url.or(file.url), daemon.map(std::path::absolute).transpose()?);
+        let login_path = login_path(url.as_deref(), daemon.as_deref())?;
+        let uses_login = own_token.is_none() && login_path.exists();
         let cache_dir = (flags.cache_dir.clone())
             .or_else(|| path_variable("TRUNKLINE_CACHE_DIR"))
             .or(file.cache_dir)
             .unwrap_or_else(|| user_dir("XDG_CACHE_HOME", ".cache"));
         let ca = flags.ca.clone().or_else(|| path_variable("TRUNKLINE_CA")).or(file.ca);
         Ok(Settings {
-            daemon: daemon.map(std::path::absolute).transpose()?,
-            url: url.or(file.url),
-            token: flags.token.clone().or_else(|| variable("TRUNKLINE_TOKEN")).or(file.token),
+            daemon,
+            url,
+            has_own_token: own_token.is_some(),
+            token: own_token
+                .or(file.token)
+                .filter(|_| !uses_login)
+                .map(OnceLock::from)
+                .unwrap_or_default(),
+            login_in_use: uses_login.then(|| login_path.clone()),
+            login_file: LoginFile::new(login_path),
             cache_dir: std::path::absolute(cache_dir)?,
             cache_bytes: flags
                 .cache_bytes
@@ -145,11 +169,14 @@ impl Settings {
         Ok(urls)
     }
 
-    /// The access token.
+    /// The access token. That of a login is renewed first, if that is due.
     pub fn token(&self) -> Result<&str> {
-        self.token.as_deref().map(str::trim).ok_or_else(|| {
+        if self.login_in_use.is_some() && self.token.get().is_none() {
+            self.token.set(self.login_file.session()?.token).ok();
+        }
+        self.token.get().map(|token| token.trim()).ok_or_else(|| {
             CommandError::usage("no access token is given").hint(
-                "set TRUNKLINE_TOKEN; an administrator makes one with `trunkline token create`",
+                "run `trunkline login`, or set TRUNKLINE_TOKEN; an administrator makes one with `trunkline token create`",
             )
         })
     }
@@ -180,6 +207,17 @@ impl SettingsFile {
         }
         Ok(Some(file))
     }
+}
+
+/// Each list of nodes has a login of its own, so that no token goes to a cluster that did not give it.
+fn login_path(url: Option<&str>, daemon: Option<&Path>) -> io::Result<PathBuf> {
+    let mut nodes = trunkline_client::Config::new(url.unwrap_or_default(), "").urls;
+    nodes.extend(daemon.map(|socket| socket.display().to_string()));
+    let mut nodes = Vec::from_iter(nodes.iter().map(|node| trunkline_client::bare_url(node)));
+    nodes.sort();
+    let name =
+        format!("logins/{:.32}.json", blake3::hash(nodes.join(",").as_bytes()).to_hex().as_str());
+    std::path::absolute(user_dir("XDG_CONFIG_HOME", ".config").join(name))
 }
 
 /// Where `git-url` saves tokens for Git.

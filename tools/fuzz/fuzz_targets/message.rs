@@ -21,6 +21,8 @@ const DECODERS: &[fn(Bytes)] = &[
     check::<ObjectsCall>,
     check::<AdminRequest>,
     check::<AdminReply>,
+    check::<SignInRequest>,
+    check::<SignInReply>,
     check::<ChangesCall>,
     check::<Page<Change, RepoPath>>,
     check::<FeedCall>,

@@ -145,6 +145,7 @@ impl Host {
         let (replica, _tasks) = {
             let _inside = runtime.enter();
             Replica::start(ReplicaComponents {
+                sign_in: Default::default(),
                 git_gateways: Vec::new(),
                 name: self.config.me.name.clone(),
                 limits: self.limits,

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use trunkline_sign_in::SignInConfig;
 use trunkline_store as store;
 
 use crate::files::read_toml;
@@ -33,6 +34,9 @@ pub struct ClusterDescription {
     /// The search nodes. Only a cluster from release 0.1.0 has `None`, and `up` then adds one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub search_nodes: Option<Vec<SearchNodeDescription>>,
+    /// Who may get a token without an administrator.
+    #[serde(default, skip_serializing_if = "SignInConfig::is_empty")]
+    pub sign_in: SignInConfig,
     /// The limits of every replica.
     #[serde(default)]
     pub limits: trunkline_replica::Limits,
@@ -261,6 +265,7 @@ impl ClusterDescription {
             self.second_store.as_ref() != Some(&self.store),
             "`second_store` is the same as `store`; name a folder or a bucket in another region"
         );
+        self.sign_in.check().map_err(anyhow::Error::msg)?;
         let replicas = self.replicas.iter().map(|r| (&r.name, &r.host, vec![r.port, r.peer_port]));
         let caches = self.caches.iter().map(|cache| (&cache.name, &cache.host, vec![cache.port]));
         let gateways = self.git_gateways.iter().map(|it| (&it.name, &it.host, vec![it.port]));

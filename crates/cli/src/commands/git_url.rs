@@ -12,7 +12,8 @@ use crate::git_credentials;
 ///
 /// Use it as in `git clone "$(trunkline git-url some/folder)"`. The URL does not hold your token.
 /// This command saves the token in a file that only you can read, and adds a credential helper for
-/// this URL to Git's global settings. Run it again after your token has changed.
+/// this URL to Git's global settings. Run it again after your token has changed. After `login`, that
+/// helper renews the token by itself.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to serve as a repository of its own [default: the whole trunk]
@@ -47,7 +48,11 @@ pub fn run(context: &Context, Args { folder, no_token, with_token }: Args) -> Re
         let name = trunkline_auth::claimed_actor(token)?.name;
         let origin =
             with_login(format!("{user}.{}", percent_encode(name.as_bytes(), NON_ALPHANUMERIC)));
-        git_credentials::save(&context.ui, &origin, token).map_err(|error| {
+        let saved = match &context.settings()?.login_in_use {
+            Some(login_file) => git_credentials::use_login(&context.ui, &origin, login_file, &name),
+            None => git_credentials::save(&context.ui, &origin, token),
+        };
+        saved.map_err(|error| {
             error.hint("pass --no-token to give Git the token yourself, or --with-token to put it into the URL")
         })?;
         origin

@@ -19,6 +19,7 @@ mod down;
 mod draft;
 mod drop;
 mod export;
+mod git_credential;
 mod git_hook;
 mod git_url;
 mod grep;
@@ -29,6 +30,8 @@ mod import;
 mod init;
 mod land;
 mod log;
+mod login;
+mod logout;
 mod ls;
 mod mount;
 mod op;
@@ -133,11 +136,15 @@ pub enum Command {
     Verify(verify::Args),
 
     // The rest.
+    Login(login::Args),
+    Logout(logout::Args),
     Daemon(daemon::Args),
     Prewarm(prewarm::Args),
     Purge(purge::Args),
     Config(config::Args),
     Completions(completions::Args),
+    #[command(hide = true)]
+    GitCredential(git_credential::Args),
     #[command(hide = true)]
     Highlight(highlight::Args),
 }
@@ -169,6 +176,7 @@ impl Command {
             Command::Shelve(args) => shelve::run(context, args),
             Command::Unshelve(args) => unshelve::run(context, args),
             Command::Export(args) => context.block_on(export::run(context, args)),
+            Command::GitCredential(args) => git_credential::run(context, args),
             Command::GitHook(args) => git_hook::run(context, args),
             Command::GitUrl(args) => git_url::run(context, args),
             Command::Grep(args) => grep::run(context, args),
@@ -178,6 +186,8 @@ impl Command {
             Command::Init(args) => init::run(context, args),
             Command::Land(args) => land::run(context, args),
             Command::Log(args) => log::run(context, args),
+            Command::Login(args) => login::run(context, args),
+            Command::Logout(args) => logout::run(context, args),
             Command::Ls(args) => context.block_on(ls::run(context, args)),
             Command::Mount(args) => mount::run(context, args),
             Command::Paths(args) => paths::run(context, args),

@@ -68,6 +68,17 @@ enum Action {
         #[arg(long)]
         offline: bool,
     },
+    /// Give a name to a person who signs in
+    ///
+    /// A person gets their name at their first sign-in, unless another person or a token has had it.
+    /// Use this command in that case, or to rename a person. Tokens that have the name already stay valid.
+    Bind {
+        /// The name that policies and the history know the person by
+        name: String,
+        /// The provider's id for the person, which a refused sign-in shows
+        #[arg(long, value_name = "SUB")]
+        subject: String,
+    },
     /// Print the token that commands use, for example as the password for Git
     Print,
     /// List the tokens that `token create` has made and that have not expired
@@ -123,6 +134,12 @@ pub async fn run(context: &Context, args: Args) -> Result {
             note_running(context, &client, None).await;
             let serial = trunkline_auth::claimed_caller(&token)?.own_serial();
             context.ui.result(&CreatedToken { token: &token, serial }, &token)
+        }
+        Action::Bind { name, subject } => {
+            let answer = json!({"name": name, "subject": subject});
+            let text = format!("The person with the subject {subject:?} now signs in as {name:?}.");
+            client.admin(AdminRequest::BindName { name, subject }).await?;
+            context.ui.result(&answer, text)
         }
         Action::Print => {
             let token = context.settings()?.token()?;

@@ -7,7 +7,7 @@ use console::style;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use trunkline_cluster::local::{self, LocalLayout, StartedNodes};
-use trunkline_cluster::{ClusterFolder, FolderLock, NodeFolder, read_store};
+use trunkline_cluster::{ClusterFolder, FolderLock, NodeFolder, read_sign_in, read_store};
 
 use crate::cluster::ClusterDir;
 use crate::context::Context;
@@ -55,6 +55,9 @@ pub struct Args {
     /// A TOML file whose `[store.s3]` table names a bucket as the blob store [default: D/blobs]
     #[arg(long, value_name = "FILE")]
     store: Option<PathBuf>,
+    /// A TOML file whose `[sign_in]` table names the identity providers of people and workloads
+    #[arg(long, value_name = "FILE")]
+    sign_in: Option<PathBuf>,
     /// Return as soon as the cluster accepts changes, and leave it running in the background
     #[arg(long)]
     detach: bool,
@@ -74,6 +77,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
         tls,
         warm,
         store,
+        sign_in: args.sign_in.as_deref().map(read_sign_in).transpose()?,
     };
     let (mut cluster, lock) = local::open_or_create(&dir, &layout)?;
     let stop = if args.detach { CancellationToken::new() } else { stop_requests()? };

@@ -39,6 +39,7 @@ mod regional_cache;
 mod releases;
 mod review;
 mod search;
+mod sign_in;
 mod slow_and_lost;
 mod tokens;
 mod tree_copy;

@@ -670,7 +670,8 @@ fn a_less_restricted_command_accepts_the_next_daemon_whoever_starts_it() {
     };
     let urls = vec![cluster.node("cache-1").url];
     let (token, ca_file, cache_bytes) = (manifest.token, None, None);
-    let access = trunkline_daemon::calls::Access { token, urls, ca_file, cache_bytes };
+    let access =
+        trunkline_daemon::calls::Access { token, urls, ca_file, cache_bytes, login_file: None };
     let mut client = trunkline_daemon::DaemonClient::new(address, Some(access), Box::new(launcher));
     let (at, everything) = (Default::default(), trunkline_model::Selection::everything());
     client

@@ -13,12 +13,13 @@ use trunkline_protocol::wire::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
     GitIndexReply, GitIndexRequest, HookChange, HookList, LandRequest, LandsByRequest, LogRequest,
-    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, Result, Revocations,
-    SearchPage, SearchRequest, Status, Summary,
+    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, RequestId, Result,
+    Revocations, SearchPage, SearchRequest, SignInReply, SignInRequest, Status, Summary,
 };
 
 use crate::Client;
 use crate::releases::with_numbers_beside;
+use crate::request::EncodedCall;
 
 impl Client {
     /// The status of one node. The head in it may be below the highest head that this client has
@@ -268,6 +269,14 @@ impl Client {
     /// Makes an administrator's request.
     pub async fn admin(&self, request: AdminRequest) -> Result<AdminReply> {
         self.call(request).await
+    }
+
+    /// Takes a step of signing in. The nodes ignore this client's own token.
+    pub async fn sign_in(&self, request: SignInRequest) -> Result<SignInReply> {
+        let encoded = EncodedCall::new(&request, RequestId::current())?;
+        // A provider takes the second use of a code or a refresh token for a theft.
+        let is_repeatable = matches!(request, SignInRequest::Exchange(_));
+        self.call_encoded(&if is_repeatable { encoded } else { encoded.never_hedged() }).await
     }
 
     /// A page of the audit stream, from this event on. It is empty at the end of the stream.

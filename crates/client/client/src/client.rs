@@ -16,7 +16,7 @@ use crate::connection::{CONNECTION_WINDOW_BYTES, Endpoint, TlsTrust};
 use crate::hedging::LocalReadHistory;
 use crate::node::Node;
 use crate::objects::KnownOwners;
-use crate::{FALLBACK_PREFIX, HeadFloor, Proxy, Transport, bare_url};
+use crate::{FALLBACK_PREFIX, HeadFloor, LoginFile, Proxy, Transport, bare_url};
 
 const DEADLINE: Duration = Duration::from_secs(8);
 /// Several elections long, yet short enough that a lost majority is reported within 5 s.
@@ -65,7 +65,9 @@ pub struct Client {
     pub(crate) shared: Arc<ClientState>,
     /// The nodes, in the order in which they are tried while all are healthy.
     pub(crate) nodes: Arc<[Arc<Node>]>,
-    pub(crate) authorization: HeaderValue,
+    authorization: HeaderValue,
+    /// If set, each request takes its token from here instead.
+    login: Option<Arc<LoginFile>>,
     pub(crate) trunk: TrunkId,
     /// `None` means that each call uses its own default.
     retry_policy: Option<RetryPolicy>,
@@ -139,17 +141,30 @@ impl Client {
         Ok(Client { trunk: trunkline_auth::claimed_trunk(token)?, ..self.with_token(token)? })
     }
 
-    /// Checks URLs and reads the authority's certificate, as [`Self::new`] does, with no token.
-    pub fn check_nodes(urls: &[String], ca_file: Option<PathBuf>) -> Result<()> {
-        let trust = TlsTrust::new(ca_file, None);
-        urls.iter().try_for_each(|url| Endpoint::parse(bare_url(url), &trust).map(drop))
-    }
-
     /// Opens a new stream to one of the configured nodes, as a [`Proxy`] does for its clients.
     pub async fn open_transport(&self, url: &str) -> Result<Box<dyn Transport>> {
         let node = self.nodes.iter().find(|node| node.url() == url.trim_end_matches('/'));
         let unknown = || Error::unavailable(format!("{url} is not one of the configured nodes"));
         Ok(node.ok_or_else(unknown)?.endpoint().connect().await?.0)
+    }
+
+    /// A client that can only [sign in](Self::sign_in).
+    pub fn without_token(urls: Vec<String>, ca_file: Option<PathBuf>) -> Result<Self> {
+        let config = Config { urls, token: String::new(), ca_file, floor_folder: None };
+        Client::build_for(TrunkId([0; 16]), config, None, CONNECTION_WINDOW_BYTES)
+    }
+
+    /// A client that takes its token from the file of `trunkline login`, if one is given, and renews it there.
+    #[must_use]
+    pub fn renewing(self, login_file: Option<PathBuf>) -> Self {
+        Client { login: login_file.map(|path| Arc::new(LoginFile::new(path))), ..self }
+    }
+
+    pub(crate) async fn authorization(&self) -> Result<HeaderValue> {
+        match &self.login {
+            Some(login) => bearer(&login.token().await?),
+            None => Ok(self.authorization.clone()),
+        }
     }
 
     fn build(
@@ -163,7 +178,20 @@ impl Client {
         if config.token.is_empty() {
             return Err(Error::unauthenticated("no token is known; set TRUNKLINE_TOKEN"));
         }
-        let trunk = trunkline_auth::claimed_trunk(&config.token)?;
+        Client::build_for(
+            trunkline_auth::claimed_trunk(&config.token)?,
+            config,
+            proxy,
+            bulk_window_bytes,
+        )
+    }
+
+    fn build_for(
+        trunk: TrunkId,
+        config: Config,
+        proxy: Option<Arc<dyn Proxy>>,
+        bulk_window_bytes: u32,
+    ) -> Result<Self> {
         let floor = match &config.floor_folder {
             None if proxy.is_some() => HeadFloor::in_doubt(),
             None => HeadFloor::default(),
@@ -186,6 +214,7 @@ impl Client {
             shared,
             nodes: nodes.into(),
             authorization: bearer(&config.token)?,
+            login: None,
             trunk,
             retry_policy: None,
             meter: None,
@@ -220,7 +249,7 @@ impl Client {
 
     /// A client that shows another token of the same trunk, as a cache does to forward a write.
     pub fn with_token(&self, token: &str) -> Result<Self> {
-        Ok(Client { authorization: bearer(token)?, ..self.clone() })
+        Ok(Client { authorization: bearer(token)?, login: None, ..self.clone() })
     }
 
     /// A client that adds the bytes of every answer, as they are on the wire, to `meter`.

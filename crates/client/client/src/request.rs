@@ -37,6 +37,7 @@ pub(crate) struct EncodedCall {
     body: Bytes,
     kind: ConnectionKind,
     versions: VersionRange,
+    is_never_hedged: bool,
     id: RequestId,
 }
 
@@ -56,7 +57,7 @@ impl EncodedCall {
             (true, true) => ConnectionKind::Upload,
         };
         let versions = VersionRange { oldest: call.version_min(), ..VersionRange::SUPPORTED };
-        Ok(EncodedCall { route: C::ROUTE, body, kind, versions, id })
+        Ok(EncodedCall { route: C::ROUTE, body, kind, versions, is_never_hedged: false, id })
     }
 
     pub(crate) fn is_large(&self) -> bool {
@@ -69,7 +70,11 @@ impl EncodedCall {
     pub(crate) fn may_be_hedged(&self) -> bool {
         const MUST_STAY_IN_ORDER: [&str; 4] =
             [AdminRequest::ROUTE, DraftUpdate::ROUTE, SaveRequest::ROUTE, SubmitRequest::ROUTE];
-        !self.is_large() && !MUST_STAY_IN_ORDER.contains(&self.route)
+        !self.is_large() && !self.is_never_hedged && !MUST_STAY_IN_ORDER.contains(&self.route)
+    }
+
+    pub(crate) fn never_hedged(self) -> Self {
+        EncodedCall { is_never_hedged: true, ..self }
     }
 
     pub(crate) fn on(self, kind: ConnectionKind) -> Self {
@@ -100,8 +105,9 @@ impl Client {
         node: &Node,
         encoded: &EncodedCall,
     ) -> Result<Response<Incoming>> {
+        let authorization = self.authorization().await?;
         let request = Request::post(format!("{}{}", node.url(), encoded.route))
-            .header(AUTHORIZATION, &self.authorization)
+            .header(AUTHORIZATION, authorization)
             .header(VERSION_HEADER, encoded.versions.to_string())
             .header(TRUNK_HEADER, self.trunk.to_string())
             .header(REQUEST_ID_HEADER, encoded.id.as_str())

@@ -135,7 +135,7 @@ impl Client {
         self.call_encoded(&EncodedCall::new(&call, RequestId::current())?.on(kind)).await
     }
 
-    async fn call_encoded<Reply: Wire>(&self, encoded: &EncodedCall) -> Result<Reply> {
+    pub(crate) async fn call_encoded<Reply: Wire>(&self, encoded: &EncodedCall) -> Result<Reply> {
         self.with_retries(encoded, |node| async move {
             let answer = self.exchange(node, encoded).await?;
             Wire::decode(answer).map_err(|cause| match cause.code {

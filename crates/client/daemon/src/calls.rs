@@ -72,6 +72,7 @@ calls! {
     1: GetStatus => DaemonStatus;
     2: GetCluster => ClusterNodes;
     3: OpenTunnel => Done;
+    4: ExchangeToken => trunkline_protocol::Session;
 
     10: BeginCheckout => CheckoutListing, or 110 with draft;
     11: FetchLayers => FetchedBytes;
@@ -113,6 +114,8 @@ messages! {
         #[cbor(n(2), with = "foreign")] ca_file: Option<PathBuf>,
         /// If given, the cache's capacity from now on.
         #[n(3)] cache_bytes: Option<u64>,
+        /// The file of `trunkline login`, if the token is from there. A mount renews its token in it.
+        #[cbor(n(4), with = "foreign")] login_file: Option<PathBuf>,
     }
     /// The reply of a call that has nothing to report.
     Done {}
@@ -138,6 +141,11 @@ messages! {
     OpenTunnel {
         /// One of [`ClusterNodes::urls`].
         #[n(0)] url: String,
+    }
+    /// Exchanges a workload's identity token, for a job that has no token with which to open a tunnel.
+    ExchangeToken {
+        /// What the job's platform has issued.
+        #[n(0)] identity_token: String,
     }
 
     /// Lists a checkout's files. The connection remembers them for the calls that follow: either

@@ -25,8 +25,8 @@ mod server;
 mod wire;
 
 pub use command::{
-    Address, CheckedOut, Connection, DaemonClient, EarlierCheckout, own_umask, proxied_client,
-    real_path, stop, without_signals,
+    Address, CheckedOut, Connection, DaemonClient, EarlierCheckout, exchange_token, own_umask,
+    proxied_client, real_path, stop, without_signals,
 };
 pub use failure::{Failure, Result};
 pub use resources::Resources;

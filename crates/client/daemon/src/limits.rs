@@ -85,6 +85,8 @@ pub(crate) mod shared {
     /// How many tokens that the cluster has not accepted before may be before it at once. A node checks
     /// forged tokens slowly, and the new tokens of all other jobs wait behind them.
     pub const NEW_TOKENS_MAX: u64 = 64;
+    /// A node closes a connection that has 32 open requests and has shown no token.
+    pub const EXCHANGES_MAX: u64 = 16;
     /// The servers take no longer header.
     pub const TOKEN_BYTES_MAX: usize = 16 << 10;
     /// How long a call waits for quota before it is refused as retryable.

@@ -246,7 +246,13 @@ mod tests {
     /// A daemon that is still running was built from these bytes, so they must never change.
     #[test]
     fn the_encoding_of_a_call_is_stable() {
-        let access = Access { token: "t".into(), urls: vec![], ca_file: None, cache_bytes: None };
+        let access = Access {
+            token: "t".into(),
+            urls: vec![],
+            ca_file: None,
+            cache_bytes: None,
+            login_file: None,
+        };
         let message = encode_request(
             &crate::calls::GetTouchedSince { at: Seq(2), since: Seq(1) },
             Some(&access),

@@ -51,6 +51,35 @@ impl Grant {
     /// How the name of a search node's own token begins.
     pub const SEARCH_NODE_PREFIX: &str = "search:";
 
+    /// Fails unless a token can have this name.
+    pub fn check_name(name: &str) -> crate::Result<()> {
+        if !(1..=256).contains(&name.len()) || name.contains(char::is_control) {
+            return Err(crate::Error::invalid("a name must be one line of 1 to 256 bytes"));
+        }
+        Ok(())
+    }
+
+    /// Fails unless a token can have this grant.
+    pub fn check_form(&self) -> crate::Result<()> {
+        /// A token holds its paths, and travels in an HTTP header of limited size.
+        const PATH_BYTES_MAX: usize = 8 << 10;
+        Self::check_name(&self.name)?;
+        self.acts_for.as_deref().map_or(Ok(()), Self::check_name)?;
+        if self.role == Role::Read && !self.paths.is_empty() {
+            return Err(crate::Error::invalid(
+                "paths limit only where a token may land, and a read token can read everything; \
+                 leave out the paths",
+            ));
+        }
+        let path_bytes: usize = self.paths.iter().map(|path| 1 + path.as_bytes().len()).sum();
+        if path_bytes > PATH_BYTES_MAX {
+            return Err(crate::Error::invalid(
+                "a token's paths may have 8 KiB in all; name the folders that hold them instead",
+            ));
+        }
+        Ok(())
+    }
+
     /// Whether this token may do everything. An admin token with paths may only land in those
     /// paths, and create tokens that do no more.
     pub fn is_full_admin(&self) -> bool {
@@ -370,6 +399,16 @@ pub enum AdminRequest {
     /// Reads a page of the audit stream, from this event on.
     #[n(42)]
     ReadAudit(#[n(0)] u64),
+    /// Gives a name to the person with this subject at the cluster's provider, whoever had it before.
+    #[n(43)]
+    BindName {
+        /// The name on the person's tokens.
+        #[n(0)]
+        name: String,
+        /// The provider's id for the person.
+        #[n(1)]
+        subject: String,
+    },
 }
 
 /// A token's expiry and serial, by which the list of tokens is sorted.

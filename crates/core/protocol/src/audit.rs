@@ -34,6 +34,17 @@ pub struct AuditEntry {
     pub kind: AuditKind,
 }
 
+/// A person, as an identity provider knows them. Unlike a name, this never changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Encode, Decode)]
+pub struct Identity {
+    /// The provider's URL.
+    #[n(0)]
+    pub issuer: String,
+    /// The claim `sub`.
+    #[n(1)]
+    pub subject: String,
+}
+
 /// What an event records. No kind may hold a token or any other secret.
 ///
 /// `docs/reference/audit.md` explains each field. No field may be named `event`, `time`, `by` or `kind`.
@@ -64,6 +75,24 @@ pub enum AuditKind {
     SerialRevoked {
         #[n(0)]
         serial: u64,
+    },
+    /// The person whom `by` names signed in.
+    #[n(3)]
+    SignedIn {
+        #[n(0)]
+        #[serde(flatten)]
+        identity: Identity,
+        #[n(1)]
+        serial: u64,
+    },
+    /// An administrator gave a name to a person.
+    #[n(4)]
+    NameBound {
+        #[n(0)]
+        name: String,
+        #[n(1)]
+        #[serde(flatten)]
+        identity: Identity,
     },
     /// Every token of a name was revoked.
     #[n(1)]

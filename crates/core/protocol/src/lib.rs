@@ -25,6 +25,7 @@ mod region;
 mod release;
 mod request_id;
 mod search;
+mod sign_in;
 mod version;
 pub mod wire;
 
@@ -32,7 +33,7 @@ pub use admin::{
     AdminReply, AdminRequest, Caller, DiskInfo, Grant, Issuer, MemberInfo, Revocations, Role,
     TokenCursor, TokenInfo,
 };
-pub use audit::{AuditEntry, AuditEvent, AuditKind};
+pub use audit::{AuditEntry, AuditEvent, AuditKind, Identity};
 pub use draft::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, Need,
     NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,
@@ -66,6 +67,7 @@ pub use request_id::RequestId;
 pub use search::{
     FoundLine, MatchedFile, RevisionPosition, SearchCursor, SearchPage, SearchQuery, SearchRequest,
 };
+pub use sign_in::{SIGN_IN_CALLBACK_PATH, Session, SignInReply, SignInRequest};
 pub use version::VersionRange;
 
 /// An answer that arrives in parts. An error is its last item.

@@ -26,6 +26,7 @@ use trunkline_replica::{
     state_folder,
 };
 use trunkline_search::SearchForwarder;
+use trunkline_sign_in::{SignIn, SignInConfig};
 use trunkline_state::{ENTRY_BYTES, FEATURE_LEVEL};
 use trunkline_store::BlobStore;
 
@@ -80,6 +81,9 @@ pub struct ReplicaConfig {
     /// The URLs of the cluster's Git gateways, which it tells to clients.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub git_gateways: Vec<String>,
+    /// Who may get a token without an administrator.
+    #[serde(default, skip_serializing_if = "SignInConfig::is_empty")]
+    pub sign_in: SignInConfig,
     /// Its bounds.
     #[serde(default)]
     pub limits: Limits,
@@ -185,6 +189,8 @@ pub async fn run_replica(
     let server = Server::bind(&config.server)?.with_limits(config.admission).merge(web);
     let server = server.with_search(SearchForwarder::new(&config.server));
     let key = SigningKey::load(&config.signing_key)?;
+    let sign_in = SignIn::new(&config.sign_in, &config.signing_key)
+        .map_err(|error| ReplicaError::Config(error.message))?;
     recognise_store(&config)?;
     let store = BlobStore::open_for_node(&config.store, config.second_store.as_ref())?;
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
@@ -205,6 +211,7 @@ pub async fn run_replica(
         admission: Some(server.admission()),
         entry_bytes: ENTRY_BYTES,
         key,
+        sign_in,
         earlier_trunk_count: config.earlier_trunks.len(),
         log: log.clone(),
         state: state.clone(),

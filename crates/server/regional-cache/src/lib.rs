@@ -49,6 +49,9 @@ pub struct RegionalCache {
     /// Whether it is still fetching its share of the head.
     is_warming: std::sync::atomic::AtomicBool,
     trunk_id: TrunkId,
+    /// Has its own connections to the replicas. Otherwise an error of the identity provider, which
+    /// anybody can ask for, would mark a replica as unready for lands too.
+    sign_in_client: trunkline_client::Client,
     region: Vec<String>,
     git_gateways: Vec<String>,
     replicas: Arc<replicas::Replicas>,

@@ -17,7 +17,7 @@ use trunkline_protocol::{
     AdminReply, AdminRequest, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply,
     GitIndexRequest, LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester,
     PackedObject, PathRevision, PeerOffer, ReleaseQuery, ReleaseUpdate, Releases, Result,
-    Revocations, Status, Stream, Summary,
+    Revocations, SignInReply, SignInRequest, Status, Stream, Summary,
 };
 use trunkline_repo::{
     AdminService, HeldView, PieceCache, Popularity, ReadService, RequestContext, WriteService,
@@ -294,6 +294,10 @@ impl AdminService for RegionalCache {
 
     async fn admin(&self, context: &RequestContext, request: AdminRequest) -> Result<AdminReply> {
         self.replicas.client_for(context.caller())?.admin(request).await
+    }
+
+    async fn sign_in(&self, request: SignInRequest) -> Result<SignInReply> {
+        self.sign_in_client.sign_in(request).await
     }
 }
 

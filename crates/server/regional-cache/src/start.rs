@@ -114,6 +114,8 @@ async fn assemble(
         url: config.url.clone(),
         is_warming: config.warm.into(),
         trunk_id,
+        sign_in_client: connect(config, &config.replicas, trunk_id)?
+            .relaying(crate::limits::REPLICA_RETRY_FOR),
         region: config.region.clone(),
         git_gateways: config.git_gateways.clone(),
         trunk,

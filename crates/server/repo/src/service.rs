@@ -15,8 +15,8 @@ use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
     FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest,
     LandsByRequest, LogRequest, ObjectRequester, PackedObject, PathRevision, PeerOffer, QueuePage,
-    QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest, Status,
-    Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
+    QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest,
+    SignInReply, SignInRequest, Status, Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 
 use crate::{PieceCache, Popularity, RequestContext};
@@ -293,6 +293,11 @@ pub trait AdminService: Send + Sync + 'static {
     /// Records that the calling node holds no copy of these purged contents.
     async fn report_erased(&self, _: &RequestContext, _: Vec<ContentId>) -> Result<()> {
         Err(Error::unsupported("only a replica or a regional cache takes this report"))
+    }
+
+    /// Takes a step of signing in, for a caller who has no token.
+    async fn sign_in(&self, _: SignInRequest) -> Result<SignInReply> {
+        Err(Error::invalid("this node signs nobody in; ask a regional cache or a replica"))
     }
 
     /// Records that the calling regional cache knows these revocations, unless they are out of date.

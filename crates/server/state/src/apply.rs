@@ -8,7 +8,7 @@ use crate::transaction::Transaction;
 use crate::{
     Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, check_feature_level,
-    drafts, git_heads, git_index, hooks, policies, purges, quotas, releases, retained, rule,
+    drafts, git_heads, git_index, hooks, names, policies, purges, quotas, releases, retained, rule,
     staging, tokens, uploads, weeks,
 };
 
@@ -130,17 +130,24 @@ fn execute(
         Command::Audited { entry, command } => {
             let receipt_key = audit::receipt_key(&entry, &command);
             if state.get(Table::History, &receipt_key)?.is_none() {
+                if names::forbids(state, &entry)? {
+                    return Ok(Err(Refusal::NameHeld));
+                }
                 if let Err(refusal) = execute(state, header, Command::decode(&command)?)? {
                     return Ok(Err(refusal));
                 }
                 state.put(Table::History, &receipt_key, &true);
+                names::follow(state, &entry)?;
                 audit::append(state, *entry);
             }
         }
-        Command::RestoreAuditEvent(entry) => audit::append(state, *entry),
         Command::ChangeHooks(command) => return hooks::apply(state, *command),
         Command::RecordHookProgress(reports) => hooks::record_progress(state, reports)?,
         Command::RestoreHooks(restored) => hooks::restore(state, restored),
+        Command::RestoreAuditEvent(entry) => {
+            names::follow(state, &entry)?;
+            audit::append(state, *entry);
+        }
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::Purge { token, time, purge } => return purges::purge(state, &token, time, *purge),
         Command::RestoreTombstone(tombstone) => purges::add(state, &tombstone)?,

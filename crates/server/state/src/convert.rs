@@ -50,7 +50,7 @@ pub fn refusal_error(refusal: Refusal) -> Error {
         }
         Refusal::BranchFull | Refusal::TooManyBranches => Error::too_large(message),
         Refusal::DraftFull => Error::too_large(message),
-        Refusal::ChangeIdOfDraft(_) => Error::forbidden(message),
+        Refusal::ChangeIdOfDraft(_) | Refusal::NameHeld => Error::forbidden(message),
         Refusal::RefusedBefore => Error {
             needs: Some(Box::new(Needs(Vec::new()))),
             ..Error::new(ErrorCode::Policy, message)

@@ -47,6 +47,7 @@ mod index;
 mod info;
 mod limits;
 mod memory;
+mod names;
 mod path_key;
 mod policies;
 mod proposal;
@@ -98,6 +99,7 @@ pub use info::{
 };
 pub use limits::{BRANCH_WEIGHT_MAX, ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
+pub use names::{is_name_of_person, name_of_person};
 pub use path_key::{PathKey, PathWalk};
 pub use policies::policies_in_force;
 pub use proposal::{InvalidProposal, Proposal};

@@ -182,6 +182,10 @@ pub enum Refusal {
     #[n(86)]
     #[error("this trunk has had 16 million branches, and can have no more")]
     TooManyBranches,
+    /// A sign-in asks for a name that another person, or an administrator's token, has had.
+    #[n(130)]
+    #[error("the name belongs to somebody else")]
+    NameHeld,
 }
 
 /// A path of a land that another land touched after the base.

@@ -4,16 +4,59 @@
 const REFRESH_MS = 1000;
 const TIMEOUT_MS = 15000;
 const WRITE_KEY = "trunkline-write-key";
+const PENDING_SIGN_IN = "trunkline-pending-sign-in";
+const SESSION_END = "trunkline-session-end";
+const CALLBACK_PATH = "/sign-in/callback";
 
-async function signIn(token) {
+// Goes to `address` afterwards, or shows this page again.
+async function signIn(token, address = location.pathname === CALLBACK_PATH && "/") {
   const headers = { authorization: `Bearer ${token.trim()}` };
   const answer = await fetch("/sign-in", { method: "POST", headers }).catch(() => null);
   if (answer?.ok) {
     localStorage.setItem(WRITE_KEY, await answer.text());
-    return location.reload();
+    return address ? location.replace(address) : location.reload();
   }
   const reason = (await problemIn(answer)) ?? "that token could not be sent";
   document.getElementById("problem")?.replaceChildren(reason);
+}
+
+async function signInStep(step) {
+  const answer = await fetch("/sign-in/step", { method: "POST", body: JSON.stringify(step) });
+  const reply = await answer.json();
+  if (!answer.ok) throw new Error(reply.message);
+  return reply;
+}
+
+const beginSignIn = () => signInStep({ begin: { redirect_uri: location.origin + CALLBACK_PATH, wants_renewal: false } });
+const showProblem = (error) => document.getElementById("problem").replaceChildren(error.message);
+
+// Only this tab can finish the sign-in, so nobody can sign another person's browser in to their own account.
+async function goToProvider() {
+  const { url, pending } = (await beginSignIn()).begun;
+  const address = location.pathname === CALLBACK_PATH ? "/" : location.href;
+  sessionStorage.setItem(PENDING_SIGN_IN, JSON.stringify({ pending, address }));
+  location.assign(url);
+}
+
+async function returnFromProvider(query) {
+  const { pending = "", address } = JSON.parse(sessionStorage.getItem(PENDING_SIGN_IN)) ?? {};
+  sessionStorage.removeItem(PENDING_SIGN_IN);
+  history.replaceState(null, "", CALLBACK_PATH);
+  const { session } = await signInStep({ finish: { pending, query } });
+  localStorage.setItem(SESSION_END, session.expires * 1000);
+  await signIn(session.token, address);
+}
+
+async function offerProvider(offer) {
+  offer.firstChild.onclick = () => goToProvider().catch(showProblem);
+  // If the provider is down, the button stays, and says so when it is pressed.
+  offer.hidden = (await beginSignIn().catch(() => null)) === "not_offered";
+  if (offer.hidden) return;
+  if (location.pathname === CALLBACK_PATH && location.search) return returnFromProvider(location.search.slice(1));
+  // A session that has only expired is renewed without a click, once.
+  const sessionEnd = localStorage.getItem(SESSION_END);
+  localStorage.removeItem(SESSION_END);
+  if (sessionEnd && sessionEnd < Date.now()) await goToProvider();
 }
 
 async function parse(answer) {
@@ -135,6 +178,7 @@ function takeToken() {
   const token = location.hash.match(/^#token=(.+)/)?.[1];
   if (!token) return;
   history.replaceState(null, "", location.pathname + location.search);
+  localStorage.removeItem(SESSION_END);
   signIn(token);
 }
 
@@ -204,10 +248,12 @@ addEventListener("keydown", ({ target, key, ctrlKey, metaKey }) => {
   if (key === "Enter" && (ctrlKey || metaKey)) target.form?.querySelector("[value=comment]")?.click();
 });
 addEventListener("submit", (event) => {
-  if (event.target.matches(".who")) localStorage.removeItem(WRITE_KEY);
+  if (event.target.matches(".who")) [WRITE_KEY, SESSION_END].forEach((key) => localStorage.removeItem(key));
   if (!event.target.matches(".write")) return;
   event.preventDefault();
   send(event.target, event.submitter);
 });
+const offer = document.getElementById("provider");
+if (offer) offerProvider(offer).catch(showProblem);
 const pulse = document.getElementById("pulse");
 if (pulse) keepFresh(pulse);

@@ -179,6 +179,11 @@ pub(crate) async fn finish(request: Request, next: Next) -> Response {
     response
 }
 
+/// The provider sends the browser back to this page, and the script finishes the sign-in.
+pub(crate) async fn sign_in_page() -> ApiResult {
+    fragment(error_page(&Error::unauthenticated("")))
+}
+
 fn error_page(error: &Error) -> Markup {
     let title = match error.code {
         ErrorCode::Unauthenticated => "Sign in",
@@ -190,6 +195,8 @@ fn error_page(error: &Error) -> Markup {
         .notice {
             h1 { (title) }
             @if error.code == ErrorCode::Unauthenticated {
+                // The script shows this if the cluster has a provider.
+                p #provider hidden { button { "Sign in with your company account" } }
                 p { "Open the link that " code { "trunkline up" } " prints, or paste a token. To review drafts, use a token that may land." }
                 // The field has no name, so without the script the token goes nowhere.
                 form #sign-in {

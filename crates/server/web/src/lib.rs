@@ -96,6 +96,7 @@ fn router(auth: &AuthLayer, web: Arc<Web>) -> Router {
         .route("/live/timeline", page(get(history::live)))
         .route("/go", read(get(tree::go)))
         .route(session::SIGN_IN, read(post(session::sign_in)))
+        .route(trunkline_protocol::SIGN_IN_CALLBACK_PATH, get(layout::sign_in_page))
         .route("/sign-out", post(session::sign_out).with_state(web.clone()))
         .route("/web.css", asset("text/css", include_str!("../assets/web.css")))
         .route("/web.js", asset("text/javascript", include_str!("../assets/web.js")))

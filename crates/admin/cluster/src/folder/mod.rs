@@ -80,6 +80,7 @@ impl ClusterFolder {
         for store in std::iter::once(&mut description.store).chain(&mut description.second_store) {
             resolve_store_paths(store, description_file)?;
         }
+        crate::sign_in_file::resolve_secret_path(&mut description.sign_in, description_file)?;
         Self::write(dir, description)
     }
 

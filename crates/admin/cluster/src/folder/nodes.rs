@@ -18,6 +18,7 @@ use crate::description::{
 use crate::files::{ignore_not_found, replace_file};
 
 pub(super) const CONFIG: &str = "node.toml";
+const SIGN_IN_KEY: &str = "sign-in.key";
 const STORE_KEY: &str = "store.key";
 const SECOND_STORE_KEY: &str = "second-store.key";
 
@@ -146,6 +147,7 @@ fn write_replica(
         store: install_store(cluster, &folder, &cluster.description.store, STORE_KEY)?,
         second_store: install_second_store(cluster, &folder, true)?,
         git_gateways: cluster.description.git_gateway_urls(None),
+        sign_in: install_sign_in(cluster, &folder)?,
         limits: cluster.description.limits,
         admission: cluster.description.admission,
     };
@@ -161,6 +163,7 @@ fn write_cache(
     // A cache must not keep a secret from an earlier replica of the same name, or from before
     // `reads_store` was turned off.
     ignore_not_found(fs::remove_file(folder.join(SIGNING_KEY)))?;
+    ignore_not_found(fs::remove_file(folder.join(SIGN_IN_KEY)))?;
     if !cache.reads_store {
         ignore_not_found(fs::remove_file(folder.join(STORE_KEY)))?;
     }
@@ -246,7 +249,7 @@ fn write_search_node(
 
 /// A node that needs no secret must not keep one from an earlier node of the same name.
 fn remove_secrets(folder: &Path) -> Result<()> {
-    for secret in [SIGNING_KEY, STORE_KEY, SECOND_STORE_KEY] {
+    for secret in [SIGNING_KEY, SIGN_IN_KEY, STORE_KEY, SECOND_STORE_KEY] {
         ignore_not_found(fs::remove_file(folder.join(secret)))?;
     }
     Ok(())
@@ -276,6 +279,19 @@ fn search_token_name(node: &str) -> String {
 
 fn data_dir(described: &Option<PathBuf>) -> PathBuf {
     described.clone().unwrap_or_else(|| "data".into())
+}
+
+/// Copies the secret that the identity provider wants, if any, into a replica's folder.
+fn install_sign_in(
+    cluster: &ClusterFolder,
+    node: &Path,
+) -> Result<trunkline_sign_in::SignInConfig> {
+    let mut config = cluster.description.sign_in.clone();
+    match &mut config.client_secret_file {
+        Some(secret) => *secret = copy_into(node, &cluster.dir.join(&secret), SIGN_IN_KEY)?,
+        None => ignore_not_found(fs::remove_file(node.join(SIGN_IN_KEY)))?,
+    }
+    Ok(config)
 }
 
 /// Copies the blob store's secret into a node's folder, and gives the store's configuration with

@@ -35,6 +35,8 @@ pub struct LocalLayout {
     pub warm: bool,
     /// The blob store. The default is a folder inside the cluster folder.
     pub store: Option<store::Config>,
+    /// Who may sign in. By default, nobody may.
+    pub sign_in: Option<trunkline_sign_in::SignInConfig>,
 }
 
 impl LocalLayout {
@@ -85,6 +87,7 @@ impl LocalLayout {
             caches: (0..cache_count).map(cache).collect(),
             git_gateways: (0..gateway_count).map(gateway).collect(),
             search_nodes: Some(self.search_nodes_after(first + (port_count - 1))?),
+            sign_in: self.sign_in.clone().unwrap_or_default(),
             limits: Default::default(),
             admission: Default::default(),
         })
@@ -115,6 +118,7 @@ impl LocalLayout {
             ("port", self.port.is_some_and(|port| port != 0 && port != cluster.replicas[0].port)),
             ("tls", self.tls && !cluster.tls),
             ("warm", self.warm && cluster.caches.iter().any(|cache| !cache.warm)),
+            ("sign-in", self.sign_in.as_ref().is_some_and(|given| *given != cluster.sign_in)),
             ("store", self.store.clone().is_some_and(|store| store != cluster.store)),
         ];
         match checks.iter().find(|(_, differs)| *differs) {

@@ -49,7 +49,13 @@ fn connect(machine: &Machine, user: User, token: &str) -> Connection {
     let mut connection = as_user(user, || Connection::existing(&address).unwrap().unwrap());
     connection.call(&GetCluster {}, &[]).unwrap();
     let token = token.to_owned();
-    connection.with_access(Some(Access { token, urls: vec![], ca_file: None, cache_bytes: None }))
+    connection.with_access(Some(Access {
+        token,
+        urls: vec![],
+        ca_file: None,
+        cache_bytes: None,
+        login_file: None,
+    }))
 }
 
 fn begin(method: Method) -> BeginCheckout {
@@ -208,6 +214,7 @@ fn a_tunnel_leads_only_to_the_daemons_own_cluster() {
     let secret = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", secret.local_addr().unwrap());
     let access = Access {
+        login_file: None,
         token: machine.token.clone(),
         urls: vec![url.clone()],
         ca_file: None,

@@ -8,11 +8,7 @@ fn clone_push_and_pull(program: &str, probe: &str) {
     let mut cluster = small_cluster();
     cluster
         .set_variable("SCRIPTS", repository().join("crates/cli/tests/e2e/git_gateway").display());
-    // The sandbox has a home of its own, so the tools' folder is looked up outside it.
-    let find =
-        format!("source '{}/scripts/packages.sh'; echo $git_libraries", repository().display());
-    let libraries = std::process::Command::new("bash").args(["-c", &find]).output().unwrap().stdout;
-    cluster.set_variable("LIBRARIES", String::from_utf8(libraries).unwrap().trim());
+    cluster.set_variable("LIBRARIES", needs::tool_folder("git_libraries").display());
     cluster.set_variable("PYTHONDONTWRITEBYTECODE", 1);
     if !needs::have("the Git libraries", cluster.shell(probe).code() == 0) {
         return;

@@ -45,3 +45,12 @@ pub fn programs(names: &[&str]) -> bool {
     let is_there = |name| std::env::split_paths(&path).any(|folder| folder.join(name).is_file());
     names.iter().all(|name| have(name, is_there(name)))
 }
+
+/// The folder that `scripts/packages.sh` keeps in this variable. A sandbox has a home of its own, so
+/// the folder is looked up outside it.
+pub fn tool_folder(variable: &str) -> std::path::PathBuf {
+    let find =
+        format!("source '{}/scripts/packages.sh'; echo ${variable}", super::repository().display());
+    let folder = std::process::Command::new("bash").args(["-c", &find]).output().unwrap().stdout;
+    String::from_utf8(folder).unwrap().trim().into()
+}

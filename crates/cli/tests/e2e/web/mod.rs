@@ -1,6 +1,6 @@
 //! The web view: in a browser, and here with curl for what a browser would not try.
 
-mod browser;
+pub mod browser;
 mod in_browser;
 mod links;
 mod queue;

@@ -10,7 +10,7 @@ use std::process::Command;
 
 pub use self::checkout::{CheckedOut, EarlierCheckout, own_umask, without_signals};
 pub use self::connection::{Connection, stop};
-pub use self::proxy::proxied_client;
+pub use self::proxy::{exchange_token, proxied_client};
 use crate::calls::{Access, Call};
 use crate::limits::DEATHS_MAX;
 use crate::{Failure, Resources, Result};

@@ -8,23 +8,36 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use trunkline_client::{Client, Config, Proxy, Transport};
-use trunkline_protocol::Error;
+use trunkline_protocol::{Error, Session};
 
 use super::connection::not_listening;
 use super::{Address, Connection};
-use crate::calls::{Access, ClusterNodes, GetCluster, OpenTunnel};
+use crate::calls::{Access, ClusterNodes, ExchangeToken, GetCluster, OpenTunnel};
 use crate::{Failure, Result, wire};
 
 /// A client of the cluster that the daemon on this shared socket serves.
 pub fn proxied_client(socket: &Path, token: &str) -> Result<Client> {
-    let connection = Connection::existing(&Address::Shared(socket.to_owned()))?;
-    let mut connection = connection.ok_or_else(|| not_listening(socket))?;
-    let ClusterNodes { urls } = connection.call(&GetCluster {}, &[])?;
+    let ClusterNodes { urls } = connect(socket)?.call(&GetCluster {}, &[])?;
     let token = token.to_owned();
-    let access =
-        Access { token: token.clone(), urls: Vec::new(), ca_file: None, cache_bytes: None };
+    let access = Access {
+        token: token.clone(),
+        urls: Vec::new(),
+        ca_file: None,
+        cache_bytes: None,
+        login_file: None,
+    };
     let config = Config { urls, token, ca_file: None, floor_folder: None };
     Ok(Client::through(config, Arc::new(Tunnels { socket: socket.to_owned(), access }))?)
+}
+
+/// Has the daemon on this shared socket exchange a workload's identity token.
+pub fn exchange_token(socket: &Path, identity_token: String) -> Result<Session> {
+    connect(socket)?.call(&ExchangeToken { identity_token }, &[])
+}
+
+fn connect(socket: &Path) -> Result<Connection> {
+    Connection::existing(&Address::Shared(socket.to_owned()))?
+        .ok_or_else(|| not_listening(socket).into())
 }
 
 struct Tunnels {

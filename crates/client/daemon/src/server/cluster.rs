@@ -9,7 +9,7 @@ use quick_cache::sync::Cache;
 use trunkline_client::{Client, Config};
 use trunkline_model::{Seq, TrunkId};
 use trunkline_node_cache::CachedContents;
-use trunkline_protocol::{Error, ObjectRequester};
+use trunkline_protocol::{Error, ObjectRequester, Session, SignInRequest};
 
 use super::Daemon;
 use super::peer::Peer;
@@ -36,6 +36,7 @@ pub(super) struct Clusters {
     shared: Option<SharedCluster>,
     /// One for all trunks, or each forged token would cost new connections to the cluster.
     shared_client: OnceLock<Client>,
+    exchange_client: Option<Client>,
     /// When each token was last shown to the cluster and accepted.
     accepted: Cache<String, Instant>,
 }
@@ -73,6 +74,8 @@ impl Daemon {
         };
         let meter = Arc::<AtomicU64>::default();
         let client = client.with_token_of_any_trunk(&access.token)?;
+        // A caller on the shared socket must not make the daemon read or write a file.
+        let client = client.renewing(access.login_file.filter(|_| peer.is_trusted()));
         let (purges, client) = PurgeWatch::start(client, self.cache.clone());
         let client = client.metered(meter.clone());
         let sources = Sources {
@@ -95,10 +98,10 @@ impl Daemon {
 
 impl Clusters {
     pub fn new(floor_folder: PathBuf, shared: Option<SharedCluster>) -> Result<Self> {
-        if let Some(SharedCluster { urls, ca_file }) = &shared {
-            Client::check_nodes(urls, ca_file.clone())?;
-        }
+        let client =
+            shared.clone().map(|cluster| Client::without_token(cluster.urls, cluster.ca_file));
         Ok(Clusters {
+            exchange_client: client.transpose()?,
             floor_folder,
             private: Cache::new(CLUSTERS_MAX),
             shared,
@@ -110,6 +113,13 @@ impl Clusters {
     /// The nodes of the shared cluster.
     pub fn shared_urls(&self) -> Vec<String> {
         self.shared.as_ref().map(|cluster| cluster.urls.clone()).unwrap_or_default()
+    }
+
+    /// Gets a token from the shared cluster.
+    pub async fn exchange(&self, identity_token: String) -> Result<Session> {
+        let not_shared = || Error::invalid("this node cache has no shared socket");
+        let client = self.exchange_client.as_ref().ok_or_else(not_shared)?;
+        Ok(client.sign_in(SignInRequest::Exchange(identity_token)).await?.into_session()?)
     }
 
     /// Passes if the caller is trusted, or the cluster has just accepted its token. A token that

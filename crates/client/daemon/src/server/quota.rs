@@ -18,7 +18,8 @@ use trunkline_protocol::{Error, ErrorCode};
 
 use super::peer::Peer;
 use crate::limits::shared::{
-    CONNECTIONS_MAX, LISTINGS_MAX, MEMORY_BYTES_MAX, NEW_TOKENS_MAX, OVERLAYS_MAX, QUOTA_TIMEOUT,
+    CONNECTIONS_MAX, EXCHANGES_MAX, LISTINGS_MAX, MEMORY_BYTES_MAX, NEW_TOKENS_MAX, OVERLAYS_MAX,
+    QUOTA_TIMEOUT,
 };
 
 pub(super) struct Quotas {
@@ -26,6 +27,7 @@ pub(super) struct Quotas {
     pub overlays: Quota,
     pub listings: Quota,
     pub new_tokens: Quota,
+    pub exchanges: Quota,
     /// The segments that are being fetched, checked or sent. Each is an open file.
     pub pinned_segments: Quota,
     pub memory_bytes: Quota,
@@ -45,6 +47,7 @@ impl Quotas {
             overlays: Quota::divided("overlays", OVERLAYS_MAX),
             pinned_segments: Quota::divided("open files", (descriptors / 2).max(4)),
             listings: Quota::divided("capacity for listings", LISTINGS_MAX),
+            exchanges: Quota::divided("capacity for exchanges of tokens", EXCHANGES_MAX),
             new_tokens: Quota::divided("capacity for checks of new tokens", NEW_TOKENS_MAX),
             memory_bytes: Quota::divided("memory", MEMORY_BYTES_MAX),
             held_bytes: Quota::new("disk space", [u64::MAX, u64::MAX, half_disk_bytes]),

@@ -199,6 +199,7 @@ impl Request<'_> {
             GetStatus => get_status,
             GetCluster => get_cluster,
             OpenTunnel => open_tunnel,
+            ExchangeToken => exchange_token,
             BeginCheckout => begin_checkout,
             FetchLayers => fetch_layers,
             AttachOverlay => attach_overlay,
@@ -271,6 +272,14 @@ impl Request<'_> {
 
     async fn get_cluster(&mut self, _: GetCluster) -> Result<ClusterNodes> {
         Ok(ClusterNodes { urls: self.daemon.clusters.shared_urls() })
+    }
+
+    async fn exchange_token(
+        &mut self,
+        call: crate::calls::ExchangeToken,
+    ) -> Result<trunkline_protocol::Session> {
+        let _place = self.daemon.quotas.exchanges.take(self.peer, 1).await?;
+        self.daemon.clusters.exchange(call.identity_token).await
     }
 
     /// The node checks the token of each request that goes through the tunnel.

@@ -284,6 +284,7 @@ calls! {
     "revisions": RevisionsCall => Vec<PathRevision>;
     "revocation-news": RevocationNewsCall => RevocationNews;
     "search": crate::SearchRequest => crate::SearchPage, up to 1 << 20;
+    "sign-in": crate::SignInRequest => crate::SignInReply, up to 16 << 10;
     "status": StatusCall => Status;
     "tombstones": TombstonesCall => Tombstones;
     "tree-nodes": TreeNodesCall => TreeNodes, up to 34 * TREE_IDS_MAX + 32;
@@ -320,6 +321,7 @@ as_message! {
     CompressedManifestCall, FindPeersCall, PeerRequest, TreeNodesCall, TreeNodes,
     AuthorsCall, LandsByRequest,
     GitIndexRequest, GitIndexReply,
+    crate::SignInRequest, crate::SignInReply,
     QueuePage, QueueQuery,
     ReportErasedCall, TombstonesCall,
     crate::SearchRequest, crate::SearchPage,

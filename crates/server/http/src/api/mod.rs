@@ -12,6 +12,7 @@ mod openapi;
 mod queue;
 mod rebase;
 mod releases;
+mod sign_in;
 mod strict_json;
 mod url;
 mod watch;
@@ -46,6 +47,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
     drafts::routes(app)
         .route("/v1/queue", app.protect(RoutePolicy::HISTORY, get(queue::queue)))
         .merge(releases::routes(app))
+        .merge(sign_in::routes(app.service.clone()))
         .route("/v1/log/{revision}", log.clone())
         .route("/v1/log/{revision}/", log.clone())
         .route("/v1/log/{revision}/{*path}", log)

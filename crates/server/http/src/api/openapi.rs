@@ -23,6 +23,7 @@ use super::{diff, drafts, files, grep, history, land, log, node, queue, releases
         queue::queue,
         releases::create_branch, releases::show_branch, releases::close_branch, releases::list_branches,
         releases::create_tag, releases::show_tag, releases::delete_tag, releases::list_tags,
+        super::sign_in::exchange,
         node::status, node::healthz, node::metrics, document,
     ),
     components(schemas(ErrorBody)),

@@ -69,6 +69,7 @@ impl Cluster {
         for (at, Member { name, .. }) in members.iter().enumerate() {
             let tls = authority.issue(name, NodeKind::Replica, &[addresses[0].ip().to_string()]);
             let config = ReplicaConfig {
+                sign_in: Default::default(),
                 preferred_leader: false,
                 earlier_trunks: Vec::new(),
                 survivor: None,

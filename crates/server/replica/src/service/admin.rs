@@ -4,19 +4,17 @@ use trunkline_auth::TokenTerms;
 use trunkline_consensus::{DiskPosition, Member, MemberStatus};
 use trunkline_drafts::is_one_line;
 use trunkline_protocol::{
-    AdminReply, AdminRequest, AuditKind, Caller, DiskInfo, Error, Grant, MemberInfo, Result,
-    Revocations, Role,
+    AdminReply, AdminRequest, AuditKind, Caller, DiskInfo, Error, Grant, Identity, MemberInfo,
+    Result, Revocations, Role, SignInReply,
 };
 use trunkline_repo::{ReadService, RequestContext};
-use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, Outcome};
+use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, Outcome, TokenId};
 
 use super::informed_nodes::list_uninformed;
 use super::{Replica, audit, deployment, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 
-const NAME_BYTES_MAX: usize = 256;
-/// A token holds its paths, and travels in an HTTP header of limited size.
-const TOKEN_PATH_BYTES_MAX: usize = 8 << 10;
+const HOST_BYTES_MAX: usize = 256;
 
 pub(super) async fn admin(
     replica: &Replica,
@@ -48,6 +46,13 @@ pub(super) async fn admin(
             };
             revoke(replica, caller, Revocations::name_of_serial(serial, &holder)).await?;
             list_uninformed(replica, context, replica.state.info().revocations_version).await
+        }
+        AdminRequest::BindName { name, subject } => {
+            let people = replica.sign_in.people.as_ref().ok_or_else(SignInReply::not_offered)?;
+            let identity = Identity { issuer: people.issuer_url().to_owned(), subject };
+            audit::propose(replica, caller, AuditKind::NameBound { name, identity }, Command::Noop)
+                .await?;
+            Ok(AdminReply::Done)
         }
         AdminRequest::ReadAudit(from) => {
             Ok(AdminReply::Audit(audit::read(replica, context, from).await?))
@@ -111,7 +116,7 @@ async fn create_token(
     is_offline: bool,
 ) -> Result<AdminReply> {
     let grant = super::token_names::resolve(replica, context, grant).await?;
-    let serial = take_serial(replica, context.caller()).await?;
+    let serial = take_serial(replica, token_id(context.caller())).await?;
     let terms = TokenTerms {
         deployment_marks: deployment::marks(replica, serial).await?,
         is_offline,
@@ -126,7 +131,7 @@ fn is_member(replica: &Replica, name: &str) -> bool {
 }
 
 async fn revoke(replica: &Replica, caller: &Caller, name: String) -> Result<()> {
-    let through = take_serial(replica, caller).await?;
+    let through = take_serial(replica, token_id(caller)).await?;
     let kind = match Revocations::serial_in(&name) {
         Some((serial, _)) => AuditKind::SerialRevoked { serial },
         None => AuditKind::NameRevoked { name: name.clone() },
@@ -145,11 +150,17 @@ fn member_info(
 
 /// Returns a serial that is higher than that of every earlier token. Fails if the caller's token has
 /// been revoked.
-async fn take_serial(replica: &Replica, caller: &Caller) -> Result<u64> {
-    match replica.propose(Command::TakeSerial(token_id(caller)).encode()).await? {
+pub(super) async fn take_serial(replica: &Replica, caller: TokenId) -> Result<u64> {
+    match replica.propose(Command::TakeSerial(caller).encode()).await? {
         Outcome::Serial(count) => Ok(replica.first_serial + offset_of_old_losses(replica) + count),
         other => Err(unexpected(other)),
     }
+}
+
+/// The serial that the log gives out next, as far as this replica knows. No earlier revocation of a
+/// name covers it, and every later revocation does.
+pub(super) fn next_serial(replica: &Replica) -> u64 {
+    replica.first_serial + offset_of_old_losses(replica) + replica.state.info().token_serial + 1
 }
 
 /// For each loss of data that release 0.1.0 accepted, it added 2^20 to the log's term and 2^40 to all
@@ -206,46 +217,24 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
 
 fn check_form(request: &AdminRequest) -> Result<()> {
     match request {
-        AdminRequest::CreateToken { grant, .. } => check_grant(grant),
+        AdminRequest::CreateToken { grant, .. } => grant.check_form(),
+        AdminRequest::BindName { name, subject } => super::sign_in::check_person(name, subject),
         AdminRequest::CreateOfflineToken { grant, lifetime_s } => {
-            check_grant(grant).and(grant.check_offline(*lifetime_s))
+            grant.check_form().and(grant.check_offline(*lifetime_s))
         }
         AdminRequest::RevokeToken { name } | AdminRequest::RevokeTokenAndWait { name } => {
-            check_name(name)
+            Grant::check_name(name)
         }
-        AdminRequest::AddReplica { name, address } => check_name(name).and(check_address(address)),
+        AdminRequest::AddReplica { name, address } => {
+            Grant::check_name(name).and(check_address(address))
+        }
         _ => Ok(()),
     }
 }
 
-fn check_grant(grant: &Grant) -> Result<()> {
-    check_name(&grant.name)?;
-    grant.acts_for.as_deref().map_or(Ok(()), check_name)?;
-    if grant.role == Role::Read && !grant.paths.is_empty() {
-        return Err(Error::invalid(
-            "paths limit only where a token may land, and a read token can read everything; \
-             leave out the paths",
-        ));
-    }
-    let path_bytes: usize = grant.paths.iter().map(|path| 1 + path.as_bytes().len()).sum();
-    if path_bytes > TOKEN_PATH_BYTES_MAX {
-        return Err(Error::invalid(
-            "a token's paths may have 8 KiB in all; name the folders that hold them instead",
-        ));
-    }
-    Ok(())
-}
-
-fn check_name(name: &str) -> Result<()> {
-    if !is_one_line(name, NAME_BYTES_MAX) {
-        return Err(Error::invalid("a name must be one line of 1 to 256 bytes"));
-    }
-    Ok(())
-}
-
 fn check_address(address: &str) -> Result<()> {
     match address.rsplit_once(':') {
-        Some((host, port)) if is_one_line(host, NAME_BYTES_MAX) && port.parse::<u16>().is_ok() => {
+        Some((host, port)) if is_one_line(host, HOST_BYTES_MAX) && port.parse::<u16>().is_ok() => {
             Ok(())
         }
         _ => Err(Error::invalid("a replica's address must have the form `host:port`")),

@@ -23,6 +23,7 @@ mod pacing;
 mod purges;
 mod quota;
 mod releases;
+mod sign_in;
 mod staged_blobs;
 mod staging;
 pub(crate) mod stored_revocations;
@@ -56,7 +57,7 @@ use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Error, FeatureLevels, FeedEvent, Freshness, GitHeadOffer,
     GitIndexReply, GitIndexRequest, LandRequest, LandsByRequest, LogRequest, NodeRole,
     ObjectRequester, PackedObject, PathRevision, ReleaseQuery, ReleaseUpdate, Releases, Result,
-    Revocations, Status, Stream, Summary,
+    Revocations, SignInReply, SignInRequest, Status, Stream, Summary,
 };
 use trunkline_repo::{AdminService, HeldView, ReadService, RequestContext, WriteService};
 use trunkline_state::{
@@ -94,6 +95,8 @@ pub struct ReplicaComponents {
     pub entry_bytes: usize,
     /// Signs tokens.
     pub key: SigningKey,
+    /// Tells who a caller without a token is.
+    pub sign_in: trunkline_sign_in::SignIn,
     /// How many trunks the state has belonged to before this one.
     pub earlier_trunk_count: usize,
     /// The Raft log. It must already be running, and applying its commands to `state`.
@@ -117,6 +120,7 @@ pub struct ReplicaInner {
     pub(crate) limits: Limits,
     entry_bytes: usize,
     key: SigningKey,
+    sign_in: trunkline_sign_in::SignIn,
     pub(crate) background: BackgroundPriority,
     admission: Option<Arc<Admission>>,
     pub(crate) log: Consensus,
@@ -179,6 +183,8 @@ impl Replica {
         tasks.spawn(informed_nodes::keep_confirming(replica.clone()));
         tasks.spawn(erasing::keep_erasing(replica.clone()));
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
+        let signer = replica.clone();
+        tasks.spawn(async move { signer.sign_in.keep_current().await });
         (replica, tasks)
     }
 
@@ -190,6 +196,7 @@ impl Replica {
             background,
             admission,
             entry_bytes,
+            sign_in,
             key,
             earlier_trunk_count,
             log,
@@ -207,6 +214,7 @@ impl Replica {
             background,
             admission,
             entry_bytes,
+            sign_in,
             key,
             log,
             state,
@@ -578,6 +586,10 @@ impl AdminService for Replica {
         contents: Vec<ContentId>,
     ) -> Result<()> {
         self.on_one_state(purges::report_erased(self, context.caller(), contents)).await
+    }
+
+    async fn sign_in(&self, request: SignInRequest) -> Result<SignInReply> {
+        self.on_one_state(sign_in::step(self, request)).await
     }
 
     async fn confirm_revocations(

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use trunkline_policy::{Policies, simplified_name};
 use trunkline_protocol::{Caller, Error, Grant, Result};
 use trunkline_repo::RequestContext;
+use trunkline_state::{disk_error, is_name_of_person};
 
 use super::Replica;
 use super::token_list::{self, ListedActor};
@@ -28,7 +29,10 @@ pub(super) async fn resolve(
         refuse_near_miss(replica, live, &policies, &grant.name)?;
         if let Some(named) = grant.acts_for.take() {
             let tokens = token_list::actors(replica, live)?;
-            let person = person_of(&named, &tokens, own_context.caller(), &policies)?;
+            let person = match is_name_of_person(live, &named).map_err(disk_error)? {
+                true => named,
+                false => person_of(&named, &tokens, own_context.caller(), &policies)?,
+            };
             let is_own_agent = |token: &&ListedActor| {
                 !token.is_revoked && token.actor.acts_for.as_ref() == Some(&grant.name)
             };

@@ -1,0 +1,227 @@
+//! People sign in with the command and in a browser, and then use Git and mounts.
+
+use std::io::Write;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use super::{expect_text, start};
+use crate::harness::{Cluster, Run, Running, needs, wait_until};
+use crate::review::Person;
+use crate::web::browser::Browser;
+
+fn start_with_lifetime(lifetime: &str) -> Option<(Cluster, Running)> {
+    let settings = format!(
+        "[sign_in]
+         issuer = ISSUER
+         client_id = 'trunkline'
+         name_claim = 'preferred_username'
+         role = 'land'
+         lifetime = '{lifetime}'
+         workloads = [{{ issuer = ISSUER, audience = 'ci', subject = '*', name = 'job', role = 'read' }}]"
+    );
+    let (cluster, provider) = start(&settings, "--caches 1")?;
+    set_names(&cluster, &[("1", "ada"), ("2", "bob")]);
+    Some((cluster, provider))
+}
+
+/// Sets the provider's subjects, and the name of each.
+fn set_names(cluster: &Cluster, people: &[(&str, &str)]) {
+    let claims = |&(subject, name)| (subject, json!({"preferred_username": name}));
+    cluster.write("people.new", Value::from_iter(people.iter().map(claims)).to_string());
+    cluster.shell("mv people.new people.json").ok();
+}
+
+/// Runs a script on the machine of the person with this subject.
+fn run_as(cluster: &Cluster, subject: &str, script: &str) -> Run {
+    cluster.shell(&format!(
+        "unset TRUNKLINE_TOKEN; export SUBJECT={subject} HOME=$PWD/home-{subject} no_proxy='*'
+         export GIT_{{AUTHOR,COMMITTER}}_{{NAME,EMAIL}}=person; mkdir -p $HOME\n{script}"
+    ))
+}
+
+fn current_token(cluster: &Cluster, subject: &str) -> String {
+    run_as(cluster, subject, "trunkline token print").ok().trim().into()
+}
+
+fn wait_until_expired(cluster: &Cluster, token: &str) {
+    wait_until("the token has expired", || cluster.read_status("cache-1", token) == 401);
+}
+
+#[test]
+fn a_person_signs_in_uses_git_while_the_provider_is_down_and_signs_out() {
+    let Some((cluster, provider)) = start_with_lifetime("12h") else { return };
+    cluster.land("First", &[("app/a", "one\n")]);
+    let answer = run_as(&cluster, "1", "trunkline login --json").json();
+    assert_eq!(answer, json!({"name": "ada", "expires": answer["expires"]}));
+    let event = cluster.audit_events("").remove(0);
+    assert_eq!([&event["kind"], &event["by"], &event["subject"]], ["signed_in", "ada", "1"]);
+    drop(provider);
+
+    let with_git = "git clone -q $(trunkline git-url app); cd app; echo two > a; git commit -qam Second; git push -q
+        stat -c %a ~/.config/trunkline/logins/*; grep -rl tl1 .git ~/.gitconfig || true";
+    assert_eq!(run_as(&cluster, "1", with_git).ok(), "600\n");
+    assert_eq!(cluster.get("cache-1", "/v1/changeset/2").json()["author"], "ada");
+    let elsewhere = format!("trunkline head --url {}", cluster.node("replica-1").url);
+    expect_text(run_as(&cluster, "1", &elsewhere), "no access token is given");
+
+    assert_eq!(run_as(&cluster, "1", "trunkline logout --json").json(), answer);
+    expect_text(run_as(&cluster, "1", "trunkline head"), "run `trunkline login`");
+    expect_text(run_as(&cluster, "1", "git -C app pull"), "you have signed out");
+    cluster.expect_no_secret_in_logs(&["eyJ"]);
+}
+
+#[test]
+fn a_browser_on_another_machine_can_sign_the_command_in() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let mut command = cluster.command("bash");
+    let mut login =
+        Running::start(command.args(["-c", "exec trunkline login 2>&1"]).stdin(Stdio::piped()));
+    let next_with = |login: &Running, text| {
+        std::iter::repeat_with(|| login.next_line())
+            .find(|line: &String| line.contains::<&str>(text))
+            .unwrap()
+    };
+    let address = next_with(&login, "http://");
+    let last_page =
+        run_as(&cluster, "2", &format!("ON_ANOTHER_MACHINE=1 $BROWSER '{}'", address.trim())).ok();
+    let pasted = last_page.replace("state=", "state=other") + &last_page;
+    login.child.stdin.as_mut().unwrap().write_all(pasted.as_bytes()).unwrap();
+    next_with(&login, "belongs to another sign-in");
+    assert_eq!(next_with(&login, "Signed in"), "Signed in as bob.");
+}
+
+#[test]
+fn nobody_takes_a_name_or_gets_a_second_one_without_an_administrator_even_after_a_restore() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let sign_in = |cluster: &Cluster, subject, name| {
+        set_names(cluster, &[(subject, name)]);
+        run_as(cluster, subject, "trunkline login")
+    };
+    cluster.created_token("--name carol --role land");
+    assert_eq!(sign_in(&cluster, "1", "ada").ok(), "Signed in as ada.\n");
+    assert_eq!(sign_in(&cluster, "1", "reviewer").ok(), "Signed in as ada.\n");
+    cluster.created_token("--name agent --role land --for ada");
+    for name in ["ada", "ADA", "carol", "job", "admin"] {
+        expect_text(sign_in(&cluster, "2", name), "belongs to another person or to a token");
+    }
+    for name in ["cache:eu", "team/ada", "@owners"] {
+        expect_text(sign_in(&cluster, "2", name), "a person cannot have the name");
+    }
+    cluster.run("token bind carol --subject 3").ok();
+
+    let restore = "trunkline backup safe; trunkline down --dir cluster; rm -r cluster; trunkline restore safe --dir cluster";
+    cluster.shell(restore).ok();
+    let cluster = cluster.start_again("--sign-in sign-in.toml --replicas 1 --caches 1");
+    for name in ["ada", "carol", "agent"] {
+        expect_text(sign_in(&cluster, "2", name), "belongs to another person or to a token");
+    }
+    assert_eq!(sign_in(&cluster, "3", "anything").ok(), "Signed in as carol.\n");
+    cluster.run("token bind ada --subject 2").ok();
+    assert_eq!(sign_in(&cluster, "2", "bob").ok(), "Signed in as ada.\n");
+    expect_text(sign_in(&cluster, "1", "ada"), "belongs to another person or to a token");
+}
+
+#[test]
+fn a_sign_in_is_renewed_for_commands_git_and_mounts_until_the_provider_removes_the_person() {
+    let Some((cluster, _provider)) = start_with_lifetime("6s") else { return };
+    cluster.land("First", &[("app/a", "one\n"), ("other/b", "unread\n")]);
+    run_as(&cluster, "1", "trunkline login; git clone -q $(trunkline git-url app)").ok();
+    // The other person runs no further command, so only their mount can renew their token.
+    let has_mount = needs::fuse()
+        && !run_as(&cluster, "2", "trunkline login; trunkline mount work").ok().is_empty();
+    wait_until_expired(&cluster, &current_token(&cluster, if has_mount { "2" } else { "1" }));
+    run_as(&cluster, "1", "seq 8 | xargs -P 8 -I N git -C app ls-remote -q; trunkline head").ok();
+    assert!(!has_mount || cluster.read("work/other/b") == "unread\n");
+
+    set_names(&cluster, &[]);
+    wait_until("the person has lost access", || {
+        run_as(&cluster, "1", "trunkline head").code() != 0
+    });
+    expect_text(run_as(&cluster, "1", "git -C app pull"), "your sign-in has expired");
+}
+
+#[test]
+fn a_copy_of_a_sign_in_is_not_renewed_after_a_revocation_or_after_signing_out() {
+    let Some((cluster, _provider)) = start_with_lifetime("4s") else { return };
+    set_names(&cluster, &[("1", "ada"), ("2", "bob"), ("3", "carol"), ("4", "dan")]);
+    for subject in ["1", "2", "3", "4"] {
+        run_as(&cluster, subject, "trunkline login").ok();
+    }
+    run_as(&cluster, "3", "cp -a ~/.config copy; trunkline logout; cp -aT copy ~/.config").ok();
+    cluster.run("token revoke bob").ok();
+    wait_until_expired(&cluster, &current_token(&cluster, "4"));
+    // The serial in the audit stream is that of the first token, and must end the renewed one too.
+    let renewed = current_token(&cluster, "1");
+    let serial = trunkline_auth::claimed_caller(&renewed).unwrap().own_serial();
+    assert_eq!(cluster.audit_events("")[0]["serial"], serial);
+    cluster.run(&format!("token revoke --serial {serial}")).ok();
+    for subject in ["1", "2", "3"] {
+        let print = || run_as(&cluster, subject, "trunkline token print").to_string();
+        wait_until("the sign-in has ended", || print().contains("your sign-in has expired"));
+    }
+    run_as(&cluster, "4", "trunkline head").ok();
+}
+
+#[test]
+fn an_expired_sign_in_voids_no_approval_and_cancels_no_waiting_submit() {
+    let Some((cluster, _provider)) = start_with_lifetime("8s") else { return };
+    cluster.land("Rules", &[("POLICY", "owners = ['ada']\n[check.test]\nby = 'admin'")]);
+    let version = Person::named(&cluster, "author").save("one", &[("a", "a")]);
+    run_as(&cluster, "1", "trunkline login").ok();
+    let ada = Person { cluster: &cluster, token: current_token(&cluster, "1") };
+    ada.vote("one", &version, "approve");
+    ada.act("one", "submit", json!({"wait": true, "version": version}));
+    wait_until_expired(&cluster, &ada.token);
+    let admin = Person::admin(&cluster);
+    admin.check("one", "test", &format!("1+{version}"), true).ok();
+    wait_until("the draft lands", || admin.head() == 2);
+}
+
+#[test]
+fn a_person_signs_in_to_the_web_view_in_a_real_browser() {
+    let settings =
+        "[sign_in]\nissuer = ISSUER\nclient_id = 'confidential'\nclient_secret_file = 'secret'
+        name_claim = 'email'\nrole = 'land'\nlifetime = '8s'";
+    let Some((cluster, _provider)) = start(settings, "--replicas 1 --caches 1") else { return };
+    let set_verified = |is_verified: bool| {
+        let claims = json!({"email": "ada@example.com", "email_verified": is_verified});
+        cluster.write("people.json", json!({"1": claims}).to_string());
+    };
+    cluster.land("First", &[("a", "one\n")]);
+    let Some(browser) = Browser::signed_in(&cluster) else { return };
+    let go_to_provider = || {
+        browser.open("/change/1");
+        browser.wait_for("#provider:not([hidden])", "company account");
+        browser.click("#provider button");
+    };
+    browser.click(".who button");
+    browser.wait_for("h1", "Sign in");
+    set_verified(false);
+    go_to_provider();
+    browser.wait_for("h1", "Sign-in");
+    browser.type_into("[name=login]", "1");
+    browser.enter("[name=password]", "any");
+    browser.wait_for("button", "Continue");
+    browser.click("button");
+    browser.wait_for("#problem", "has not verified your email address");
+    browser.screenshot("sign-in");
+
+    set_verified(true);
+    let consent = || {
+        browser.wait_for("button", "Continue");
+        browser.click("button");
+        browser.wait_for(".who", "ada@example.com");
+    };
+    go_to_provider();
+    consent();
+    assert_eq!(browser.address(), "/change/1");
+
+    // Once the token has expired, a page goes to the provider by itself.
+    let expired_by = trunkline_auth::now().0 + 8;
+    wait_until("the token has expired", || trunkline_auth::now().0 > expired_by);
+    browser.open("/tree/1");
+    consent();
+    assert_eq!(browser.address(), "/tree/1");
+    cluster.expect_no_secret_in_logs(&["eyJ", "client-secret-of-the-test"]);
+}

@@ -1,0 +1,168 @@
+//! Gives tokens to people who sign in, and to workloads that show an identity token.
+
+use trunkline_admission::Budget;
+use trunkline_auth::{TokenTerms, claimed_caller};
+use trunkline_policy::simplified_name;
+use trunkline_protocol::{
+    AuditEntry, AuditKind, Caller, Error, Grant, Identity, Result, Session, SignInReply,
+    SignInRequest, new_retry_id,
+};
+use trunkline_repo::ReadService;
+use trunkline_sign_in::{People, Person, Renewal};
+use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, Refusal, TokenId, name_of_person};
+
+use super::{Replica, admin, deployment, disk_error, token_list};
+use crate::state::{LiveState, refusal_error};
+
+/// OpenID Connect's own limit.
+const SUBJECT_BYTES_MAX: usize = 255;
+
+pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<SignInReply> {
+    let session = match (request, &replica.sign_in.people) {
+        (SignInRequest::Exchange(token), _) => exchange(replica, &token).await?,
+        (_, None) => return Ok(SignInReply::NotOffered),
+        (SignInRequest::Begin { redirect_uri, wants_renewal }, Some(people)) => {
+            return people.begin(redirect_uri, wants_renewal).await;
+        }
+        (SignInRequest::Finish { pending, query }, Some(people)) => {
+            // A code works only once, so a replica without a majority must leave it to another.
+            replica.confirm().await?;
+            Box::pin(finish(replica, people, &pending, &query)).await?
+        }
+        (SignInRequest::Renew(renewal), Some(people)) => {
+            Box::pin(renew(replica, people, people.unseal(&renewal)?)).await?
+        }
+        (SignInRequest::End(renewal), Some(people)) => {
+            return people.end(people.unseal(&renewal)?).await.map(|()| SignInReply::Ended);
+        }
+    };
+    Ok(SignInReply::Session(session))
+}
+
+/// Needs neither the log nor a majority, so a burst of jobs cannot delay lands.
+async fn exchange(replica: &Replica, token: &str) -> Result<Session> {
+    let (rule, subject) = replica.sign_in.workloads.rule_for(token).await?;
+    let terms = new_terms(replica, rule.grant.clone(), rule.lifetime_s).await?;
+    Ok(sign(replica, TokenTerms { is_offline: rule.is_offline, ..terms }, subject))
+}
+
+async fn finish(replica: &Replica, people: &People, pending: &str, query: &str) -> Result<Session> {
+    let Person { subject, name, refresh_token } = people.finish(pending, query).await?;
+    let identity = Identity { issuer: people.issuer_url().to_owned(), subject: subject.clone() };
+    let name = match bound_name(replica, identity.clone()).await? {
+        Some(bound) => bound,
+        None => first_name(replica, name?, &subject).await?,
+    };
+    let mut session =
+        sign(replica, terms_of_person(replica, people, &name).await?, subject.clone());
+    let kind = AuditKind::SignedIn { identity, serial: session.serial };
+    let entry = AuditEntry { time: trunkline_auth::now(), by: name.clone(), kind }.into();
+    let command = Command::Audited { entry, command: Command::Noop.encode() }.encode();
+    match replica.propose_slow(command, Default::default()).await? {
+        Ok(_) => {}
+        Err(Refusal::NameHeld) => return Err(name_is_held(&name, &subject)),
+        Err(refusal) => return Err(refusal_error(refusal)),
+    }
+    let first_token = session.token.clone();
+    session.renewal = refresh_token
+        .map(|refresh_token| people.seal(&Renewal { first_token, subject, refresh_token }));
+    Ok(session)
+}
+
+async fn renew(replica: &Replica, people: &People, renewal: Renewal) -> Result<Session> {
+    let (first, subject) = (claimed_caller(&renewal.first_token)?, renewal.subject.clone());
+    let identity = Identity { issuer: people.issuer_url().to_owned(), subject: subject.clone() };
+    replica.confirm().await?;
+    if replica.known_revocations()?.voids_caller(&first)
+        || bound_name(replica, identity).await?.as_ref() != Some(&first.grant.name)
+    {
+        return Err(Error::unauthenticated("this sign-in has been revoked; sign in again"));
+    }
+    let terms = terms_of_person(replica, people, &first.grant.name).await?;
+    let terms = TokenTerms { serial: first.serial, random_serial: first.random_serial, ..terms };
+    // The provider may use up the refresh token, so nothing that can fail comes after this.
+    let renewal = Some(people.seal(&people.refresh(renewal).await?));
+    Ok(Session { renewal, ..sign(replica, terms, subject) })
+}
+
+async fn terms_of_person(replica: &Replica, people: &People, name: &str) -> Result<TokenTerms> {
+    let (role, lifetime_s) = people.role_and_lifetime_s();
+    let grant = Grant { name: name.to_owned(), role, paths: Vec::new(), acts_for: None };
+    new_terms(replica, grant, lifetime_s).await
+}
+
+async fn new_terms(replica: &Replica, grant: Grant, lifetime_s: u64) -> Result<TokenTerms> {
+    replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
+    let revocations = replica.known_revocations()?;
+    let mut deployment_marks =
+        Vec::from_iter(revocations.deployment_marks().map(|(mark, _)| mark.clone()));
+    // Only the very first token of a cluster comes here.
+    if deployment_marks.is_empty() {
+        let never_revoked = TokenId::new(grant.name.clone(), u64::MAX);
+        let serial = admin::take_serial(replica, never_revoked).await?;
+        deployment_marks = deployment::marks(replica, serial).await?;
+    }
+    let (serials, random) = (Caller::RANDOM_SERIALS, u128::from_le_bytes(new_retry_id().0) as u64);
+    Ok(TokenTerms {
+        random_serial: Some(serials.start + random % (serials.end - serials.start)),
+        deployment_marks,
+        ..TokenTerms::new(grant, admin::next_serial(replica), lifetime_s)
+    })
+}
+
+fn sign(replica: &Replica, terms: TokenTerms, subject: String) -> Session {
+    let (name, expires) = (terms.grant.name.clone(), terms.expires);
+    let serial = terms.random_serial.unwrap_or(terms.serial);
+    Session { token: replica.key.sign_terms(terms), name, serial, expires, subject, renewal: None }
+}
+
+async fn bound_name(replica: &Replica, identity: Identity) -> Result<Option<String>> {
+    replica.state.read(move |live| name_of_person(live, &identity)).await.map_err(disk_error)
+}
+
+/// Refuses the names that are held although the log has no row for them: those of trust rules, and
+/// those of tokens from `init`, from `up` or from before the audit stream began.
+async fn first_name(replica: &Replica, name: String, subject: &str) -> Result<String> {
+    check_person(&name, subject)?;
+    let wanted = simplified_name(&name);
+    let is_held = move |replica: &Replica, live: &LiveState| {
+        let (tokens, revocations) =
+            (token_list::actors(replica, live)?, replica.known_revocations()?);
+        let mut names = (tokens.iter().map(|token| token.actor.name.as_str()))
+            .chain(revocations.0.keys().map(String::as_str))
+            .chain(replica.sign_in.workloads.names())
+            .chain(["admin", "web"]);
+        Ok(wanted.starts_with("admin-") || names.any(|held| simplified_name(held) == wanted))
+    };
+    match replica.compute(&Budget::unlimited(), is_held).await? {
+        true => Err(name_is_held(&name, subject)),
+        false => Ok(name),
+    }
+}
+
+/// Other characters mean something in a name: `:` marks a node, `/` a delegated token, and a first `@` a group.
+pub(super) fn check_person(name: &str, subject: &str) -> Result<()> {
+    if !trunkline_drafts::is_one_line(subject, SUBJECT_BYTES_MAX) {
+        return Err(Error::invalid("a subject must be one line of 1 to 255 bytes"));
+    }
+    let is_plain = |letter: char| {
+        (letter.is_alphanumeric() || " .-_+@'".contains(letter))
+            && !trunkline_model::is_deceptive(letter)
+    };
+    let has_plain_ends = name.starts_with(char::is_alphanumeric) && !name.ends_with(' ');
+    if Grant::check_name(name).is_ok() && has_plain_ends && name.chars().all(is_plain) {
+        return Ok(());
+    }
+    Err(Error::invalid(format!(
+        "a person cannot have the name {name:?}: it must begin with a letter or a digit, and may also \
+         hold spaces and any of .-_+@'. An administrator can choose a name for the subject {subject:?} \
+         with `trunkline token bind`"
+    )))
+}
+
+fn name_is_held(name: &str, subject: &str) -> Error {
+    Error::forbidden(format!(
+        "the name {name:?} belongs to another person or to a token; an administrator can give you a \
+         name with `trunkline token bind`, and needs your subject, which is {subject:?}"
+    ))
+}

@@ -1,0 +1,84 @@
+//! Who holds each name. Policies trust names, and many providers let people edit theirs.
+//!
+//! So a name belongs to its first holder, and a person keeps their first name. With a second name, an
+//! author could approve their own draft. These rows follow from the audit stream alone, so a restore
+//! of that stream brings them back.
+
+use std::io;
+
+use minicbor::{Decode, Encode};
+use trunkline_protocol::{AuditEntry, AuditKind, Identity};
+
+use crate::tables::{encode, read};
+use crate::transaction::Transaction;
+use crate::{Table, Tables};
+
+/// A person, or `None` if the name is that of tokens from an administrator.
+#[derive(Encode, Decode)]
+struct Holder(#[n(0)] Option<Identity>);
+
+#[derive(Encode, Decode)]
+struct PersonRow(#[n(0)] String);
+
+/// Names that differ only in letter case have one holder, because readers would confuse them.
+fn name_key(name: &str) -> Vec<u8> {
+    [&b"name/"[..], blake3::hash(name.to_lowercase().as_bytes()).as_bytes()].concat()
+}
+
+fn person_key(identity: &Identity) -> Vec<u8> {
+    [&b"person/"[..], blake3::hash(&encode(identity)).as_bytes()].concat()
+}
+
+/// The name that is bound to a person.
+pub fn name_of_person(tables: &dyn Tables, identity: &Identity) -> io::Result<Option<String>> {
+    Ok(read(tables, Table::Metadata, &person_key(identity))?.map(|PersonRow(name)| name))
+}
+
+/// Whether exactly this name is bound to a person.
+pub fn is_name_of_person(tables: &dyn Tables, name: &str) -> io::Result<bool> {
+    match read(tables, Table::Metadata, &name_key(name))? {
+        Some(Holder(Some(person))) => Ok(name_of_person(tables, &person)?.as_deref() == Some(name)),
+        _ => Ok(false),
+    }
+}
+
+fn is_free(tables: &dyn Tables, name: &str) -> io::Result<bool> {
+    Ok(tables.get(Table::Metadata, &name_key(name))?.is_none())
+}
+
+/// Whether the event is a sign-in under a name that is not the person's to have.
+pub(crate) fn forbids(tables: &dyn Tables, entry: &AuditEntry) -> io::Result<bool> {
+    let AuditKind::SignedIn { identity, .. } = &entry.kind else { return Ok(false) };
+    Ok(match name_of_person(tables, identity)? {
+        Some(own_name) => own_name != entry.by,
+        None => !is_free(tables, &entry.by)?,
+    })
+}
+
+/// Records what an event does to the names.
+pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Result<()> {
+    match &entry.kind {
+        AuditKind::SignedIn { identity, .. } if is_free(state, &entry.by)? => {
+            bind(state, &entry.by, identity)?;
+        }
+        AuditKind::NameBound { name, identity } => bind(state, name, identity)?,
+        AuditKind::TokenCreated { name, .. } if is_free(state, name)? => {
+            state.put(Table::Metadata, &name_key(name), &Holder(None));
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn bind(state: &mut Transaction<'_>, name: &str, identity: &Identity) -> io::Result<()> {
+    // A policy may still list the person's former name, so that name does not become free.
+    if let Some(former_name) = name_of_person(state, identity)? {
+        state.put(Table::Metadata, &name_key(&former_name), &Holder(None));
+    }
+    if let Some(Holder(Some(former_holder))) = read(state, Table::Metadata, &name_key(name))? {
+        state.set(Table::Metadata, &person_key(&former_holder), None);
+    }
+    state.put(Table::Metadata, &name_key(name), &Holder(Some(identity.clone())));
+    state.put(Table::Metadata, &person_key(identity), &PersonRow(name.to_owned()));
+    Ok(())
+}
