@@ -9,8 +9,8 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::{
-    age, damage, drafts, enter, generate, import, job_cost, merge, monitor, prepare, queue_backlog,
-    queue_day, read, replay, run, slice, warm,
+    age, damage, drafts, enter, exchanges, generate, import, job_cost, merge, monitor, prepare,
+    queue_backlog, queue_day, read, replay, run, slice, warm,
 };
 
 #[global_allocator]
@@ -29,6 +29,7 @@ enum Command {
     Replay(replay::Args),
     Warm(warm::Args),
     Drafts(drafts::Args),
+    Exchanges(exchanges::Args),
     QueueDay(queue_day::Args),
     QueueBacklog(queue_backlog::Args),
     Age(age::Args),
@@ -51,6 +52,7 @@ fn main() -> ExitCode {
         Command::Replay(args) => block_on(args.run()),
         Command::Warm(args) => block_on(args.run()),
         Command::Drafts(args) => block_on(args.run()),
+        Command::Exchanges(args) => block_on(args.run()),
         Command::QueueDay(args) => block_on(args.run()),
         Command::QueueBacklog(args) => block_on(args.run()),
         Command::Age(args) => block_on(args.run()),

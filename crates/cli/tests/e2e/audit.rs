@@ -1,11 +1,22 @@
-//! The audit stream.
+//! The audit stream and the access log.
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Running};
+use crate::harness::{Cluster, Running, wait_until};
 use crate::review::Person;
 
 impl Cluster {
+    /// The lines of a node's access log, once one of them has this value in this field.
+    pub fn access_log_with(&self, node: &str, field: &str, value: &str) -> Vec<Value> {
+        let mut lines: Vec<Value> = Vec::new();
+        wait_until("the access log has the line", || {
+            let text = std::fs::read_to_string(self.node(node).data_dir.join("access.log"));
+            lines = text.unwrap_or_default().lines().flat_map(serde_json::from_str).collect();
+            lines.iter().any(|line| line[field] == value)
+        });
+        lines
+    }
+
     /// What `trunkline audit` prints with these flags.
     pub fn audit_events(&self, flags: &str) -> Vec<Value> {
         let lines = self.run(&format!("audit --json {flags}")).ok();
@@ -83,4 +94,34 @@ fn only_an_administrators_backup_holds_the_stream_and_a_restored_cluster_continu
     cluster.shell("rm safe/audit/3-*").ok();
     let refusal = cluster.run("restore safe --dir other").to_string();
     assert!(refusal.contains("lacks the file with event 3"), "{refusal}");
+}
+
+#[test]
+fn each_node_logs_who_read_what_but_not_each_file_and_never_a_token() {
+    let cluster = Cluster::small();
+    cluster.shell("trunkline checkout work; cd work; mkdir app; seq 200 | split -l 1 - app/; trunkline land -m Files").ok();
+    let (token, serial) = cluster.created_token("--name ada --role land");
+    let script = format!(
+        "export TRUNKLINE_TOKEN={token} TRUNKLINE_CACHE_DIR=cache-ada no_proxy='*'
+         trunkline checkout job app; git clone -q $(trunkline git-url app)"
+    );
+    cluster.shell(&script).ok();
+    let ada = Person { cluster: &cluster, token };
+    ada.land("one", &[("b", "b")]).ok();
+    ada.get(&format!("/v1/file/1/{0}?token={0}", ada.token));
+    cluster.run("token revoke ada").ok();
+    ada.get("/v1/head").refused(401, "unauthenticated");
+
+    let mut lines = cluster.access_log_with("cache-1", "error", "unauthenticated");
+    lines.retain(|line| {
+        line["name"] == "ada" && line["serial"] == serial && line["address"] == "127.0.0.1"
+    });
+    let checkouts = Vec::from_iter(lines.iter().filter_map(|line| line.get("checkout")));
+    assert_eq!(checkouts[0], &json!({"at": "1", "paths": ["app"], "path_count": 1}));
+    assert_eq!(lines.last().unwrap()["status"], 401);
+    assert!(lines.len() < 20, "{lines:?}");
+    for node in ["replica-1", "git-1"] {
+        cluster.access_log_with(node, "name", "ada");
+    }
+    assert_eq!(cluster.shell("grep tl1 cluster/*/data/access.log").code(), 1);
 }

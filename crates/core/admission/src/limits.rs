@@ -165,6 +165,8 @@ pub struct Limits {
 
     pub fetch_objects: usize,
     pub queue_wait_ms: u64,
+
+    pub access_log_bytes: u64,
 }
 
 impl Default for Limits {
@@ -220,6 +222,9 @@ impl Default for Limits {
             fetch_objects: 16_384,
             // A request may wait at a cache and again at a replica, and a land is answered within 5 s.
             queue_wait_ms: 2000,
+
+            // About a million lines.
+            access_log_bytes: 256 << 20,
         }
     }
 }

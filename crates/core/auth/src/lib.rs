@@ -29,5 +29,6 @@ pub use tls::{
     self_signed_listener,
 };
 pub use token::{
-    TokenTerms, TokenVerifier, VerifiedToken, claimed_actor, claimed_caller, claimed_trunk, now,
+    TOKEN_START, TokenTerms, TokenVerifier, VerifiedToken, claimed_actor, claimed_caller,
+    claimed_trunk, now,
 };

@@ -17,6 +17,8 @@ use trunkline_protocol::{Caller, Error, Grant, Issuer, Result, Revocations, Vers
 use crate::{PublicKey, SigningKey};
 
 const PREFIX: &str = "tl1.";
+/// How every token begins: the prefix, and the first digit of the trunk id's length.
+pub const TOKEN_START: &str = "tl1.E";
 /// A token for each of 23,000 writers, with room to spare.
 const REMEMBERED_USUAL: usize = 65_536;
 /// A token takes under 1 KiB, or up to 300 KiB if it has thousands of paths.

@@ -25,6 +25,7 @@ use trunkline_auth::VerifiedToken;
 use trunkline_protocol::{Error, Result, Role};
 use trunkline_repo::RequestContext;
 
+use crate::access_log;
 use crate::api_error::ApiError;
 use crate::app::App;
 use crate::auth::is_own_client;
@@ -152,6 +153,7 @@ async fn receive(
     head: &mut Parts,
     body: &mut Body,
 ) -> Result<(RequestContext, Bytes)> {
+    access_log::note_workload(policy.workload);
     let context = match head.extensions.remove::<RequestContext>() {
         Some(context) => context,
         None => {
@@ -170,6 +172,7 @@ async fn receive(
             app.open_context(token, policy, body)?
         }
     };
+    access_log::note_caller(context.caller());
     let headers = head.headers.iter();
     let headers =
         headers.map(|(name, value)| HEADER_OVERHEAD_BYTES + name.as_str().len() + value.len());

@@ -54,6 +54,7 @@ impl App {
             (None, Some(connection)) => Box::pin(connection.signatures.check(text, check)).await,
             (None, None) => check(),
         }?;
+        crate::access_log::note_caller(&token.caller);
         self.check_not_revoked(&token).map(|()| token)
     }
 

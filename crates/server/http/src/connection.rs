@@ -228,6 +228,7 @@ impl ConnectionHandler {
                 Either::Left(discard_body(headers, body).map(|()| (refusal, None)))
             }
             None => {
+                request.extensions_mut().insert(crate::access_log::PeerAddress(state.peer));
                 if let Some(time) = state.time_unread() {
                     request.extensions_mut().insert(time);
                 }

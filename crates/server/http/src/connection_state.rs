@@ -4,6 +4,7 @@
 //! request's head must arrive quickly once it has begun. hyper has a single timeout for both cases,
 //! so both deadlines are kept here.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
@@ -28,6 +29,7 @@ const MEMORY_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Shared by a connection's socket, its task and its requests.
 pub(crate) struct ConnectionState {
     pub(crate) id: u64,
+    pub(crate) peer: IpAddr,
     pub(crate) owner: Mutex<Owner>,
     /// Cancelled when the connection should take no more requests.
     pub(crate) closing: CancellationToken,
@@ -124,6 +126,7 @@ struct Progress {
 impl ConnectionState {
     pub(crate) fn new(
         id: u64,
+        peer: IpAddr,
         closing: CancellationToken,
         signatures: SignatureThrottle,
     ) -> Arc<Self> {
@@ -145,6 +148,7 @@ impl ConnectionState {
         });
         Arc::new(ConnectionState {
             id,
+            peer,
             owner: Mutex::new(Owner::Anonymous),
             closing,
             signatures,
@@ -443,7 +447,12 @@ mod tests {
 
     #[test]
     fn a_connection_without_a_token_has_only_a_few_frames_parsed_in_a_turn() {
-        let state = ConnectionState::new(1, CancellationToken::new(), <_>::default());
+        let state = ConnectionState::new(
+            1,
+            [127, 0, 0, 1].into(),
+            CancellationToken::new(),
+            <_>::default(),
+        );
         // A preface that comes in pieces must not pass for HTTP/1, which has no frames to count.
         for piece in b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".chunks(5) {
             assert_eq!(state.admit_input(piece, 0), piece.len());
@@ -458,7 +467,12 @@ mod tests {
 
     #[test]
     fn a_refused_connection_is_paused_only_after_its_backlog_has_been_read() {
-        let state = ConnectionState::new(1, CancellationToken::new(), <_>::default());
+        let state = ConnectionState::new(
+            1,
+            [127, 0, 0, 1].into(),
+            CancellationToken::new(),
+            <_>::default(),
+        );
         state.admit_input(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 0);
         let now = Instant::now();
         let refuse = || state.progress.lock().pacer.record_refusal(now);
@@ -478,7 +492,12 @@ mod tests {
 
     #[test]
     fn resets_add_up_only_while_the_client_does_not_read() {
-        let state = ConnectionState::new(1, CancellationToken::new(), <_>::default());
+        let state = ConnectionState::new(
+            1,
+            [127, 0, 0, 1].into(),
+            CancellationToken::new(),
+            <_>::default(),
+        );
         for (is_blocked, expected) in [(false, 1), (true, 2), (true, 3), (false, 1)] {
             state.set_output_blocked(is_blocked);
             state.start_turn();
@@ -488,7 +507,12 @@ mod tests {
 
     #[test]
     fn little_of_a_body_is_parsed_while_its_handler_waits() {
-        let state = ConnectionState::new(1, CancellationToken::new(), <_>::default());
+        let state = ConnectionState::new(
+            1,
+            [127, 0, 0, 1].into(),
+            CancellationToken::new(),
+            <_>::default(),
+        );
         state.admit_input(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 0);
         let mut frames = &b"\0\0\x01\0\0\0\0\0\x01x".repeat(10_000)[..];
         let mut admit_for_100_turns = || {

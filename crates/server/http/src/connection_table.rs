@@ -148,8 +148,12 @@ impl ConnectionTable {
                     entries.next_id += 1;
                     entries.open_count += 1;
                     let signatures = self.signature_throttles.for_connection(peer);
-                    let state =
-                        ConnectionState::new(entries.next_id, close_all.child_token(), signatures);
+                    let state = ConnectionState::new(
+                        entries.next_id,
+                        peer,
+                        close_all.child_token(),
+                        signatures,
+                    );
                     entries.opening.insert(&state);
                     return state;
                 }

@@ -14,6 +14,7 @@
 //!    The handler is dropped if its client goes away, its time runs out or its token is revoked.
 //! 6. `response_body` keeps the request charged until the last byte of the response has been sent.
 
+mod access_log;
 mod admission;
 mod api;
 mod api_error;
@@ -33,6 +34,7 @@ mod previous_process;
 mod read_pacer;
 mod request_body;
 mod response_body;
+mod rotating_file;
 mod route_policy;
 mod router;
 mod rpc;

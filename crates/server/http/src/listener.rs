@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,11 +19,13 @@ use trunkline_admission::{Admission, BackgroundPriority, Limits};
 use trunkline_auth::{KeyError, ListenConfig, PublicKey, TlsFiles};
 use trunkline_repo::{SearchService, Service};
 
+use crate::access_log::AccessLog;
 use crate::admission::AuthLayer;
 use crate::app::App;
 use crate::connection::ConnectionHandler;
 use crate::connection_table::ConnectionTable;
 use crate::load_shedder::LoadShedder;
+use crate::rotating_file::RotatingFile;
 use crate::router::router;
 
 /// Thousands of writers reconnect at once after a failover. The kernel caps this at `somaxconn`.
@@ -61,6 +64,7 @@ pub struct Server {
     limits: Limits,
     admission: Arc<Admission>,
     extra_routes: Vec<MakeRoutes>,
+    access_log_file: Option<PathBuf>,
     search: Option<Arc<dyn SearchService>>,
 }
 
@@ -109,6 +113,7 @@ impl Server {
             limits,
             admission,
             extra_routes: Vec::new(),
+            access_log_file: None,
             search: None,
         })
     }
@@ -134,6 +139,12 @@ impl Server {
     #[must_use]
     pub fn with_search(self, search: Arc<dyn SearchService>) -> Self {
         Server { search: Some(search), ..self }
+    }
+
+    /// Keeps an access log in the node's data folder.
+    #[must_use]
+    pub fn with_access_log(self, data_dir: &Path) -> Self {
+        Server { access_log_file: Some(data_dir.join("access.log")), ..self }
     }
 
     /// Decides which requests the node takes on. Set the limits first.
@@ -169,8 +180,11 @@ impl Server {
         let app =
             App::new(service, self.search, key, self.admission, connections, shutdown.clone());
         let extra_routes = self.extra_routes.into_iter().map(|make| make(&AuthLayer(app.clone())));
+        let start_log = |path| RotatingFile::start(path, self.limits.access_log_bytes);
+        let (log_file, _log_writer) = self.access_log_file.map(start_log).unzip();
+        let access_log = AccessLog::new(log_file.unwrap_or_default());
         let handler = Arc::new(ConnectionHandler {
-            router: router(&app, extra_routes.fold(Router::new(), Router::merge)),
+            router: router(&app, extra_routes.fold(Router::new(), Router::merge), access_log),
             app: app.clone(),
             load_shedder: LoadShedder::new(),
             tls: self.tls,

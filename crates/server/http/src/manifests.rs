@@ -30,6 +30,7 @@ impl ManifestQueue {
 
     pub(crate) async fn answer(self, repo: Repo, request: ManifestRequest) -> Result<Body> {
         let turn = self.wait_for_turn(repo.context().budget.caller()).await;
+        crate::access_log::note_manifest(&request);
         Ok(Budget::attach(repo.manifest(request).await?, turn).into())
     }
 
@@ -48,6 +49,7 @@ impl ManifestQueue {
         budget.keep(budget.reserve(ManifestRequest::decoded_bytes(&encoded)?).await?);
         let request = repo.context().compute(move || ManifestRequest::decode(encoded)).await?;
         drop(encoded_memory);
+        crate::access_log::note_manifest(&request);
         Ok(Budget::attach(repo.manifest(request).await?, turn).into())
     }
 

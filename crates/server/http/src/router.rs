@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request};
-use axum::middleware::from_fn;
+use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use http::StatusCode;
 use http::header::ACCEPT;
@@ -12,11 +12,12 @@ use tower::ServiceExt;
 use trunkline_protocol::Error;
 use trunkline_protocol::wire::ROUTE_PREFIX;
 
+use crate::access_log::AccessLog;
 use crate::api_error::ApiError;
 use crate::app::App;
 use crate::{api, rpc, telemetry};
 
-pub(crate) fn router(app: &Arc<App>, extra_routes: Router) -> Router {
+pub(crate) fn router(app: &Arc<App>, extra_routes: Router, access_log: AccessLog) -> Router {
     let pages = extra_routes.clone();
     let unknown_route = async move |request: Request| {
         // A browser gets the web view's own answer.
@@ -40,7 +41,7 @@ pub(crate) fn router(app: &Arc<App>, extra_routes: Router) -> Router {
         .method_not_allowed_fallback(wrong_method)
         // Admission has already read each body, within the limit of its route.
         .layer(DefaultBodyLimit::disable())
-        .layer(from_fn(telemetry::record_request))
+        .layer(from_fn_with_state(Arc::new(access_log), telemetry::record_request))
         .with_state(())
 }
 

@@ -1,9 +1,9 @@
 //! Request ids, logs and metrics.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use axum::extract::{MatchedPath, Request};
+use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use http::header::X_CONTENT_TYPE_OPTIONS;
@@ -15,6 +15,8 @@ use procfs::process::{Process, Status};
 use tracing::Instrument;
 use trunkline_protocol::RequestId;
 use trunkline_protocol::wire::REQUEST_ID_HEADER;
+
+use crate::access_log::AccessLog;
 
 static REQUEST_ID: HeaderName = HeaderName::from_static(REQUEST_ID_HEADER);
 const SECONDS_BUCKETS: [f64; 14] =
@@ -66,13 +68,18 @@ pub fn metrics_text() -> String {
         .replace("process_cpu_seconds_total gauge", "process_cpu_seconds_total counter")
 }
 
-/// Wraps every request. It records the route's pattern and never the URL, which may hold a path.
-pub(crate) async fn record_request(request: Request, next: Next) -> Response {
+/// Wraps every request. Metrics and spans get the route's pattern and never the URL, which may hold a path.
+pub(crate) async fn record_request(
+    State(access_log): State<Arc<AccessLog>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let began = Instant::now();
     let id = request_id(request.headers());
     let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
     let span = tracing::info_span!("request", %id, route);
-    let mut response = id.clone().scope(next.run(request)).instrument(span.clone()).await;
+    let handler = access_log.record(&id, request, |request| next.run(request));
+    let mut response = id.clone().scope(handler).instrument(span.clone()).await;
 
     let (status, took) = (response.status(), began.elapsed());
     tracing::debug!(parent: &span, status = status.as_u16(), ?took, "answered");

@@ -25,7 +25,8 @@ pub async fn run_git_gateway(config: Config, shutdown: CancellationToken) -> any
         let stop_or_restart = shutdown.child_token();
         let key = PublicKey::load(&config.public_key_file)?;
         let server = Server::bind_or_take_over(&config.server, port.take())?
-            .with_limits(config.admission_limits());
+            .with_limits(config.admission_limits())
+            .with_access_log(&config.data_dir);
         let started = GitGateway::start(&config, key.trunk(), &stop_or_restart, has_run);
         let (gateway, mut tasks) = match started {
             // Settings that have worked once are not wrong.

@@ -16,7 +16,10 @@ pub async fn run_regional_cache(config: Config, shutdown: CancellationToken) -> 
         let key = PublicKey::load(&config.public_key_file)?;
         let web = trunkline_web::routes(&config.server, &config.token_file)?;
         let limits = config.admission.without_land_queue();
-        let server = Server::bind(&config.server)?.with_limits(limits).merge(web);
+        let server = Server::bind(&config.server)?
+            .with_limits(limits)
+            .with_access_log(&config.data_dir)
+            .merge(web);
         let server = server.with_search(SearchForwarder::new(&config.server));
         let background = server.background_priority();
         let (cache, _tasks) =

@@ -186,7 +186,10 @@ pub async fn run_replica(
 ) -> Result<(), ReplicaError> {
     let in_folder = |cause| ReplicaError::DataFolder(config.data_dir.clone(), cause);
     let web = trunkline_web::routes(&config.server, &config.signing_key)?;
-    let server = Server::bind(&config.server)?.with_limits(config.admission).merge(web);
+    let server = Server::bind(&config.server)?
+        .with_limits(config.admission)
+        .with_access_log(&config.data_dir)
+        .merge(web);
     let server = server.with_search(SearchForwarder::new(&config.server));
     let key = SigningKey::load(&config.signing_key)?;
     let sign_in = SignIn::new(&config.sign_in, &config.signing_key)

@@ -13,7 +13,9 @@ use crate::disk_gauges::DiskGauges;
 /// Runs a search node until `shutdown`.
 pub async fn run_search_node(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let key = PublicKey::load(&config.public_key_file)?;
-    let server = Server::bind(&config.server)?.with_limits(config.admission);
+    let server = Server::bind(&config.server)?
+        .with_limits(config.admission)
+        .with_access_log(&config.data_dir);
     let node = Arc::new(SearchNode::new(&config, key.trunk(), shutdown.clone())?);
     let _gauges = DiskGauges::start(&config.data_dir, None);
     let relay = Arc::new(Relay(node.clone()));

@@ -4,6 +4,7 @@ pub mod age;
 pub mod damage;
 pub mod drafts;
 pub mod enter;
+pub mod exchanges;
 pub mod generate;
 pub mod import;
 pub mod job_cost;

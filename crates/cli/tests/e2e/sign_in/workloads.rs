@@ -62,6 +62,8 @@ fn a_workload_gets_what_its_rule_says_until_its_serial_or_its_name_is_revoked() 
     assert!(
         (before..=trunkline_auth::now().0).contains(&(first["expires"].as_i64().unwrap() - 7200))
     );
+    let lines = cluster.access_log_with("cache-1", "subject", "pipeline:1");
+    assert!(lines.iter().any(|line| line["serial"] == first["serial"]));
     let as_job =
         "unset TRUNKLINE_TOKEN; trunkline checkout job; cd job; touch a; trunkline land -m A";
     expect_text(cluster.shell(as_job), "needs a token with the role `land`");

@@ -53,7 +53,11 @@ impl SignInPool {
         let _place = self.places.try_acquire().map_err(busy)?;
         let request = decode(read(body).await?)?;
         let late = |_| Error::unavailable("the sign-in took too long; try again");
-        timeout(STEP_TIMEOUT, self.service.sign_in(request)).await.map_err(late)?
+        let reply = timeout(STEP_TIMEOUT, self.service.sign_in(request)).await.map_err(late)??;
+        if let SignInReply::Session(session) = &reply {
+            crate::access_log::note_session(session);
+        }
+        Ok(reply)
     }
 }
 
