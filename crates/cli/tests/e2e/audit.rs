@@ -110,7 +110,7 @@ fn each_node_logs_who_read_what_but_not_each_file_and_never_a_token() {
     ada.land("one", &[("b", "b")]).ok();
     ada.get(&format!("/v1/file/1/{0}?token={0}", ada.token));
     cluster.run("token revoke ada").ok();
-    ada.get("/v1/head").refused(401, "unauthenticated");
+    assert_eq!(cluster.read_status("cache-1", &ada.token), 401);
 
     let mut lines = cluster.access_log_with("cache-1", "error", "unauthenticated");
     lines.retain(|line| {

@@ -271,7 +271,10 @@ impl VerifiedToken {
     /// Fails once the token has expired.
     pub fn check_expiry(&self, now: Timestamp) -> Result<()> {
         if now > self.caller.expires {
-            let message = "the token has expired; get a new one with `trunkline token create`";
+            let command =
+                if self.caller.random_serial.is_some() { "login" } else { "token create" };
+            let message =
+                format!("the token has expired; get a new one with `trunkline {command}`");
             return Err(Error::unauthenticated(message));
         }
         Ok(())

@@ -11,7 +11,7 @@ use axum::response::Response;
 use quick_cache::sync::Cache;
 use serde::Serialize;
 use trunkline_admission::Workload;
-use trunkline_model::Timestamp;
+use trunkline_model::{RepoPath, Revision, Timestamp};
 use trunkline_protocol::wire::ROUTE_PREFIX;
 use trunkline_protocol::{Caller, Error, ErrorCode, ManifestRequest, RequestId, Session};
 
@@ -187,15 +187,19 @@ pub(crate) fn note_session(Session { name, serial, subject, .. }: &Session) {
     });
 }
 
-/// Notes what a checkout or a pull lists. Its later pages count as plain reads.
+/// A manifest's later pages count as plain reads.
 pub(crate) fn note_manifest(request: &ManifestRequest) {
-    let selected = request.selection.paths();
+    if request.after.is_root() {
+        note_checkout(request.at, request.selection.paths());
+    }
+}
+
+/// Notes what a checkout, a mount or a pull reads. A client that walks the tree itself names no paths.
+pub(crate) fn note_checkout(at: Revision, selected: &[RepoPath]) {
     let paths =
         selected.iter().take(CHECKOUT_PATHS_MAX).map(|path| loggable(&path.to_string()).to_owned());
-    let checkout = || Checkout {
-        at: request.at.to_string(),
-        paths: paths.collect(),
-        path_count: selected.len(),
-    };
-    note(|findings| findings.checkout = request.after.is_root().then(checkout));
+    let checkout =
+        || Checkout { at: at.to_string(), paths: paths.collect(), path_count: selected.len() };
+    // Node caches ask for the empty tree only to check a token.
+    note(|findings| findings.checkout = (at != Revision::EMPTY).then(checkout));
 }

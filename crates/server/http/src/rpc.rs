@@ -47,6 +47,7 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             repo.head(min, freshness).await
         })
         .raw(RoutePolicy::READ, |repo, ViewCall(at)| async move {
+            crate::access_log::note_checkout(at, &[]);
             Ok(repo.view(at).await?.encode().into())
         })
         .raw(RoutePolicy::READ, move |repo, request: ManifestRequest| {

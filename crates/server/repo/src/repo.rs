@@ -206,7 +206,15 @@ impl Repo {
         stream::try_unfold((self.clone(), items), |(repo, mut items)| async move {
             loop {
                 let item = timeout(TOKEN_RECHECK_INTERVAL, items.next()).await;
-                repo.context.token.check_expiry(trunkline_auth::now())?;
+                repo.context.token.check_expiry(trunkline_auth::now()).map_err(|error| {
+                    // The holder of a sign-in has a newer token by now, and goes on with that.
+                    match repo.context.caller().random_serial {
+                        Some(_) => {
+                            Error::unavailable("the token has expired; continue with a new one")
+                        }
+                        None => error,
+                    }
+                })?;
                 repo.service().check_token(&repo.context.token)?;
                 if repo.node.shutdown.is_cancelled() {
                     return Err(Error::unavailable("this node is shutting down; ask another"));

@@ -127,12 +127,18 @@ fn a_sign_in_is_renewed_for_commands_git_and_mounts_until_the_provider_removes_t
     let Some((cluster, _provider)) = start_with_lifetime("6s") else { return };
     cluster.land("First", &[("app/a", "one\n"), ("other/b", "unread\n")]);
     run_as(&cluster, "1", "trunkline login; git clone -q $(trunkline git-url app)").ok();
+    let mut watch = cluster.trunkline("watch --from 1");
+    let watch =
+        Running::start(watch.env_remove("TRUNKLINE_TOKEN").env("HOME", cluster.path("home-1")));
+    expect_text(watch.next_line(), "First");
     // The other person runs no further command, so only their mount can renew their token.
     let has_mount = needs::fuse()
         && !run_as(&cluster, "2", "trunkline login; trunkline mount work").ok().is_empty();
     wait_until_expired(&cluster, &current_token(&cluster, if has_mount { "2" } else { "1" }));
     run_as(&cluster, "1", "seq 8 | xargs -P 8 -I N git -C app ls-remote -q; trunkline head").ok();
     assert!(!has_mount || cluster.read("work/other/b") == "unread\n");
+    cluster.land("Second", &[("c", "c")]);
+    expect_text(watch.next_line(), "Second");
 
     set_names(&cluster, &[]);
     wait_until("the person has lost access", || {
