@@ -22,8 +22,8 @@ const SIGN_IN_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The time for the last page to reach the browser.
 const PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The query that the provider gave the browser, and the way to answer that browser.
-type Callback = (String, oneshot::Sender<String>);
+/// The query that the provider gave the browser, and the way to answer, unless the query was pasted.
+type Callback = (String, Option<oneshot::Sender<String>>);
 
 /// A `port` of 0 picks a free port.
 pub async fn sign_in(ui: &Ui, client: &Client, port: u16) -> Result<Session> {
@@ -56,7 +56,10 @@ pub async fn sign_in(ui: &Ui, client: &Client, port: u16) -> Result<Session> {
             break (query, page);
         }
         let stray = "That address belongs to another sign-in.";
-        page.send(stray.into()).unwrap_or_else(|_| ui.note(stray));
+        match page {
+            Some(page) => _ = page.send(stray.into()),
+            None => ui.note(stray),
+        }
     };
     let reply = client.sign_in(SignInRequest::Finish { pending, query }).await;
     let session = reply.and_then(SignInReply::into_session);
@@ -66,7 +69,9 @@ pub async fn sign_in(ui: &Ui, client: &Client, port: u16) -> Result<Session> {
         }
         Err(error) => format!("Error: {error}"),
     };
-    page.send(text).ok();
+    if let Some(page) = page {
+        page.send(text).ok();
+    }
     stop.cancel();
     timeout(PAGE_TIMEOUT, server).await.ok();
     Ok(session?)
@@ -80,7 +85,7 @@ fn state_in(address: &str) -> Option<&str> {
 fn callback_route(callbacks: mpsc::Sender<Callback>) -> Router {
     let answer = async move |RawQuery(query): RawQuery| {
         let (page, text) = oneshot::channel();
-        callbacks.send((query.unwrap_or_default(), page)).await.ok();
+        callbacks.send((query.unwrap_or_default(), Some(page))).await.ok();
         text.await.unwrap_or_default()
     };
     Router::new().route(SIGN_IN_CALLBACK_PATH, get(answer))
@@ -90,7 +95,7 @@ fn read_pasted_addresses(callbacks: mpsc::Sender<Callback>) {
     thread::spawn(move || {
         for line in io::stdin().lines().map_while(io::Result::ok) {
             if let Some(query) = line.trim().split(['?', '#']).nth(1) {
-                callbacks.blocking_send((query.to_owned(), oneshot::channel().0)).ok();
+                callbacks.blocking_send((query.to_owned(), None)).ok();
             }
         }
     });
