@@ -21,6 +21,9 @@ Each node erases its own files at each new tombstone, and reports that through t
 
 The tests search for a slice of the compressed object as well as for the plain secret, and first show that they find it in each place.
 
+In one run of a debug build, with three replicas on tmpfs and 120,000 files, a secret at the end of a 300 MB file was in nine files. The purge was `done` 4.0 s after the command began, and no file had the secret.
+The scan has not been timed on a long history.
+
 ## For the next engineer
 
 - A replica takes the report in its own state, as it was at the start, for proof that its disk is clean. An old disk that catches up, flushes and crashes before it has erased would keep its old log files until the next purge.
