@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::transaction::Transaction;
 use crate::{
-    Command, EntryHeader, Outcome, PolicyEdit, PreparedLand, QueuedBatch, Refusal, Reply,
+    Command, EntryHeader, Outcome, PolicyEdit, Preload, PreparedLand, QueuedBatch, Refusal, Reply,
     StateInfo, Table, Tables, UploadEvent, Writes, attempts, audit, backlog, check_feature_level,
     drafts, git_heads, git_index, hooks, names, policies, purges, quotas, releases, retained, rule,
     staging, tokens, uploads, weeks,
@@ -27,6 +27,8 @@ pub struct Applied {
     pub queued_batches: Vec<QueuedBatch>,
     /// Which uploads came and went, in order.
     pub upload_events: Vec<UploadEvent>,
+    /// The entries of the lands that were [announced](Command::AnnounceLand).
+    pub announced_lands: Vec<Bytes>,
 }
 
 /// Applies log entries in order.
@@ -35,7 +37,17 @@ pub struct Applied {
 /// An error of kind `Unsupported` means that this version is too old for the log. Any other error
 /// means that the state could not be read.
 pub fn apply(tables: &dyn Tables, entries: &[Bytes]) -> io::Result<Applied> {
+    apply_preloaded(tables, entries, Vec::new())
+}
+
+/// Like [`apply`], but quicker for the lands that were preloaded from these tables.
+pub fn apply_preloaded(
+    tables: &dyn Tables,
+    entries: &[Bytes],
+    preloads: Vec<Preload>,
+) -> io::Result<Applied> {
     let mut state = Transaction::begin(tables)?;
+    state.preloads = preloads;
     check_feature_level(state.info.feature_level)?;
     let mut replies = Vec::with_capacity(entries.len());
     for entry in entries {
@@ -60,8 +72,17 @@ pub fn apply(tables: &dyn Tables, entries: &[Bytes]) -> io::Result<Applied> {
     let policy_edits = std::mem::take(&mut state.policy_edits);
     let queued_batches = std::mem::take(&mut state.queued_batches);
     let upload_events = std::mem::take(&mut state.upload_events);
+    let announced_lands = std::mem::take(&mut state.announced_lands);
     let (writes, info) = state.finish();
-    Ok(Applied { writes, replies, info, policy_edits, queued_batches, upload_events })
+    Ok(Applied {
+        writes,
+        replies,
+        info,
+        policy_edits,
+        queued_batches,
+        upload_events,
+        announced_lands,
+    })
 }
 
 /// Decides from an entry's header alone whether its command is applied.
@@ -102,6 +123,7 @@ fn execute(
             }
             return rule::land(state, land, objects);
         }
+        Command::AnnounceLand(entry) => state.announced_lands.push(entry),
         Command::StageFragment(fragment) => return staging::stage(state, fragment),
         Command::FinishLand { fragment, objects } => {
             let Some(land) = staging::join(state, &fragment)? else {

@@ -11,17 +11,20 @@
 use std::collections::hash_map::Entry;
 use std::io;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use minicbor::{Decode, Encode};
 use trunkline_model::{RepoPath, Seq};
 
 use crate::history::{changes_in_page, stored_path};
-use crate::tables::{damaged, read};
+use crate::tables::{BlankWrites, damaged, encode, read};
 use crate::transaction::Transaction;
-use crate::{Misfit, PathConflict, PathKey, PathWalk, PreparedLand, Refusal, Table, Tables};
+use crate::{
+    LandRecord, Misfit, PathConflict, PathKey, PathWalk, PreparedLand, Refusal, Table, Tables,
+};
 
 /// The default row describes a path that no land has touched.
-#[derive(Clone, Copy, Default, Encode, Decode)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Encode, Decode)]
 struct PathRow {
     /// The last land that wrote or deleted exactly this path.
     #[n(0)]
@@ -85,8 +88,8 @@ enum Action {
 
 /// A path that a changeset changes, or a folder above one. A changeset's nodes are listed with
 /// every folder before its entries, so one pass in either direction can carry facts along the tree.
-struct Node<'a> {
-    path: &'a [u8],
+struct Node {
+    path: Bytes,
     /// The position of the folder's node in the same list.
     parent: Option<usize>,
     /// The position in [`IndexUpdate::rows`].
@@ -95,20 +98,81 @@ struct Node<'a> {
     action: Option<Action>,
 }
 
-/// The rows that one land needs, held in memory until the land is accepted.
-pub(crate) struct IndexUpdate {
-    rows: Vec<(PathKey, PathRow)>,
+/// The rows that one land needs, as they are before it.
+pub(crate) struct LoadedRows {
+    update: IndexUpdate,
+    /// The position of each key in [`IndexUpdate::rows`].
+    positions: HashMap<PathKey, usize>,
+    changesets: Vec<Vec<Node>>,
 }
 
-impl IndexUpdate {
-    /// Checks a land against the index, and computes the rows after it. The land's first changeset
+impl LoadedRows {
+    /// Reads each row that the land needs once, and lists the nodes of each changeset.
+    pub(crate) fn load(tables: &dyn Tables, land: &PreparedLand) -> io::Result<Self> {
+        let mut update = IndexUpdate { rows: Vec::new(), blank_writes: None };
+        let (mut positions, mut changesets) = (HashMap::default(), Vec::new());
+        for changeset in &land.stack {
+            let (mut walk, mut nodes) = (PathWalk::on(land.base.branch()), Vec::<Node>::new());
+            // The positions of the nodes on the way to the current path, from the top.
+            let mut ancestors = Vec::<usize>::new();
+            for page in &changeset.pages {
+                for change in changes_in_page(page)? {
+                    let action = if change.file.is_some() { Action::Write } else { Action::Delete };
+                    for (depth, path, key) in walk.visit(change.path) {
+                        ancestors.truncate(depth);
+                        let parent = ancestors.last().copied();
+                        let row = match positions.entry(key) {
+                            Entry::Occupied(known) => *known.get(),
+                            Entry::Vacant(unknown) => {
+                                let folder = parent.map(|parent| &nodes[parent]);
+                                *unknown.insert(update.load_row(tables, key, folder)?)
+                            }
+                        };
+                        let action = (path.len() == change.path.len()).then_some(action);
+                        ancestors.push(nodes.len());
+                        nodes.push(Node { path: page.slice_ref(path), parent, row, action });
+                    }
+                }
+            }
+            changesets.push(nodes);
+        }
+        Ok(LoadedRows { update, positions, changesets })
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.positions.len()
+    }
+
+    pub(crate) fn with_room_for_writes(mut self) -> Self {
+        let keys = self.update.rows.iter().map(|(key, _)| &key.as_bytes()[..]);
+        self.update.blank_writes = Some(Box::new(BlankWrites::new(Table::Paths, keys)));
+        self
+    }
+
+    /// Reads again those rows that another land has written.
+    pub(crate) fn reload(&mut self, tables: &dyn Tables, other: &LandRecord) -> io::Result<()> {
+        let mut walk = PathWalk::on(other.seq.branch());
+        for page in other.pages(tables) {
+            for change in page? {
+                for (_, _, key) in walk.visit(change.path.as_bytes()) {
+                    if let Some(&position) = self.positions.get(&key) {
+                        let row = read(tables, Table::Paths, key.as_bytes())?;
+                        self.update.rows[position].1 = row.unwrap_or_default();
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the land against the index, and computes the rows after it. The land's first changeset
     /// would take the number after `head`.
-    pub(crate) fn for_land(
-        tables: &dyn Tables,
+    pub(crate) fn judge(
+        self,
         land: &PreparedLand,
         head: Seq,
-    ) -> io::Result<Result<Self, Refusal>> {
-        let (mut update, changesets) = Self::load(tables, land)?;
+    ) -> io::Result<Result<IndexUpdate, Refusal>> {
+        let LoadedRows { mut update, changesets, .. } = self;
         let conflicts = update.conflicts(&changesets, land.base)?;
         if !conflicts.is_empty() {
             return Ok(Err(Refusal::Conflict(conflicts)));
@@ -129,53 +193,32 @@ impl IndexUpdate {
         }
         Ok(Ok(update))
     }
+}
 
+/// The rows that one land writes, held in memory until the land is accepted.
+pub(crate) struct IndexUpdate {
+    rows: Vec<(PathKey, PathRow)>,
+    blank_writes: Option<Box<BlankWrites>>,
+}
+
+impl IndexUpdate {
     pub(crate) fn save(self, state: &mut Transaction<'_>) {
-        for (key, row) in self.rows {
-            state.put(Table::Paths, key.as_bytes(), &row);
+        // Most rows of a land are equal, so they share one encoding.
+        let mut encodings = HashMap::default();
+        let rows = self.rows.iter().map(|(key, row)| {
+            (&key.as_bytes()[..], encodings.entry(row).or_insert_with(|| encode(row)).clone())
+        });
+        match self.blank_writes {
+            Some(blank) => state.set_all(*blank, rows),
+            None => rows.for_each(|(key, value)| state.set(Table::Paths, key, Some(value))),
         }
-    }
-
-    /// Reads each row that the land needs once, and lists the nodes of each changeset.
-    fn load<'a>(
-        tables: &dyn Tables,
-        land: &'a PreparedLand,
-    ) -> io::Result<(Self, Vec<Vec<Node<'a>>>)> {
-        let mut update = IndexUpdate { rows: Vec::new() };
-        let (mut positions, mut changesets) = (HashMap::default(), Vec::new());
-        for changeset in &land.stack {
-            let (mut walk, mut nodes) = (PathWalk::on(land.base.branch()), Vec::<Node<'a>>::new());
-            // The positions of the nodes on the way to the current path, from the top.
-            let mut ancestors = Vec::<usize>::new();
-            for page in &changeset.pages {
-                for change in changes_in_page(page)? {
-                    let action = if change.file.is_some() { Action::Write } else { Action::Delete };
-                    for (depth, path, key) in walk.visit(change.path) {
-                        ancestors.truncate(depth);
-                        let parent = ancestors.last().copied();
-                        let row = match positions.entry(key) {
-                            Entry::Occupied(known) => *known.get(),
-                            Entry::Vacant(unknown) => {
-                                let folder = parent.map(|parent| &nodes[parent]);
-                                *unknown.insert(update.load_row(tables, key, folder)?)
-                            }
-                        };
-                        let action = (path.len() == change.path.len()).then_some(action);
-                        ancestors.push(nodes.len());
-                        nodes.push(Node { path, parent, row, action });
-                    }
-                }
-            }
-            changesets.push(nodes);
-        }
-        Ok((update, changesets))
     }
 
     fn load_row(
         &mut self,
         tables: &dyn Tables,
         key: PathKey,
-        folder: Option<&Node<'_>>,
+        folder: Option<&Node>,
     ) -> io::Result<usize> {
         // There is no row beneath a folder that no land has entered. That saves an import nearly
         // all of its reads.
@@ -185,12 +228,12 @@ impl IndexUpdate {
         Ok(self.rows.len() - 1)
     }
 
-    fn row(&self, node: &Node<'_>) -> &PathRow {
+    fn row(&self, node: &Node) -> &PathRow {
         &self.rows[node.row].1
     }
 
     /// The changed paths at, above or beneath which a land after `base` wrote or deleted a file.
-    fn conflicts(&self, changesets: &[Vec<Node<'_>>], base: Seq) -> io::Result<Vec<PathConflict>> {
+    fn conflicts(&self, changesets: &[Vec<Node>], base: Seq) -> io::Result<Vec<PathConflict>> {
         let mut conflicts = Vec::new();
         for nodes in changesets {
             let mut touched_at_or_above = Vec::<Seq>::with_capacity(nodes.len());
@@ -200,7 +243,7 @@ impl IndexUpdate {
                 touched_at_or_above.push(newest);
                 let touched_by = newest.max(self.row(node).touched_beneath);
                 if node.action.is_some() && touched_by > base {
-                    conflicts.push(PathConflict { path: stored_path(node.path)?, touched_by });
+                    conflicts.push(PathConflict { path: stored_path(&node.path)?, touched_by });
                 }
             }
         }
@@ -210,12 +253,12 @@ impl IndexUpdate {
     }
 
     /// The refusal for the first change with this action that does not fit the files.
-    fn first_misfit(&self, nodes: &[Node<'_>], action: Action) -> io::Result<Option<Refusal>> {
+    fn first_misfit(&self, nodes: &[Node], action: Action) -> io::Result<Option<Refusal>> {
         let mut file_at_or_above = Vec::<Option<&[u8]>>::with_capacity(nodes.len());
         for node in nodes {
             let row = self.row(node);
             let file_above = node.parent.and_then(|parent| file_at_or_above[parent]);
-            file_at_or_above.push(file_above.or(row.is_file.then_some(node.path)));
+            file_at_or_above.push(file_above.or(row.is_file.then_some(&node.path[..])));
             if node.action != Some(action) || row.is_file {
                 continue;
             }
@@ -226,13 +269,13 @@ impl IndexUpdate {
                 (Action::Write, 0, Some(file)) => Misfit::BeneathFile(stored_path(file)?),
                 (Action::Write, files, _) => Misfit::ReplacesFolder(files),
             };
-            return Ok(Some(Refusal::Misfit(stored_path(node.path)?, misfit)));
+            return Ok(Some(Refusal::Misfit(stored_path(&node.path)?, misfit)));
         }
         Ok(None)
     }
 
     /// Makes the changes with this action, and updates the folders above them.
-    fn record(&mut self, nodes: &[Node<'_>], action: Action, seq: Seq) -> io::Result<()> {
+    fn record(&mut self, nodes: &[Node], action: Action, seq: Seq) -> io::Result<()> {
         // For each node with such a change beneath it: how many files it gains.
         let mut gained_beneath = vec![None::<i64>; nodes.len()];
         for (at, node) in nodes.iter().enumerate().rev() {

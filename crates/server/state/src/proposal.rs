@@ -154,7 +154,7 @@ impl Proposal {
     /// change while they are read, so a refusal may mix two heads. Do not report it as the verdict.
     pub fn dry_run(&self, tables: &dyn Tables) -> io::Result<Result<Seq, Refusal>> {
         let info = StateInfo::read(tables)?;
-        Ok(match rule::judge(tables, &self.land, &info)? {
+        Ok(match rule::judge(tables, &self.land, &info, None)? {
             Verdict::AlreadyLanded(seq) => Ok(seq),
             Verdict::Accepted(tip, ..) => Ok(Seq(tip.head.0 + self.land.stack.len() as u64)),
             Verdict::Refused(refusal) => Err(refusal),
@@ -177,7 +177,7 @@ impl Proposal {
     }
 
     /// Whether the land needs several entries of this size.
-    pub fn is_longer_than(&self, entry_bytes: usize) -> bool {
+    fn is_longer_than(&self, entry_bytes: usize) -> bool {
         codec::encoded_len(&self.land) > entry_bytes
     }
 

@@ -12,11 +12,12 @@ use std::io;
 use trunkline_model::{RepoPath, Seq};
 
 use crate::command::{LANDED_EARLIER_FEATURE_LEVEL, PreparedChangeset};
-use crate::index::{IndexUpdate, touched_since};
+use crate::index::{IndexUpdate, LoadedRows, touched_since};
 use crate::transaction::Transaction;
 use crate::{
-    BRANCH_WEIGHT_MAX, DraftRecord, InlineObject, Outcome, PathConflict, PreparedLand, Refusal,
-    Reply, StateInfo, Tables, Tip, audit, backlog, drafts, history, policies, tokens, uploads,
+    BRANCH_WEIGHT_MAX, DraftRecord, InlineObject, Outcome, PathConflict, Preload, PreparedLand,
+    Refusal, Reply, StateInfo, Tables, Tip, audit, backlog, drafts, history, policies, tokens,
+    uploads,
 };
 
 pub(crate) enum Verdict {
@@ -32,6 +33,7 @@ pub(crate) fn judge(
     tables: &dyn Tables,
     land: &PreparedLand,
     info: &StateInfo,
+    preload: Option<Preload>,
 ) -> io::Result<Verdict> {
     if tokens::is_revoked(tables, &land.token)? {
         return Ok(Verdict::Refused(Refusal::TokenRevoked));
@@ -48,7 +50,9 @@ pub(crate) fn judge(
         Ok(drafts) => drafts,
         Err(refusal) => return Ok(Verdict::Refused(refusal)),
     };
-    let update = match IndexUpdate::for_land(tables, land, head)? {
+    let preloaded = preload.map(|preload| preload.catch_up(tables, tip)).transpose()?.flatten();
+    let rows = preloaded.map_or_else(|| LoadedRows::load(tables, land), Ok)?;
+    let update = match rows.judge(land, head)? {
         Ok(update) => update,
         Err(refusal) => return Ok(Verdict::Refused(refusal)),
     };
@@ -85,7 +89,8 @@ pub(crate) fn land(
     land: PreparedLand,
     objects: Vec<InlineObject>,
 ) -> io::Result<Reply> {
-    let (mut tip, drafts) = match judge(state, &land, &state.info)? {
+    let preload = state.preloads.extract_if(.., |preload| preload.is_for(&land)).next();
+    let (mut tip, drafts) = match judge(state, &land, &state.info, preload)? {
         Verdict::AlreadyLanded(seq) if state.info.feature_level >= LANDED_EARLIER_FEATURE_LEVEL => {
             return Ok(Ok(Outcome::LandedEarlier(seq)));
         }

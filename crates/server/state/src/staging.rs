@@ -60,7 +60,7 @@ pub(crate) fn stage(state: &mut Transaction<'_>, fragment: Fragment) -> io::Resu
 
 /// Joins the fragments of a value, which stay staged. The result is `None` if one is missing.
 pub(crate) fn join<T: for<'a> Decode<'a, ()>>(
-    state: &Transaction<'_>,
+    state: &dyn Tables,
     last: &Fragment,
 ) -> io::Result<Option<T>> {
     let staged = staged_lands(state)?.remove(&last.land).unwrap_or_default();

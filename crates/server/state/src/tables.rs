@@ -184,6 +184,36 @@ impl Writes {
     }
 }
 
+/// Writes to one table whose values are not known yet. Filling them in allocates and hashes nothing.
+pub(crate) struct BlankWrites {
+    pub(crate) table: Table,
+    writes: Writes,
+    /// The position of each key in the caller's list, in the order in which the map visits the keys.
+    positions: Vec<usize>,
+}
+
+impl BlankWrites {
+    /// The keys must be distinct.
+    pub(crate) fn new<'a>(table: Table, keys: impl Iterator<Item = &'a [u8]>) -> Self {
+        let (position_of, mut writes) = (HashMap::from_iter(keys.zip(0..)), Writes::default());
+        // The spare room lets the other recent writes join without growing the map.
+        writes.tables[table as usize].reserve(position_of.len() + position_of.len() / 8);
+        position_of.keys().for_each(|key| writes.set(table, key, None));
+        let positions = writes.of(table).map(|(key, _)| position_of[key]).collect();
+        BlankWrites { table, writes, positions }
+    }
+
+    pub(crate) fn fill(mut self, mut values: Vec<Bytes>) -> Writes {
+        assert_eq!(values.len(), self.positions.len(), "each key has one value");
+        let table = self.table as usize;
+        self.writes.memory_bytes[table] += values.iter().map(Bytes::len).sum::<usize>();
+        for (value, position) in self.writes.tables[table].values_mut().zip(self.positions) {
+            *value = Some(std::mem::take(&mut values[position]));
+        }
+        self.writes
+    }
+}
+
 fn memory_bytes(key: &[u8], value: &Option<Bytes>) -> usize {
     WRITE_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)
 }

@@ -5,9 +5,9 @@ use std::io;
 use bytes::Bytes;
 use minicbor::Encode;
 
-use crate::tables::encode;
+use crate::tables::{BlankWrites, encode};
 use crate::{
-    KeyRange, PolicyEdit, QueuedBatch, Rows, StateInfo, Table, Tables, UploadEvent, Writes,
+    KeyRange, PolicyEdit, Preload, QueuedBatch, Rows, StateInfo, Table, Tables, UploadEvent, Writes,
 };
 
 /// BLAKE3 is several times faster on a buffer of this size than on the same rows one by one.
@@ -20,6 +20,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) policy_edits: Vec<PolicyEdit>,
     pub(crate) queued_batches: Vec<QueuedBatch>,
     pub(crate) upload_events: Vec<UploadEvent>,
+    pub(crate) announced_lands: Vec<Bytes>,
+    pub(crate) preloads: Vec<Preload>,
     /// Hashes every write of the current command into `info.digest`, which replicas compare to
     /// check that their states agree.
     hasher: blake3::Hasher,
@@ -39,6 +41,8 @@ impl<'a> Transaction<'a> {
             policy_edits,
             queued_batches,
             upload_events,
+            announced_lands: Vec::new(),
+            preloads: Vec::new(),
             hasher,
             hash_buffer,
         })
@@ -49,10 +53,28 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn set(&mut self, table: Table, key: &[u8], value: Option<Bytes>) {
-        let value_len = value.as_ref().map_or(u32::MAX, |value| value.len() as u32);
-        self.hash(&[table as u8]).hash(&(key.len() as u16).to_le_bytes()).hash(key);
-        self.hash(&value_len.to_le_bytes()).hash(value.as_deref().unwrap_or_default());
+        self.hash_write(table, key, value.as_deref());
         self.writes.set(table, key, value);
+    }
+
+    /// Like [`Self::set`] for each of the rows, which have the keys of `blank` in the same order.
+    pub(crate) fn set_all<'r>(
+        &mut self,
+        blank: BlankWrites,
+        rows: impl Iterator<Item = (&'r [u8], Bytes)>,
+    ) {
+        let mut values = Vec::new();
+        for (key, value) in rows {
+            self.hash_write(blank.table, key, Some(&value));
+            values.push(value);
+        }
+        self.writes.append(blank.fill(values));
+    }
+
+    fn hash_write(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        let value_len = value.map_or(u32::MAX, |value| value.len() as u32);
+        self.hash(&[table as u8]).hash(&(key.len() as u16).to_le_bytes()).hash(key);
+        self.hash(&value_len.to_le_bytes()).hash(value.unwrap_or_default());
     }
 
     fn hash(&mut self, bytes: &[u8]) -> &mut Self {

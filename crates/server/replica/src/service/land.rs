@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::{counter, histogram};
 use tokio::time::timeout;
@@ -26,7 +25,7 @@ use super::staging::{self, CopyProgress};
 use super::validate::validate_stack;
 use super::{Replica, disk_error, git_files, unexpected, uploads};
 use crate::Limits;
-use crate::state::{LiveState, PreloadingTables, proposal_error, refusal_error, token_id};
+use crate::state::{LiveState, proposal_error, refusal_error, token_id};
 
 /// How long to wait for this replica to apply a land. A follower is seldom further behind than
 /// this, and waiting is cheaper than asking the leader.
@@ -65,8 +64,6 @@ impl Candidate {
 struct Ready {
     entries: LandEntries,
     has_contents: bool,
-    /// Kept only for a land that is too long for one entry.
-    long_proposal: Option<Proposal>,
 }
 
 impl Ready {
@@ -301,9 +298,8 @@ fn header(Caller { grant, issuer, .. }: &Caller, draft: &mut NewChangeset) -> He
 fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> Result<Step> {
     let ready = |proposal: Proposal, objects: Vec<InlineObject>| {
         let has_contents = !objects.is_empty();
-        let long_proposal = proposal.is_longer_than(replica.entry_bytes).then(|| proposal.clone());
         let entries = proposal.into_entries_of(objects, replica.entry_bytes);
-        Step::Ready(Box::new(Ready { entries, has_contents, long_proposal }))
+        Step::Ready(Box::new(Ready { entries, has_contents }))
     };
     match candidate.proposal.settled_by_ids(live).map_err(disk_error)? {
         Some(Ok(seq)) => return Ok(Step::Landed(seq)),
@@ -369,21 +365,11 @@ fn is_sure_to_be_refused(proposal: &Proposal, live: &LiveState) -> bool {
 
 /// Proposes all of a land but its last entry, and returns that entry.
 async fn propose_ahead(replica: &Replica, context: &RequestContext, ready: Ready) -> Result<Bytes> {
-    let Ready { entries, has_contents, long_proposal } = ready;
-    let budget = &context.budget;
+    let Ready { entries, has_contents } = ready;
     if has_contents {
         check_backlog(replica, context.caller())?;
     }
-    let staged = propose_fragments(replica, budget, entries.ahead);
-    // All other lands wait while the log judges this one. So read a long land's rows from disk now,
-    // to make that wait short.
-    let preload = async {
-        let Some(proposal) = long_proposal else { return Ok(()) };
-        let dry_run =
-            move |_: &Replica, live: &LiveState| Ok(proposal.dry_run(&PreloadingTables(live)));
-        replica.compute(budget, dry_run).await.map(drop)
-    };
-    try_join(staged, preload).await?;
+    propose_fragments(replica, &context.budget, entries.ahead).await?;
     Ok(entries.verdict)
 }
 

@@ -13,12 +13,14 @@ use trunkline_derived::DerivedData;
 use trunkline_model::LandCost;
 use trunkline_protocol::Result;
 use trunkline_repo::RequestContext;
-use trunkline_state::{EntryHeader, Refusal, Reply, StateInfo};
+use trunkline_state::{Command, EntryHeader, Refusal, Reply, StateInfo};
 
 use super::{Replica, disk_error};
 use crate::state::{State, refusal_error};
 
-/// A land with more rows takes turns with other such lands. Its verdict takes about 40 ms or more.
+/// Reading more rows during a verdict would hold up the other lands for over 10 ms.
+const PRELOADED_LAND_ROWS: u64 = 4096;
+/// A land with more rows takes turns with other such lands.
 const LARGE_LAND_ROWS: u64 = 32_768;
 /// The extra time that a verdict is allowed for each MiB of its land's cost. That comes to about 40 µs
 /// for each row, which is enough on a busy machine with nothing in its caches.
@@ -39,6 +41,9 @@ pub(super) async fn propose_verdict(
 ) -> Result<Reply> {
     let work = WORK_PER_MIB * (cost.memory_bytes() >> 20) as u32;
     if cost.rows <= LARGE_LAND_ROWS {
+        if cost.rows > PRELOADED_LAND_ROWS {
+            Box::pin(preload(replica, budget, &entry)).await?;
+        }
         return replica.propose_for(budget, entry, work).await;
     }
     let (state, is_administrator) = (&replica.state, budget.is_administrator());
@@ -50,12 +55,27 @@ pub(super) async fn propose_verdict(
             return Err(refusal_error(Refusal::TurnTaken));
         }
         let turn = state.info().turn;
+        Box::pin(preload(replica, budget, &entry)).await?;
         let entry = EntryHeader::for_turn(&entry, turn).map_err(disk_error)?;
         match replica.propose_for(budget, entry, work).await? {
             Err(Refusal::TurnTaken) => next_turn = turn + 1,
             reply => return Ok(reply),
         }
     }
+}
+
+/// Has every replica load a land's rows beside the log, and waits until this replica has done so.
+async fn preload(replica: &Replica, budget: &Budget, entry: &Bytes) -> Result<()> {
+    let announcement = Command::AnnounceLand(entry.clone());
+    if replica.state.info().feature_level < announcement.feature_level() {
+        return Ok(());
+    }
+    replica
+        .propose_for(budget, announcement.encode(), Duration::ZERO)
+        .await?
+        .map_err(refusal_error)?;
+    replica.confirm().await?;
+    replica.state.preloaded(entry.clone()).await.map_err(disk_error)
 }
 
 async fn wait_for_turn(state: &State, turn: u64, is_administrator: bool) {
@@ -96,7 +116,6 @@ pub(super) fn charge_until_caught_up(replica: &Replica, context: &RequestContext
 #[cfg(test)]
 mod tests {
     use trunkline_consensus::Machine;
-    use trunkline_state::Command;
 
     use super::*;
     use crate::state::state_folder;

@@ -20,5 +20,9 @@ pub(super) const UNFLUSHED_BYTES_MAX: usize = (256 << 20) + UPLOAD_BUFFER_BYTES;
 /// bytes.
 pub(super) const CACHED_TABLES: [(Table, u64); 2] =
     [(Table::Metadata, 8 << 20), (Table::Paths, 96 << 20)];
+/// How many announced lands have their rows loaded at once. The largest takes about 100 MiB.
+pub(super) const PRELOADS_MAX: usize = 4;
+/// A verdict follows its announcement within seconds, unless its writer has gone.
+pub(super) const PRELOAD_LIFETIME: Duration = Duration::from_secs(10);
 /// The memory for decoded lands, which all followers of the feed share.
 pub(super) const RECENT_LANDS_BYTES: u64 = 32 << 20;

@@ -24,6 +24,7 @@ use trunkline_state::{
 use super::flush_marker::FlushMarker;
 use super::ingestion_marker::IngestionMarker;
 use super::limits::RECENT_LANDS_BYTES;
+use super::preloads::Preloads;
 use super::row_cache::RowCache;
 use super::{META_KEY, summary};
 
@@ -31,6 +32,7 @@ pub(crate) struct LiveState {
     pub(super) database: Database,
     unflushed: RwLock<Unflushed>,
     row_cache: RowCache,
+    pub(super) preloads: Preloads,
     /// Held through a flush, so that flushes reach the database in order.
     markers: Mutex<(FlushMarker, IngestionMarker)>,
     /// After a failure nothing more is written, until the state is reopened.
@@ -84,6 +86,7 @@ impl LiveState {
             database,
             unflushed: RwLock::default(),
             row_cache: RowCache::new(),
+            preloads: Preloads::default(),
             failure: FirstFailure::default(),
             recent_lands: Cache::with_weighter(16_384, RECENT_LANDS_BYTES, LandWeight),
             recent_pages: Cache::with_weighter(64, RECENT_LANDS_BYTES, LandWeight),
@@ -288,21 +291,6 @@ impl Tables for ApplyingTables<'_> {
     fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
         let load = || self.0.get_flushed(table, key);
         let flushed = || self.0.row_cache.get_or_load(table, key, load);
-        self.0.get_unflushed(table, key).map_or_else(flushed, Ok)
-    }
-
-    fn scan(&self, table: Table, keys: &KeyRange) -> trunkline_state::Rows {
-        self.0.scan(table, keys)
-    }
-}
-
-/// The state as a dry run reads it, so that the applying thread finds the same rows in the row cache.
-pub(crate) struct PreloadingTables<'a>(pub(crate) &'a LiveState);
-
-impl Tables for PreloadingTables<'_> {
-    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
-        let load = || self.0.get_flushed(table, key);
-        let flushed = || self.0.row_cache.get_or_preload(table, key, load);
         self.0.get_unflushed(table, key).map_or_else(flushed, Ok)
     }
 

@@ -8,6 +8,7 @@ mod flush_marker;
 mod ingestion_marker;
 mod limits;
 mod live;
+mod preloads;
 mod restore;
 mod restore_lands;
 mod row_cache;
@@ -25,7 +26,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use metrics::histogram;
+use metrics::{counter, histogram};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
@@ -44,7 +45,7 @@ use limits::{
     FLUSH_BEHIND_BYTES, FLUSH_EARLY_BYTES, FLUSH_INTERVAL, UNFLUSHED_BYTES_MAX, UPLOAD_BUFFER_BYTES,
 };
 use live::ApplyingTables;
-pub(crate) use live::{LiveState, PreloadingTables};
+pub(crate) use live::LiveState;
 pub(crate) use trunkline_state::{proposal_error, refusal_error, summary, token_id};
 use upload_shares::UploadShares;
 use verdict_pause::VerdictPause;
@@ -145,6 +146,15 @@ impl State {
     ) -> io::Result<T> {
         let live = self.live()?;
         self.threads().run(async move { work(&live) }).await
+    }
+
+    /// Waits until the rows are loaded for an entry whose announcement has been applied.
+    pub(crate) async fn preloaded(&self, entry: Bytes) -> io::Result<()> {
+        self.read(move |live| {
+            live.preloads.load(live, &entry);
+            Ok(())
+        })
+        .await
     }
 
     /// The state's tables. Reading them may block.
@@ -350,10 +360,17 @@ impl State {
     fn apply_batch(&self, entries: &[Bytes], meta: Option<Bytes>) -> io::Result<Vec<Reply>> {
         let (live, start) = (self.live()?, Instant::now());
         live.check()?;
-        let applied = trunkline_state::apply(&ApplyingTables(&live), entries);
+        let preloads = live.preloads.take(&*live, entries);
+        counter!("trunkline_preloaded_lands_total").increment(preloads.len() as u64);
+        let applied = trunkline_state::apply_preloaded(&ApplyingTables(&live), entries, preloads);
         let mut applied = applied.map_err(|cause| live.fail(cause))?;
         applied.writes.set(Table::Metadata, META_KEY, meta);
         let waiting_bytes = live.write(applied.writes);
+        for entry in applied.announced_lands {
+            live.preloads.announce(entry.clone());
+            let live = live.clone();
+            self.threads().spawn(async move { live.preloads.load(&*live, &entry) });
+        }
         let stored_through = applied.info.backlog.stored_through;
         self.0.backlog_shares.lock().update(applied.queued_batches, stored_through);
         self.0.upload_shares.lock().update(applied.upload_events);

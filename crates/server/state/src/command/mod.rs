@@ -363,6 +363,9 @@ pub enum Command {
     /// Sets the [pair of blob stores](crate::StateInfo::store_pair).
     #[n(110)]
     RecordStorePair(#[n(0)] Option<u64>),
+    /// Announces the entry that will judge a large land, so that each replica can [preload](crate::Preload) it.
+    #[n(111)]
+    AnnounceLand(#[cbor(n(0), with = "codec::foreign")] Bytes),
     /// Like [`Self::Upload`], but the upload counts as [named](crate::UploadStatus::Named) at once. It
     /// is for a land whose contents do not all fit into the room for uploads.
     #[n(53)]
@@ -601,7 +604,8 @@ impl Command {
     }
 
     /// The lowest feature level at which every replica understands all of this command.
-    fn feature_level(&self) -> u32 {
+    /// The level from which a cluster applies this command.
+    pub fn feature_level(&self) -> u32 {
         // There is no wildcard, so that a new command cannot be added without choosing its level.
         match self {
             Command::Land { land, .. } => land.feature_level(),
@@ -627,6 +631,7 @@ impl Command {
             | Command::ReleaseMirrored(_)
             | Command::RecordSeal(_)
             | Command::RecordStorePair(_)
+            | Command::AnnounceLand(_)
             | Command::NamedUpload(_)
             | Command::StagedUpload(_) => RETENTION_FEATURE_LEVEL,
             Command::RecordInformed { .. } => INFORMED_NODES_FEATURE_LEVEL,

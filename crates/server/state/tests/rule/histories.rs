@@ -7,7 +7,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use trunkline_model::{Change, Changes, Changeset, ChangesetId, RepoPath, Seq};
-use trunkline_state::{Command, LandRecord, MemoryTables, Proposal, Refusal, find_change};
+use trunkline_state::{
+    Command, LandRecord, MemoryTables, Preload, Proposal, Refusal, apply_preloaded, find_change,
+};
 
 use crate::naive::{Naive, Stack, Verdict};
 use crate::support::{Trunk, file, header, path, token};
@@ -201,9 +203,15 @@ proptest! {
         run.check_history();
 
         let mut batched = MemoryTables::default();
+        let mut preloaded = MemoryTables::default();
         for batch in run.log.chunks(batch_len) {
-            batched.apply(batch).unwrap();
+            // The earlier entries of a batch come between a land's preload and its verdict.
+            let preloads = batch.iter().filter_map(|entry| Preload::for_entry(&preloaded, entry).unwrap());
+            let applied = apply_preloaded(&preloaded, batch, preloads.collect()).unwrap();
+            preloaded.write(&applied.writes);
+            prop_assert_eq!(applied.replies, batched.apply(batch).unwrap());
         }
+        prop_assert_eq!(&preloaded, &batched);
         prop_assert_eq!(batched, run.trunk.0);
     }
 }
