@@ -45,13 +45,15 @@ impl Backoff {
         (self.began, self.failures) = (Instant::now(), 0);
     }
 
-    fn is_over(&self) -> bool {
+    fn deadline(&self) -> Duration {
         match self.retry_policy {
-            RetryPolicy::Once => true,
-            RetryPolicy::For(deadline) | RetryPolicy::Relaying(deadline) => {
-                self.began.elapsed() >= deadline
-            }
+            RetryPolicy::Once => Duration::ZERO,
+            RetryPolicy::For(deadline) | RetryPolicy::Relaying(deadline) => deadline,
         }
+    }
+
+    fn is_over(&self) -> bool {
+        self.began.elapsed() >= self.deadline()
     }
 
     /// When to make the next attempt, or `None` to give up. The pause grows with the time already
@@ -232,7 +234,18 @@ impl Client {
                 None if error.made_progress == Some(true) || is_long_refusal(&error) => {
                     return Err(error);
                 }
-                None => return Err(best_error.unwrap_or(error)),
+                // The deadline only ends new attempts. One that a live node is working on may still succeed,
+                // and with nowhere else to go, a single missed probe is too little to give that node up.
+                None => {
+                    let is_alive = |node: &Arc<Node>| {
+                        node.health() != Health::Down || node.silence() < backoff.deadline() / 2
+                    };
+                    let is_pending = |at: &usize| busy[*at] && is_alive(&self.nodes[*at]);
+                    match (0..busy.len()).find(is_pending).filter(|_| backoff.is_over()) {
+                        Some(at) => (newest, start_at) = (at, None),
+                        None => return Err(best_error.unwrap_or(error)),
+                    }
+                }
             }
         }
     }

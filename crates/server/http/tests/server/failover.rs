@@ -30,6 +30,16 @@ async fn a_land_moves_on_under_the_same_request_id() {
 }
 
 #[tokio::test]
+async fn a_slow_attempt_at_a_live_node_outlasts_a_later_one_at_a_silent_node() {
+    let nodes = start::<2>().await;
+    nodes[0].script.lock().is_unready = true;
+    nodes[0].fail(Fault::Delay(Duration::from_secs(2)), 0);
+    nodes[1].silence.cancel();
+    let client = client(&nodes).with_deadline(Duration::from_secs(1));
+    assert_eq!(client.land(empty_land()).await, Ok(HEAD));
+}
+
+#[tokio::test]
 async fn a_verdict_is_not_retried() {
     let [node] = start().await;
     node.fail(Fault::Refuse(ErrorCode::Conflict), 0);

@@ -46,6 +46,8 @@ pub enum Fault {
     Refuse(ErrorCode),
     /// It reports progress, and finishes when it has been asked to land this many times.
     ContinueUntil(usize),
+    /// It carries on after this time.
+    Delay(Duration),
     /// It answers everything else, but not this.
     Hang,
     /// Nothing passes its link any more, and no connection closes.
@@ -206,6 +208,10 @@ impl Node {
                     });
                 }
                 Fault::Refuse(code) => return Err(Error::new(code, "on cue")),
+                Fault::Delay(time) => {
+                    tokio::time::sleep(time).await;
+                    return Ok(());
+                }
                 Fault::Hang => {}
                 Fault::FallSilent => silence.cancel(),
             }
