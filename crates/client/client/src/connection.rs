@@ -3,12 +3,14 @@
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, pending, select};
 use http::Uri;
 use http_body_util::Full;
 use hyper::client::conn::http2::{Builder, SendRequest};
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use trunkline_protocol::{Error, Result, grow_receive_buffer};
 
@@ -26,6 +28,8 @@ const TCP_TIMEOUT: Duration = Duration::from_secs(5);
 /// would give up that place, and add a handshake for a node that is behind with them. No call waits
 /// this long, because probes find the node down meanwhile.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Long enough for a probe to dial over any link. See [`Connection`].
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(2);
 /// Lets one stream move 200 MB/s over a round trip of 40 ms.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Large enough that a stream with a busy reader never blocks the other streams.
@@ -195,48 +199,123 @@ impl OpenConnection {
     }
 }
 
+/// Why a connection is wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Call,
+    Probe,
+}
+
 /// A connection that is opened on demand. Concurrent callers share one dial, which continues if
 /// they are cancelled.
+///
+/// It is kept only once it has answered a call. Otherwise a fleet whose probes and hedges have dialled
+/// a second node would hold a connection to every node from every client.
 pub(crate) struct Connection {
-    dial: Mutex<Option<Shared<BoxFuture<'static, Result<OpenConnection>>>>>,
+    dial: Arc<Mutex<Option<Dial>>>,
     /// How much the node may send on all streams together, ahead of their readers.
     window_bytes: u32,
 }
 
+/// One attempt to connect. A call keeps its clone until it has an answer.
+#[derive(Clone)]
+pub(crate) struct Dial {
+    pub(crate) outcome: Shared<BoxFuture<'static, Result<OpenConnection>>>,
+    /// `None` in a probe's clone, so that the count of references tells whether a call waits.
+    has_answered: Option<Arc<AtomicBool>>,
+}
+
+impl Dial {
+    pub(crate) fn record_answer(&self) {
+        if let Some(has_answered) = &self.has_answered {
+            has_answered.store(true, Ordering::Relaxed);
+        }
+    }
+}
+
 impl Connection {
     pub(crate) fn new(window_bytes: u32) -> Self {
-        Connection { dial: Mutex::default(), window_bytes }
+        Connection { dial: Arc::default(), window_bytes }
     }
 
-    pub(crate) fn get(
-        &self,
-        endpoint: &Arc<Endpoint>,
-    ) -> Shared<BoxFuture<'static, Result<OpenConnection>>> {
+    pub(crate) fn get(&self, endpoint: &Arc<Endpoint>, purpose: Purpose) -> Dial {
         let mut current = self.dial.lock();
-        current.take_if(|dial| match dial.peek() {
+        current.take_if(|dial| match dial.outcome.peek() {
             None => false,
             Some(outcome) => !outcome.as_ref().is_ok_and(|link| !link.sender.is_closed()),
         });
-        let start = || {
-            let (endpoint, window_bytes) = (endpoint.clone(), self.window_bytes);
-            let dial = async move {
-                let outcome = timeout(DIAL_TIMEOUT, endpoint.dial(window_bytes)).await;
-                outcome.map_err(|cause| endpoint.unreachable(&cause))?
-            };
-            let dial = dial.boxed().shared();
-            tokio::spawn(dial.clone());
-            dial
+        let mut dial = current.get_or_insert_with(|| self.start(endpoint.clone())).clone();
+        dial.has_answered.take_if(|_| purpose == Purpose::Probe);
+        dial
+    }
+
+    fn start(&self, endpoint: Arc<Endpoint>) -> Dial {
+        let (window_bytes, has_answered) = (self.window_bytes, Arc::default());
+        let outcome = async move {
+            let outcome = timeout(DIAL_TIMEOUT, endpoint.dial(window_bytes)).await;
+            outcome.map_err(|cause| endpoint.unreachable(&cause))?
         };
-        current.get_or_insert_with(start).clone()
+        let outcome = outcome.boxed().shared();
+        let keep_dialling = outcome.clone().then(|_| pending::<()>());
+        let trial = close_unless_used(Arc::downgrade(&self.dial), Arc::downgrade(&has_answered));
+        tokio::spawn(async move { _ = select(pin!(keep_dialling), pin!(trial)).await });
+        Dial { outcome, has_answered: Some(has_answered) }
     }
 
     pub(crate) fn round_trip(&self) -> Option<Duration> {
-        Some(*self.dial.lock().as_ref()?.peek()?.as_ref().ok()?.round_trip.lock())
+        Some(*self.dial.lock().as_ref()?.outcome.peek()?.as_ref().ok()?.round_trip.lock())
     }
 
     /// Makes the next caller open a new connection. Requests in flight continue on the old one.
     /// A dial that is under way is kept, and ends by its own time limits.
     pub(crate) fn forget(&self) {
-        self.dial.lock().take_if(|dial| dial.peek().is_some());
+        self.dial.lock().take_if(|dial| dial.outcome.peek().is_some());
+    }
+}
+
+/// Returns once a dial has answered a call, has been replaced, or has been closed for want of one.
+async fn close_unless_used(slot: Weak<Mutex<Option<Dial>>>, has_answered: Weak<AtomicBool>) {
+    loop {
+        sleep(UNUSED_TIMEOUT).await;
+        let Some(slot) = slot.upgrade() else { return };
+        let mut dial = slot.lock();
+        let Some(current) = dial.as_ref().and_then(|dial| dial.has_answered.as_ref()) else {
+            return;
+        };
+        if Arc::as_ptr(current) != has_answered.as_ptr() || current.load(Ordering::Relaxed) {
+            return;
+        }
+        if Arc::strong_count(current) == 1 {
+            *dial = None;
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_connection_that_a_call_has_used_or_waits_for_is_kept() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let endpoint = Arc::new(Endpoint::parse(&url, &TlsTrust::new(None, None)).unwrap());
+        let open = async |purpose| {
+            let connection = Connection::new(CONNECTION_WINDOW_BYTES);
+            let dial = connection.get(&endpoint, purpose);
+            assert!(dial.outcome.clone().await.is_ok());
+            (connection, dial, listener.accept().await.unwrap().0)
+        };
+        let (awaited, _call, _socket) = open(Purpose::Call).await;
+        let (used, call, _socket) = open(Purpose::Call).await;
+        let (probed, probe, mut socket) = open(Purpose::Probe).await;
+        [call, probe].into_iter().for_each(|dial| dial.record_answer());
+        timeout(PING_TIMEOUT, socket.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+        let is_open = [awaited, used, probed].map(|connection| connection.round_trip().is_some());
+        assert_eq!(is_open, [true, true, false]);
     }
 }

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trunkline_protocol::wire::STARVED_HEADER;
 use trunkline_protocol::{Error, Result};
 
-use crate::connection::{CONNECTION_WINDOW_BYTES, Connection, Endpoint};
+use crate::connection::{CONNECTION_WINDOW_BYTES, Connection, Endpoint, Purpose};
 use crate::fallback::LOST_AFTER;
 
 /// An answer is late once it has taken this much longer than it should.
@@ -159,7 +159,7 @@ impl Node {
 
     /// Starts to connect, if there is no connection.
     pub(crate) fn dial(&self, kind: ConnectionKind) {
-        drop(self.connections[kind as usize].get(&self.endpoint));
+        drop(self.connections[kind as usize].get(&self.endpoint, Purpose::Call));
     }
 
     pub(crate) async fn send(
@@ -167,14 +167,24 @@ impl Node {
         kind: ConnectionKind,
         request: Request<Full<Bytes>>,
     ) -> Result<Response<Incoming>> {
+        self.send_for(Purpose::Call, kind, request).await
+    }
+
+    async fn send_for(
+        &self,
+        purpose: Purpose,
+        kind: ConnectionKind,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Response<Incoming>> {
         let bytes = request.body().size_hint().lower() as usize;
         let upload = matches!(kind, ConnectionKind::Upload).then(|| self.start_upload(bytes));
         let connection = kind as usize + upload.as_ref().map_or(0, |upload| upload.connection);
-        let link = self.connections[connection].get(&self.endpoint).await;
-        let mut link = link.inspect_err(|_| self.mark(Health::Down))?;
+        let dial = self.connections[connection].get(&self.endpoint, purpose);
+        let mut link = dial.outcome.clone().await.inspect_err(|_| self.mark(Health::Down))?;
         let sent = Instant::now();
         let response =
             link.sender.send_request(request).await.map_err(|cause| self.lost(&cause))?;
+        dial.record_answer();
         link.answered_within(sent.elapsed());
         self.heard();
         if response.headers().contains_key(STARVED_HEADER) {
@@ -298,7 +308,7 @@ impl Node {
         let began = Instant::now();
         let request = Request::get(format!("{}/healthz", self.url())).body(Full::default());
         let request = request.expect("the URL was checked");
-        let exchange = self.send(ConnectionKind::Interactive, request);
+        let exchange = self.send_for(Purpose::Probe, ConnectionKind::Interactive, request);
         let answer = self.within_round_trips(PROBE_TIMEOUT, exchange).await;
         let mut liveness = self.liveness.lock();
         let health = match answer {
