@@ -278,11 +278,6 @@ impl Budget {
     /// refusal comes back quickly and costs much, so the charge makes this node refuse the next ones.
     pub fn record_late_refusal(&self) {
         let (open, caller) = self.pool(Resource::Requests);
-        if let Some(Request { node, workload: Workload::Land, .. }) = self.0.as_deref()
-            && node.land_queues.narrow_window(caller, open.held_by(caller))
-        {
-            return;
-        }
         let permits =
             std::iter::from_fn(|| open.try_acquire(caller, 1)).take(LATE_REFUSAL_WEIGHT - 1);
         drop_after(LATE_REFUSAL_CHARGE, (Vec::from_iter(permits), self.clone()));

@@ -27,10 +27,6 @@ const MEMORY: Duration = Duration::from_secs(1);
 /// How long overload lasts. Refusals come in bursts, because clients and caches hold back for a
 /// second after one. Background work must not resume between two bursts.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
-/// A window has grown by one land after this time, and by the cube of the multiple later.
-const WINDOW_GROWTH_TIME: Duration = Duration::from_millis(200);
-/// Lands that are refused for another reason than a full queue must not shut out the caller's others.
-const WINDOW_MIN: usize = 256;
 
 /// The callers whose lands were recently refused, or waited long.
 #[derive(Default)]
@@ -41,22 +37,6 @@ struct Congestion {
     overloaded_until: Instant,
     /// The caller's lowered limit on open lands, and the time at which that limit lapses.
     open_max: Option<(usize, Instant)>,
-    window: Option<Window>,
-}
-
-/// How many of a caller's lands a node forwards at once, after the next node has refused one.
-#[derive(Clone, Copy)]
-struct Window {
-    size_at_refusal: usize,
-    refused_at: Instant,
-}
-
-impl Window {
-    /// It stays near the size that was refused for a moment, and is out of the way within seconds.
-    fn size(self) -> usize {
-        let growth = self.refused_at.elapsed().div_duration_f64(WINDOW_GROWTH_TIME).powi(3);
-        self.size_at_refusal.saturating_add(growth as usize)
-    }
 }
 
 /// What a land found when it joined its caller's queue.
@@ -69,23 +49,8 @@ pub(crate) struct QueuePosition {
 impl LandQueues {
     /// How many lands the caller may have open, as far as its recent waits limit that.
     pub(crate) fn open_max(&self, caller: &str) -> usize {
-        let Some(&Congestion { open_max, window, .. }) = self.0.lock().get(caller) else {
-            return usize::MAX;
-        };
-        let open_max = open_max.filter(|(_, until)| *until > Instant::now());
-        open_max.map_or(usize::MAX, |(limit, _)| limit).min(window.map_or(usize::MAX, Window::size))
-    }
-
-    /// Takes the place of one of the caller's `open` lands away, because the next node has refused
-    /// that land. Returns false if the window is at its smallest.
-    pub(crate) fn narrow_window(&self, caller: &CallerName, open: usize) -> bool {
-        let mut size = open;
-        self.record(caller, |congestion, refused_at| {
-            size = congestion.window.map_or(open, |window| window.size().min(open));
-            let size_at_refusal = size.saturating_sub(1).max(WINDOW_MIN);
-            congestion.window = Some(Window { size_at_refusal, refused_at });
-        });
-        size > WINDOW_MIN
+        let limit = self.0.lock().get(caller).and_then(|congestion| congestion.open_max);
+        limit.filter(|(_, until)| *until > Instant::now()).map_or(usize::MAX, |(limit, _)| limit)
     }
 
     pub(crate) fn record_refusal(&self, caller: &CallerName) {
@@ -143,8 +108,7 @@ impl LandQueues {
             return change(known, now);
         }
         callers.retain(|_, it| it.queueing_until.max(it.overloaded_until) > now);
-        let new =
-            Congestion { queueing_until, overloaded_until: now, open_max: None, window: None };
+        let new = Congestion { queueing_until, overloaded_until: now, open_max: None };
         change(callers.entry(caller.clone()).or_insert(new), now);
     }
 }
