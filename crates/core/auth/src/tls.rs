@@ -67,7 +67,7 @@ impl TlsFiles {
     }
 
     fn server(&self, clients: Arc<dyn ClientCertVerifier>) -> Result<ServerConfig, KeyError> {
-        Ok(ServerConfig::builder_with_provider(ring())
+        Ok(ServerConfig::builder_with_provider(ring_for_listeners())
             .with_protocol_versions(VERSIONS)
             .expect("ring supports TLS 1.3")
             .with_client_cert_verifier(clients)
@@ -108,7 +108,7 @@ pub fn client_tls(ca: Option<&Path>) -> Result<Arc<ClientConfig>, KeyError> {
 pub fn self_signed_listener() -> io::Result<(Vec<u8>, Arc<ServerConfig>)> {
     let made = rcgen::generate_simple_self_signed([SELF_SIGNED_NAME.to_owned()])
         .map_err(io::Error::other)?;
-    let config = ServerConfig::builder_with_provider(ring())
+    let config = ServerConfig::builder_with_provider(ring_for_listeners())
         .with_protocol_versions(VERSIONS)
         .expect("ring supports TLS 1.3")
         .with_no_client_auth()
@@ -140,6 +140,16 @@ fn ring() -> Arc<CryptoProvider> {
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
     Arc::new(CryptoProvider { kx_groups, cipher_suites, ..default_provider() })
+}
+
+/// A listener takes the strongest curve that it shares with the client, whatever their order. P-384
+/// would cost every handshake a second round trip.
+fn ring_for_listeners() -> Arc<CryptoProvider> {
+    let mut provider = ring();
+    Arc::make_mut(&mut provider)
+        .kx_groups
+        .retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    provider
 }
 
 fn trusting(roots: RootCertStore) -> ConfigBuilder<ClientConfig, rustls::client::WantsClientCert> {

@@ -88,6 +88,7 @@ fn connect(
         }
         ends.swap(0, 1);
     }
+    assert_ne!(ends[0].handshake_kind(), Some(rustls::HandshakeKind::FullWithHelloRetryRequest));
     Ok(())
 }
 
