@@ -67,6 +67,7 @@ section "What holds today", and leave the rest.
 | 185 | [Recovery of a long history: copied trees, a record for `verify`, and a faster restore](185-recovery-of-a-long-history.md) |
 | 186 | [A new Git gateway still starts at the first land](186-a-new-git-gateway.md) |
 | 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
+| 211 | [A large land's rows are loaded before its verdict](211-a-verdict-with-its-rows-at-hand.md) |
 | 224 | [Refusing contents by pattern](224-refusing-contents.md) |
 | 225 | [A purge that takes nothing else with it](225-tombstones.md) |
 | 226 | [Erasing a content from every tier](226-erasing-every-tier.md) |

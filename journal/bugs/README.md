@@ -9,6 +9,8 @@ story is in that decision.
 Bugs with one cause share a file.
 
 - [A blob store passed for another, or for a whole pair](a-store-passed-for-another.md)
+- [A client gave up while a live node was still working on its land](client-gives-up-beside-a-live-attempt.md)
+- [Every TLS handshake took a second round trip, and used P-384](tls-handshake-took-a-second-round-trip.md)
 - [A guard that named no file let an untested tree land](guard-that-names-no-file.md)
 - [A pushed fix brought the whole trunk onto a release branch](git-push-brings-another-branch-along.md)
 - [After a restore, a working copy landed on another branch](working-copy-joins-another-branch-after-a-restore.md)
@@ -318,7 +320,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [After an accepted loss, a JSON land on a lost base overwrote a newer land](log-json-land-on-a-lost-base-overwrites.md)
 - [A land did not send a content that the blob store had lost](log-land-names-a-content-that-the-store-lost.md)
 - [Small lands had no quota, and a restart refilled the quota of uploads](log-lands-have-no-quota.md)
-- [The largest lands delayed all small lands, and passed their token's bound on memory (open)](log-largest-lands-delay-small-lands.md)
+- [The largest lands delayed all small lands, and passed their token's bound on memory (the second is open)](log-largest-lands-delay-small-lands.md)
 - [An older disk led alone after the records in the blob store had vanished](log-older-disk-leads-when-the-records-have-vanished.md)
 - [One token could fill the backlog for every other token](log-one-token-fills-the-backlog-for-everyone.md)
 - [One token could fill the log's queue for every other token](log-one-token-fills-the-log-for-everyone.md)

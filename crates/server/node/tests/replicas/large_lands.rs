@@ -50,6 +50,10 @@ async fn large_lands_through_every_replica_at_once_each_land_once() {
     let mut numbers = join_all((0..3).map(send)).await;
     numbers.sort_unstable();
     assert_eq!(numbers, [1, 2, 3]);
+    let metrics = trunkline_http::metrics_text();
+    assert!(
+        trunkline_client::metric_value(&metrics, "trunkline_preloaded_lands_total") >= Some(3.0)
+    );
 }
 
 #[tokio::test]
