@@ -5,7 +5,7 @@ use futures::future::join_all;
 use trunkline_model::{Change, Seq};
 use trunkline_protocol::{ErrorCode, FeedEvent, LandRequest, LogRequest};
 
-use crate::harness::{Cluster, cat, draft, path, request, settled};
+use crate::harness::{Cluster, cat, draft, path, request, settled, until};
 
 /// A land that writes the same text to every path.
 fn writing(id: &str, base: u64, paths: impl Iterator<Item = String>) -> LandRequest {
@@ -42,6 +42,10 @@ async fn a_large_import_a_sweeping_edit_and_a_large_move_all_land() {
 #[tokio::test]
 async fn large_lands_through_every_replica_at_once_each_land_once() {
     let cluster = Cluster::start(3).await;
+    for node in (0..3).map(|at| cluster.only(at)) {
+        let level = async || node.status().await.ok()?.feature_levels;
+        until(async || level().await.filter(|levels| levels.cluster == levels.supported)).await;
+    }
     let send = async |at: usize| {
         let paths = (0..17).map(|n| format!("{at}-{n}{}", "/d".repeat(2000)));
         let (land, node) = (writing(&at.to_string(), 0, paths), cluster.only(at));
