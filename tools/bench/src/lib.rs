@@ -29,4 +29,5 @@ mod random;
 pub mod record;
 pub mod replay;
 pub mod report;
+pub mod search;
 pub mod trace;

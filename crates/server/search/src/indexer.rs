@@ -63,6 +63,7 @@ impl NodeState {
             self.index.discard_if_holding(since);
             return Err(lost_lands());
         }
+        gauge!("trunkline_search_text_bytes").set(writer.index().text_bytes() as f64);
         gauge!("trunkline_search_indexed").set(writer.index().newest_snapshot().seq.0 as f64);
         writer.merge_newest_runs(&|versions| self.build_segment(versions))
     }

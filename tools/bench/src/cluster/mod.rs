@@ -35,6 +35,9 @@ pub struct Address {
     /// The nodes whose metrics to read.
     #[serde(default)]
     pub nodes: Vec<Node>,
+    /// The search nodes.
+    #[serde(default)]
+    pub search_nodes: Vec<Node>,
 }
 
 /// One server process.

@@ -81,6 +81,7 @@ impl ClusterFlags {
         let address = match &self.cluster {
             Some(file) => Address::read(file)?,
             None => Address {
+                search_nodes: Vec::new(),
                 url: self.url.unwrap_or_default(),
                 token: self.token.unwrap_or_default(),
                 ca: self.ca,

@@ -11,6 +11,7 @@ use trunkline_bench::generate::Manifest;
 use trunkline_bench::prepared::{CopyOptions, Prepared, enter_namespaces};
 use trunkline_bench::replay::{Limits, warm_regions};
 use trunkline_bench::report::{Import, Report};
+use trunkline_bench::search::SearchingAgents;
 
 use super::generate::WorkloadFlags;
 use super::replay::replay_and_check;
@@ -25,6 +26,9 @@ pub struct Args {
     /// Run a real-size workload on a private copy of this folder, which `prepare` has made. It needs root
     #[arg(long, value_name = "DIR", conflicts_with_all = ["keep", "LocalOptions", "ReviewLoad"])]
     prepared: Option<PathBuf>,
+    /// Build the search index first, and have this many agents search without pause during the workload
+    #[arg(long, value_name = "COUNT", requires = "prepared")]
+    searching_agents: Option<u16>,
     #[command(flatten)]
     trunkline: Trunkline,
     #[command(flatten)]
@@ -88,8 +92,14 @@ impl Args {
         );
         let (cluster, start) = (Arc::new(cluster.await?), prepared.start()?);
         let (trace, limits) = (scratch.join("trace.jsonl"), self.limits.clone());
+        let start_agents = |count| SearchingAgents::start(&cluster, count, &scratch);
+        let agents =
+            OptionFuture::from(self.searching_agents.map(start_agents)).await.transpose()?;
         let report =
             replay_and_check(cluster, start, &trace, manifest.warm_up_ms, limits, || ()).await?;
+        if let Some(agents) = agents {
+            progress(&agents.stop().await?);
+        }
         self.publish(report)
     }
 

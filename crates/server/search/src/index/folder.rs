@@ -175,7 +175,7 @@ impl IndexWriter<'_> {
     /// Searches that still read a deleted file keep it open.
     pub(crate) fn delete_unused_files(&self) -> io::Result<()> {
         let folder = &self.folder.path;
-        let segments = self.index.runs.iter().flat_map(|run| &run.segments);
+        let segments = self.index.segments();
         let used: HashSet<_> =
             segments.flat_map(|segment| Segment::files(folder, segment.name)).collect();
         for entry in fs::read_dir(folder)? {

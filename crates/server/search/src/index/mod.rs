@@ -68,6 +68,14 @@ impl Index {
         self.snapshots.last().copied().unwrap_or_default()
     }
 
+    fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.runs.iter().flat_map(|run| &run.segments).map(|segment| &**segment)
+    }
+
+    pub(crate) fn text_bytes(&self) -> u64 {
+        self.segments().map(|segment| segment.text_bytes).sum()
+    }
+
     pub(crate) fn nearest_snapshot(&self, seq: Seq) -> Snapshot {
         let distance = |snapshot: &Snapshot| snapshot.seq.0.abs_diff(seq.0);
         self.snapshots.iter().copied().min_by_key(distance).unwrap_or_default()
@@ -82,7 +90,7 @@ impl Index {
         threads: usize,
     ) -> Result<impl Iterator<Item = (&'a RepoPath, FileSource<'a>)> + use<'a>> {
         let lookup = TrigramLookup::new(required).map_err(unusable)?;
-        let segments = self.runs.iter().flat_map(|run| &run.segments);
+        let segments = self.segments();
         let segments =
             segments.filter(|segment| range.overlaps(segment.first_path(), segment.last_path()));
         let found = map_in_parallel(threads, segments.collect_vec().into_iter(), |segment| {

@@ -8,7 +8,7 @@ use trunkline_model::{RepoPath, Seq};
 use trunkline_protocol::Result;
 
 use super::{NewVersion, Segment, Snapshot};
-use crate::limits::SEGMENT_WEIGHT_BYTES;
+use crate::limits::{FILE_WEIGHT_BYTES, SEGMENT_WEIGHT_BYTES};
 use crate::workers::{CORES, map_in_parallel};
 
 /// Each builder holds a segment's trigrams in memory.
@@ -38,7 +38,8 @@ impl Run {
                 weight < SEGMENT_WEIGHT_BYTES
                     || part.last().is_some_and(|last| last.path == next.path)
             }) {
-                weight += Segment::weight_of(version.source.as_ref().map(|source| source.file));
+                weight += FILE_WEIGHT_BYTES
+                    + version.source.as_ref().map_or(0, |source| source.file.size);
                 part.push(version);
             }
             (!part.is_empty() && !has_failed.load(Ordering::Relaxed)).then_some(part)
@@ -78,7 +79,7 @@ impl Run {
     }
 
     pub(super) fn weight(&self) -> u64 {
-        self.segments.iter().map(|segment| segment.weight).sum()
+        self.segments.iter().map(|segment| segment.weight()).sum()
     }
 
     pub(super) fn last_change(&self, path: &RepoPath, seq: Seq) -> Option<Seq> {

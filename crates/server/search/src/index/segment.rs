@@ -60,7 +60,7 @@ struct IndexFile {
 
 pub(crate) struct Segment {
     pub(super) name: u64,
-    pub(super) weight: u64,
+    pub(super) text_bytes: u64,
     /// Sorted by path and age, and never empty. The trigrams know each by its position here.
     versions: Vec<Version>,
     trigrams: TrigramLists,
@@ -74,8 +74,8 @@ impl Segment {
         ["index", "contents"].map(|kind| folder.join(format!("{name:016x}.{kind}")))
     }
 
-    pub(super) fn weight_of(file: Option<FileEntry>) -> u64 {
-        FILE_WEIGHT_BYTES + file.map_or(0, |file| file.size)
+    pub(super) fn weight(&self) -> u64 {
+        self.text_bytes + FILE_WEIGHT_BYTES * self.versions.len() as u64
     }
 
     pub(crate) fn build(
@@ -121,7 +121,7 @@ impl Segment {
     fn assemble(name: u64, index: IndexFile, contents: File) -> io::Result<Self> {
         Ok(Segment {
             name,
-            weight: index.versions.iter().map(|version| Segment::weight_of(version.file)).sum(),
+            text_bytes: index.versions.iter().filter_map(|version| Some(version.file?.size)).sum(),
             versions: index.versions,
             trigrams: TrigramLists::open(index.trigrams).map_err(io::Error::other)?,
             contents,
