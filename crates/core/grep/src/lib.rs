@@ -3,17 +3,19 @@
 //! A search node runs a [`Grep`] on landed files, and the command runs it on local edits. Both therefore
 //! treat binary files, byte-order marks and line ends as `rg` does when it walks a folder.
 //!
-//! An index can spare most files that work. [`TrigramSet`] lists the trigrams of a file, and
-//! [`Grep::required_trigrams`] tells which of them a matching file must have.
+//! An index can spare most files that work. [`FileGrams`] records the short sequences of bytes in a file, and
+//! [`Grep::required`] tells which of them a matching file must have.
 
+mod file_grams;
 mod globs;
+mod gram;
+mod gram_query;
 mod lines;
-mod trigram_query;
-mod trigram_set;
 
+pub use file_grams::{FileGrams, passes_word_filter};
+pub use gram::Gram;
+pub use gram_query::{GramQuery, RequiredGrams};
 pub use lines::{Grep, LineWindow, Scanned};
-pub use trigram_query::TrigramQuery;
-pub use trigram_set::{Trigram, TrigramSet};
 
 #[cfg(test)]
 mod tests;

@@ -10,8 +10,8 @@ use grep_searcher::{
 use trunkline_model::RepoPath;
 use trunkline_protocol::{Error, FoundLine, Result, SearchQuery};
 
-use crate::TrigramQuery;
 use crate::globs::PathFilter;
+use crate::gram_query::RequiredGrams;
 
 const PATTERN_BYTES_MAX: usize = 16 << 10;
 /// The time to match one byte can grow with the compiled size. This allows about `\w{200}`.
@@ -30,7 +30,7 @@ pub struct Grep {
     matcher: RegexMatcher,
     searcher: SearcherBuilder,
     paths: PathFilter,
-    required_trigrams: TrigramQuery,
+    required: RequiredGrams,
     names_only: bool,
 }
 
@@ -104,7 +104,7 @@ impl Grep {
             matcher,
             searcher,
             paths: PathFilter::new(query)?,
-            required_trigrams: TrigramQuery::of(query),
+            required: RequiredGrams::of(query),
             names_only: query.names_only,
         })
     }
@@ -114,9 +114,9 @@ impl Grep {
         self.paths.allows(path)
     }
 
-    /// A condition that the trigrams of every matching file meet.
-    pub fn required_trigrams(&self) -> &TrigramQuery {
-        &self.required_trigrams
+    /// The grams that every matching file has.
+    pub fn required(&self) -> &RequiredGrams {
+        &self.required
     }
 
     /// Searches one file. The search ends before the first buffer that holds a NUL byte, so `file` must fill

@@ -3,18 +3,17 @@ use trunkline_protocol::SearchQuery;
 
 use super::*;
 
-fn is_met(query: &TrigramQuery, file: &TrigramSet) -> bool {
-    match query {
-        TrigramQuery::Anything => true,
-        TrigramQuery::Has(wanted) => file.iter().any(|trigram| trigram == *wanted),
-        TrigramQuery::AllOf(parts) => parts.iter().all(|part| is_met(part, file)),
-        TrigramQuery::OneOf(parts) => parts.iter().any(|part| is_met(part, file)),
-    }
+fn may_match(grep: &Grep, mut file: &[u8]) -> bool {
+    let (mut grams, RequiredGrams { trigrams, word_parts }) =
+        (FileGrams::default(), grep.required());
+    grams.read(&mut file, 100_000).unwrap();
+    trigrams.is_met(&|trigram| grams.trigrams().contains(&trigram))
+        && passes_word_filter(word_parts, grams.word_filter())
 }
 
 #[test]
-fn trigrams_keep_each_file_that_matches_and_rule_out_a_similar_one() {
-    let cases: [(&str, &[u8], &str); 10] = [
+fn grams_keep_each_file_that_matches_and_rule_out_a_similar_one() {
+    let cases: [(&str, &[u8], &str); 11] = [
         ("needle", b"a needle", "need\nle"),
         ("needle", b"\xef\xbb\xbfneedle", "noodle"),
         ("abc", b"\xff\xfea\0b\0c\0", "ab\0c"),
@@ -22,18 +21,15 @@ fn trigrams_keep_each_file_that_matches_and_rule_out_a_similar_one() {
         ("(?i)σοφός", "ΣΟΦΌΣ".as_bytes(), "σοφία"),
         ("colou?r", b"color", "colon"),
         ("get_(user|group)s", b"get_groups", "get_group"),
+        ("get_groups", b"get_groups", "get_ t_gr groups"),
         (r"x(ab)+y\w+end", b"xababy_end", "xababy_en"),
         (r"(?-u)a\xffb[01]", b"a\xffb1", "ab1"),
         (r"foo\b-bar|^zip$", b"zip", "foo bar"),
     ];
-    let mut set = TrigramSet::default();
     for (pattern, matching, other) in cases {
         let grep = Grep::new(&SearchQuery::new(pattern)).unwrap();
         assert!(grep.scan(&RepoPath::root(), &mut &*matching, LineWindow::ALL).unwrap().is_found);
-        set.read(&mut &*matching).unwrap();
-        assert!(is_met(grep.required_trigrams(), &set), "{pattern}");
-        set.read(&mut other.as_bytes()).unwrap();
-        assert!(!is_met(grep.required_trigrams(), &set), "{pattern}");
+        assert!(may_match(&grep, matching) && !may_match(&grep, other.as_bytes()), "{pattern}");
     }
 }
 

@@ -43,7 +43,7 @@ pub(crate) fn search(
     let threads = SEARCH_THREADS_MAX.min(*CORES);
     let tombstones = node.tombstones();
     let mut candidates = index
-        .candidates(snapshot, grep.required_trigrams(), &range, threads)?
+        .candidates(snapshot, grep.required(), &range, threads)?
         .merge_join_by(changes, |(path, _), change| (*path).cmp(&change.path))
         .filter_map(|found| match found {
             EitherOrBoth::Left(unchanged) => Some(unchanged),

@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 
 use trunkline_client::Client;
 use trunkline_grep::Grep;
-use trunkline_model::{RepoPath, Revision, RevisionName, resolve};
+use trunkline_model::{Revision, RevisionName, resolve};
 use trunkline_protocol::{Error, SearchCursor, SearchQuery, SearchRequest};
 
 use self::local::LocalFiles;
-use self::output::Printer;
+use self::output::{Printer, Root};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags;
@@ -59,13 +59,6 @@ pub struct Args {
     /// version such as `d7`, or a candidate such as `c12`
     #[arg(long, value_name = "REV")]
     at: Option<RevisionName>,
-}
-
-/// A file or folder to search.
-struct Root {
-    typed: PathBuf,
-    path: RepoPath,
-    has_match: bool,
 }
 
 pub fn run(context: &Context, args: Args) -> Result {

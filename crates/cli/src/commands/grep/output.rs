@@ -2,17 +2,23 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use console::Style;
 use trunkline_model::RepoPath;
 use trunkline_protocol::{FoundLine, MatchedFile, SearchQuery};
 
-use super::Root;
 use crate::error::Result;
 use crate::render::{harmless, named};
 use crate::ui::Ui;
 use crate::working_copy::from_here;
+
+/// A file or folder to search.
+pub(super) struct Root {
+    pub(super) typed: PathBuf,
+    pub(super) path: RepoPath,
+    pub(super) has_match: bool,
+}
 
 pub(super) struct Printer<'a> {
     ui: &'a Ui,

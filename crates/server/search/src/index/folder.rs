@@ -22,8 +22,8 @@ use crate::workers::{CORES, map_in_parallel};
 
 const CATALOG: &str = "catalog";
 /// Seeds the checksums, so that files of another layout count as damaged. Raise it with each change to the
-/// layout, or to the trigrams that a file has.
-const LAYOUT_VERSION: u64 = 1;
+/// layout, or to the grams that a file has.
+const LAYOUT_VERSION: u64 = 2;
 
 #[derive(Encode, Decode)]
 struct Catalog {

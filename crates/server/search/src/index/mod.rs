@@ -14,7 +14,7 @@ mod trigrams;
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use trunkline_grep::TrigramQuery;
+use trunkline_grep::RequiredGrams;
 use trunkline_model::{ChangesetId, RepoPath, Selection, Seq};
 use trunkline_protocol::{Error, Result};
 
@@ -85,16 +85,16 @@ impl Index {
     pub(crate) fn candidates<'a>(
         &'a self,
         snapshot: Snapshot,
-        required: &TrigramQuery,
+        required: &RequiredGrams,
         range: &'a PathRange<'a>,
         threads: usize,
     ) -> Result<impl Iterator<Item = (&'a RepoPath, FileSource<'a>)> + use<'a>> {
-        let lookup = TrigramLookup::new(required).map_err(unusable)?;
+        let lookup = TrigramLookup::new(&required.trigrams).map_err(unusable)?;
         let segments = self.segments();
         let segments =
             segments.filter(|segment| range.overlaps(segment.first_path(), segment.last_path()));
         let found = map_in_parallel(threads, segments.collect_vec().into_iter(), |segment| {
-            segment.find(&lookup, range.after)
+            segment.find(&lookup, &required.word_parts, range.after)
         });
         let found: Vec<_> = found.into_iter().try_collect()?;
         Ok(found

@@ -1,6 +1,6 @@
-//! A segment: some versions of files, their trigrams, and a copy of their contents.
+//! A segment: some versions of files, their grams, and a copy of their contents.
 //!
-//! `NAME.index` holds the versions and the trigrams, and is read whole. `NAME.contents` holds each file's packed
+//! `NAME.index` holds the versions and the grams, and is read whole. `NAME.contents` holds each file's packed
 //! objects, each after its length in four bytes.
 
 use std::fs::File;
@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use trunkline_grep::{Grep, TrigramSet};
+use trunkline_grep::{FileGrams, GramQuery, Grep, passes_word_filter};
 use trunkline_model::{FileEntry, OBJECT_BYTES_MAX, ObjectId, RepoPath, Seq, UnpackedObject};
 use trunkline_protocol::{Error, Result};
 
@@ -48,6 +48,9 @@ struct Version {
     /// Where its objects start and end among the contents.
     #[n(3)]
     offsets: [u64; 2],
+    /// Where its filter starts and ends among the word filters.
+    #[n(4)]
+    filter_offsets: [usize; 2],
 }
 
 #[derive(Encode, Decode)]
@@ -56,6 +59,8 @@ struct IndexFile {
     versions: Vec<Version>,
     #[n(1)]
     trigrams: TrigramFiles,
+    #[cbor(n(2), with = "minicbor::bytes")]
+    word_filters: Vec<u8>,
 }
 
 pub(crate) struct Segment {
@@ -64,6 +69,7 @@ pub(crate) struct Segment {
     /// Sorted by path and age, and never empty. The trigrams know each by its position here.
     versions: Vec<Version>,
     trigrams: TrigramLists,
+    word_filters: Vec<u8>,
     contents: File,
     is_damaged: AtomicBool,
 }
@@ -93,8 +99,9 @@ impl Segment {
         let mut writer = SegmentWriter {
             contents: BufWriter::with_capacity(1 << 18, &contents),
             written_bytes: 0,
-            trigram_set: TrigramSet::default(),
-            trigrams: TrigramWriter::new().map_err(unusable)?,
+            file_grams: FileGrams::default(),
+            word_filters: Vec::new(),
+            trigrams: TrigramWriter::default(),
             versions: Vec::with_capacity(versions.len()),
         };
         let mut versions = versions.into_iter();
@@ -123,6 +130,7 @@ impl Segment {
             name,
             text_bytes: index.versions.iter().filter_map(|version| Some(version.file?.size)).sum(),
             versions: index.versions,
+            word_filters: index.word_filters,
             trigrams: TrigramLists::open(index.trigrams).map_err(io::Error::other)?,
             contents,
             is_damaged: AtomicBool::new(false),
@@ -152,15 +160,22 @@ impl Segment {
         self.versions[..count].last().filter(|last| last.path == *path).map(|last| last.seq)
     }
 
-    /// The text files after a path that have the trigrams.
+    /// The text files after a path that may have the grams.
     pub(super) fn find<'a>(
         &'a self,
         lookup: &TrigramLookup,
+        word_parts: &GramQuery,
         after: &RepoPath,
     ) -> Result<impl Iterator<Item = FoundVersion<'a>> + use<'a>> {
         let first = self.versions.partition_point(|version| version.path <= *after) as u32;
-        let numbers = lookup.find(&self.trigrams).map_err(unusable)?.into_iter();
-        Ok(numbers.filter(move |number| *number >= first).filter_map(|number| {
+        let mut numbers = lookup.find(&self.trigrams).map_err(unusable)?;
+        numbers.retain(|number| {
+            let [start, end] = self.versions[*number as usize].filter_offsets;
+            *number >= first
+                && start < end
+                && passes_word_filter(word_parts, &self.word_filters[start..end])
+        });
+        Ok(numbers.into_iter().filter_map(|number| {
             let version = &self.versions[number as usize];
             Some(FoundVersion {
                 path: &version.path,
@@ -190,7 +205,8 @@ impl Segment {
 struct SegmentWriter<'a> {
     contents: BufWriter<&'a File>,
     written_bytes: u64,
-    trigram_set: TrigramSet,
+    file_grams: FileGrams,
+    word_filters: Vec<u8>,
     trigrams: TrigramWriter,
     versions: Vec<Version>,
 }
@@ -202,14 +218,18 @@ impl SegmentWriter<'_> {
             Some(source) => self.copy_text(source, reader)?.then_some(source.file),
             None => None,
         };
-        let trigrams = self.trigram_set.iter().take_while(|_| file.is_some());
-        self.trigrams.add_file(trigrams).map_err(io::Error::other)?;
+        let (trigrams, filter) = file
+            .map(|_| (self.file_grams.trigrams(), self.file_grams.word_filter()))
+            .unwrap_or_default();
+        self.trigrams.add_file(trigrams);
+        let filter_offsets = [self.word_filters.len(), self.word_filters.len() + filter.len()];
+        self.word_filters.extend(filter);
         let (path, offsets) = (version.path.clone(), [start, self.written_bytes]);
-        self.versions.push(Version { path, seq: version.seq, file, offsets });
+        self.versions.push(Version { path, seq: version.seq, file, offsets, filter_offsets });
         Ok(())
     }
 
-    /// Copies a file as far as it is text, and reads its trigrams. Tells whether anything was copied.
+    /// Copies a file as far as it is text, and reads its grams. Tells whether anything was copied.
     fn copy_text(&mut self, source: &FileSource<'_>, reader: &BatchReader<'_>) -> io::Result<bool> {
         // The start of a file is held back, since that is where most binary files show what they are.
         const HELD_BYTES_MAX: usize = 4 << 20;
@@ -223,7 +243,8 @@ impl SegmentWriter<'_> {
             held.extend(packed);
             Ok(())
         };
-        let has_nul = self.trigram_set.read(&mut reader.open(source.clone(), copy))?;
+        let has_nul =
+            self.file_grams.read(&mut reader.open(source.clone(), copy), source.file.size)?;
         // After a failure the file counts as text, and the searches that read it report the cause.
         let is_binary = || {
             matches!(
@@ -241,7 +262,8 @@ impl SegmentWriter<'_> {
     fn finish(mut self) -> io::Result<IndexFile> {
         self.contents.flush()?;
         let trigrams = self.trigrams.finish().map_err(io::Error::other)?;
-        Ok(IndexFile { versions: self.versions, trigrams })
+        self.word_filters.shrink_to_fit();
+        Ok(IndexFile { versions: self.versions, trigrams, word_filters: self.word_filters })
     }
 }
 

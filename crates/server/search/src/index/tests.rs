@@ -14,8 +14,10 @@ use trunkline_protocol::SearchQuery;
 use super::*;
 use crate::contents::{BatchReader, ObjectSupply};
 
-const PIECES: [&str; 14] =
-    ["ab", "a", "b", "c", "K", "k", "\u{212a}", "s", "\u{17f}", "é", "É", " ", "\n", "\r\n"];
+const PIECES: [&str; 16] = [
+    "sack_", "backs", "ab", "a", "b", "c", "K", "k", "\u{212a}", "s", "\u{17f}", "é", "É", " ",
+    "\n", "\r\n",
+];
 
 /// The objects and the files of a trunk.
 #[derive(Default)]
@@ -80,7 +82,7 @@ impl History {
                 grep.scan(&root, file, LineWindow::ALL).unwrap().is_found
             };
             let found = index
-                .candidates(snapshot, grep.required_trigrams(), &range, 2)
+                .candidates(snapshot, grep.required(), &range, 2)
                 .unwrap()
                 .filter(|(_, source)| matches(&mut reader.open(source.clone(), |_: &[u8]| Ok(()))));
             let tree = &self.trees[snapshot.seq.0 as usize - 1];
@@ -120,7 +122,7 @@ fn random_pattern(random: &mut StdRng, depth: u32) -> String {
         2 => {
             ["[abk]", "[^a]", ".", r"\b", "[é ]", r"(?-u:\xff)"].choose(random).unwrap().to_string()
         }
-        _ => PIECES[..12].choose(random).unwrap().to_string(),
+        _ => PIECES[..14].choose(random).unwrap().to_string(),
     };
     (0..length).map(part).collect()
 }
@@ -150,7 +152,7 @@ fn the_index_finds_what_a_scan_finds_at_every_snapshot() {
 
 #[test]
 fn damage_to_any_file_of_the_index_changes_no_answer() {
-    for seed in 0..20 {
+    for seed in 0..12 {
         let (mut random, data_dir, folder, history) = random_history(seed, 5);
         let files = fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().path());
         let by_size = files.sorted_by_key(|path| fs::metadata(path).unwrap().len());

@@ -5,19 +5,21 @@
 
 use std::path::Path;
 
+use itertools::Itertools;
 use minicbor::bytes::ByteVec;
 use tantivy::directory::RamDirectory;
+use tantivy::index::SegmentComponent;
+use tantivy::postings::InvertedIndexSerializer;
 use tantivy::query::{AllQuery, BooleanQuery, EnableScoring, Query, TermQuery, Weight};
 use tantivy::schema::{Field, IndexRecordOption, NumericOptions, Schema};
 use tantivy::{
-    Directory, Index, Result, SegmentReader, SingleSegmentIndexWriter, TantivyDocument,
-    TantivyError, Term,
+    Directory, Index, Result, Segment, SegmentReader, TantivyDocument, TantivyError, Term,
 };
-use trunkline_grep::{Trigram, TrigramQuery};
+use trunkline_grep::{Gram, GramQuery};
 
 const TRIGRAM_FIELD: Field = Field::from_field_id(0);
-/// This only sets the first size of the writer's table, which grows as needed.
-const WRITER_MEMORY_BYTES: usize = 4 << 20;
+/// This only sets the first size of the writer's table, which stays empty.
+const WRITER_MEMORY_BYTES: usize = 1 << 20;
 
 /// The files of a `tantivy` index, each with its name.
 pub(super) type TrigramFiles = Vec<(String, ByteVec)>;
@@ -32,30 +34,56 @@ fn schema() -> Schema {
 }
 
 /// Numbers the files from 0, in the order in which they are added.
+#[derive(Default)]
 pub(super) struct TrigramWriter {
-    folder: RamDirectory,
-    writer: SingleSegmentIndexWriter,
+    file_count: u32,
+    holders: foldhash::HashMap<Gram, Vec<u32>>,
 }
 
 impl TrigramWriter {
-    pub(super) fn new() -> Result<Self> {
-        let (folder, builder) = (RamDirectory::create(), Index::builder().schema(schema()));
-        let writer = builder.single_segment_index_writer(folder.clone(), WRITER_MEMORY_BYTES)?;
-        Ok(TrigramWriter { folder, writer })
+    pub(super) fn add_file(&mut self, trigrams: &[Gram]) {
+        for trigram in trigrams {
+            self.holders.entry(*trigram).or_default().push(self.file_count);
+        }
+        self.file_count += 1;
     }
 
-    pub(super) fn add_file(&mut self, trigrams: impl Iterator<Item = Trigram>) -> Result<()> {
-        let mut document = TantivyDocument::new();
-        trigrams.for_each(|trigram| document.add_u64(TRIGRAM_FIELD, trigram.0.into()));
-        self.writer.add_document(document)
-    }
-
+    /// `tantivy` indexes empty documents, and its lists are then replaced by those collected here. Its own
+    /// collecting, which suits terms of any length, would take most of the time of a build.
     pub(super) fn finish(self) -> Result<TrigramFiles> {
-        let names = self.writer.finalize()?.directory().list_managed_files();
-        let read =
-            |name: &Path| Ok((name.display().to_string(), self.folder.atomic_read(name)?.into()));
-        names.iter().map(|name| read(name)).collect()
+        let (folder, builder) = (RamDirectory::create(), Index::builder().schema(schema()));
+        let mut writer =
+            builder.single_segment_index_writer(folder.clone(), WRITER_MEMORY_BYTES)?;
+        (0..self.file_count).try_for_each(|_| writer.add_document(TantivyDocument::new()))?;
+        let index = writer.finalize()?;
+        let segment = only_segment(&index)?;
+        for part in
+            [SegmentComponent::Terms, SegmentComponent::Postings, SegmentComponent::Positions]
+        {
+            folder.delete(&segment.relative_path(part)).map_err(std::io::Error::other)?;
+        }
+        let mut serializer = InvertedIndexSerializer::open(&segment)?;
+        let entry_count = self.holders.values().map(|files| files.len() as u64).sum();
+        let mut lists = serializer.new_field(TRIGRAM_FIELD, entry_count, None)?;
+        for (trigram, files) in self.holders.into_iter().sorted_by_key(|(trigram, _)| *trigram) {
+            lists.new_term(term(trigram).serialized_value_bytes(), files.len() as u32, false)?;
+            files.into_iter().for_each(|file| lists.write_doc(file, 0, &[]));
+            lists.close_term()?;
+        }
+        lists.close()?;
+        serializer.close()?;
+        let read = |name: &Path| Ok((name.display().to_string(), folder.atomic_read(name)?.into()));
+        index.directory().list_managed_files().iter().map(|name| read(name)).collect()
     }
+}
+
+fn only_segment(index: &Index) -> Result<Segment> {
+    let not_one = |_| TantivyError::InternalError("it must have one segment".into());
+    index.searchable_segments()?.into_iter().exactly_one().map_err(not_one)
+}
+
+fn term(trigram: Gram) -> Term {
+    Term::from_field_u64(TRIGRAM_FIELD, trigram.0)
 }
 
 pub(super) struct TrigramLists(SegmentReader);
@@ -66,10 +94,7 @@ impl TrigramLists {
         for (name, bytes) in files {
             folder.atomic_write(Path::new(&name), &bytes)?;
         }
-        match &Index::open(folder)?.searchable_segments()?[..] {
-            [only] => SegmentReader::open(only).map(TrigramLists),
-            _ => Err(TantivyError::InternalError("it must have one segment".into())),
-        }
+        SegmentReader::open(&only_segment(&Index::open(folder)?)?).map(TrigramLists)
     }
 }
 
@@ -77,7 +102,7 @@ impl TrigramLists {
 pub(super) struct TrigramLookup(Box<dyn Weight>);
 
 impl TrigramLookup {
-    pub(super) fn new(required: &TrigramQuery) -> Result<Self> {
+    pub(super) fn new(required: &GramQuery) -> Result<Self> {
         translate(required).weight(EnableScoring::disabled_from_schema(&schema())).map(Self)
     }
 
@@ -89,17 +114,16 @@ impl TrigramLookup {
     }
 }
 
-fn translate(required: &TrigramQuery) -> Box<dyn Query> {
+fn translate(required: &GramQuery) -> Box<dyn Query> {
     match required {
-        TrigramQuery::Anything => Box::new(AllQuery),
-        TrigramQuery::Has(trigram) => {
-            let term = Term::from_field_u64(TRIGRAM_FIELD, trigram.0.into());
-            Box::new(TermQuery::new(term, IndexRecordOption::Basic))
+        GramQuery::Anything => Box::new(AllQuery),
+        GramQuery::Has(trigram) => {
+            Box::new(TermQuery::new(term(*trigram), IndexRecordOption::Basic))
         }
-        TrigramQuery::AllOf(parts) => {
+        GramQuery::AllOf(parts) => {
             Box::new(BooleanQuery::intersection(parts.iter().map(translate).collect()))
         }
-        TrigramQuery::OneOf(parts) => {
+        GramQuery::OneOf(parts) => {
             Box::new(BooleanQuery::union(parts.iter().map(translate).collect()))
         }
     }
