@@ -15,7 +15,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply,
-    GitIndexRequest, LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester,
+    GitIndexRequest, Grant, LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester,
     PackedObject, PathRevision, PeerOffer, ReleaseQuery, ReleaseUpdate, Releases, Result,
     Revocations, SignInReply, SignInRequest, Status, Stream, Summary,
 };
@@ -124,7 +124,9 @@ impl ReadService for RegionalCache {
             true => (requester, Budget::unlimited()),
             false => (ObjectRequester::Client, context.budget.clone()),
         };
+        let is_search_node = context.caller().grant.name.starts_with(Grant::SEARCH_NODE_PREFIX);
         let purpose = match requester {
+            _ if is_prewarm && is_search_node => Purpose::Indexing,
             ObjectRequester::Client | ObjectRequester::Verifier | ObjectRequester::Prewarm => {
                 Purpose::Client
             }

@@ -117,3 +117,22 @@ fn matched_text_stays_text_on_the_page_and_on_a_terminal() {
     let coloured = cluster.run("grep --color always script").ok();
     assert!(coloured.contains(r"\u{1b}[2J\u{202e}") && !coloured.contains("\u{1b}[2J"));
 }
+
+#[test]
+fn a_regional_cache_does_not_keep_what_a_large_index_is_built_from() {
+    let cluster = Cluster::small();
+    let land = "trunkline checkout work; cd work
+        for file in {1..40}; do head -c 100k /dev/urandom > $file; truncate -s 1M $file; done
+        trunkline land -m Add";
+    cluster.shell(land).ok();
+    cluster.wipe("cache-1");
+    cluster.restart();
+    wait_until_indexed(&cluster);
+    assert!(cluster.metric("cache-1", "trunkline_cache_prewarm_bytes_total") > 4_000_000);
+    assert!(cluster.metric("cache-1", "trunkline_cache_memory_bytes") < 100_000);
+    let reads =
+        || cluster.metric("cache-1", r#"trunkline_cache_upstream_objects_total{kind="content"}"#);
+    let reads_before = reads();
+    (0..2).for_each(|_| drop(cluster.run("cat 1").ok()));
+    assert_eq!(reads(), reads_before + 1);
+}

@@ -24,6 +24,8 @@ pub(super) enum ObjectSource {
 pub(super) struct Download<'a> {
     pub(super) claim: &'a mut FetchClaim<ObjectId, Object>,
     pub(super) local: &'a LocalObjects,
+    /// Whether the cache stores the objects as well as delivering them.
+    pub(super) keeps: bool,
 }
 
 impl Download<'_> {
@@ -51,7 +53,7 @@ impl Download<'_> {
             counter!("trunkline_cache_upstream_objects_total", &labels)
                 .increment(chosen.count() as u64);
         }
-        objects.iter().for_each(|object| self.local.insert(object));
+        objects.iter().filter(|_| self.keeps).for_each(|object| self.local.insert(object));
         self.claim.deliver(objects.into_iter().map(|object| (object.id(), object)));
     }
 

@@ -72,9 +72,13 @@ impl ObjectCache {
                 tokio::spawn(async move {
                     let standby = &objects.peers.client(standby);
                     // The standby usually lacks some of the objects, which is not a failure.
-                    let _ = Download { claim: &mut part, local: &objects.local }
-                        .request(standby, ObjectRequester::LocalOnly, ObjectSource::Peer)
-                        .await;
+                    let _ = Download {
+                        claim: &mut part,
+                        local: &objects.local,
+                        keeps: context.purpose.keeps_objects(),
+                    }
+                    .request(standby, ObjectRequester::LocalOnly, ObjectSource::Peer)
+                    .await;
                     objects.fetch_from_network(part, context, &usable);
                 });
             }
@@ -116,7 +120,11 @@ impl ObjectCache {
         context: Arc<FetchContext>,
         others: UsablePeers,
     ) {
-        let mut download = Download { claim: &mut claim, local: &self.local };
+        let mut download = Download {
+            claim: &mut claim,
+            local: &self.local,
+            keeps: context.purpose.keeps_objects(),
+        };
         let owner = &self.peers.client(peer);
         let mut outcome = download.request(owner, ObjectRequester::Peer, ObjectSource::Peer).await;
         // One timeout may be a short stall of either machine, which is not worth a second read of
@@ -144,7 +152,15 @@ impl ObjectCache {
 
     async fn fetch_from_origin(self: Arc<Self>, mut claim: Claim, context: Arc<FetchContext>) {
         let ids = claim.keys();
-        match self.origin.complete(&mut Download { claim: &mut claim, local: &self.local }).await {
+        match self
+            .origin
+            .complete(&mut Download {
+                claim: &mut claim,
+                local: &self.local,
+                keeps: context.purpose.keeps_objects(),
+            })
+            .await
+        {
             Err(error) => context.fail(&mut claim, &error),
             Ok(()) if context.purpose.has_waiting_caller() => self.offer_to_standbys(ids).await,
             Ok(()) => {}

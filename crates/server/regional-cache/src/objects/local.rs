@@ -70,11 +70,11 @@ impl LocalObjects {
         (OVERHEAD_BYTES + bytes.unwrap_or(0)) as u64
     }
 
-    /// Reads objects from the disk, and keeps the intact ones in memory.
-    pub(super) async fn load_from_disk(&self, wanted: Vec<StoredObject>) -> DiskBatch {
+    /// Reads objects from the disk, and keeps the intact ones in memory if asked to.
+    pub(super) async fn load_from_disk(&self, wanted: Vec<StoredObject>, keeps: bool) -> DiskBatch {
         let batch = self.disk.read(wanted).await;
         counter!("trunkline_cache_disk_hits_total").increment(batch.objects.len() as u64);
-        batch.objects.iter().for_each(|object| self.insert_in_memory(object));
+        batch.objects.iter().filter(|_| keeps).for_each(|object| self.insert_in_memory(object));
         gauge!("trunkline_cache_memory_bytes").set(self.memory_bytes() as f64);
         batch
     }

@@ -43,9 +43,16 @@ pub(crate) enum Purpose {
     Prefetch,
     /// This cache is warming up, or loading a tree.
     Background,
+    /// A search node is reading a large part of the trunk, once. The cache passes the objects on and
+    /// does not keep them, because they would push out what jobs read.
+    Indexing,
 }
 
 impl Purpose {
+    fn keeps_objects(self) -> bool {
+        self != Purpose::Indexing
+    }
+
     /// If no caller waits, the standby is fetching the same objects, and need not be told of them.
     fn has_waiting_caller(self) -> bool {
         matches!(self, Purpose::Client | Purpose::Peer)
@@ -219,7 +226,7 @@ impl ObjectResponse {
             bytes += stored.bytes();
             wanted.push(stored);
         }
-        let read = self.objects.local.load_from_disk(wanted);
+        let read = self.objects.local.load_from_disk(wanted, self.purpose.keeps_objects());
         let batch = match self.purpose {
             Purpose::LocalOnly => timeout(LENDING_READ_TIMEOUT, read).await,
             _ => Ok(read.await),
