@@ -28,7 +28,9 @@ pub async fn survey(client: &Client, urls: &[String]) -> Vec<SurveyedNode> {
     let answers = || nodes.iter().filter_map(|node| node.status.as_ref().ok());
     let replicas: Vec<_> = answers().flat_map(|status| status.replicas.clone()).collect();
     let mut others: Vec<_> = answers().flat_map(|status| status.region.clone()).collect();
-    let lists = answers().flat_map(|status| [&status.git_gateways, &status.search_nodes]);
+    let lists = answers()
+        .map(|status| &status.git_gateways)
+        .chain(answers().map(|status| &status.search_nodes));
     let outermost: Vec<_> = lists.flatten().flatten().cloned().collect();
     others.extend(outermost.iter().cloned());
     others.extend(replicas.iter().cloned());
@@ -37,6 +39,6 @@ pub async fn survey(client: &Client, urls: &[String]) -> Vec<SurveyedNode> {
     others.dedup();
     nodes.extend(join_all(others.iter().map(ask)).await);
     nodes.iter_mut().for_each(|node| node.is_replica |= replicas.contains(&node.url));
-    nodes.sort_by_key(|node| (!node.is_replica, outermost.contains(&node.url)));
+    nodes.sort_by_key(|node| (!node.is_replica, outermost.iter().position(|url| *url == node.url)));
     nodes
 }
