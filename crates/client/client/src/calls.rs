@@ -166,7 +166,7 @@ impl Client {
 
     /// One page of the lines of a revision that match a pattern.
     pub async fn search(&self, request: SearchRequest) -> Result<SearchPage> {
-        self.note_seen(request.at.trunk_seq(), self.call_in_bulk(request).await)
+        self.note_seen(request.at.trunk_seq(), self.call(request).await)
     }
 
     /// The changes of one land whose paths sort after `after` (the root, for the first page).
