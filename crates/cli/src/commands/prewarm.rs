@@ -27,7 +27,7 @@ pub fn run(context: &Context, Args { bytes, timeout }: Args) -> Result {
     let mut daemon = daemon::client(context.settings()?)?;
     let spinner = context.ui.progress("Prewarming", None);
     let PrewarmOutcome { held_bytes, fetched_bytes, end } =
-        daemon.call(&Prewarm { bytes, timeout_ms })?;
+        daemon.call(&Prewarm { bytes, timeout_ms, umask: trunkline_daemon::own_umask() })?;
     drop(spinner);
     match end.as_str() {
         "timeout" => context.ui.note(format_args!("note: prewarming stopped after {timeout}")),

@@ -2,8 +2,9 @@
 
 use rustix::process::Signal;
 use serde_json::Value;
+use trunkline_client::metric_value;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, needs, wait_until};
 
 /// Each folder has 20 files of 10,000 bytes that do not compress, and `warm` has a large one too.
 fn cluster_with_folders() -> Cluster {
@@ -60,6 +61,22 @@ fn a_new_machine_gets_the_most_popular_files_first_and_no_others() {
     assert_eq!(prewarm(&cluster, ""), (0, "complete".into()));
     assert!(!job_fetches(&cluster, "warm --paths-from hot"));
     assert!(job_fetches(&cluster, "hot/unread") && job_fetches(&cluster, "unread"));
+}
+
+#[test]
+fn the_first_job_inherits_the_most_popular_files_unpacked() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = cluster_with_folders();
+    make_popular(&cluster, "--paths-from hot");
+    replace_machine(&cluster);
+    prewarm(&cluster, "");
+    assert!(!job_fetches(&cluster, "--paths-from hot --method overlay"));
+    let status = cluster.run("daemon status --json").json();
+    let inherited =
+        metric_value(status["metrics"].as_str().unwrap(), "trunkline_cache_inherited_files_total");
+    assert_eq!(inherited, Some(20.0));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::timeout;
-use trunkline_model::FileEntry;
+use trunkline_model::{FileEntry, RepoPath};
 use trunkline_protocol::{
     CountedJobsCall, Error, FindPeersCall, PeerOffer, PopularFilesRequest, ReadReport, Result,
     Stream,
@@ -44,7 +44,7 @@ impl Client {
     }
 
     /// The head's files that the region reads most, in pages, the most popular first.
-    pub fn popular_files(&self) -> Stream<Vec<FileEntry>> {
+    pub fn popular_files(&self) -> Stream<Vec<(RepoPath, FileEntry)>> {
         let client = self.clone();
         let start = async move {
             let client = client.asking_informed_caches_first().await?;
@@ -53,7 +53,13 @@ impl Client {
                 async move {
                     let Some(after) = cursor else { return Ok(None) };
                     let page = client.call_in_bulk(PopularFilesRequest { after }).await?;
-                    Ok(Some((page.items, page.next.map(Some))))
+                    let mut files = Vec::new();
+                    for (folder, own) in page.items {
+                        for (name, file) in own {
+                            files.push((folder.join(&name)?, file));
+                        }
+                    }
+                    Ok(Some((files, page.next.map(Some))))
                 }
             }))
         };

@@ -365,6 +365,8 @@ messages! {
         #[n(0)] bytes: u64,
         /// How long it may take.
         #[n(1)] timeout_ms: u64,
+        /// The umask that the machine's jobs are expected to have.
+        #[n(2)] umask: u32,
     }
     /// The outcome of [`Prewarm`].
     PrewarmOutcome {

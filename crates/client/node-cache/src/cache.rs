@@ -90,7 +90,15 @@ impl NodeCache {
     /// The cache as seen from one trunk, with misses going to `upstream`.
     pub fn contents(&self, trunk: TrunkId, upstream: Arc<dyn Upstream>) -> CachedContents {
         let (caller, has_memory_share, pin_quota) = Default::default();
-        CachedContents { cache: self.clone(), trunk, upstream, caller, has_memory_share, pin_quota }
+        CachedContents {
+            cache: self.clone(),
+            trunk,
+            upstream,
+            caller,
+            has_memory_share,
+            is_prewarming: false,
+            pin_quota,
+        }
     }
 
     /// Starts a process that frees the cache's memory once this one has ended, even by SIGKILL. It

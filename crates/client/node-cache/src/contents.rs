@@ -45,6 +45,7 @@ pub struct CachedContents {
     pub(crate) upstream: Arc<dyn Upstream>,
     pub(crate) caller: Caller,
     pub(crate) has_memory_share: bool,
+    pub(crate) is_prewarming: bool,
     pub(crate) pin_quota: Option<Arc<dyn PinQuota>>,
 }
 

@@ -127,6 +127,7 @@ async fn wait_for(fetches: impl IntoIterator<Item = OtherFetch>, bytes: u64) {
 impl CachedContents {
     /// Gives `sink` every byte of these files once.
     pub(crate) async fn deliver(&self, files: &[FileEntry], sink: &Sink) -> Delivered {
+        let _pause = (!self.is_prewarming).then(|| self.cache.0.prewarm_gate.pause());
         let mut left = self.blobs_of(files).await?;
         for attempt in 0..ATTEMPTS_MAX {
             let Plan { cached, requests, joined } = self.plan(left, attempt);

@@ -84,6 +84,9 @@ pub(crate) const SIZE_GUESS_BYTES: u64 = 8 << 10;
 /// Prewarming fills at most this share of the bundles' capacity, so that it does not evict its own
 /// first and most popular files.
 pub(crate) const PREWARM_CAPACITY_PERCENT: u64 = 85;
+/// Prewarming unpacks files into this fraction of the memory limit. More would only have to be removed
+/// again when a few jobs run at once.
+pub(crate) const PREWARM_MEMORY_DIVISOR: u64 = 2;
 /// The uncompressed bytes in one request of prewarming.
 pub(crate) const PREWARM_REQUEST_BYTES: u64 = 16 << 20;
 /// Enough that listing, fetching and writing overlap. A job that starts may have to share the machine's

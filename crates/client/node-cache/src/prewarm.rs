@@ -1,24 +1,29 @@
 //! Fills bundles with popular files before any job asks for them.
 //!
-//! Objects are kept as they arrive, and verified when a job first reads them. Unpacking them now
-//! would take several times the CPU, on a machine whose start is waiting.
+//! Objects are kept as they arrive, and verified when they are first read. The most popular files are
+//! also unpacked into the memory, where the first jobs inherit them as if from an earlier job.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
-use tokio::sync::{Mutex, watch};
-use tokio::task::JoinSet;
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
-use trunkline_model::{Content, FileEntry, ObjectId, PACKED_HEADER_BYTES};
+use trunkline_model::{Content, FileEntry, ObjectId, PACKED_HEADER_BYTES, RepoPath};
 use trunkline_protocol::{Error, Result, Stream};
 
 use crate::bundles::Verified;
 use crate::fetch::{Download, compute};
-use crate::limits::{PREWARM_CAPACITY_PERCENT, PREWARM_REQUEST_BYTES, PREWARM_REQUESTS_AT_ONCE};
-use crate::{CachedContents, Upstream};
+use crate::limits::{
+    INODE_BYTES, PAGE_BYTES, PREWARM_CAPACITY_PERCENT, PREWARM_MEMORY_DIVISOR,
+    PREWARM_REQUEST_BYTES, PREWARM_REQUESTS_AT_ONCE,
+};
+use crate::{CachedContents, FileSettings, Upstream};
+
+type Page = Vec<(RepoPath, FileEntry)>;
 
 /// When prewarming stops.
 #[derive(Debug, Clone, Copy)]
@@ -52,7 +57,7 @@ pub enum PrewarmEnd {
     Time,
 }
 
-/// Lets one caller prewarm at a time, and only while nobody else is fetching.
+/// Lets one caller prewarm at a time, and only while no job is fetching or unpacking.
 #[derive(Default)]
 pub(crate) struct PrewarmGate {
     turn: Mutex<()>,
@@ -85,8 +90,11 @@ struct Prewarm {
     bytes_max: u64,
     held_bytes: u64,
     fetched_bytes: Arc<AtomicU64>,
-    /// Each gives the bytes that were reserved for it, and those that it has stored.
-    requests: JoinSet<Result<[u64; 2]>>,
+    /// Takes each page once all its requests have ended.
+    held_pages: Option<mpsc::UnboundedSender<Page>>,
+    /// How much more may be unpacked.
+    memory_bytes: u64,
+    requests: JoinSet<Result<EndedRequest>>,
     /// The most that those requests can add.
     reserved_bytes: u64,
     /// The first bytes of each id that has been counted. A file is listed again if it has a twin, or if
@@ -94,19 +102,36 @@ struct Prewarm {
     seen: HashSet<[u8; 8]>,
 }
 
+struct EndedRequest {
+    reserved_bytes: u64,
+    held_bytes: u64,
+    page: Arc<Page>,
+}
+
 impl CachedContents {
-    /// Fetches the files of `pages` from `upstream`, in their order, until a limit is reached.
+    /// Fetches the files of `pages` from `upstream`, in their order, until a limit is reached. The first
+    /// are unpacked for jobs that have this `umask`.
     pub async fn prewarm(
         &self,
-        pages: Stream<Vec<FileEntry>>,
+        pages: Stream<Page>,
         upstream: Arc<dyn Upstream>,
         limits: PrewarmLimits,
+        umask: u32,
     ) -> Result<Prewarmed> {
         let room_bytes = self.cache.bundle_capacity_bytes() / 100 * PREWARM_CAPACITY_PERCENT;
         let bytes_max = limits.bytes.min(room_bytes);
         let contents = CachedContents { upstream, ..self.clone() };
         let (held_bytes, fetched_bytes, requests, reserved_bytes, seen) = Default::default();
+        let (held_pages, unpackable) = mpsc::unbounded_channel();
+        let memory_bytes = self
+            .cache
+            .0
+            .memory
+            .as_ref()
+            .map_or(0, |memory| memory.limit_bytes / PREWARM_MEMORY_DIVISOR);
         let mut prewarm = Prewarm {
+            held_pages: Some(held_pages),
+            memory_bytes,
             contents,
             bytes_max,
             held_bytes,
@@ -115,23 +140,43 @@ impl CachedContents {
             reserved_bytes,
             seen,
         };
-        let end = timeout(limits.time, prewarm.run(pages)).await.unwrap_or(Ok(PrewarmEnd::Time));
+        let work = async {
+            let _turn = self.cache.0.prewarm_gate.turn.lock().await;
+            futures::try_join!(prewarm.run(pages), self.unpack(unpackable, umask))
+                .map(|(end, ())| end)
+        };
+        let end = timeout(limits.time, work).await.unwrap_or(Ok(PrewarmEnd::Time));
         // The new bundles may have taken room from idle segments.
         self.cache.evict();
         let fetched_bytes = prewarm.fetched_bytes.load(Ordering::Relaxed);
         Ok(Prewarmed { end: end?, held_bytes: prewarm.held_bytes, fetched_bytes })
     }
+
+    /// Makes a tree of each page, and leaves it to later jobs.
+    async fn unpack(&self, mut pages: mpsc::UnboundedReceiver<Page>, umask: u32) -> Result<()> {
+        let contents = CachedContents { is_prewarming: true, ..self.clone() };
+        while let Some(mut files) = pages.recv().await {
+            self.cache.0.prewarm_gate.until_unpaused().await;
+            let ids = files.iter().map(|(_, file)| file.content.into());
+            let mut found = self.cache.0.bundles.find(self.trunk, ids).into_iter();
+            files.retain(|_| found.next().flatten().is_some());
+            files.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+            let settings = FileSettings::new(umask, SystemTime::now());
+            let tree = contents.tree(&files.into(), settings).await?;
+            drop(spawn_blocking(move || drop(tree)).await);
+        }
+        Ok(())
+    }
 }
 
 impl Prewarm {
-    async fn run(&mut self, mut pages: Stream<Vec<FileEntry>>) -> Result<PrewarmEnd> {
-        let cache = self.contents.cache.clone();
-        let _turn = cache.0.prewarm_gate.turn.lock().await;
+    async fn run(&mut self, mut pages: Stream<Page>) -> Result<PrewarmEnd> {
         let (mut is_whole, mut page) = (true, pages.try_next().await?);
         while let Some(files) = page.filter(|_| is_whole) {
             (is_whole, page) = futures::try_join!(self.hold_files(files), pages.try_next())?;
         }
         while self.finish_a_request().await? {}
+        self.held_pages = None;
         Ok(if is_whole { PrewarmEnd::Complete } else { PrewarmEnd::Bytes })
     }
 
@@ -139,16 +184,30 @@ impl Prewarm {
     async fn finish_a_request(&mut self) -> Result<bool> {
         let Some(outcome) = self.requests.join_next().await else { return Ok(false) };
         let stopped = |_| Error::unavailable("the node cache is stopping; try again");
-        let [reserved_bytes, stored_bytes] = outcome.map_err(stopped)??;
+        let EndedRequest { reserved_bytes, held_bytes, page } = outcome.map_err(stopped)??;
         self.reserved_bytes -= reserved_bytes;
-        self.held_bytes += stored_bytes;
+        self.held_bytes += held_bytes;
+        self.release(page);
         Ok(true)
     }
 
+    fn release(&mut self, page: Arc<Page>) {
+        let Some(mut files) = Arc::into_inner(page) else { return };
+        files.retain(|(_, file)| {
+            let bytes = INODE_BYTES + file.size.next_multiple_of(PAGE_BYTES);
+            let left_bytes = self.memory_bytes.checked_sub(bytes).filter(|_| !file.is_chunked());
+            left_bytes.inspect(|bytes| self.memory_bytes = *bytes).is_some()
+        });
+        if let Some(held_pages) = self.held_pages.as_ref().filter(|_| !files.is_empty()) {
+            drop(held_pages.send(files));
+        }
+    }
+
     /// Gives `false` if the limit on bytes has left something out.
-    async fn hold_files(&mut self, mut files: Vec<FileEntry>) -> Result<bool> {
-        files.retain(|file| self.is_new(file.content.into()));
-        let (large, small): (Vec<_>, Vec<_>) = files.into_iter().partition(FileEntry::is_chunked);
+    async fn hold_files(&mut self, page: Page) -> Result<bool> {
+        let files =
+            page.iter().map(|(_, file)| *file).filter(|file| self.is_new(file.content.into()));
+        let (large, small): (Vec<_>, Vec<_>) = files.partition(FileEntry::is_chunked);
         let mut blobs = Vec::from_iter(small.iter().map(|file| (file.content.into(), file.size)));
         for file in large {
             // A list takes about 40 bytes for each chunk of 512 KiB.
@@ -163,7 +222,10 @@ impl Prewarm {
                 blobs.extend(chunks.map(|chunk| (chunk.blob, chunk.size.into())));
             }
         }
-        self.hold_objects(&blobs).await
+        let page = Arc::new(page);
+        let is_whole = self.hold_objects(&blobs, &page).await;
+        self.release(page);
+        is_whole
     }
 
     fn room_bytes(&self) -> u64 {
@@ -175,7 +237,11 @@ impl Prewarm {
     }
 
     /// Takes ids with uncompressed sizes. Gives `false` if the limit on bytes has left one out.
-    async fn hold_objects(&mut self, mut objects: &[(ObjectId, u64)]) -> Result<bool> {
+    async fn hold_objects(
+        &mut self,
+        mut objects: &[(ObjectId, u64)],
+        page: &Arc<Page>,
+    ) -> Result<bool> {
         while !objects.is_empty() {
             // The compressed sizes are not known yet, so the requests keep within the limit even if
             // nothing is compressed.
@@ -200,7 +266,10 @@ impl Prewarm {
             objects = &objects[ids.len()..];
             self.reserved_bytes += bytes;
             let request = hold(self.contents.clone(), ids, self.fetched_bytes.clone());
-            self.requests.spawn(async move { Ok([bytes, request.await?]) });
+            let page = page.clone();
+            self.requests.spawn(async move {
+                Ok(EndedRequest { reserved_bytes: bytes, held_bytes: request.await?, page })
+            });
         }
         Ok(true)
     }

@@ -1,7 +1,7 @@
 //! How node caches tell a regional cache what jobs read, and ask it what to prewarm with.
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{FileEntry, RepoPath};
+use trunkline_model::{FileEntry, Name, RepoPath};
 
 /// What one checkout reads. A regional cache cannot see that in the requests for objects, because
 /// most machines hold the most popular files already.
@@ -59,8 +59,8 @@ pub struct PopularFilesRequest {
     pub after: Option<PopularityRank>,
 }
 
-/// A page of the head's files, the most popular first.
-pub type PopularFiles = trunkline_model::Page<FileEntry, PopularityRank>;
+/// A page of the head's files, the most popular first. Each item is a folder with its own files.
+pub type PopularFiles = trunkline_model::Page<(RepoPath, Vec<(Name, FileEntry)>), PopularityRank>;
 
 #[cfg(test)]
 mod tests {

@@ -1,6 +1,6 @@
 //! The calls with which node caches report what they read, and list what to prewarm with.
 
-use trunkline_model::{FileEntry, MissingNodes, Page, Seq, View};
+use trunkline_model::{FileEntry, MissingNodes, Name, Page, RepoPath, Seq, View};
 use trunkline_protocol::{Error, Freshness, PopularFiles, PopularFilesRequest, ReadReport, Result};
 
 use crate::popularity::RankedFolder;
@@ -18,6 +18,8 @@ const SMALL_FOLDER_ENTRIES: usize = 256;
 const FOLDER_ENTRIES_MAX: usize = 1 << 16;
 /// The memory for one entry while a page is built and encoded.
 const ENTRY_BYTES: usize = 192;
+
+type FolderFiles = (RepoPath, Vec<(Name, FileEntry)>);
 
 impl Repo {
     /// Counts a checkout's folders as popular.
@@ -67,13 +69,17 @@ fn list_folders(
     view: &View,
     trees: &RequestTrees,
     folders: &[RankedFolder],
-) -> Result<(Vec<FileEntry>, usize), MissingNodes> {
-    let (mut files, mut missing, mut count) = (Vec::new(), Vec::new(), 0);
+) -> Result<(Vec<FolderFiles>, usize), MissingNodes> {
+    let (mut files, mut missing, mut count, mut file_count) = (Vec::new(), Vec::new(), 0, 0);
     // Jobs may have read only a part of each folder, so the page can fill sooner than planned.
-    while let Some(folder) = folders.get(count).filter(|_| files.len() < 2 * PAGE_FILES) {
+    while let Some(folder) = folders.get(count).filter(|_| file_count < 2 * PAGE_FILES) {
         match view.list(trees, &folder.rank.folder, None, entry_limit(folder)) {
             Ok(Some(Page { items, next: None })) => {
-                files.extend(items.into_iter().filter_map(|(_, entry)| entry.file()));
+                let own = Vec::from_iter(
+                    items.into_iter().filter_map(|(name, entry)| Some((name, entry.file()?))),
+                );
+                file_count += own.len();
+                files.push((folder.rank.folder.clone(), own));
             }
             Ok(_) => {}
             // All folders' missing nodes are fetched together.

@@ -15,7 +15,7 @@ use crate::calls::{Prewarm, PrewarmOutcome};
 impl Request<'_> {
     pub async fn prewarm(
         &mut self,
-        Prewarm { bytes, timeout_ms }: Prewarm,
+        Prewarm { bytes, timeout_ms, umask }: Prewarm,
     ) -> Result<PrewarmOutcome> {
         let Remote { client, contents, .. } = self.remote().await?;
         let limits = PrewarmLimits { bytes, time: Duration::from_millis(timeout_ms) };
@@ -26,6 +26,7 @@ impl Request<'_> {
             pages,
             Arc::new(upstream),
             limits,
+            umask,
         ));
         let stopping = || Err(Error::unavailable("the node cache is stopping; try again"));
         let outcome = prewarm.await.unwrap_or_else(stopping);

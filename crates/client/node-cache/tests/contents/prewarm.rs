@@ -10,9 +10,12 @@ async fn prewarm(
     files: &[FileEntry],
     time: Duration,
 ) -> Prewarmed {
-    let pages = stream::iter(Vec::from_iter(files.chunks(7).map(|page| Ok(page.to_vec()))));
+    let named = |file: &FileEntry| (file.content.to_string().parse().unwrap(), *file);
+    let pages = stream::iter(Vec::from_iter(
+        files.chunks(7).map(|page| Ok(page.iter().map(named).collect())),
+    ));
     contents
-        .prewarm(pages.boxed(), region.clone(), PrewarmLimits { bytes: u64::MAX, time })
+        .prewarm(pages.boxed(), region.clone(), PrewarmLimits { bytes: u64::MAX, time }, 0)
         .await
         .unwrap()
 }

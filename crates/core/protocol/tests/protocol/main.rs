@@ -66,7 +66,8 @@ proptest! {
         prop_assert!(ReadReport::decoded_bytes(&report.encode()).unwrap() > report.folders.len());
         prop_assert_eq!(round_trip(&report), report);
         let next = next.map(|(level, folder)| PopularityRank { level, folder });
-        let page = PopularFiles { items, next };
+        let files = Vec::from_iter(paths.iter().filter_map(RepoPath::name).zip(items));
+        let page = PopularFiles { items: vec![(RepoPath::root(), files)], next };
         prop_assert_eq!(round_trip(&page), page);
     }
 

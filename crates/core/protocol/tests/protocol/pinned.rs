@@ -187,7 +187,7 @@ pub fn samples() -> Vec<Sample> {
         message(
             "PopularFiles",
             PopularFiles {
-                items: vec![file],
+                items: vec![(path(), vec![(trunkline_model::Name::new("c").unwrap(), file)])],
                 next: Some(PopularityRank { level: 3, folder: path() }),
             },
         ),
