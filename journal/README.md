@@ -28,6 +28,9 @@ section "What holds today", and leave the rest.
 | 119 | [A loss of data founds a new trunk](119-a-loss-founds-a-new-trunk.md) |
 | 123 | [A Git gateway that is behind serves its newest commit](123-a-gateway-that-is-behind.md) |
 | 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |
+| 207 | [A machine lists a long selection itself](207-machines-list-long-selections.md) |
+| 208 | [A new machine's CPU, and faster prewarming](208-a-new-machines-cpu.md) |
+| 210 | [`halyard` and `single-use` on separate machines, again](210-halyard-after-the-redesign.md) |
 | 227 | [Hooks read the feeds, and keep only a place](227-hooks.md) |
 | 228 | [Requested reviews, running checks and owners by pattern](228-reviewers-running-checks-and-patterns.md) |
 | 125 | [One follower of the feed](125-one-follower-of-the-feed.md) |
