@@ -105,7 +105,7 @@ impl App {
         }
         let token = token?;
         if !policy.while_recovering {
-            self.service.check_token(&token)?;
+            token.check_standing(&*self.service.revocations_for(&token)?)?;
         }
         if token.caller.grant.role < policy.role {
             let needed = format!("{:?}", policy.role).to_lowercase();

@@ -69,18 +69,15 @@ impl ReadService for RegionalCache {
         self.trunk.revocations()
     }
 
-    fn check_token(&self, token: &VerifiedToken) -> Result<()> {
+    fn revocations_for(&self, token: &VerifiedToken) -> Result<Arc<Revocations>> {
         match self.known_revocations() {
-            Ok(current) => {
-                self.objects.peers.borrow_token(None);
-                token.check_standing(&current)
-            }
-            Err(error) if !token.is_offline => Err(error),
-            Err(error) => {
-                token.check_standing(&*self.trunk.last_known_revocations().ok_or(error)?)?;
+            Err(error) if token.is_offline => {
+                let last_known = self.trunk.last_known_revocations().ok_or(error)?;
+                token.check_standing(&last_known)?;
                 self.objects.peers.borrow_token(Some(&token.caller.token));
-                Ok(())
+                Ok(last_known)
             }
+            current => current.inspect(|_| self.objects.peers.borrow_token(None)),
         }
     }
 
@@ -122,6 +119,9 @@ impl ReadService for RegionalCache {
         // would let one of its callers delay the others. A client cannot claim to be a cache.
         let (requester, budget) = match context.caller().grant.is_regional_cache() {
             true => (requester, Budget::unlimited()),
+            // An owner asks its standby like this, also with a borrowed token. Asking the owner in
+            // turn would make the two wait for each other.
+            false if requester == ObjectRequester::LocalOnly => (requester, context.budget.clone()),
             false => (ObjectRequester::Client, context.budget.clone()),
         };
         let is_search_node = context.caller().grant.name.starts_with(Grant::SEARCH_NODE_PREFIX);

@@ -131,7 +131,7 @@ impl Repo {
         mut ids: Vec<ObjectId>,
         requester: ObjectRequester,
     ) -> Stream<Vec<PackedObject>> {
-        let known = match self.service().known_revocations() {
+        let known = match self.revocations() {
             Ok(known) => known,
             Err(error) => return stream::iter([Err(error)]).boxed(),
         };
@@ -144,14 +144,18 @@ impl Repo {
         }
     }
 
+    fn revocations(&self) -> Result<Arc<trunkline_protocol::Revocations>> {
+        self.service().revocations_for(&self.context.token)
+    }
+
     /// The purged contents, as far as this node knows.
     pub fn tombstones(&self) -> Result<Tombstones> {
-        Ok(self.service().known_revocations()?.1.clone())
+        Ok(self.revocations()?.1.clone())
     }
 
     /// How many those are, or 0 if the node cannot tell.
     pub fn tombstone_count(&self) -> usize {
-        self.service().revocations().map_or(0, |known| known.1.len())
+        self.revocations().map_or(0, |known| known.1.len())
     }
 
     /// See [`ReadService::log`].
@@ -215,7 +219,7 @@ impl Repo {
                         None => error,
                     }
                 })?;
-                repo.service().check_token(&repo.context.token)?;
+                repo.context.token.check_revocation(&*repo.revocations()?)?;
                 if repo.node.shutdown.is_cancelled() {
                     return Err(Error::unavailable("this node is shutting down; ask another"));
                 }

@@ -75,9 +75,9 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         })
     }
 
-    /// Fails if the token has been revoked, or if this node cannot tell.
-    fn check_token(&self, token: &trunkline_auth::VerifiedToken) -> Result<()> {
-        token.check_standing(&*self.known_revocations()?)
+    /// The revocations and tombstones by which this token is served. For an offline token they may be old.
+    fn revocations_for(&self, _: &trunkline_auth::VerifiedToken) -> Result<Arc<Revocations>> {
+        self.known_revocations()
     }
 
     /// A tree node from this node's own disk, if it keeps all trees there. This blocks.
