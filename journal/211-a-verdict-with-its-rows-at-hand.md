@@ -25,13 +25,13 @@ The property test of the rule checks that replies and tables are equal with and 
 
 ## Measured
 
-One replica of a release build ran on four cores of a busy machine. One token sent 149,000 files, each in a folder of its own, while another sent small lands one after another. The table gives the slowest small land, in ms.
+One replica of a release build ran on four cores of a busy machine. One token sent 149,000 files, each in a folder of its own, while another sent small lands one after another. The table gives the slowest small land, in ms. The two versions ran alternately, and without a large land it took 3 to 6 ms.
 
 | The large land | Before | After |
 |---|---|---|
-| Creates the files | B1 | A1 |
-| Edits them | B2 | A2 |
-| Conflicts on all of them | B3 | A3 |
+| Creates the files | 410, 483, 483 | 126, 133, 128 |
+| Edits them | 609, 737, 681 | 123, 118, 105 |
+| Conflicts on all of them | 507, 601, 427 | 69, 81, 75 |
 
 A preloaded land costs one more entry and one read barrier, and up to 100 MiB on each replica for a few seconds. At most four are held.
 
