@@ -157,7 +157,7 @@ impl NodeCache {
         drop(evicted_segments);
     }
 
-    fn spare_bytes(&self) -> u64 {
+    pub(crate) fn spare_bytes(&self) -> u64 {
         self.0.memory.as_ref().map_or(0, |memory| memory.spare_bytes.load(Ordering::Relaxed))
     }
 

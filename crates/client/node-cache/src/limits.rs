@@ -110,8 +110,10 @@ pub(crate) const SPLIT_FILES_PER_ENTRY_MIN: usize = 32;
 pub(crate) const TREE_DEPTH_MAX: usize = 128;
 /// A path must still fit a system call when a spare part's number has replaced its first name.
 pub(crate) const TREE_PATH_BYTES_MAX: usize = 4075;
-/// A checkout stops waiting for memory once no tree has come or gone for this long. The jobs that hold
-/// the memory are then doing more than reading their files, which takes a large job about a second.
+/// About how fast one core unpacks a tree, or reads it through an overlay.
+pub(crate) const TREE_BYTES_PER_SECOND: u64 = 400 << 20;
+/// A checkout stops waiting for memory once all jobs have had the time to read their trees, and none has
+/// gone for this long. The jobs that hold the memory are then doing more than reading.
 pub(crate) const TURN_PATIENCE: Duration = Duration::from_secs(3);
 /// The longest that a checkout waits for memory, however many checkouts are ahead of it.
 pub(crate) const TURN_WAIT_MAX: Duration = Duration::from_secs(30);

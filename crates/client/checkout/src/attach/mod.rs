@@ -33,7 +33,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use trunkline_node_cache::{LentTree, PinnedFiles};
+use trunkline_node_cache::{FileTree, LentTree, PinnedFiles, TreeReturn};
 
 pub use self::budget::LookupBudget;
 use self::idmap::IdMaps;
@@ -184,12 +184,21 @@ impl Overlays {
         let Some(mount_id) = mount::detach(root.as_fd(), owner)? else { return Ok(None) };
         let mut attached = self.attached.lock();
         let entry = attached.values_mut().find(|entry| entry.mount_id == mount_id);
+        let lower = entry.as_ref().and_then(|entry| entry.lease.tree.as_ref());
+        let returning = lower.map(FileTree::announce_return);
         let pins = entry.and_then(|entry| entry.lease.pins.take());
         drop(attached);
         // Before Linux 6.8, a mount that was removed by hand may have had the same id.
         let mut lent = self.lent.lock();
         let tree = lent.iter().rposition(|(id, _)| *id == mount_id).map(|at| lent.remove(at).1);
-        Ok(Some(DetachedOverlay { overlays: self.clone(), pins, tree, root: Some(root) }))
+        let returning = returning.or_else(|| Some(tree.as_ref()?.tree().announce_return()));
+        Ok(Some(DetachedOverlay {
+            overlays: self.clone(),
+            pins,
+            tree,
+            returning,
+            root: Some(root),
+        }))
     }
 
     /// Lets go of all that was held for overlays that the kernel has freed, as when a container dies.
@@ -246,19 +255,21 @@ pub struct DetachedOverlay {
     overlays: Arc<Overlays>,
     pins: Option<PinnedFiles>,
     tree: Option<LentTree>,
+    returning: Option<TreeReturn>,
     root: Option<OwnedFd>,
 }
 
 impl Drop for DetachedOverlay {
     fn drop(&mut self) {
         let (overlays, pins, root) = (self.overlays.clone(), self.pins.take(), self.root.take());
-        let tree = self.tree.take();
+        let (tree, returning) = (self.tree.take(), self.returning.take());
         background::spawn(move || {
             drop(pins);
             drop(root);
             drop(tree);
             // Unless a process is still inside the overlay, the next job can have its files at once.
             drop(overlays.take_freed());
+            drop(returning);
         });
     }
 }

@@ -31,6 +31,7 @@ pub use self::lent::LentTree;
 use self::node::{Folder, tree_bytes};
 pub(crate) use self::spare::SpareParts;
 use self::spare::{Dismantler, Family, Shelf, Unarranged};
+pub use self::turn::TreeReturn;
 pub(crate) use self::turn::Turns;
 use self::writer::TreeWriter;
 pub use self::writer::{FileSettings, Listing};
@@ -67,6 +68,11 @@ impl FileTree {
         self.root.as_fd()
     }
 
+    /// Call this when the job has released the tree, so that the next job can wait for its files.
+    pub fn announce_return(&self) -> TreeReturn {
+        TreeReturn::new(&self.cache)
+    }
+
     /// The root of the mount that holds all trees.
     pub fn memory_root(&self) -> BorrowedFd<'_> {
         self.cache.0.memory.as_ref().expect("a tree is in the memory").root.as_fd()
@@ -83,7 +89,7 @@ impl Drop for FileTree {
             dismantler.finish(&self.cache, self.family, self.charge.take());
         }
         self.charge = None;
-        self.cache.0.turns.note_change();
+        self.cache.0.turns.note_change(0);
         self.cache.evict_spare_parts();
         self.cache.evict();
     }
@@ -112,10 +118,12 @@ impl CachedContents {
     ) -> Result<Option<FileTree>, DeliveryError> {
         let (family, listed) = ((self.trunk, settings.umask), files.clone());
         let Some(bytes) = compute(move || tree_bytes(&listed)).await else { return Ok(None) };
-        let Some(charge) = self.cache.charge_in_turn(&memory, bytes, self.payer()).await else {
+        let Some((charge, _turn)) = self.cache.charge_in_turn(&memory, bytes, self.payer()).await
+        else {
             return Ok(None);
         };
         let unarranged = Unarranged::new(&memory, bytes);
+        self.cache.wait_for_returns(bytes).await;
         let writer = TreeWriter::new(&memory, files.clone(), settings);
         let writer = Arc::new(writer.map_err(DeliveryError::Sink)?);
         let (cache, target) = (self.cache.clone(), writer.clone());

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -14,32 +15,81 @@ use trunkline_admission::CallerName;
 
 use crate::NodeCache;
 use crate::in_flight::Caller;
-use crate::limits::{TURN_PATIENCE, TURN_WAIT_MAX};
+use crate::limits::{TREE_BYTES_PER_SECOND, TURN_PATIENCE, TURN_WAIT_MAX};
 use crate::memory::{MemoryCharge, MemoryStore};
 
 #[derive(Debug)]
 pub(crate) struct Turns {
     /// Each user has a queue, so that a user whose own share is full holds up no other.
     queues: Mutex<HashMap<CallerName, Weak<tokio::sync::Mutex<()>>>>,
-    /// When a tree last took or gave back its memory.
-    last_change: watch::Sender<Instant>,
+    activity: watch::Sender<Activity>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Activity {
+    /// How many trees are being built.
+    building_count: usize,
+    /// How many released trees are about to become spare parts.
+    returning_count: usize,
+    /// Until when a short job can be expected to give back its memory.
+    hopeful_until: Instant,
 }
 
 impl Default for Turns {
     fn default() -> Self {
-        Turns { queues: Mutex::default(), last_change: watch::Sender::new(Instant::now()) }
+        let activity =
+            Activity { building_count: 0, returning_count: 0, hopeful_until: Instant::now() };
+        Turns { queues: Mutex::default(), activity: watch::Sender::new(activity) }
+    }
+}
+
+/// Lasts while one tree is being built.
+pub(super) struct Turn<'a> {
+    turns: &'a Turns,
+    bytes: u64,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.turns.note_change(self.bytes);
+        self.turns.activity.send_modify(|activity| activity.building_count -= 1);
+    }
+}
+
+/// Lasts until a released tree has been handed on, or has turned out to be still in use.
+pub struct TreeReturn(NodeCache);
+
+impl TreeReturn {
+    pub(super) fn new(cache: &NodeCache) -> Self {
+        cache.0.turns.activity.send_modify(|activity| activity.returning_count += 1);
+        TreeReturn(cache.clone())
+    }
+}
+
+impl Drop for TreeReturn {
+    fn drop(&mut self) {
+        self.0.0.turns.activity.send_modify(|activity| activity.returning_count -= 1);
     }
 }
 
 impl NodeCache {
-    /// Takes the memory for a new tree, first come first served. Idle trees do not count, because the
+    /// Waits for released trees if there are too few spare parts for a new tree of this size, as when a
+    /// runner starts its next job at once. It waits no longer than unpacking the tree would take.
+    pub(super) async fn wait_for_returns(&self, bytes: u64) {
+        let mut changes = self.0.turns.activity.subscribe();
+        let has_parts =
+            changes.wait_for(|now| now.returning_count == 0 || self.spare_bytes() >= bytes);
+        let _ = timeout(time_to_handle(bytes), has_parts).await;
+    }
+
+    /// Takes the memory for a new tree, first come first served. Spare parts do not count, because the
     /// new tree first takes its files from them, and they then make way.
     pub(super) async fn charge_in_turn(
         &self,
         memory: &Arc<MemoryStore>,
         bytes: u64,
         payer: Option<&Caller>,
-    ) -> Option<MemoryCharge> {
+    ) -> Option<(MemoryCharge, Turn<'_>)> {
         if bytes > memory.share_bytes(payer) {
             return None;
         }
@@ -49,17 +99,21 @@ impl NodeCache {
             let charge = memory.charge(bytes, payer, 0).or_else(|| {
                 self.evict_idle_segments();
                 memory.charge(bytes, payer, 0)
-            });
-            charge.inspect(|_| turns.note_change())
+            })?;
+            turns.activity.send_modify(|activity| activity.building_count += 1);
+            Some((charge, Turn { turns, bytes }))
         };
         let wait = async {
-            let (_turn, mut changes) = (queue.lock().await, turns.last_change.subscribe());
+            let (_first, mut changes) = (queue.lock().await, turns.activity.subscribe());
             loop {
-                let deadline = *changes.borrow_and_update() + TURN_PATIENCE;
-                if let Some(charge) = try_charge() {
-                    return Some(charge);
+                let Activity { building_count, hopeful_until, .. } = *changes.borrow_and_update();
+                if let Some(granted) = try_charge() {
+                    return Some(granted);
                 }
-                timeout_at(deadline, changes.changed()).await.ok()?.ok()?;
+                match building_count {
+                    0 => timeout_at(hopeful_until, changes.changed()).await.ok()?.ok()?,
+                    _ => changes.changed().await.ok()?,
+                }
             }
         };
         timeout(TURN_WAIT_MAX, wait).await.unwrap_or_else(|_| try_charge())
@@ -67,8 +121,10 @@ impl NodeCache {
 }
 
 impl Turns {
-    pub(super) fn note_change(&self) {
-        self.last_change.send_replace(Instant::now());
+    /// Notes that a tree has come or gone, and that its job has so many bytes yet to read.
+    pub(super) fn note_change(&self, unread_bytes: u64) {
+        let until = Instant::now() + TURN_PATIENCE + time_to_handle(unread_bytes);
+        self.activity.send_modify(|now| now.hopeful_until = now.hopeful_until.max(until));
     }
 
     fn queue_of(&self, user: CallerName) -> Arc<tokio::sync::Mutex<()>> {
@@ -78,4 +134,8 @@ impl Turns {
         queues.insert(user, Arc::downgrade(&queue));
         queue
     }
+}
+
+fn time_to_handle(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / TREE_BYTES_PER_SECOND as f64)
 }

@@ -58,6 +58,8 @@ pub(super) struct TreeWriter {
     pub folder: Arc<MemoryFile>,
     pub files: Listing,
     umask: u32,
+    /// Whether this process's own umask takes away more rights than the job's.
+    must_chmod: bool,
     times: Timestamps,
 }
 
@@ -70,12 +72,13 @@ impl TreeWriter {
         let time = Timespec::try_from(modified).map_err(io::Error::other)?;
         let times = Timestamps { last_access: time, last_modification: time };
         let (outer, folder) = memory.create_folder()?;
-        fs::mkdirat(&outer, ROOT_NAME, fs::Mode::RWXU)?;
+        let permissions = fs::Mode::from(0o755 & !umask);
+        fs::mkdirat(&outer, ROOT_NAME, permissions)?;
         let root = open_folder(&outer, ROOT_NAME)?;
-        Ok(TreeWriter { root, folder: folder.into(), files, umask, times })
+        let must_chmod = fs::Mode::from_raw_mode(fs::fstat(&root)?.st_mode) != permissions;
+        Ok(TreeWriter { root, folder: folder.into(), files, umask, must_chmod, times })
     }
 
-    /// These are set after a file is made, so that this process's own umask has no effect.
     fn permissions(&self, mode: Mode) -> fs::Mode {
         let most = if mode == Mode::File { 0o644 } else { 0o755 };
         (most & !self.umask).into()
@@ -85,11 +88,10 @@ impl TreeWriter {
     pub fn make_folder(&self, path: &[u8]) -> io::Result<u64> {
         let permissions = self.permissions(Mode::Exec);
         fs::mkdirat(&self.root, path, permissions)?;
-        let made = fs::statat(&self.root, path, AtFlags::empty())?;
-        if fs::Mode::from_raw_mode(made.st_mode) != permissions {
+        if self.must_chmod {
             fs::chmodat(&self.root, path, permissions, AtFlags::empty())?;
         }
-        Ok(made.st_ino)
+        Ok(fs::statat(&self.root, path, AtFlags::empty())?.st_ino)
     }
 
     pub fn write(&self, index: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -102,7 +104,9 @@ impl TreeWriter {
         let permissions = self.permissions(*mode);
         let file = File::from(fs::openat(&self.root, path.as_bytes(), flags, permissions)?);
         file.write_all_at(bytes, offset)?;
-        fs::fchmod(&file, permissions)?;
+        if self.must_chmod {
+            fs::fchmod(&file, permissions)?;
+        }
         Ok(fs::futimens(&file, &self.times)?)
     }
 
