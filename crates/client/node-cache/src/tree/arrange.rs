@@ -9,13 +9,14 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use rustix::fs;
+use rustix::io::Errno;
 use trunkline_model::Mode;
 
-use super::node::{Files, Folder, Node, join};
+use super::node::{Files, Folder, Node, join, split};
 use super::spare::{Part, PartsByPath, Shelf};
 use super::writer::{PathInListing, TreeWriter};
 
-/// What is left to do for a tree that has all its folders.
+/// What is left to do for a tree that has taken its spare parts.
 #[derive(Default)]
 pub(super) struct Arranged {
     /// The files that no spare part had, as indexes into the listing.
@@ -81,7 +82,7 @@ impl<'a> Wanted<'a> {
 }
 
 impl Arranger<'_> {
-    /// Gives the record of the whole tree, missing files included. After an error, the record of the
+    /// Gives the record of the whole tree, missing files and folders included. After an error, the record of the
     /// spare parts is wrong.
     pub fn arrange(mut self) -> io::Result<(Folder, Arranged)> {
         let (mut root, files) = (Folder::default(), &self.writer.files[..]);
@@ -130,7 +131,7 @@ impl Arranger<'_> {
             for (source, slot) in candidates(&mut parts, donors, wanted.name) {
                 old_heat = slot.as_ref().and_then(|node| node.heat_as(&file));
                 if old_heat.is_some() {
-                    fs::renameat(&self.shelf.folder, source, self.root(), wanted.path)?;
+                    self.move_in(&source, wanted.path)?;
                     *slot = None;
                     break;
                 }
@@ -172,12 +173,12 @@ impl Arranger<'_> {
             && let Some((source, slot)) = others.iter_mut().min_by_key(|(_, slot)| distance(slot))
             && distance(slot) < new_folder_distance
         {
-            fs::renameat(&self.shelf.folder, &source[..], self.root(), wanted.path)?;
+            self.move_in(source, wanted.path)?;
             present = slot.take();
         }
         let mut folder = match present {
             Some(Node::Folder(folder)) => folder,
-            _ => Folder { inode: self.writer.make_folder(wanted.path)?, ..Folder::default() },
+            _ => Folder::default(),
         };
 
         let others = others.into_iter();
@@ -193,6 +194,16 @@ impl Arranger<'_> {
 
     fn root(&self) -> &OwnedFd {
         &self.writer.root
+    }
+
+    /// Other trees are waiting, so a new folder is made now only if something must move into it.
+    fn move_in(&self, source: &[u8], path: &[u8]) -> io::Result<()> {
+        let rename = || fs::renameat(&self.shelf.folder, source, self.root(), path);
+        match rename() {
+            Err(Errno::NOENT) => self.writer.make_folder(split(path).0)?,
+            other => return Ok(other?),
+        }
+        Ok(rename()?)
     }
 
     fn move_out(&mut self, path: &[u8], node: Option<Node>) -> io::Result<()> {

@@ -173,7 +173,7 @@ impl Sieve<'_> {
             let is_untouched =
                 ctime(&found) <= self.last_ctime && !self.written.contains(&found.st_ino);
             if let Some(Node::Folder(inner)) = slot
-                && inner.inode == found.st_ino
+                && inner.inode == Some(found.st_ino)
             {
                 let path = join(path, name);
                 self.sift(&open_folder(opened, &name[..])?, &path, inner)?;

@@ -165,15 +165,15 @@ impl CachedContents {
 }
 
 impl NodeCache {
-    /// Gives a new tree all its folders, and the files that spare parts have. Trees do
-    /// this one at a time, as the kernel would make their renames do in any case.
+    /// Gives a new tree all its folders, and the files that spare parts have. Trees take
+    /// their parts one at a time, as the kernel would make their renames do in any case.
     fn arrange(
         &self,
         writer: &TreeWriter,
         family: Family,
         unarranged: Unarranged,
     ) -> io::Result<(Folder, Arranged, Weak<Shelf>)> {
-        self.change_spare_parts(move |spare| {
+        let (mut record, arranged, shelf) = self.change_spare_parts(move |spare| {
             let Unarranged { memory, bytes } = &unarranged;
             let shelf = spare.shelf(memory)?;
             spare.clock += *bytes as f64 / memory.limit_bytes as f64 / HALF_LIFE_CAPACITIES;
@@ -187,7 +187,9 @@ impl NodeCache {
             };
             let (record, arranged) =
                 arranger.arrange().inspect_err(|_| *spare = SpareParts::default())?;
-            Ok((record, arranged, Arc::downgrade(&shelf)))
-        })
+            io::Result::Ok((record, arranged, Arc::downgrade(&shelf)))
+        })?;
+        writer.make_new_folders(&[], &mut record)?;
+        Ok((record, arranged, shelf))
     }
 }

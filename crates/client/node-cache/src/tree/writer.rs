@@ -10,9 +10,10 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rustix::fs::{self, AtFlags, OFlags, Timespec, Timestamps};
+use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, RepoPath};
 
-use super::node::split;
+use super::node::{Folder, Node, join, split};
 use crate::MemoryFile;
 use crate::fetch::compute;
 use crate::janitor::open_folder;
@@ -84,14 +85,35 @@ impl TreeWriter {
         (most & !self.umask).into()
     }
 
-    /// Gives the new folder's inode number.
-    pub fn make_folder(&self, path: &[u8]) -> io::Result<u64> {
+    /// Makes a folder and those above it, unless they exist.
+    pub fn make_folder(&self, path: &[u8]) -> io::Result<()> {
         let permissions = self.permissions(Mode::Exec);
-        fs::mkdirat(&self.root, path, permissions)?;
+        match fs::mkdirat(&self.root, path, permissions) {
+            Err(Errno::EXIST) => return Ok(()),
+            Err(Errno::NOENT) if path.contains(&b'/') => {
+                self.make_folder(split(path).0)?;
+                fs::mkdirat(&self.root, path, permissions)?;
+            }
+            other => other?,
+        }
         if self.must_chmod {
             fs::chmodat(&self.root, path, permissions, AtFlags::empty())?;
         }
-        Ok(fs::statat(&self.root, path, AtFlags::empty())?.st_ino)
+        Ok(())
+    }
+
+    /// Makes the new folders beneath the one at `path`, and records their inodes.
+    pub fn make_new_folders(&self, path: &[u8], folder: &mut Folder) -> io::Result<()> {
+        for (name, node) in &mut folder.entries {
+            let Some(Node::Folder(inner)) = node else { continue };
+            let path = join(path, name);
+            if inner.inode.is_none() {
+                self.make_folder(&path)?;
+                inner.inode = Some(fs::statat(&self.root, &path[..], AtFlags::empty())?.st_ino);
+            }
+            self.make_new_folders(&path, inner)?;
+        }
+        Ok(())
     }
 
     pub fn write(&self, index: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
