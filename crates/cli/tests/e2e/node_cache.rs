@@ -431,6 +431,20 @@ fn a_checkout_in_memory_is_a_whole_working_copy_and_outlives_its_daemon() {
 }
 
 #[test]
+fn releasing_a_checkout_in_memory_deletes_nothing_from_a_folder_that_is_mounted_in_it() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = cluster_with_files();
+    cluster.land("Ignore", &[(".gitignore", "out\n")]);
+    let script = "trunkline checkout job --method memory >&2
+        mkdir disk job/out; mount --bind disk job/out; echo built > job/out/program
+        trunkline release job || echo refused; head -1 job/src/1/1
+        trunkline release --force job >&2; cat disk/program";
+    assert_eq!(cluster.shell(script).ok(), "refused\nfile 1\nbuilt\n");
+}
+
+#[test]
 fn an_object_that_the_blob_store_has_lost_is_a_retryable_error() {
     let cluster = Cluster::small();
     cluster.shell("trunkline checkout --method plain old").ok();

@@ -36,6 +36,7 @@ pub fn release(
         let _ = lock.as_ref().map(WorkingCopyLock::mark_released);
         // Unmounting deletes a checkout in memory, so what has been saved since the check must stop that.
         if !force && is_in_memory(overlay.as_fd()) {
+            target::check_no_mounts_within(&path.canonicalize().at(path)?)?;
             remove::checked_files_only(path)?;
         }
         drop(lock);

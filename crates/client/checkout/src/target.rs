@@ -1,6 +1,7 @@
 //! The folder that a checkout goes into, and undoing a checkout that does not finish.
 
 use std::ffi::OsStr;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -11,6 +12,7 @@ use trunkline_working_copy::{
     MOUNT_UPPER, Mounted, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
 };
 
+use crate::attach::is_overlay;
 use crate::error::At;
 use crate::layout::{MARKER_FILES, UNFINISHED, is_dormant, upper};
 use crate::{Error, Result, layers, remove};
@@ -214,10 +216,13 @@ impl Drop for Target {
 /// Fails if removing the folder at the real path `root` would go on into another file system.
 /// What is mounted in an overlay does not count, since it goes out of sight with the overlay.
 pub fn check_no_mounts_within(root: &Path) -> Result<()> {
-    if layers::open_if_mounted(root).is_some() {
+    let own_mount = layers::open_if_mounted(root);
+    if own_mount.as_ref().is_some_and(|mount| is_overlay(mount.as_fd())) {
         return Ok(());
     }
-    refuse_mounts(root, mounts_within(root).at(root)?)
+    let mut mounts = mounts_within(root).at(root)?;
+    mounts.retain(|mount| own_mount.is_none() || mount.place != root);
+    refuse_mounts(root, mounts)
 }
 
 pub(crate) fn refuse_mounts(root: &Path, mounts: Vec<Mounted>) -> Result<()> {
