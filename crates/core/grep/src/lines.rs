@@ -21,6 +21,8 @@ const STATE_CACHE_BYTES: usize = 16 << 20;
 const CONTEXT_LINES_MAX: u32 = 10_000;
 /// A line and the context before it are in memory together.
 const LINE_BYTES_MAX: usize = 128 << 20;
+/// The costliest pattern matches this many bytes in a few seconds.
+const TRIAL_PIECE_BYTES: usize = 16 << 10;
 const SPANS_MAX: usize = 16;
 /// What a line takes in an answer beside its text and its path.
 const LINE_OVERHEAD_BYTES: usize = 48;
@@ -132,6 +134,14 @@ impl Grep {
         Ok(collector.scanned)
     }
 
+    /// Wraps a file for [`Self::scan`], so that `check` can end a costly search inside a long line.
+    ///
+    /// Nothing can interrupt the matching of one line. So each piece of a long line is first matched alone as
+    /// it is read, which takes about as long in all, and `check` is called between the pieces.
+    pub fn interruptible(&self, file: impl Read, check: impl Fn() -> io::Result<()>) -> impl Read {
+        InterruptibleFile { matcher: &self.matcher, file, check }
+    }
+
     /// Whether any query could find a line in this file. None can if the file is binary from its start.
     pub fn is_searchable(file: &mut dyn Read) -> io::Result<bool> {
         let every_line = RegexMatcher::new("").expect("the empty pattern is valid");
@@ -149,6 +159,25 @@ fn searcher() -> SearcherBuilder {
     let mut searcher = SearcherBuilder::new();
     searcher.binary_detection(BinaryDetection::quit(0)).heap_limit(Some(LINE_BYTES_MAX));
     searcher
+}
+
+struct InterruptibleFile<'a, R, C> {
+    matcher: &'a RegexMatcher,
+    file: R,
+    check: C,
+}
+
+impl<R: Read, C: Fn() -> io::Result<()>> Read for InterruptibleFile<'_, R, C> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.file.read(buffer)?;
+        for piece in buffer[..length].chunks_exact(TRIAL_PIECE_BYTES) {
+            if memchr::memchr(b'\n', piece).is_none() {
+                let _ = std::hint::black_box(self.matcher.is_match(piece));
+                (self.check)()?;
+            }
+        }
+        (self.check)().map(|()| length)
+    }
 }
 
 struct Collector<'a> {

@@ -49,3 +49,19 @@ fn wrong_and_oversized_queries_are_refused() {
     }
     assert!(Grep::new(&SearchQuery { globs: vec!["{a".into()], ..SearchQuery::new("a") }).is_err());
 }
+
+#[test]
+fn a_search_can_be_ended_inside_one_long_line() {
+    let (grep, line) = (Grep::new(&SearchQuery::new("a[ab]{300}c")).unwrap(), "ab".repeat(1 << 20));
+    let checks = std::cell::Cell::new(0);
+    // The whole line takes fewer than ten reads.
+    let check = || match checks.replace(checks.get() + 1) {
+        ..50 => Ok(()),
+        _ => Err(std::io::Error::other("too slow")),
+    };
+    let mut file = grep.interruptible(line.as_bytes(), check);
+    assert_eq!(
+        grep.scan(&RepoPath::root(), &mut file, LineWindow::ALL).unwrap_err().to_string(),
+        "too slow"
+    );
+}

@@ -15,8 +15,8 @@ use trunkline_client::Client;
 use trunkline_model::{Chunk, Content, FileEntry, Mode, ObjectId, RepoPath, UnpackedObject};
 use trunkline_protocol::{Error, ObjectRequester, Result};
 
-use crate::index::StoredCopy;
 use crate::limits::{BATCH_FETCH_BYTES, BATCH_FILES, FETCHED_CACHE_BYTES, URGENT_BYTES_MAX};
+use crate::stored_copy::StoredCopy;
 
 /// The regional caches, and what has lately been fetched from them.
 pub(crate) struct Upstream {
@@ -164,6 +164,11 @@ impl<'a> BatchReader<'a> {
         Ok(BatchReader { supply, prefetched })
     }
 
+    /// Fails if the work should end.
+    pub(crate) fn check_wanted(&self) -> io::Result<()> {
+        self.supply.check_wanted().map_err(io::Error::other)
+    }
+
     /// `on_packed` sees the packed form of each object that is read.
     pub(crate) fn open<F>(&'a self, source: FileSource<'a>, on_packed: F) -> FileReader<'a, F> {
         FileReader { batch: self, source, chunks: None, piece: Bytes::new(), on_packed }
@@ -198,7 +203,7 @@ impl<F: FnMut(&[u8]) -> io::Result<()>> FileReader<'_, F> {
     }
 
     fn object(&mut self, id: ObjectId) -> io::Result<UnpackedObject> {
-        self.batch.supply.check_wanted().map_err(io::Error::other)?;
+        self.batch.check_wanted()?;
         let (packed, object) = match self.source.copy.as_mut().and_then(|copy| copy.next_object(id))
         {
             Some(copied) => copied,

@@ -20,6 +20,7 @@ mod index;
 mod indexer;
 mod limits;
 mod page;
+mod stored_copy;
 mod workers;
 
 use std::fs;

@@ -13,8 +13,9 @@ pub(crate) const FORWARD_RETRY_FOR: Duration = Duration::from_secs(1);
 
 /// A page starts on no further file after this time, so that searches take turns.
 pub(crate) const PAGE_TIME: Duration = Duration::from_secs(1);
-/// A page that is still at one file or fetch after this time fails. The request itself may take 60 s.
-pub(crate) const PAGE_TIME_MAX: Duration = Duration::from_secs(40);
+/// A page that is still at one file or fetch after this time fails. A long line is matched up to three
+/// times, and the request may take 60 s.
+pub(crate) const PAGE_TIME_MAX: Duration = Duration::from_secs(20);
 /// A page takes no further line once it has this many bytes.
 pub(crate) const PAGE_BYTES: usize = 4 << 20;
 /// Starting more threads than this costs a short search more than they gain.

@@ -134,8 +134,9 @@ impl PageBuilder {
             let (path, source) = &batch[position];
             let begun = self.cursor.unfinished.as_ref().filter(|(begun, _)| begun == *path);
             let window = LineWindow { after_line: begun.map_or(0, |(_, line)| *line), ..self.room };
+            let file = reader.open(source.clone(), |_: &[u8]| Ok(()));
             let scanned =
-                grep.scan(path, &mut reader.open(source.clone(), |_: &[u8]| Ok(())), window);
+                grep.scan(path, &mut grep.interruptible(file, || reader.check_wanted()), window);
             match &scanned {
                 Ok(scanned) => drop(take_room(&mut room.lock(), path, scanned)),
                 Err(_) => room.lock().lines_left = 0,

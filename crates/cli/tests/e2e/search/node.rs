@@ -136,3 +136,16 @@ fn a_regional_cache_does_not_keep_what_a_large_index_is_built_from() {
     (0..2).for_each(|_| drop(cluster.run("cat 1").ok()));
     assert_eq!(reads(), reads_before + 1);
 }
+
+#[test]
+fn lands_that_the_trunk_has_lost_are_not_found() {
+    let mut cluster = Cluster::with("--caches 1 --git-gateways 0");
+    cluster.stop_the_survivor_at(cluster.land("Kept", &[("a", "hit kept")]));
+    cluster.land("Lost", &[("a", "hit lost"), ("b", "hit lost")]);
+    wait_until_indexed(&cluster);
+    cluster.stop("search-1", Signal::TERM);
+    cluster.lose_all_but_the_survivor();
+    assert_eq!(cluster.land("Other", &[("c", "hit new")]), 2);
+    cluster.restart();
+    assert_eq!(cluster.run("grep hit").ok(), "a:hit kept\nc:hit new\n");
+}

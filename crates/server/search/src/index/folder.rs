@@ -12,18 +12,14 @@ use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use trunkline_auth::make_private_folder;
-use trunkline_model::codec;
 use trunkline_protocol::Result;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::checked_file::{read_checked, write_checked};
 use super::run::BuildSegment;
 use super::{Index, Run, Segment, Snapshot, unusable};
 use crate::workers::{CORES, map_in_parallel};
 
 const CATALOG: &str = "catalog";
-/// Seeds the checksums, so that files of another layout count as damaged. Raise it with each change to the
-/// layout, or to the grams that a file has.
-const LAYOUT_VERSION: u64 = 2;
 
 #[derive(Encode, Decode)]
 struct Catalog {
@@ -192,20 +188,5 @@ impl Drop for IndexWriter<'_> {
     fn drop(&mut self) {
         // The next writer tries again.
         let _ = self.delete_unused_files();
-    }
-}
-
-pub(super) fn write_checked(path: &Path, value: &impl Encode<()>) -> io::Result<()> {
-    let mut bytes = codec::encode(value);
-    bytes.extend(xxh3_64_with_seed(&bytes, LAYOUT_VERSION).to_le_bytes());
-    fs::write(path, bytes)
-}
-
-pub(super) fn read_checked<T: for<'b> Decode<'b, ()>>(path: &Path) -> io::Result<T> {
-    match fs::read(path)?.split_last_chunk() {
-        Some((bytes, sum)) if xxh3_64_with_seed(bytes, LAYOUT_VERSION).to_le_bytes() == *sum => {
-            codec::decode(bytes).map_err(io::Error::other)
-        }
-        _ => Err(io::Error::other(format!("the checksum of {} is wrong", path.display()))),
     }
 }

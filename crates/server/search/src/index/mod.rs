@@ -5,6 +5,7 @@
 //! which never change. Each segment has its own `trigrams`, and its own copy of its files. The `folder` lists
 //! the runs on the disk.
 
+mod checked_file;
 mod folder;
 mod run;
 mod segment;
@@ -20,7 +21,7 @@ use trunkline_protocol::{Error, Result};
 
 pub(crate) use self::folder::IndexFolder;
 pub(crate) use self::run::Run;
-pub(crate) use self::segment::{NewVersion, Segment, StoredCopy};
+pub(crate) use self::segment::{NewVersion, Segment};
 use self::trigrams::TrigramLookup;
 use crate::contents::FileSource;
 use crate::limits::{HISTORY_LANDS, SNAPSHOTS_MAX};

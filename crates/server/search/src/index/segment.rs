@@ -1,25 +1,22 @@
 //! A segment: some versions of files, their grams, and a copy of their contents.
 //!
-//! `NAME.index` holds the versions and the grams, and is read whole. `NAME.contents` holds each file's packed
-//! objects, each after its length in four bytes.
+//! `NAME.index` holds the versions and the grams, and is read whole. `NAME.contents` holds the copy.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_grep::{FileGrams, GramQuery, Grep, passes_word_filter};
-use trunkline_model::{FileEntry, OBJECT_BYTES_MAX, ObjectId, RepoPath, Seq, UnpackedObject};
+use trunkline_model::{FileEntry, RepoPath, Seq};
 use trunkline_protocol::{Error, Result};
 
-use super::folder::{read_checked, write_checked};
+use super::checked_file::{read_checked, write_checked};
 use super::trigrams::{TrigramFiles, TrigramLists, TrigramLookup, TrigramWriter};
 use super::unusable;
 use crate::contents::{BatchReader, FileSource, ObjectSupply, next_batch};
 use crate::limits::{DISK_RESERVE_BYTES, FILE_WEIGHT_BYTES};
+use crate::stored_copy::StoredContents;
 
 /// What a path holds from a snapshot on, as it is given to a new segment.
 pub(crate) struct NewVersion<'a> {
@@ -70,8 +67,7 @@ pub(crate) struct Segment {
     versions: Vec<Version>,
     trigrams: TrigramLists,
     word_filters: Vec<u8>,
-    contents: File,
-    is_damaged: AtomicBool,
+    contents: StoredContents,
 }
 
 impl Segment {
@@ -132,14 +128,13 @@ impl Segment {
             versions: index.versions,
             word_filters: index.word_filters,
             trigrams: TrigramLists::open(index.trigrams).map_err(io::Error::other)?,
-            contents,
-            is_damaged: AtomicBool::new(false),
+            contents: StoredContents::new(contents),
         })
     }
 
     /// Whether a read has found the contents damaged.
     pub(crate) fn is_damaged(&self) -> bool {
-        self.is_damaged.load(Ordering::Relaxed)
+        self.contents.is_damaged()
     }
 
     pub(crate) fn holds_purged(&self, tombstones: &trunkline_model::Tombstones) -> bool {
@@ -195,10 +190,7 @@ impl Segment {
     }
 
     fn source(&self, version: &Version) -> Option<FileSource<'_>> {
-        let [offset, end] = version.offsets;
-        // Without a copy, files are fetched in batches, and not each after its own failed read.
-        let copy = (!self.is_damaged()).then_some(StoredCopy { segment: self, offset, end });
-        Some(FileSource { file: version.file?, copy })
+        Some(FileSource { file: version.file?, copy: self.contents.copy_at(version.offsets) })
     }
 }
 
@@ -264,40 +256,5 @@ impl SegmentWriter<'_> {
         let trigrams = self.trigrams.finish().map_err(io::Error::other)?;
         self.word_filters.shrink_to_fit();
         Ok(IndexFile { versions: self.versions, trigrams, word_filters: self.word_filters })
-    }
-}
-
-/// The unread objects of one file among a segment's contents.
-#[derive(Clone)]
-pub(crate) struct StoredCopy<'a> {
-    segment: &'a Segment,
-    offset: u64,
-    end: u64,
-}
-
-impl StoredCopy<'_> {
-    /// The next object, packed and unpacked. `None` if the copy has ended or is damaged.
-    pub(crate) fn next_object(&mut self, id: ObjectId) -> Option<(Bytes, UnpackedObject)> {
-        if self.offset >= self.end {
-            return None;
-        }
-        let object = self.read_verified(id);
-        if object.is_none() {
-            self.offset = self.end;
-            if !self.segment.is_damaged.swap(true, Ordering::Relaxed) {
-                tracing::warn!(%id, "the index has a damaged copy of a file; mending it");
-            }
-        }
-        object
-    }
-
-    fn read_verified(&mut self, id: ObjectId) -> Option<(Bytes, UnpackedObject)> {
-        let mut length = [0; 4];
-        self.segment.contents.read_exact_at(&mut length, self.offset).ok()?;
-        let mut packed = vec![0; OBJECT_BYTES_MAX.min(u32::from_le_bytes(length) as usize)];
-        self.segment.contents.read_exact_at(&mut packed, self.offset + 4).ok()?;
-        self.offset += 4 + packed.len() as u64;
-        let packed = Bytes::from(packed);
-        UnpackedObject::verify(id, &packed).ok().map(|object| (packed, object))
     }
 }
