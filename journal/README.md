@@ -74,6 +74,8 @@ section "What holds today", and leave the rest.
 | 224 | [Refusing contents by pattern](224-refusing-contents.md) |
 | 225 | [A purge that takes nothing else with it](225-tombstones.md) |
 | 226 | [Erasing a content from every tier](226-erasing-every-tier.md) |
+| 230 | [Searching any revision](230-search.md) |
+| 231 | [Trigrams alone are not enough](231-trigrams-and-word-filters.md) |
 | 192 | [The merge queue](192-the-merge-queue.md) |
 | 193 | [Driving a long queue](193-driving-a-long-queue.md) |
 | 196 | [Release branches and tags](196-branches-and-tags.md) |
