@@ -71,6 +71,9 @@ section "What holds today", and leave the rest.
 | 186 | [A new Git gateway still starts at the first land](186-a-new-git-gateway.md) |
 | 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
 | 211 | [A large land's rows are loaded before its verdict](211-a-verdict-with-its-rows-at-hand.md) |
+| 220 | [Sign-in, and revoking one token](220-sign-in.md) |
+| 221 | [The audit stream and the access log](221-audit-stream-and-access-log.md) |
+| 222 | [Offline tokens for a region that is cut off](222-offline-tokens.md) |
 | 224 | [Refusing contents by pattern](224-refusing-contents.md) |
 | 225 | [A purge that takes nothing else with it](225-tombstones.md) |
 | 226 | [Erasing a content from every tier](226-erasing-every-tier.md) |

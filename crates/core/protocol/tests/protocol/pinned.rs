@@ -93,6 +93,20 @@ pub fn samples() -> Vec<Sample> {
     let revocations = Arc::new(Revocations([("ada".into(), 2)].into(), Default::default()));
     let (name, address) = (|| "replica-1".to_owned(), "host:1".into());
     let revision = PathRevision { summary: summary(), file: Some(file), source: Some(path()) };
+    let session = Session {
+        token: "t".into(),
+        name: "ada".into(),
+        serial: 2,
+        expires: Timestamp(3),
+        subject: "s".into(),
+        renewal: Some("r".into()),
+    };
+    let identity = Identity { issuer: "i".into(), subject: "s".into() };
+    let signed_in = AuditEntry {
+        time: Timestamp(3),
+        by: "ada".into(),
+        kind: AuditKind::SignedIn { identity, serial: 2 },
+    };
     let token = TokenInfo {
         serial: None,
         is_offline: None,
@@ -135,6 +149,14 @@ pub fn samples() -> Vec<Sample> {
         message("ChangesCall", ChangesCall(Seq(1), path())),
         message("ChangesReply", Page { items: changes.to_vec(), next: Some(path()) }),
         message("FeedCall", FeedCall(Seq(1), None)),
+        message("FeedCall of a caller that knows serials", FeedCall(Seq(1), Some(true))),
+        message("SignInRequest::Exchange", SignInRequest::Exchange("t".into())),
+        message("SignInReply::Session", SignInReply::Session(session)),
+        message("AdminRequest::RevokeSerial", AdminRequest::RevokeSerial(2)),
+        message(
+            "AdminReply::Audit",
+            AdminReply::Audit(vec![AuditEvent { number: 1, entry: signed_in }]),
+        ),
         message("FindChangeCall", FindChangeCall(change_id(), Freshness::Known)),
         message("FindChangeReply", None::<Seq>),
         frame("Frame::Checkpoint", Frame::Event(FeedEvent::Checkpoint(checkpoint))),
