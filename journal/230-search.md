@@ -32,8 +32,24 @@ Only the chosen designs were built. The other column is reasoning.
 - **Exit code 1 means "no match",** so `grep` reports failures with 2, unlike our other commands.
 - The command took 21 ms where HTTP took 4 ms. Of the difference, 13 ms is what `trunkline head` takes too. The search also opened a second connection, and now uses the first.
 
+## Fifty agents beside a burst
+
+The target is that they raise a burst's p99 by at most a tenth. **The only pair of runs so far misses it.** It had 400,000 files and a burst of ten jobs on two cores, so its p99 is one job.
+All servers, the search node and the agents shared two other cores of a busy machine. The agents search for common identifiers too.
+
+| | No agents | 50 agents |
+|---|---|---|
+| The burst's p50 and p99 | 413 ms and 2,038 ms | 553 ms and 2,339 ms |
+| Lands, p50 and p99 | 8 ms and 39 ms | 14 ms and 54 ms |
+| The regional cache's CPU time for each job | 0.60 s | 1.04 s |
+| Searches | | 25 a second, with a p50 of 1 s |
+
+Searches thus cost the regional cache something. It confirms the head, lists the differences and encodes the hits, and none of that has a low priority. I did not measure which part dominates.
+
 ## What to do next
 
+- Repeat that pair at full size, with the search node on cores of its own. If it still misses, let the search node work out the differences from the feed, and encode the JSON itself.
+- Check whether the indexer keeps up while searches fill the node's cores. Its threads have the same priority as theirs.
 - Index some numbers from before the index's start. Today a search there fetches all that differs.
 - Go on with updates while a large merge or the first build runs, and resume a first build after a restart.
 - Give the first build a minimum share of a regional cache that is never idle. It gets one object a second for each of its requests while jobs wait.
