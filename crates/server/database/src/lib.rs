@@ -40,6 +40,16 @@ pub trait Folder: Send + Sync {
     /// Sets the current generation atomically and durably. After an error, either the old or the new
     /// generation is current.
     fn make_current(&self, generation: u64) -> io::Result<()>;
+
+    /// What has been erased from this disk. The note lies beside the databases, so no snapshot carries it.
+    fn erasure_note(&self) -> io::Result<String> {
+        Ok(String::new())
+    }
+
+    /// Replaces the note. A crash may lose or truncate it.
+    fn put_erasure_note(&self, _note: &str) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A key and its value.
@@ -92,7 +102,7 @@ pub trait Engine: Send + Sync {
     /// Returns once no file holds a value that this table had dropped before the call. The table must
     /// have large values, and they must have been ingested, since the journal keeps what was committed.
     ///
-    /// An engine without files has nothing to do.
+    /// After the error `ResourceBusy`, try again later. An engine without files has nothing to do.
     fn erase_dead_values(&self, _table: usize) -> io::Result<()> {
         Ok(())
     }

@@ -349,7 +349,7 @@ fn check_no_foreign_files(data_dir: &Path) -> io::Result<()> {
 fn is_database_file(path: &Path) -> bool {
     let is_in_generation = |entry: fs::DirEntry| DiskFolder::is_own_entry(&entry.path());
     match &*path.file_name().unwrap_or_default().to_string_lossy() {
-        "current" | "next" => path.is_file(),
+        "current" | "next" | "erased" => path.is_file(),
         name => {
             name.parse::<u64>().is_ok()
                 && fs::read_dir(path).is_ok_and(|entries| entries.flatten().all(is_in_generation))

@@ -6,7 +6,7 @@ use std::time::Instant;
 use rustix::process::Signal;
 
 use super::{Secret, text};
-use crate::harness::{Cluster, note, wait_until};
+use crate::harness::{Cluster, needs, note, wait_until};
 use crate::review::Person;
 
 const EVERYWHERE: &str = "cluster/* cache backup";
@@ -155,4 +155,52 @@ fn no_old_disk_late_put_loss_of_data_or_older_backup_undoes_a_purge() {
     assert_eq!(cluster.run("checkout head --json").json()["purged"][0], "key");
     cluster.shell("trunkline verify; trunkline backup backup").ok();
     secret.expect_gone(&cluster, "blobs cluster/* cache backup");
+}
+
+#[test]
+fn an_old_disk_that_has_caught_up_and_crashed_is_still_erased() {
+    let (cluster, secret) = (Cluster::start(), Secret::within(1, 4000));
+    cluster.land("Leak", &[("key", &secret.text)]);
+    cluster.land("Clean", &[("key", "none")]);
+    let holders = || secret.holders(&cluster, "cluster/replica-2/data/log");
+    wait_until("the log has the secret", || !holders().is_empty());
+    cluster.shell("cat cluster/replica-2/data/log/*.raftlog > old-log").ok();
+    cluster.purge("key", 1);
+    cluster.wait_until_erased();
+
+    // Such a disk has the current state, with its own report, beside a dead file of the old log.
+    cluster.stop("replica-2", Signal::TERM);
+    let data = "cluster/replica-2/data";
+    cluster.shell(&format!("mv old-log {data}/log/0000000000000001.raftlog.reserved")).ok();
+    cluster.shell(&format!("rm -f {data}/state/erased")).ok();
+    cluster.restart();
+    wait_until("the old file is erased", || holders().is_empty());
+}
+
+#[test]
+fn a_purge_waits_for_room_instead_of_filling_the_disk() {
+    if !needs::overlays() {
+        return;
+    }
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 4000));
+    cluster.land("Leak", &[("key", &secret.text)]);
+    cluster.land("Clean", &[("key", "none")]);
+    cluster.stop("replica-1", Signal::TERM);
+    let data = "cluster/replica-1/data";
+    let script = format!(
+        "mv {data} old; mkdir {data}; mount -t tmpfs -o mode=700 small {data}; cp -a old/. {data}
+         mount -o remount,size=$(($(du -sk {data} | cut -f1) + 4000))k {data}"
+    );
+    cluster.shell(&script).ok();
+    cluster.restart();
+    cluster.purge("key", 1);
+    wait_until("the replica asks for room", || {
+        cluster.shell("grep -rq 'MiB of free space' cluster --include '*.log'").code() == 0
+    });
+    cluster.land("Meanwhile", &[("other", "text")]);
+    cluster.shell(&format!("mount -o remount,size=1g {data}")).ok();
+    cluster.wait_until_erased();
+    secret.expect_gone(&cluster, "cluster/*");
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.shell(&format!("umount -l {data}")).ok();
 }

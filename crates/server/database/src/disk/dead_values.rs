@@ -21,8 +21,24 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// Marks no row. It is above every key that a table's user has.
 const UNUSED_KEY: &[u8] = b"\xff\xff";
 
+/// This much stays free for the writes that go on meanwhile.
+const SPARE_BYTES: u64 = 32 << 20;
+
+/// The old files stay until all their rows have been written again. All replicas erase at about the
+/// same time, so disks that filled now would stop every land.
+fn check_room(keyspace: &Keyspace) -> io::Result<()> {
+    let (disk, needed_bytes) =
+        (rustix::fs::statvfs(keyspace.path())?, keyspace.disk_space() + SPARE_BYTES);
+    if disk.f_bavail.saturating_mul(disk.f_frsize) < needed_bytes {
+        let message = format!("erasing needs {} MiB of free space; make room", needed_bytes >> 20);
+        return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
+    }
+    Ok(())
+}
+
 pub(super) fn erase(engine: &Fjall, table: usize) -> io::Result<()> {
     let keyspace = &engine.keyspaces[table];
+    check_room(keyspace)?;
     let mut old_files = files_in(keyspace, "blobs")?;
     rewrite_live_rows(engine, table)?;
     let (began, mut has_only_live_rows) = (Instant::now(), false);
@@ -49,7 +65,10 @@ pub(super) fn erase(engine: &Fjall, table: usize) -> io::Result<()> {
             return ["blobs", "tables"].into_iter().try_for_each(sync);
         }
     }
-    Err(io::Error::other("a reader still holds old files of the database"))
+    Err(io::Error::new(
+        io::ErrorKind::ResourceBusy,
+        "a reader still holds old files of the database",
+    ))
 }
 
 fn files_in(keyspace: &Keyspace, folder: &str) -> io::Result<Vec<PathBuf>> {

@@ -32,6 +32,7 @@ const MEMTABLE_BYTES: u64 = 16 << 20;
 const INGEST_BYTES: usize = 8 << 20;
 const CACHE_BYTES: u64 = 64 << 20;
 const CURRENT_FILE: &str = "current";
+const ERASURE_NOTE_FILE: &str = "erased";
 
 /// A folder of databases on a real disk.
 pub struct DiskFolder {
@@ -99,6 +100,14 @@ impl Folder for DiskFolder {
         {
             tracing::warn!(path = %path.display(), %cause, "cannot delete a replaced database");
         }
+    }
+
+    fn erasure_note(&self) -> io::Result<String> {
+        fs::read_to_string(self.path.join(ERASURE_NOTE_FILE))
+    }
+
+    fn put_erasure_note(&self, note: &str) -> io::Result<()> {
+        fs::write(self.path.join(ERASURE_NOTE_FILE), note)
     }
 
     fn current(&self) -> io::Result<u64> {

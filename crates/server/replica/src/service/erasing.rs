@@ -16,7 +16,8 @@ use crate::state::LiveState;
 /// Within this time, the requests that were under way have reached the log, and a further purge may come.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
 
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// The pause after a failure doubles up to this, because some causes last until an operator acts.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(8);
 
 /// A put that was given up can still arrive, and somebody may put back an old copy of the store. So
 /// the deletion is repeated after this time, and then at intervals that double up to a day.
@@ -25,47 +26,52 @@ const REPEAT_INTERVAL_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Runs for as long as it is polled.
 pub(super) async fn keep_erasing(replica: Replica) {
-    let (name, mut interval) = (own_token(&replica).name, FIRST_REPEAT_AFTER);
+    let (mut interval, mut retry_pause) = (FIRST_REPEAT_AFTER, SETTLING_TIME);
     replica.state.reach(|info| info.purges.is_some()).await;
-    // A report in the log proves nothing about this disk, which may be an older copy.
-    let mut erased = replica.state.erased_on_disk(&name);
     loop {
-        let due = replica.state.info().purges;
-        let own_disk = async {
-            if due > erased {
-                erased = erase_own_disk(&replica).await?;
+        match erase_and_report(&replica).await {
+            Ok(erased) => {
+                let more = replica.state.reach(move |info| info.purges > Some(erased));
+                retry_pause = SETTLING_TIME;
+                interval = match timeout(interval, more).await {
+                    Ok(_) => FIRST_REPEAT_AFTER,
+                    Err(_) => REPEAT_INTERVAL_MAX.min(2 * interval),
+                };
             }
-            Result::Ok(())
-        };
-        let own_disk: Result<()> = own_disk.await;
-        let store = stored_revocations::copies(&replica).erase(&replica.state.tombstones()).await;
-        let outcome = match own_disk.and(store.map_err(Into::into)) {
-            Ok(()) => {
-                purges::record_report(&replica, own_token(&replica), erased.unwrap_or_default())
-                    .await
+            Err(error) => {
+                tracing::warn!(%error, "cannot erase purged contents yet; retrying");
+                sleep(retry_pause).await;
+                retry_pause = RETRY_PAUSE_MAX.min(2 * retry_pause);
             }
-            failure => failure,
-        };
-        if let Err(error) = outcome {
-            tracing::warn!(%error, "cannot erase purged contents yet; retrying");
-            sleep(RETRY_PAUSE).await;
-            continue;
         }
-        interval =
-            match timeout(interval, replica.state.reach(move |info| info.purges > erased)).await {
-                Ok(_) => FIRST_REPEAT_AFTER,
-                Err(_) => REPEAT_INTERVAL_MAX.min(2 * interval),
-            };
     }
 }
 
-/// Tells what has been erased.
-async fn erase_own_disk(replica: &Replica) -> Result<Option<PurgeTotals>> {
+async fn erase_and_report(replica: &Replica) -> Result<PurgeTotals> {
+    // Nothing may be deleted from the blob store on the word of an outdated state.
+    replica.confirm().await?;
+    let own_disk = erase_own_disk(replica).await;
+    let tombstones = replica.state.tombstones();
+    stored_revocations::copies(replica).erase(&tombstones).await?;
+    let erased = own_disk?;
+    purges::record_report(replica, own_token(replica), erased).await.map(|()| erased)
+}
+
+/// Tells what has been erased. Only the disk's own note proves that it is clean. A report in the state
+/// does not, because an older copy of the disk gets that report when it catches up.
+async fn erase_own_disk(replica: &Replica) -> Result<PurgeTotals> {
+    let note_of = |PurgeTotals { tombstones, late_entries }| {
+        format!("{} {tombstones} {late_entries}\n", replica.trunk_id())
+    };
+    let due = replica.state.info().purges.unwrap_or_default();
+    if replica.state.erasure_note().await.is_ok_and(|note| note == note_of(due)) {
+        return Ok(due);
+    }
     sleep(SETTLING_TIME).await;
     // A new entry also replaces any entries that a former leader wrote here and never committed.
     replica.propose(Command::Noop.encode()).await?;
     replica.confirm().await?;
-    let erased = replica.state.info().purges;
+    let erased = replica.state.info().purges.unwrap_or_default();
     replica
         .on_one_state(async {
             replica.log.erase_applied().await.map_err(log_error)?;
@@ -73,5 +79,6 @@ async fn erase_own_disk(replica: &Replica) -> Result<Option<PurgeTotals>> {
             replica.state.check_no_replaced_database().await.map_err(disk_error)
         })
         .await?;
+    replica.state.put_erasure_note(note_of(erased)).await.map_err(disk_error)?;
     Ok(erased)
 }

@@ -178,7 +178,8 @@ impl LiveState {
         self.flush()?;
         let erased = self.database.erase_dead_values(Table::Contents as usize);
         erased.map_err(|cause| {
-            if cause.kind() == ErrorKind::InvalidData { self.fail(cause) } else { cause }
+            // A failed write leaves a partial file, which only reopening the database deletes.
+            if cause.kind() == ErrorKind::ResourceBusy { cause } else { self.fail(cause) }
         })
     }
 

@@ -36,7 +36,7 @@ use trunkline_derived::LandSource;
 use trunkline_policy::Policies;
 use trunkline_protocol::Revocations;
 use trunkline_state::{
-    EntryHeader, PolicyEdit, PurgeTotals, QuotaUse, Reply, StateInfo, Table, Tables, Writes,
+    EntryHeader, PolicyEdit, QuotaUse, Reply, StateInfo, Table, Tables, Writes,
     check_feature_level, encode_reply, policies_in_force, quota_uses, revocations,
 };
 
@@ -93,8 +93,6 @@ struct Shared {
     backlog_shares: Mutex<BacklogShares>,
     upload_shares: Mutex<UploadShares>,
     verdict_pause: VerdictPause,
-    /// The reports of erasure that this replica's own disk held when it was last opened.
-    reports_on_disk: Mutex<BTreeMap<String, PurgeTotals>>,
     waiters: Mutex<Vec<Waiter>>,
     flush_wanted: Notify,
     flush_ended: Notify,
@@ -119,7 +117,6 @@ impl State {
             backlog_shares: Mutex::default(),
             upload_shares: Mutex::default(),
             verdict_pause: VerdictPause::default(),
-            reports_on_disk: Mutex::default(),
             waiters: Mutex::default(),
             flush_wanted: Notify::new(),
             flush_ended: Notify::new(),
@@ -202,9 +199,15 @@ impl State {
         self.0.progress.borrow().revocations.1.clone()
     }
 
-    /// What the node of this name had erased, according to this replica's disk at its last opening.
-    pub(crate) fn erased_on_disk(&self, name: &str) -> Option<PurgeTotals> {
-        self.0.reports_on_disk.lock().get(name).copied()
+    /// See [`Folder::erasure_note`].
+    pub(crate) async fn erasure_note(&self) -> io::Result<String> {
+        let folder = self.0.folder.clone();
+        self.threads().run(async move { folder.erasure_note() }).await
+    }
+
+    pub(crate) async fn put_erasure_note(&self, note: String) -> io::Result<()> {
+        let folder = self.0.folder.clone();
+        self.threads().run(async move { folder.put_erasure_note(&note) }).await
     }
 
     /// Fails while a database that a snapshot has replaced, or one that is being received, is on the disk.
@@ -330,7 +333,6 @@ impl State {
         if may_be_damaged {
             live.verify_all()?;
         }
-        *self.0.reports_on_disk.lock() = trunkline_state::erasure_reports(&live)?;
         self.adopt(live)
     }
 
