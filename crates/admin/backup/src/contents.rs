@@ -154,6 +154,10 @@ pub(crate) async fn copy_unlisted(
         .await?;
     for (id, file) in files.iter().filter(|(id, file)| file.is_chunked() && !purged.covers(**id)) {
         let mut chunks = chunks_of(file, &target.get(*id).await?)?;
+        // A draft may have expired before the purge, but a purge spares the chunks of its own trunk's lands.
+        if target.week.is_none() && chunks.iter().any(|chunk| purged.covers(*chunk)) {
+            return Err(BackupError::PurgedByOtherTrunk);
+        }
         chunks.retain(is_unlisted);
         copy_objects(chunks, source, target, on_object).await?;
     }

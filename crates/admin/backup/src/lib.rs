@@ -80,6 +80,11 @@ pub enum BackupError {
     /// The cluster may land a content again that the backup would leave out.
     #[error("the backup holds a purge that this cluster does not have; back up to a new place")]
     OtherPurges,
+    /// The restored cluster would inherit that purge.
+    #[error(
+        "another cluster of this blob store has purged a part of a file that the backup needs; restore into an empty blob store"
+    )]
+    PurgedByOtherTrunk,
     /// Adding to the backup would mix two audit streams.
     #[error(
         "the backup ends at an audit event {0} that this cluster does not have; back up to a new place"

@@ -51,7 +51,8 @@ impl Backup {
         if !current.includes(&own) {
             return Err(BackupError::OtherPurges);
         }
-        Ok(self.store.erase(FOLDER, &current).await?)
+        self.store.erase(FOLDER, &current).await?;
+        Ok(())
     }
 
     /// Keeps a restore from putting back what this backup, or any trunk that has used `target`, has purged.

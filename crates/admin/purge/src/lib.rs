@@ -12,7 +12,7 @@ use trunkline_client::Client;
 use trunkline_git_format::{GitKind, ObjectHasher};
 use trunkline_model::{
     Content, ContentId, FileEntry, Mode, ObjectId, ObjectKind, RepoPath, Revision, Selection, Seq,
-    Tombstone, Tombstones,
+    Tombstone, Tombstones, TrunkId,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Error, ErrorCode, Freshness, HistoryPosition, NewPurge, PurgeRequest,
@@ -30,6 +30,11 @@ pub async fn status(client: &Client) -> Result<Vec<PurgeStatus>> {
         AdminReply::Purges(purges) => Ok(purges),
         _ => Err(unexpected_reply()),
     }
+}
+
+/// Lets purges erase objects that only this other trunk could still need.
+pub async fn forget_trunk(client: &Client, trunk: TrunkId) -> Result<()> {
+    ask(client, PurgeRequest::ForgetTrunk(trunk)).await.map(drop)
 }
 
 /// Purges the content of a file. Doing so again changes nothing.
@@ -99,30 +104,20 @@ impl Purge {
             }
             git_blob = hasher.finish().ok().map(|id| id.0);
         }
-        let (
-            other_versions,
-            sharing_chunks,
-            shared_chunks,
-            paths,
-            listed_versions,
-            compared_contents,
-            checked,
-        ) = Default::default();
-        let (client, path) = (client.clone(), path.clone());
         Ok(Purge {
             file,
-            other_versions,
-            sharing_chunks,
-            client,
-            path,
+            other_versions: Vec::new(),
+            sharing_chunks: Vec::new(),
+            client: client.clone(),
+            path: path.clone(),
             git_blob,
             earlier,
             chunks,
-            shared_chunks,
-            paths,
-            listed_versions,
-            compared_contents,
-            checked,
+            shared_chunks: BTreeSet::new(),
+            paths: BTreeSet::new(),
+            listed_versions: HashSet::new(),
+            compared_contents: HashSet::new(),
+            checked: HistoryPosition::default(),
         })
     }
 

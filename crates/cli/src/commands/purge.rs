@@ -1,8 +1,9 @@
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use trunkline_client::Client;
-use trunkline_model::RevisionName;
+use trunkline_model::{RevisionName, TrunkId};
 use trunkline_protocol::{PurgeStatus, WrittenFile};
 
 use crate::context::Context;
@@ -44,10 +45,26 @@ pub struct Args {
 enum Action {
     /// Show which servers have yet to erase each purged content
     Status,
+    /// Stop waiting for a cluster that once used the same blob store, and is gone for good
+    ///
+    /// A purge erases nothing from the blob store that another cluster may need. After a restore into
+    /// the old cluster's blob store, it therefore waits for the old cluster. If that cluster does run
+    /// again, it will lack the contents that this cluster has purged.
+    ForgetTrunk {
+        /// The id that `trunkline purge status` shows
+        id: TrunkId,
+    },
 }
 
 pub async fn run(context: &Context, Args { action, path, at, reason }: Args) -> Result {
     let (ui, client) = (&context.ui, context.client()?);
+    if let Some(Action::ForgetTrunk { id }) = action {
+        trunkline_purge::forget_trunk(&client, id).await?;
+        return ui.result(
+            &json!({"trunk": id}),
+            format_args!("Purges no longer wait for the trunk {id}."),
+        );
+    }
     let (None, Some(path), Some(reason)) = (action, path, reason) else {
         return status(context, trunkline_purge::status(&client).await?);
     };
@@ -99,9 +116,17 @@ fn status(context: &Context, purges: Vec<PurgeStatus>) -> Result {
         let content = format!("{:.12}", purge.content.to_string());
         vec![content, harmless(&purge.path).into_owned(), harmless(&progress).into_owned()]
     };
-    let text = match purges.is_empty() {
+    let mut text = match purges.is_empty() {
         true => "Nothing has been purged.".into(),
         false => format!("{}\n{OTHER_COPIES}", table(&Vec::from_iter(purges.iter().map(row)))),
     };
+    let awaited = BTreeSet::from_iter(purges.iter().flat_map(|purge| &purge.waiting_for));
+    for trunk in awaited.iter().filter_map(|name| name.strip_prefix(PurgeStatus::TRUNK_PREFIX)) {
+        text += &format!(
+            "\nAnother cluster has used this blob store, and may need the content. Purge it there too. \
+             If that cluster is gone for good, run `trunkline purge forget-trunk {}`.",
+            harmless(trunk)
+        );
+    }
     context.ui.result(&json!({"purges": purges}), text)
 }

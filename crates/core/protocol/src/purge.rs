@@ -4,6 +4,7 @@ use minicbor::{Decode, Encode};
 use serde::Serialize;
 use trunkline_model::{
     BranchNumber, ContentId, EventNumber, FileEntry, ObjectId, RepoPath, Revision, Seq, Tombstone,
+    TrunkId,
 };
 
 /// A step of a purge.
@@ -28,6 +29,9 @@ pub enum PurgeRequest {
     /// Asks how far each purge has come.
     #[n(2)]
     Status,
+    /// Says that another trunk which has used the blob store will never run again.
+    #[n(3)]
+    ForgetTrunk(#[n(0)] TrunkId),
 }
 
 /// A tombstone, and what its maker knew.
@@ -104,7 +108,13 @@ pub struct PurgeStatus {
     /// Whether every server has confirmed that it holds no copy.
     #[n(2)]
     pub done: bool,
-    /// The servers that have not, each with its kind in front, as in `cache:eu-1`.
+    /// The servers that have not, each with its kind in front, as in `cache:eu-1`. `trunk:ID`
+    /// is another trunk that uses the same blob store, and has not purged the content.
     #[n(3)]
     pub waiting_for: Vec<String>,
+}
+
+impl PurgeStatus {
+    /// How an item of [`Self::waiting_for`] begins if it names a trunk.
+    pub const TRUNK_PREFIX: &str = "trunk:";
 }

@@ -8,7 +8,7 @@ use trunkline_protocol::ErrorCode;
 use trunkline_purge::Purge;
 
 use super::{Secret, text};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_until};
 use crate::review::Person;
 
 #[test]
@@ -104,4 +104,37 @@ fn a_shared_chunk_goes_with_the_last_version_that_has_it() {
     cluster.wait_until_erased();
     secret.expect_gone(&cluster, "cluster/*");
     cluster.run("verify").ok();
+}
+
+#[test]
+fn a_blob_store_keeps_what_another_cluster_may_need() {
+    let (first, secrets) = (Cluster::small(), [1, 2].map(|seed| Secret::within(seed, 4000)));
+    first.land("Leak", &[("one", &secrets[0].text), ("two", &secrets[1].text)]);
+    first.land("Clean", &[("one", "none"), ("two", "none")]);
+    first.run("backup backup").ok();
+    let (second, backup) = (Cluster::small(), first.path("backup"));
+    second.write("store.toml", format!("[store]\nfolder = {:?}\n", first.path("cluster/blobs")));
+    second.shell("trunkline down --dir cluster; rm -r cluster").ok();
+    second.run(&format!("restore {} --dir cluster --store store.toml", backup.display())).ok();
+    let second = second.start_again("--replicas 1 --caches 1 --store store.toml");
+
+    ["one", "two"].into_iter().for_each(|path| drop(second.purge(path, 1)));
+    let trunk = first.get("cache-1", "/v1/status").json()["trunk"].as_str().unwrap().to_owned();
+    wait_until("the replica has tried to erase the blob store", || {
+        second
+            .shell(&format!("grep -rq 'trunk {trunk} may still' cluster --include '*.log'"))
+            .code()
+            == 0
+    });
+    assert!(second.unfinished_nodes().contains(&format!("trunk:{trunk}")));
+    assert!(secrets.iter().all(|secret| secret.holders(&first, "cluster/blobs").len() == 1));
+
+    first.purge("one", 1);
+    first.wait_until_erased();
+    secrets[0].expect_gone(&first, "cluster/blobs");
+    first.shell("trunkline verify; trunkline down --dir cluster").ok();
+    assert!(second.run("purge status").ok().contains(&format!("forget-trunk {trunk}")));
+    second.run(&format!("purge forget-trunk {trunk}")).ok();
+    second.wait_until_erased();
+    secrets[1].expect_gone(&first, "cluster/blobs");
 }

@@ -1,16 +1,18 @@
 //! Erases purged objects from a blob store, and keeps the copies of their tombstones.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trunkline_model::{ContentId, Object, Tombstone, Tombstones, codec};
+use trunkline_model::{ContentId, Object, ObjectId, Tombstone, Tombstones, TrunkId, codec};
 
 use super::folder::{THREADS, temporary_folder};
 use super::single::SingleStore;
-use super::{Area, BlobStore, Error, staging};
+use super::{Area, BlobStore, Error, FOUNDERS, revocations, staging};
 
 /// How the name of a tombstone's copy begins. The content's id follows.
 const TOMBSTONE_PREFIX: &str = "purged-";
@@ -72,13 +74,47 @@ impl BlobStore {
         self.members[0].store.erased.read().await.clone()
     }
 
+    /// Every trunk that may still be running on this store, except that of `own_folder`, with its tombstones.
+    pub(super) async fn other_trunks(
+        &self,
+        own_folder: &str,
+    ) -> Result<Vec<(TrunkId, Tombstones)>, Error> {
+        // A trunk that has followed a loss of data has no founders.
+        let names =
+            [self.list_named(FOUNDERS).await?, self.list_named("positions").await?].concat();
+        let mut others = Vec::new();
+        for trunk in
+            BTreeSet::<TrunkId>::from_iter(names.iter().filter_map(|name| name.parse().ok()))
+        {
+            let folder = revocations::folder_of(trunk);
+            if folder == own_folder {
+                continue;
+            }
+            let names = self.list_named(&folder).await?;
+            if !revocations::has_ended(&names) {
+                others.push((
+                    trunk,
+                    self.read_tombstones(&folder, &names, &Tombstones::default()).await?,
+                ));
+            }
+        }
+        Ok(others)
+    }
+
     /// Copies the tombstones to `folder`, and then deletes their objects from every area. It succeeds
     /// only if each store does. From now on, this connection silently skips every put of them.
     ///
+    /// An object is deleted only if every trunk that uses the store has purged it. The result names
+    /// the trunks for which a content has stayed.
+    ///
     /// A request that was given up earlier may still arrive, so call this again later.
-    pub async fn erase(&self, folder: &str, tombstones: &Tombstones) -> Result<(), Error> {
+    pub async fn erase(
+        &self,
+        folder: &str,
+        tombstones: &Tombstones,
+    ) -> Result<Vec<TrunkId>, Error> {
         if tombstones.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let erase_one = |store: BlobStore| async move {
             let single = &store.members[0].store;
@@ -94,12 +130,17 @@ impl BlobStore {
                     store.put_tombstone(folder, tombstone).await?;
                 }
             }
-            single.delete_objects(tombstones).await
+            let (mut objects, mut holders) = (tombstones.objects().clone(), Vec::new());
+            for (trunk, purged) in store.other_trunks(folder).await? {
+                let needed = Vec::from_iter(objects.extract_if(.., |id| !purged.covers(*id)));
+                let needs_content =
+                    needed.iter().any(|id| tombstones.get(ContentId(id.0)).is_some());
+                holders.extend(needs_content.then_some(trunk));
+            }
+            single.delete_objects(Arc::new(objects)).await.map(|()| holders)
         };
-        futures::future::join_all(self.each().into_iter().map(erase_one))
-            .await
-            .into_iter()
-            .collect()
+        let outcomes = futures::future::join_all(self.each().into_iter().map(erase_one)).await;
+        Ok(outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
     }
 }
 
@@ -112,13 +153,13 @@ fn named_content(name: &str) -> Option<ContentId> {
 }
 
 impl SingleStore {
-    async fn delete_objects(&self, tombstones: &Tombstones) -> Result<(), Error> {
+    async fn delete_objects(&self, objects: Arc<BTreeSet<ObjectId>>) -> Result<(), Error> {
         let weeks = self.list_named(staging::PREFIX).await?;
         let weeks = weeks.iter().filter_map(|week| week.parse().ok().map(Area::Staging));
         let keys = Vec::from_iter(
             weeks
                 .chain([Area::Permanent])
-                .flat_map(|area| tombstones.objects().iter().map(move |id| area.key(*id))),
+                .flat_map(|area| objects.iter().map(move |id| area.key(*id))),
         );
         let Some(folder) = &self.folder else {
             let delete = |key: String| async move { self.delete_named(&key).await };
@@ -128,9 +169,8 @@ impl SingleStore {
                 .await;
         };
         // The temporary files go first, because a put that is still under way renames one.
-        let temporary =
-            Vec::from_iter((0..THREADS).map(|number| vec![(number, tombstones.clone())]));
-        let delete_temporary = |path: &Path, batch: &[(usize, Tombstones)]| {
+        let temporary = Vec::from_iter((0..THREADS).map(|number| vec![(number, objects.clone())]));
+        let delete_temporary = |path: &Path, batch: &[(usize, Arc<BTreeSet<ObjectId>>)]| {
             delete_temporary_files(&temporary_folder(path, batch[0].0), &batch[0].1)
         };
         folder.run_on_threads(temporary, delete_temporary).await?;
@@ -161,11 +201,11 @@ fn delete_file(store: &Path, key: &str) -> io::Result<()> {
     }
 }
 
-fn delete_temporary_files(folder: &Path, tombstones: &Tombstones) -> io::Result<()> {
+fn delete_temporary_files(folder: &Path, objects: &BTreeSet<ObjectId>) -> io::Result<()> {
     let delete_if_due = |path: &Path| {
         let age = fs::metadata(path)?.modified()?.elapsed().unwrap_or_default();
         if age > ABANDONED_AFTER
-            || Object::identify(&fs::read(path)?).is_some_and(|id| tombstones.covers(id))
+            || Object::identify(&fs::read(path)?).is_some_and(|id| objects.contains(&id))
         {
             fs::remove_file(path)?;
             trunkline_durable::sync(folder)?;

@@ -2,7 +2,7 @@
 //!
 //! Each copy is named after the revocation's serial, and holds the revoked name. A copy never changes.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use trunkline_model::{Tombstone, Tombstones, TrunkId};
 use trunkline_protocol::Revocations;
@@ -11,6 +11,17 @@ use super::{BlobStore, Error};
 
 /// Exists once another trunk has succeeded this one.
 const CLOSED: &str = "closed";
+/// Exists once an administrator has said that this trunk will never run again. Only purges heed it.
+const GONE: &str = "gone";
+
+pub(super) fn folder_of(trunk: TrunkId) -> String {
+    format!("revocations/{trunk}")
+}
+
+/// Whether the trunk whose folder has these names needs no objects any more.
+pub(super) fn has_ended(names: &[String]) -> bool {
+    names.iter().any(|name| name == CLOSED || name == GONE)
+}
 
 /// Writes and reads the copies of one trunk. It remembers what it has read.
 pub struct StoredRevocations {
@@ -24,7 +35,7 @@ pub struct StoredRevocations {
 impl StoredRevocations {
     /// Nothing is read yet.
     pub fn new(store: BlobStore, trunk: TrunkId) -> Self {
-        let (folder, (read_serials, missing)) = (format!("revocations/{trunk}"), <_>::default());
+        let (folder, (read_serials, missing)) = (folder_of(trunk), <_>::default());
         StoredRevocations { store, trunk, folder, read_serials, missing }
     }
 
@@ -59,9 +70,31 @@ impl StoredRevocations {
         self.store.put_tombstone(&self.folder, tombstone).await
     }
 
-    /// See [`BlobStore::erase`].
+    /// See [`BlobStore::erase`]. This also fails if a content has stayed for another trunk.
     pub async fn erase(&self, tombstones: &Tombstones) -> Result<(), Error> {
-        self.store.erase(&self.folder, tombstones).await
+        match self.store.erase(&self.folder, tombstones).await?.first() {
+            None => Ok(()),
+            Some(trunk) => Err(Error::Unavailable(format!(
+                "the trunk {trunk} may still need a purged content; see `trunkline purge status`"
+            ))),
+        }
+    }
+
+    /// The other trunks that may be running on either store, with their tombstones.
+    pub async fn other_trunks(&self) -> Result<BTreeMap<TrunkId, Tombstones>, Error> {
+        let mut others = BTreeMap::new();
+        for store in self.store.each() {
+            others.extend(store.other_trunks(&self.folder).await?);
+        }
+        Ok(others)
+    }
+
+    /// From now on, no purge keeps an object for that other trunk.
+    pub async fn mark_as_gone(&self, other: TrunkId) -> Result<(), Error> {
+        for store in self.store.each() {
+            store.put_named(&format!("{}/{GONE}", folder_of(other)), Default::default()).await?;
+        }
+        Ok(())
     }
 
     /// The stored revocations that `known` lacks. The next call continues one that was cancelled.

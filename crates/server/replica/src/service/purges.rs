@@ -1,7 +1,9 @@
 //! The requests about purges. The file `purges.rs` of the crate `state` says why a purge loses nothing.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use tokio::time::timeout;
 use trunkline_drafts::is_one_line;
 use trunkline_model::{ContentId, FileEntry, ObjectId, RepoPath, Tombstones, codec};
 use trunkline_protocol::{
@@ -21,6 +23,8 @@ use crate::state::LiveState;
 const SCAN_ROWS: u64 = 50_000;
 
 const REASON_BYTES_MAX: usize = 1024;
+
+const STORE_WAIT: Duration = Duration::from_secs(2);
 
 /// All tombstones travel in one message with the revocations, which may have 4 MiB.
 const TOMBSTONES_BYTES_MAX: usize = 2 << 20;
@@ -62,8 +66,32 @@ pub(super) async fn answer(
         PurgeRequest::Status => {
             let read =
                 |replica: &Replica, live: &LiveState| status(replica, live).map_err(disk_error);
-            replica.compute(&context.budget, read).await.map(AdminReply::Purges)
+            let mut statuses = replica.compute(&context.budget, read).await?;
+            if statuses.iter().any(|status| !status.done) {
+                name_other_trunks(replica, &mut statuses).await;
+            }
+            Ok(AdminReply::Purges(statuses))
         }
+        PurgeRequest::ForgetTrunk(trunk) if trunk == replica.trunk_id() => Err(Error::invalid(
+            "that is this cluster's own trunk; name one that `trunkline purge status` waits for",
+        )),
+        PurgeRequest::ForgetTrunk(trunk) => {
+            stored_revocations::copies(replica).mark_as_gone(trunk).await?;
+            tracing::info!(%trunk, by = context.caller().grant.name, "purges no longer wait for a trunk");
+            Ok(AdminReply::Purges(Vec::new()))
+        }
+    }
+}
+
+/// This only explains why the replicas have not finished, so a blob store that is down may stay silent.
+async fn name_other_trunks(replica: &Replica, statuses: &mut [PurgeStatus]) {
+    let copies = stored_revocations::copies(replica);
+    let Ok(Ok(others)) = timeout(STORE_WAIT, copies.other_trunks()).await else { return };
+    for status in statuses.iter_mut().filter(|status| !status.done) {
+        let holders = others.iter().filter(|(_, purged)| !purged.covers(status.content));
+        status
+            .waiting_for
+            .extend(holders.map(|(trunk, _)| format!("{}{trunk}", PurgeStatus::TRUNK_PREFIX)));
     }
 }
 
