@@ -51,6 +51,9 @@ impl Backup {
         if !current.includes(&own) {
             return Err(BackupError::OtherPurges);
         }
+        // The backup has no file yet that needs a newly waived chunk, and perhaps no such file will land.
+        let purges = current.iter().filter(|record| record.waives.is_none()).cloned().collect();
+        self.store.erase(FOLDER, &own.union(&purges)).await?;
         self.store.erase(FOLDER, &current).await?;
         Ok(())
     }

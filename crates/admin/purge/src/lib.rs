@@ -161,6 +161,7 @@ impl Purge {
             path: self.path.clone(),
             git_blob: self.git_blob,
             chunks: self.chunks.difference(&self.shared_chunks).copied().collect(),
+            waives: None,
         };
         let earlier_count = self.earlier.len() as u64;
         let purge =

@@ -1,6 +1,6 @@
 //! Erases purged contents from the cache, and refuses to read them.
 
-use trunkline_model::{ObjectId, Tombstones, TrunkId};
+use trunkline_model::{ContentId, ObjectId, Tombstones, TrunkId};
 use trunkline_protocol::{Error, Result};
 
 use crate::{CachedContents, NodeCache};
@@ -21,13 +21,12 @@ impl NodeCache {
 }
 
 impl CachedContents {
-    /// A segment that a running job has pinned may still hold a purged object.
+    /// A segment that a running job has pinned may still hold a purged content. Chunks are not refused,
+    /// because a waiver may be on its way here.
     pub(crate) fn refuse_purged(&self, mut ids: impl Iterator<Item = ObjectId>) -> Result<()> {
-        let purged = self
-            .cache
-            .0
-            .bundles
-            .with_tombstones(self.trunk, |known| ids.find(|id| known.covers(*id)));
+        let purged = self.cache.0.bundles.with_tombstones(self.trunk, |known| {
+            ids.find(|id| known.get(ContentId(id.0)).is_some())
+        });
         purged.flatten().map_or(Ok(()), |id| Err(Error::purged(id)))
     }
 }

@@ -8,10 +8,13 @@ use minicbor::{Decode, Decoder, Encode, Encoder};
 use crate::codec::EncodeResult;
 use crate::{ContentId, FileEntry, ObjectId, RepoPath};
 
-/// Says that a content has been purged. No node serves, keeps or accepts its objects ever again.
+/// Says that a content has been purged. No node serves, keeps or accepts its objects.
+///
+/// A *waiver* is a record of the same form that takes some chunks out of an earlier tombstone, because
+/// a new file has them too. So it travels and is stored as tombstones are, in any order.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub struct Tombstone {
-    /// The content.
+    /// The content. A waiver has a hash of its own here, which names no object.
     #[n(0)]
     pub content: ContentId,
     /// The path by which the administrator named it.
@@ -23,24 +26,41 @@ pub struct Tombstone {
     /// Of a large file: the chunks that no other file had.
     #[n(3)]
     pub chunks: Vec<ObjectId>,
+    /// Of a waiver: the content whose tombstone no longer covers `chunks`.
+    #[n(4)]
+    pub waives: Option<ContentId>,
 }
 
 impl Tombstone {
-    /// The objects to erase.
+    /// The content and the chunks.
     pub fn objects(&self) -> impl Iterator<Item = ObjectId> {
         self.chunks.iter().copied().chain([self.content.into()])
     }
+
+    /// The waiver of some of this tombstone's chunks.
+    pub fn waiver(&self, chunks: Vec<ObjectId>) -> Tombstone {
+        let named = crate::codec::encode(&(self.content, &chunks));
+        let content = ContentId(blake3::derive_key("trunkline waiver", &named));
+        Tombstone {
+            content,
+            path: RepoPath::root(),
+            git_blob: None,
+            chunks,
+            waives: Some(self.content),
+        }
+    }
 }
 
-/// A set of tombstones, which only ever grows. Cloning is cheap.
+/// A set of tombstones and waivers, which only ever grows. Cloning is cheap.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Tombstones {
     by_content: Arc<BTreeMap<ContentId, Tombstone>>,
     objects: Arc<BTreeSet<ObjectId>>,
+    chunks: Arc<BTreeSet<ObjectId>>,
 }
 
 impl Tombstones {
-    /// How many contents have been purged.
+    /// How many tombstones and waivers there are.
     pub fn len(&self) -> usize {
         self.by_content.len()
     }
@@ -75,6 +95,11 @@ impl Tombstones {
         &self.objects
     }
 
+    /// Every chunk that was ever purged, even if it has been waived since.
+    pub fn chunks(&self) -> &BTreeSet<ObjectId> {
+        &self.chunks
+    }
+
     /// Whether this set has every content of `other`.
     pub fn includes(&self, other: &Tombstones) -> bool {
         other.by_content.keys().all(|content| self.by_content.contains_key(content))
@@ -94,8 +119,24 @@ impl FromIterator<Tombstone> for Tombstones {
     fn from_iter<I: IntoIterator<Item = Tombstone>>(tombstones: I) -> Self {
         let keyed = tombstones.into_iter().map(|tombstone| (tombstone.content, tombstone));
         let by_content = Arc::new(BTreeMap::from_iter(keyed));
-        let objects = Arc::new(by_content.values().flat_map(Tombstone::objects).collect());
-        Tombstones { by_content, objects }
+        let mut chunks_of_purges = BTreeSet::new();
+        let purges = by_content.values().filter(|record| record.waives.is_none());
+        for purge in purges.clone() {
+            chunks_of_purges.extend(purge.chunks.iter().map(|chunk| (purge.content, *chunk)));
+        }
+        let chunks = Arc::new(chunks_of_purges.iter().map(|(_, chunk)| *chunk).collect());
+        for record in by_content.values() {
+            if let Some(content) = record.waives {
+                record
+                    .chunks
+                    .iter()
+                    .for_each(|chunk| _ = chunks_of_purges.remove(&(content, *chunk)));
+            }
+        }
+        let covered_chunks = chunks_of_purges.into_iter().map(|(_, chunk)| chunk);
+        let objects =
+            Arc::new(covered_chunks.chain(purges.map(|purge| purge.content.into())).collect());
+        Tombstones { by_content, objects, chunks }
     }
 }
 

@@ -85,6 +85,9 @@ pub trait Host: TreeSource + Send + Sync {
         ids: Vec<TreeId>,
     ) -> Result<Vec<(TreeId, Arc<TreeNode>)>>;
 
+    /// Fails as retryable until a new file may have these chunks, which a purge may have erased.
+    async fn admit_chunks(&self, budget: &Budget, chunks: Vec<ObjectId>) -> Result<()>;
+
     /// Reads contents from wherever the cluster has them.
     async fn read_objects(
         &self,

@@ -163,6 +163,10 @@ impl Search<'_> {
         else {
             return Err(Error::unavailable("a content was not read; try again"));
         };
+        if position.chunk == 0 {
+            let ids = list.0.iter().map(|chunk| chunk.blob).collect();
+            host.admit_chunks(&context.budget, ids).await?;
+        }
         let chunks = list.0.iter().skip(position.chunk).take(BATCH_CHUNKS);
         let chunks = Vec::from_iter(chunks.map(|chunk| chunk.as_file()));
         let texts = read_blobs(host, context, &chunks, inline).await?;

@@ -13,7 +13,7 @@ use std::io;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use trunkline_model::{FileEntry, ObjectId, RepoPath, Timestamp, Tombstone};
+use trunkline_model::{FileEntry, ObjectId, RepoPath, Timestamp, Tombstone, Tombstones};
 use trunkline_protocol::{AuditEntry, AuditKind, NewPurge};
 
 use crate::tables::{decode, read};
@@ -129,19 +129,23 @@ pub(crate) fn purge(
     add(state, &tombstone).map(|()| Ok(Outcome::Done))
 }
 
-/// Adds a tombstone without any check, unless its content has one.
+/// Adds a tombstone or a waiver without any check, unless the state has it.
 pub(crate) fn add(state: &mut Transaction<'_>, tombstone: &Tombstone) -> io::Result<()> {
-    if tombstones(state)?.iter().any(|known| known.content == tombstone.content) {
+    let earlier = tombstones(state)?;
+    if earlier.iter().any(|known| known.content == tombstone.content) {
         return Ok(());
     }
+    let all = Tombstones::from_iter(earlier.into_iter().chain([tombstone.clone()]));
     let totals = state.info.purges.get_or_insert_default();
     totals.tombstones += 1;
     let key = [TOMBSTONE_PREFIX, &totals.tombstones.to_be_bytes()].concat();
     state.put(Table::Metadata, &key, tombstone);
     state.info.revocations_version += 1;
     for id in tombstone.objects() {
-        state.set(Table::Metadata, &object_key(id), Some(Bytes::new()));
-        drop_object(state, id);
+        state.set(Table::Metadata, &object_key(id), all.covers(id).then(Bytes::new));
+        if all.covers(id) {
+            drop_object(state, id);
+        }
     }
     Ok(())
 }

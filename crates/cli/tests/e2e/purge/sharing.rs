@@ -1,5 +1,6 @@
 //! A purge takes nothing that another file needs.
 
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::runtime::Runtime;
 use trunkline_client::{Client, Config};
@@ -79,10 +80,50 @@ fn chunks_stay_for_each_file_that_arrives_while_a_purge_is_checked() {
         assert!(cluster.run(&format!("cat {file}")).ok() == expected, "{file}");
     }
     cluster.run("verify").ok();
-    // Its chunks would be missing, so this file must not be accepted.
-    let longer = secret.text.clone() + "more";
-    admin.land("longer", &[("longer", &longer)]).refused(410, "purged");
-    admin.save_with("longer", &[("longer", &longer)], json!({})).refused(410, "purged");
+}
+
+#[test]
+fn a_cleaned_copy_lands_after_its_large_file_was_deleted_and_purged() {
+    for (policy, send) in [("", "land"), ("refuse_content = ['hunter2']", "draft save")] {
+        let (cluster, secret) = (Cluster::start(), Secret::within(1, 4_000_000));
+        let cleaned = text(1, 4_000_000);
+        cluster.land("Leak", &[("dump", &secret.text), ("POLICY", policy)]);
+        Person::admin(&cluster).save("leak", &[("copy", &secret.text)]);
+        cluster.shell("trunkline checkout work --method plain; trunkline backup backup").ok();
+        cluster.shell("cd work; rm dump; trunkline land -m Delete").ok();
+        cluster.purge("dump", 1);
+        cluster.wait_until_erased();
+
+        cluster.write("work/dump", &secret.text);
+        cluster
+            .expect_failure(&format!("cd work; trunkline {send} -m Again"), "can never be stored");
+
+        cluster.write("work/dump", &cleaned);
+        cluster.shell("cd work; trunkline commit --amend").ok();
+        if send == "land" {
+            land_while_a_replica_is_away(&cluster, &cleaned);
+        } else {
+            cluster.expect_failure("cd work; trunkline draft save", "send that content again");
+            cluster.shell("cd work; trunkline draft save; trunkline submit").ok();
+        }
+        cluster.wait_until_stored(3);
+        cluster.shell("trunkline checkout after --method plain; trunkline backup backup").ok();
+        assert!(cluster.read("after/dump") == cleaned);
+        secret.expect_gone(&cluster, "cluster/* cache backup");
+
+        let restore =
+            "trunkline down --dir cluster; rm -r cluster; trunkline restore backup --dir cluster";
+        cluster.shell(&format!("trunkline verify; {restore}")).ok();
+        let cluster = cluster.start_again("--replicas 1 --caches 1");
+        cluster.wait_until_erased();
+        assert!(cluster.run("cat dump").ok() == cleaned);
+
+        // A second purge takes the waived chunks again.
+        cluster.land("Clean", &[("dump", "none")]);
+        cluster.purge("dump", 3);
+        cluster.wait_until_erased();
+        assert_eq!(cluster.shell("find cluster/blobs -type f -size +20k").ok(), "");
+    }
 }
 
 #[test]
@@ -137,4 +178,23 @@ fn a_blob_store_keeps_what_another_cluster_may_need() {
     second.run(&format!("purge forget-trunk {trunk}")).ok();
     second.wait_until_erased();
     secrets[1].expect_gone(&first, "cluster/blobs");
+}
+
+/// The land must wait, because a replica that has not heard of the waiver could delete the new copies.
+fn land_while_a_replica_is_away(cluster: &Cluster, cleaned: &str) {
+    cluster.stop("replica-3", Signal::KILL);
+    let changes = json!([{"path": "dump", "text": cleaned}]);
+    let land = json!({"change_id": "early", "base": 2, "message": "Early", "changes": changes});
+    cluster.write("land.json", land.to_string());
+    let post = format!(
+        "curl -s --noproxy '*' --oauth2-bearer $TRUNKLINE_TOKEN --json @land.json {}/v1/land",
+        cluster.node("cache-1").url
+    );
+    wait_until("the live replicas have stored the waiver", || {
+        let copies = cluster.shell("ls cluster/blobs/revocations/*/purged-*").ok();
+        assert_eq!(cluster.shell(&post).json()["retryable"], true);
+        copies.lines().count() == 2
+    });
+    cluster.restart();
+    wait_until("the file lands", || cluster.shell(&post).json()["seq"] == 3);
 }

@@ -23,7 +23,7 @@ use trunkline_state::{
 
 use super::lost_contents::find_lost;
 use super::staged_blobs::{forget_staged, fresh_blob_size};
-use super::{Replica, disk_error};
+use super::{Replica, disk_error, waivers};
 use crate::state::LiveState;
 
 /// A few bytes can unpack to a megabyte, so the work of verifying needs a bound of its own.
@@ -100,6 +100,9 @@ pub(super) struct Contents {
     reused: Vec<FileEntry>,
     /// The reused contents of which the blob store has no intact copy. They are sought again.
     lost: HashSet<ObjectId>,
+    /// The chunks that were once purged. They are sought only after they have moved to `waived`.
+    to_waive: BTreeSet<ObjectId>,
+    waived: BTreeSet<ObjectId>,
 }
 
 impl Contents {
@@ -146,7 +149,12 @@ impl Contents {
         let tombstones = replica.state.tombstones();
         while let Some(file) = self.sought.pop() {
             let id = file.content.into();
-            super::purges::refuse_purged(&tombstones, id)?;
+            waivers::refuse_purged(&tombstones, id)?;
+            if tombstones.chunks().contains(&id) && !self.waived.contains(&id) {
+                self.to_waive.insert(id);
+                elsewhere.push(file);
+                continue;
+            }
             if let Some(object) = self.offered.remove(&id) {
                 self.inline.insert(id, object);
             }
@@ -258,6 +266,11 @@ impl Contents {
         replica: &Replica,
         budget: &Budget,
     ) -> Result<Vec<(Week, Object)>> {
+        if !self.to_waive.is_empty() {
+            Box::pin(waivers::admit(replica, budget, self.to_waive.clone())).await?;
+            self.waived.append(&mut self.to_waive);
+            return Ok(Vec::new());
+        }
         let mut files = std::mem::take(&mut self.sought);
         let mut staged = Vec::new();
         while !files.is_empty() && staged.is_empty() {
@@ -283,6 +296,10 @@ impl Contents {
                 missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
                 return Err(match self.lost.contains(&(*content).into()) {
                     true => Error::lost_content(*content),
+                    false if self.waived.contains(&(*content).into()) => Error::invalid(
+                        "a file shares chunks with a purged file, which the servers have only now \
+                         agreed to store; send the change again",
+                    ),
                     false => Error::invalid(format!(
                         "the content {content} was not sent with the change, and was not uploaded \
                          in the last few hours; send it again"

@@ -178,13 +178,17 @@ impl Host for Replica {
         views::trees(self, budget, ids).await
     }
 
+    async fn admit_chunks(&self, budget: &Budget, chunks: Vec<ObjectId>) -> Result<()> {
+        super::waivers::admit(self, budget, chunks.into_iter().collect()).await
+    }
+
     async fn read_objects(
         &self,
         context: &RequestContext,
         ids: Vec<ObjectId>,
     ) -> Result<Vec<PackedObject>> {
         let tombstones = self.state.tombstones();
-        ids.iter().try_for_each(|id| super::purges::refuse_purged(&tombstones, *id))?;
+        ids.iter().try_for_each(|id| super::waivers::refuse_purged(&tombstones, *id))?;
         objects::objects(self.clone(), context.clone(), ids, ObjectRequester::Client)
             .try_concat()
             .await

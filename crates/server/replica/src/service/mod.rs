@@ -33,6 +33,7 @@ mod tree_peers;
 mod uploads;
 mod validate;
 mod views;
+mod waivers;
 
 use std::ops::Deref;
 use std::sync::Arc;

@@ -1,13 +1,13 @@
 //! The requests about purges. The file `purges.rs` of the crate `state` says why a purge loses nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::timeout;
 use trunkline_drafts::is_one_line;
-use trunkline_model::{ContentId, FileEntry, ObjectId, RepoPath, Tombstones, codec};
+use trunkline_model::{ContentId, FileEntry, RepoPath, codec};
 use trunkline_protocol::{
-    AdminReply, Caller, Error, ErrorCode, Grant, NewPurge, PurgeRequest, PurgeStatus, Result,
+    AdminReply, Caller, Error, Grant, NewPurge, PurgeRequest, PurgeStatus, Result,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
@@ -27,23 +27,7 @@ const REASON_BYTES_MAX: usize = 1024;
 const STORE_WAIT: Duration = Duration::from_secs(2);
 
 /// All tombstones travel in one message with the revocations, which may have 4 MiB.
-const TOMBSTONES_BYTES_MAX: usize = 2 << 20;
-
-/// Fails if a land, a save or an upload names a purged object.
-pub(super) fn refuse_purged(tombstones: &Tombstones, id: ObjectId) -> Result<()> {
-    if !tombstones.covers(id) {
-        return Ok(());
-    }
-    let tombstone = tombstones.iter().find(|tombstone| tombstone.objects().any(|own| own == id));
-    let tombstone = tombstone.expect("each covered object has a tombstone");
-    let part = if ObjectId::from(tombstone.content) == id { "the content" } else { "a chunk" };
-    let message = format!(
-        "a file has {part} of a version of {:?} that an administrator has purged, which can never be \
-         stored again; take that file out of the change",
-        tombstone.path
-    );
-    Err(Error::new(ErrorCode::Purged, message))
-}
+pub(super) const TOMBSTONES_BYTES_MAX: usize = 2 << 20;
 
 pub(super) async fn answer(
     replica: &Replica,
@@ -127,13 +111,24 @@ async fn record(
     list_uninformed(replica, context, replica.state.info().revocations_version).await
 }
 
-fn status(replica: &Replica, live: &LiveState) -> std::io::Result<Vec<PurgeStatus>> {
+/// The report of each node that a purge waits for.
+pub(super) fn awaited_reports(
+    replica: &Replica,
+    live: &LiveState,
+) -> std::io::Result<BTreeMap<String, PurgeTotals>> {
     let mut reports = erasure_reports(live)?;
     informed_nodes(live)?.into_keys().for_each(|name| _ = reports.entry(name).or_default());
     match_members(replica, &mut reports);
+    Ok(reports)
+}
+
+fn status(replica: &Replica, live: &LiveState) -> std::io::Result<Vec<PurgeStatus>> {
+    let reports = awaited_reports(replica, live)?;
     let late_entries = replica.state.info().purges.unwrap_or_default().late_entries;
     let is_replica = |name: &str| name.starts_with(REPLICA_PREFIX);
-    let statuses = tombstones(live)?.into_iter().zip(1..).map(|(tombstone, number)| {
+    let purges =
+        tombstones(live)?.into_iter().zip(1..).filter(|(record, _)| record.waives.is_none());
+    let statuses = purges.map(|(tombstone, number)| {
         let (finished, waiting): (Vec<_>, Vec<_>) = reports.iter().partition(|(name, erased)| {
             erased.tombstones >= number
                 && (!is_replica(name) || erased.late_entries >= late_entries)

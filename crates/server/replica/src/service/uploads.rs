@@ -49,9 +49,12 @@ pub(super) async fn check_upload(
     check_role(context)?;
     replica.check_ready()?;
     let budget = context.budget.clone();
-    let objects = replica.compute(&context.budget, move |_, _| verify(objects, &budget)).await?;
-    let tombstones = replica.state.tombstones();
-    objects.iter().try_for_each(|object| super::purges::refuse_purged(&tombstones, object.id()))?;
+    let mut objects =
+        replica.compute(&context.budget, move |_, _| verify(objects, &budget)).await?;
+    // The land or the save will tell whether its file may have these chunks.
+    let ids = objects.iter().map(Object::id).collect();
+    let barred = super::waivers::barred(replica, &context.budget, ids).await?;
+    objects.retain(|object| !barred.contains(&object.id()));
     // Readers are charged for an object before its size is known, so no object may be larger than a
     // file needs.
     let bytes_max = ChunkList::bytes_max(replica.limits.file_bytes_max);

@@ -1,0 +1,91 @@
+//! Keeps purged contents out of new changes, but lets a new file have a purged file's chunks.
+//!
+//! The cleaned copy of a large file shares most chunks with the purged one. A land or a save that names
+//! such a chunk logs a waiver for it. Two waits make that safe:
+//!
+//! - A waiver is logged only once every node has erased the chunk, so the writer must have its bytes.
+//! - The chunk is accepted only once every node has confirmed the waiver, so that none deletes or
+//!   refuses the new copy.
+//!
+//! An upload waives nothing, because its chunks arrive before the list that tells which file they form.
+
+use std::collections::BTreeSet;
+
+use trunkline_admission::Budget;
+use trunkline_model::{ContentId, ObjectId, Tombstone, Tombstones, codec};
+use trunkline_protocol::{Error, ErrorCode, Result};
+use trunkline_state::{Command, disk_error, tombstones};
+
+use super::Replica;
+use super::purges::{TOMBSTONES_BYTES_MAX, awaited_reports};
+use crate::state::LiveState;
+
+/// Fails if a land, a save or an upload names a purged content.
+pub(super) fn refuse_purged(tombstones: &Tombstones, id: ObjectId) -> Result<()> {
+    let Some(Tombstone { path, .. }) = tombstones.get(ContentId(id.0)) else { return Ok(()) };
+    let message = format!(
+        "a file has the content of a version of {path:?} that an administrator has purged, which can \
+         never be stored again; take that file out of the change"
+    );
+    Err(Error::new(ErrorCode::Purged, message))
+}
+
+/// Those of the objects that cannot be stored yet. Fails if one can never be stored.
+pub(super) async fn barred(
+    replica: &Replica,
+    budget: &Budget,
+    mut ids: BTreeSet<ObjectId>,
+) -> Result<BTreeSet<ObjectId>> {
+    let known = replica.state.tombstones();
+    ids.iter().try_for_each(|id| refuse_purged(&known, *id))?;
+    ids.retain(|id| known.chunks().contains(id));
+    if !ids.is_empty() {
+        let [confirmed, mut others] = replica.compute(budget, split_by_confirmation).await?;
+        others.retain(|record| record.waives.is_none());
+        let in_force = Tombstones::from_iter(confirmed.into_iter().chain(others));
+        ids.retain(|id| in_force.covers(*id));
+    }
+    Ok(ids)
+}
+
+/// Has these chunks of a new file waived where needed, and fails as retryable until they can be stored.
+pub(super) async fn admit(
+    replica: &Replica,
+    budget: &Budget,
+    chunks: BTreeSet<ObjectId>,
+) -> Result<()> {
+    let barred = barred(replica, budget, chunks).await?;
+    if barred.is_empty() {
+        return Ok(());
+    }
+    let [confirmed, _] = replica.compute(budget, split_by_confirmation).await?;
+    for tombstone in confirmed {
+        let (known, mut chunks) = (replica.state.tombstones(), tombstone.chunks.clone());
+        chunks.retain(|id| barred.contains(id) && known.covers(*id));
+        if chunks.is_empty() || tombstone.waives.is_some() {
+            continue;
+        }
+        let waiver = tombstone.waiver(chunks);
+        // Waivers have some room beyond the tombstones' own.
+        if codec::encoded_len(&known) + codec::encoded_len(&waiver) > TOMBSTONES_BYTES_MAX * 3 / 2 {
+            return Err(Error::too_large(
+                "a file shares chunks with a purged file, and the trunk's records of purges are full; \
+                 compress the file, or take it out of the change",
+            ));
+        }
+        replica.propose(Command::RestoreTombstone(Box::new(waiver)).encode()).await?;
+    }
+    Err(Error::unavailable(
+        "a file shares chunks with a purged file, and every server must first agree to store them \
+         again; retry shortly, and see `trunkline cluster status` if this lasts",
+    ))
+}
+
+/// The records that every node has confirmed, and the others.
+fn split_by_confirmation(replica: &Replica, live: &LiveState) -> Result<[Vec<Tombstone>; 2]> {
+    let reports = awaited_reports(replica, live).map_err(disk_error)?;
+    let count = reports.values().map(|erased| erased.tombstones).min().unwrap_or(0);
+    let mut confirmed = tombstones(live).map_err(disk_error)?;
+    let others = confirmed.split_off(confirmed.len().min(count as usize));
+    Ok([confirmed, others])
+}
