@@ -245,7 +245,10 @@ impl Merger<'_> {
         }
         let budget = &self.context.budget;
         let _memory = budget.reserve(self.count_texts(&files)?).await?;
-        let texts = read_blobs(self.host, self.context, &files, &self.objects).await?;
+        let texts = match read_blobs(self.host, self.context, &files, &self.objects).await {
+            Err(error) if error.code == ErrorCode::Purged => return Ok(None),
+            texts => texts?,
+        };
         let [Some(old), Some(our), Some(their)] =
             files.map(|file| texts.get(&file.content).cloned())
         else {

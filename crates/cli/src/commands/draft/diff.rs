@@ -2,10 +2,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 use trunkline_model::{
-    ChangeSinceReview, DraftChange, DraftVersion, FileEntry, RepoPath, VersionNumber,
+    ChangeSinceReview, DraftChange, DraftVersion, FileEntry, RepoPath, Revision, Selection,
+    VersionNumber,
 };
 use trunkline_working_copy::{
-    ContentStore, FileEdit, TEXT_BYTES_MAX, rename_patch, stored_renames, unless_purged,
+    ContentStore, FileEdit, TEXT_BYTES_MAX, WorkingCopyHost, rename_patch, stored_renames,
+    unless_purged,
 };
 
 use super::readable_changes;
@@ -72,6 +74,8 @@ pub fn run(context: &Context, args: Args) -> Result {
         }
     };
     let host = NodeHost::new(context);
+    // The node cache may hold every content, and learns of a purge only when it asks the cluster something.
+    host.manifest_between(Revision::EMPTY, Revision::EMPTY, &Selection::everything())?;
     let contents = ContentStore::landed(&host);
     let mut renames =
         if shows_additions_whole { Vec::new() } else { stored_renames(&edits, &contents) };

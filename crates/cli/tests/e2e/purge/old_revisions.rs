@@ -93,3 +93,13 @@ fn diffs_blame_and_an_export_work_and_a_backout_is_refused() {
     }
     assert_eq!(cluster.shell("cd work; cat *; trunkline diff --stack").ok(), "a\nb\nc\nthree\n");
 }
+
+#[test]
+fn a_draft_on_a_purged_version_shows_none_of_its_lines_and_conflicts() {
+    let cluster = purged_after(
+        "trunkline checkout work --method plain; cd work; echo mine > conf; trunkline draft save -m Mine",
+    );
+    let diff = cluster.run("draft diff d1").ok();
+    assert!(diff.contains("conf") && !diff.contains("hunter2"), "{diff}");
+    cluster.expect_failure("cd work; trunkline draft rebase", "does not merge cleanly");
+}
