@@ -74,7 +74,6 @@ pub struct ContentScan {
     tail: Option<Vec<u8>>,
     /// Where a search of `tail` starts. The byte before only tells `^` and `\b` what precedes.
     start: usize,
-    is_utf16: bool,
 }
 
 impl ContentScan {
@@ -86,25 +85,32 @@ impl ContentScan {
         is_last: bool,
     ) -> Option<&'p ContentPattern> {
         if self.tail.is_none() {
-            (piece, self.is_utf16) = match piece {
-                [0xff, 0xfe, text @ ..] | [0xfe, 0xff, text @ ..] => (text, true),
-                [0xef, 0xbb, 0xbf, text @ ..] | text => (text, false),
-            };
+            let ([0xff, 0xfe, text @ ..]
+            | [0xfe, 0xff, text @ ..]
+            | [0xef, 0xbb, 0xbf, text @ ..]
+            | text) = piece;
+            piece = text;
         }
         let mut text = self.tail.take().unwrap_or_default();
-        match self.is_utf16 {
-            // That leaves the ASCII characters as they are in UTF-8.
-            true => text.extend(piece.iter().filter(|byte| **byte != 0)),
-            false => text.extend_from_slice(piece),
-        }
+        text.extend_from_slice(piece);
+        // Without these bytes, CRLF reads as LF, and ASCII characters in UTF-16 read as they do in UTF-8.
+        let plain = (text.contains(&0) || text.contains(&b'\r')).then(|| {
+            let (before, searched) = text.split_at(self.start);
+            let kept = searched.iter().filter(|byte| !matches!(byte, 0 | b'\r'));
+            // The byte before may be half of a letter.
+            let before = before.iter().map(|byte| if *byte == 0 { &b'_' } else { byte });
+            Vec::from_iter(before.chain(kept).copied())
+        });
         let kept_from = text.len().saturating_sub(MATCH_OVERLAP_BYTES + 1);
         let found = patterns.iter().find(|pattern| {
             let regex = pattern.compiled().expect("it compiled when it was parsed");
-            // A match that ends with the piece may rely on `$`, so the next piece decides.
-            let is_certain = |found: regex::bytes::Match| {
-                is_last || found.end() < text.len() || found.len() > MATCH_OVERLAP_BYTES
-            };
-            regex.find_at(&text, self.start).is_some_and(is_certain)
+            plain.iter().chain([&text]).any(|text| {
+                // A match that ends with the piece may rely on `$`, so the next piece decides.
+                let is_certain = |found: regex::bytes::Match| {
+                    is_last || found.end() < text.len() || found.len() > MATCH_OVERLAP_BYTES
+                };
+                regex.find_at(text, self.start).is_some_and(is_certain)
+            })
         });
         self.start |= usize::from(kept_from > 0);
         self.tail = Some(if is_last { Vec::new() } else { text[kept_from..].to_vec() });
@@ -146,6 +152,9 @@ mod tests {
         let saved: [&[u8]; 4] =
             [b"\xef\xbb\xbfk=1", b"\xff\xfek\0=\x001\0", b"\xfe\xff\0k\0=\x001", b"k\xe91\r\n"];
         assert!(saved.iter().all(|text| matches("^k.1$", &[text])));
+        let saved: [&[u8]; 3] = [b"a\nb", b"a\r\nb\r\n", b"a\0\r\0\n\0b\0"];
+        assert!(saved.iter().all(|text| matches(r"^a\nb$", &[text])));
+        assert!(matches(r"a\r\n\x00", &[b"a\r\n\0"]));
     }
 
     #[test]
