@@ -22,7 +22,7 @@ use trunkline_git_format::pack::PackObjects;
 use trunkline_git_format::packet::{Band, FLUSH, put_band, put_line};
 use trunkline_git_format::request::{Push, RefUpdate};
 use trunkline_model::{RefName, RepoPath, VersionNumber};
-use trunkline_protocol::{Caller, Error, ErrorCode, Result, Role};
+use trunkline_protocol::{Caller, Error, ErrorCode, NeedKind, Result, Role};
 
 use self::land::PushInProgress;
 use self::outer_rules::SKIP_OPTION;
@@ -290,10 +290,11 @@ fn explain(error: &Error, update: &RefUpdate, folder: &RepoPath) -> (String, Str
     if let Some(needs) = &error.needs {
         let lines = needs.0.iter().map(|need| format!("- {}\n", one_line(&need.message)));
         let lines = String::from_iter(lines);
-        let details = format!(
-            "The policy does not let this change land yet:\n{lines}\
-             Ask for review with `git push origin HEAD:{REVIEW_PREFIX}{branch}`.\n"
-        );
+        let advice = match needs.0.iter().any(|need| need.kind == NeedKind::OtherContent) {
+            true => "Take that content out of every commit that has it.".to_owned(),
+            false => format!("Ask for review with `git push origin HEAD:{REVIEW_PREFIX}{branch}`."),
+        };
+        let details = format!("The policy does not let this change land yet:\n{lines}{advice}\n");
         let first_need = needs.0.first().map_or(&error.message, |need| &need.message);
         return (details, format!("policy: {}", one_line(first_need)));
     }
