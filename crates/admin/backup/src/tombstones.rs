@@ -90,3 +90,32 @@ pub(crate) fn read_from_history(
         .map(Some)
         .ok_or_else(|| io::Error::other("the history's tombstones are damaged; copy it again"))
 }
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{ContentId, ObjectId, Tombstone};
+
+    use super::*;
+
+    #[test]
+    fn every_cut_and_every_flipped_bit_of_the_tombstones_is_noticed() {
+        let (content, path, chunks) =
+            (ContentId([1; 32]), "key".parse().unwrap(), vec![ObjectId([2; 32])]);
+        let all = Tombstones::from_iter([Tombstone {
+            content,
+            path,
+            git_blob: None,
+            chunks,
+            waives: None,
+        }]);
+        let encoded = codec::encode(&all).to_vec();
+        let line = format!("{LABEL} {} {}", encoded.len(), hash_of(&encoded));
+        assert_eq!(read_from_history(&line, &mut &encoded[..]).unwrap(), Some(all));
+        for bit in 0..8 * encoded.len() {
+            let mut damaged = encoded.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(read_from_history(&line, &mut &damaged[..]).is_err());
+            assert!(read_from_history(&line, &mut &encoded[..bit / 8]).is_err());
+        }
+    }
+}

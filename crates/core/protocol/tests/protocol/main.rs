@@ -2,6 +2,7 @@
 
 mod newer_peer;
 mod pinned;
+mod purges;
 
 use bytes::Bytes;
 use proptest::prelude::*;
