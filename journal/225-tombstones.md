@@ -3,7 +3,7 @@
 ## What holds today
 
 `purge` scans the history from a client, and the log accepts the tombstone only if that scan is still complete. Each land and save names the number of tombstones that its proposer knew.
-Tombstones are permanent, for chunks too.
+A content's tombstone is permanent. A chunk's can be waived.
 
 ## The problem
 
@@ -36,8 +36,22 @@ Each of 40 purges of a 1.4 MB file raced with a land or a save that shared its c
 The log refused 2 purges as outdated, and 2 lands were told to retry. All accepted files read back whole after the erasure, and `verify` passed.
 The simulation and the fault suite make no purges yet.
 
+## Waivers
+
+At first a chunk's tombstone was permanent too. But people delete a file, purge it, and only then land a cleaned copy, which has most of the erased chunks.
+
+| Option | Verdict |
+|---|---|
+| The administrator names the secret's text, and only its chunks go | A second secret would stay for good, with no file left to name it by |
+| All chunks are free again once the purge is done | An attempt to land the purged file would store the secret again, and an old copy of the blob store would keep it |
+| A chunk that returns gets another key | Every reader of the blob store would need the tombstones to find an object |
+| A waiver for just the chunks that a new file names | Built |
+
+A waiver names its tombstone, so the records form an observed-remove set. Their order never matters, a second purge covers the chunk again, and every path that carried tombstones carries waivers unchanged.
+S3 cannot fence a deletion. So the chunk is stored only after every node has reported the waiver, which a replica does only after its deletions have ended.
+
 ## For the next engineer
 
-**A cleaned copy of a deleted large file can never land after the purge,** because it shares erased chunks. Chunks that repeat one byte are spared for that reason.
-Reviving a chunk is unsafe as things are: S3 cannot fence a deletion, so a paused replica could delete the revived copy. A revived chunk would need a key of its own.
-A cheaper way is to let the administrator name the secret's text, and erase only the chunks that hold it.
+- A command streams chunks before their list, so its first upload is dropped, and it must send the change again. `land` does that by itself, but `draft save` and the Git gateway do not.
+- A replica that is paused in a deletion, removed, and resumed after a waiver could delete a returned chunk. So could a deletion that the store carries out very late, or another trunk's. Only the ten minutes of retention cover those.
+- A writer can have chunks waived by naming them, and can land the secret in a changed file. Both were always so for small files.

@@ -22,9 +22,19 @@ Each node erases its own files at each new tombstone, and reports that through t
 The tests search for a slice of the compressed object as well as for the plain secret, and first show that they find it in each place.
 
 In one run of a debug build, with three replicas on tmpfs and 120,000 files, a secret at the end of a 300 MB file was in nine files. The purge was `done` 4.0 s after the command began, and no file had the secret.
-The scan has not been timed on a long history.
+With 400,000 files and 5,385 lands on one replica, the command took 0.67 s for a small file and 0.77 s for one of 5 MB, and `done` followed after 2.1 s and 1.5 s.
+Those are single runs of a debug build on an overloaded machine. The scan has not been timed on millions of lands.
+
+## A blob store with two trunks
+
+An object is deleted only if the stored tombstones of every trunk in that store cover it. A trunk counts until a loss of data has closed it, or `purge forget-trunk` names it.
+
+| Rejected | Why |
+|---|---|
+| A restored cluster closes the earlier trunks | A restore drill would stop production |
+| Judge by the age of a trunk's last record | A cluster that is switched off for a week would lose files |
+| Refuse the purge while the store is shared | The secret would stay readable, and the daily repeat would still harm a trunk that came later |
 
 ## For the next engineer
 
-- A replica takes the report in its own state, as it was at the start, for proof that its disk is clean. An old disk that catches up, flushes and crashes before it has erased would keep its old log files until the next purge.
 - A replica's log takes no appends while its files are reopened twice. All replicas do that at about the same time.
