@@ -2,11 +2,18 @@
 
 import base64
 import json
+from collections import Counter
 from typing import Any
 
 from harness import Cluster, expect, need
 from lost_work.files import BULK, TOP_FOLDERS, Author, File, Tree, differing, editable, marks, read_tree, with_file, write_tree
 from wc_lib import Copy
+
+
+def in_fewer_files(old: Tree, new: Tree) -> set[bytes]:
+    """The marks of which a copy is gone. A move takes no copy away."""
+    before, after = (Counter(mark for file in tree.values() for mark in marks([file])) for tree in (old, new))
+    return set(before - after)
 
 
 class Colleague:
@@ -15,6 +22,9 @@ class Colleague:
         self.branch: str | None = None
         self.trees: list[Tree] = [{}]
         self.waived: set[bytes] = set()  # Marks that the user has knowingly removed or moved.
+        # A mark that is in two files may go if each side has removed a copy.
+        self.thinned_by_user: set[bytes] = set()
+        self.thinned_by_colleague: set[bytes] = set()
         self.kept: set[bytes] = set()  # Marks that a conflict has shown on the user's side alone.
         self.waived_modes: set[bytes] = set()  # Marks of the files whose mode the user has chosen.
         self.landed: set[bytes] = set()
@@ -70,13 +80,16 @@ class Colleague:
                 elif not path.startswith(BULK):
                     tree[path] = File(change["mode"], self.cluster.get(self.node, f"/v1/file/{revision}/{path}"))
             self.trees.append(tree)
-            if land["message"] != "Theirs":
+            if land["message"] == "Theirs":
+                self.thinned_by_colleague |= in_fewer_files(self.trees[-2], tree)
+            else:
                 self.judge(revision, self.trees[-2], tree)
             self.landed |= marks(tree.values())
 
     def judge(self, revision: str, before: Tree, after: Tree) -> None:
         old, new = marks(before.values(), "c"), marks(after.values(), "c")
         removed, revived = old - new - self.waived, new - old - self.waived - self.kept
+        removed -= self.thinned_by_user & self.thinned_by_colleague
         expect(not removed, f"land removes a colleague's lines: {revision} {removed}")
         expect(not revived, f"land brings back deleted lines: {revision} {revived}")
         for path in before.keys() & after.keys():

@@ -5,13 +5,13 @@ import os
 import random
 import signal
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from harness import expect, family, until
-from lost_work.colleague import Colleague
+from lost_work.colleague import Colleague, in_fewer_files
 from lost_work.files import (
     BULK,
     MARKER,
@@ -38,6 +38,7 @@ class Moment(NamedTuple):
 
     operation: int
     last_operation: int  # One command may make several.
+    command: str  # As the log names the first.
     disk: Tree
     removed: set[bytes]  # The contents that the command took off the disk, ignored or not.
     status: dict[str, Any]
@@ -64,6 +65,7 @@ class Session:
         self.status: dict[str, Any] = self.copy.json("status")
         self.brought_back: set[bytes] = set()
         self.shelves: list[str] = []
+        self.earlier_names: defaultdict[str, set[str]] = defaultdict(set)  # Of the files that the user has renamed.
         self.seconds: dict[str, float] = {}
         self.counts: Counter[str] = Counter()
 
@@ -97,8 +99,8 @@ class Session:
     def write(self, old: Tree, new: Tree) -> None:
         print("edit", {path: new.get(path) for path in differing(old, new)})
         write_tree(self.copy.root, old, new, in_place=self.rng.random() < 0.5)
-        for path, file in old.items():
-            self.colleague.waived |= marks([file]) - marks([new.get(path)])
+        self.colleague.waived |= marks(old.values()) - marks(new.values())
+        self.colleague.thinned_by_user |= in_fewer_files(old, new)
         self.colleague.waived_modes |= marks(old[path] for path in old if path in new and old[path].mode != new[path].mode)
 
     def edit(self) -> None:
@@ -115,6 +117,9 @@ class Session:
         print("rename", source, target)
         (self.copy.root / target).parent.mkdir(parents=True, exist_ok=True)
         (self.copy.root / source).rename(self.copy.root / target)
+        for path in disk:
+            if f"{path}/".startswith(f"{source}/"):
+                self.earlier_names[target + path.removeprefix(source)] |= {path} | self.earlier_names[path]
         moved = marks(disk.get(path) for path in differing(disk, self.disk()))
         self.colleague.waived |= moved
         self.colleague.waived_modes |= moved
@@ -176,10 +181,14 @@ class Session:
 
     def waive_split_renames(self, words: tuple[str, ...], disk: Tree) -> None:
         """Whoever commits or reverts one half of a rename chooses to delete or copy the file, with the lines pulled into it."""
+        base, paths = self.colleague.trees[self.status["base"]], []
         if words[0] in ("commit", "revert") and words[-1].split("/")[0] in TOP_FOLDERS:
-            base = self.colleague.trees[self.status["base"]]
-            for path, file in disk.items():
-                self.colleague.waived |= marks([file]) - marks([base.get(path)])
+            paths = list(disk)
+        elif words == ("revert", "--all"):
+            # Where a rename has met another file, this takes that file, and the committed deletion of the old name stays.
+            paths = [path for path in self.status["conflicts"] if path in base and self.earlier_names[path]]
+        for path in paths:
+            self.colleague.waived |= marks([disk.get(path)]) - marks([base.get(path)])
 
     def command(self, *words: str) -> int:
         before, had_conflict = self.disk(), bool(self.status["conflicts"] or self.status.get("unfinished_pull"))
@@ -209,7 +218,7 @@ class Session:
             return
         self.newest_operation = new[-1][0]
         removed = {file.content for file in before.values()} - {file.content for file in after.values()}
-        self.moments.append(Moment(new[0][0], new[-1][0], before, removed, self.status))
+        self.moments.append(Moment(new[0][0], new[-1][0], new[0][1], before, removed, self.status))
 
     def read_status(self) -> None:
         self.status = status = self.copy.json("status")
@@ -222,7 +231,8 @@ class Session:
             self.colleague.kept |= marks([disk.get(path)]) - marks([base.get(path)])
             self.colleague.waived_modes |= marks([disk.get(path)])
             if path not in disk or not MARKER.search(disk[path].content):
-                self.colleague.waived |= marks([base.get(path)])
+                # The other side of a renamed file is the base's file at its old name.
+                self.colleague.waived |= marks(base.get(name) for name in {path} | (self.earlier_names[path] - disk.keys()))
         if not status["commits"] and not status["conflicts"] and not status.get("unfinished_pull"):
             held = TOP_FOLDERS if self.kind == "mount" else self.copy.json("paths")["paths"]
             base = {path: file for path, file in base.items() if any(f"{path}/".startswith(f"{top}/") for top in held)}
@@ -284,7 +294,9 @@ class Session:
         code = self.command(*words)
         if self.newest_operation == operation:
             return
-        if words == ["pull"] and code == CONFLICT and not had_conflict and self.newest_operation == operation + 1:
+        # A `pull` may only take in earlier resolutions, and stop at a conflict before it has pulled.
+        has_pulled = words == ["pull"] and self.moments[-1].command != "resolve"
+        if has_pulled and code == CONFLICT and not had_conflict and self.newest_operation == operation + 1:
             inverse = ["pull", "--abort"]
         elif words[0] == "shelve" and code == 0 and self.newest_operation == operation + 1:
             inverse = ["unshelve", words[1]]
