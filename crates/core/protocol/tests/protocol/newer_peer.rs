@@ -23,7 +23,7 @@ fn frame(tag: u8, message: &[u8]) -> Vec<u8> {
 #[test]
 fn every_call_and_reply_survives_an_unknown_field() {
     for sample in samples().into_iter().filter(|sample| !sample.name.starts_with("Frame")) {
-        let newer = match ["Admin", "GitIndexRequest", "ReleaseQuery", "Submitted"]
+        let newer = match ["Admin", "GitIndexRequest", "ReleaseQuery", "SignIn", "Submitted"]
             .iter()
             .any(|it| sample.name.starts_with(it))
         {
