@@ -99,7 +99,17 @@ fn main() {
     let report = ReadReport { folders: vec![("a/b".parse().unwrap(), 2)] };
     let after = Some(PopularityRank { level: 3, folder: "a/b".parse().unwrap() });
     seed("popularity", &report.encode());
-    seed("popularity", &PopularFiles { items: vec![file], next: after.clone() }.encode());
+    seed(
+        "popularity",
+        &PopularFiles {
+            items: vec![(
+                "src".parse().unwrap(),
+                vec![(trunkline_model::Name::new("main.rs").unwrap(), file)],
+            )],
+            next: after.clone(),
+        }
+        .encode(),
+    );
     seed("popularity", &PopularFilesRequest { after }.encode());
     seed("popularity", b"a/b/1\na/c\na/d/1\nab/1\ntop");
     seed("manifest_pieces", b"a/b\na/c\nx/1\nx/2\ny");
