@@ -4,11 +4,17 @@ import copy
 from collections.abc import Iterator
 from typing import Any
 
-from features import queue_plants, release_plants
+from features import audit_rules, hook_rules, purge_rules, queue_plants, release_plants
 from features.queue_rules import QueueRun
 from features.release_rules import ReleaseRun
 
-FEATURES: dict[str, tuple[Any, Any]] = {"queue": (QueueRun, queue_plants.RULES), "releases": (ReleaseRun, release_plants.RULES)}
+FEATURES: dict[str, tuple[Any, Any]] = {
+    "queue": (QueueRun, queue_plants.RULES),
+    "releases": (ReleaseRun, release_plants.RULES),
+    "purges": (dict, purge_rules.RULES),
+    "hooks": (dict, hook_rules.RULES),
+    "audit": (dict, audit_rules.RULES),
+}
 
 
 def verdicts(event: dict) -> Iterator[tuple[str, bool, str]]:

@@ -1,6 +1,10 @@
 """What a scenario can do. A scenario is a function of an `Actor`, and records each result beside the promised one."""
 
 import base64
+import contextlib
+import json
+import re
+import signal
 import subprocess
 import time
 from urllib.parse import quote
@@ -8,6 +12,7 @@ from urllib.parse import quote
 from harness import need
 from record import Record, now
 from recovery import Operator
+from rig import Rig
 
 JUDGED = ("observed", "ledger", "feature", "fact", "compared", "mistake")
 METHODS = ("plain", "overlay", "mount")
@@ -58,6 +63,36 @@ class Actor(Operator):
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
+
+    def json_lines(self, *args):
+        """Runs a command that prints one object on each line. Returns the exit code and the objects."""
+        event, output = self.command(self.rig.program, *map(str, args), "--json")
+        return event["code"], [json.loads(line) for line in output.splitlines()]
+
+    def describe(self, *edits):
+        """Edits the cluster's description, and restarts the nodes one at a time with the leader last."""
+        description = self.rig.cluster.dir / "cluster.toml"
+        for pattern, replacement in edits:
+            text, count = re.subn(pattern, replacement, description.read_text())
+            need(count, f"the description lacks {pattern}")
+            description.write_text(text)
+        self.do("init", description, "--dir", self.rig.cluster.dir)
+        for node in self.rig.gateways + self.rig.caches + self.rig.ranked()[::-1]:
+            with self.rig.killed(node, how=signal.SIGTERM):
+                pass
+            need(self.rig.settle([node]), f"{node['name']} did not return")
+
+    @contextlib.contextmanager
+    def restored(self, backup):
+        """Yields the administrator of a cluster that is restored from the backup."""
+        name = f"restored{next(self.serial)}"
+        self.do("restore", backup, "--dir", self.rig.tmp / name)
+        actor = Actor(Rig(self.rig.tmp, self.rig.record, 3, name=name, limits={}), name)
+        try:
+            actor.rig.learn_history_path()
+            yield actor
+        finally:
+            actor.rig.kill(*actor.rig.nodes)
 
     def person(self, name, *flags, role="land", creator=None):
         """Makes a token whose name no other scenario uses, and returns that name."""

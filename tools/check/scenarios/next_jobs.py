@@ -25,7 +25,7 @@ def random_files(rng: random.Random) -> Files:
 
 def make_a_mess(top: Path, rng: random.Random) -> None:
     """An edit keeps the file's length and its time."""
-    files = [path for path in top.rglob("*") if path.is_file() and not path.is_symlink()]
+    files = [path for path in top.rglob("*") if path.is_file() and not path.is_symlink() and path.stat().st_size]
     for number, path in enumerate(rng.sample(files, min(len(files), 14))):
         before = path.stat()
         match number % 7:
@@ -47,6 +47,28 @@ def make_a_mess(top: Path, rng: random.Random) -> None:
             case _:
                 path.unlink()
                 (path / "empty").mkdir(parents=True)
+    others = [path for path in top.rglob("*") if not path.is_symlink()]
+    for number, path in enumerate(rng.sample(others, min(len(others), 9))):
+        match number % 3:
+            case 0:
+                os.chown(path, 1234, 1234)
+            case 1:
+                path.chmod(path.stat().st_mode | 0o2002)
+            case _:
+                with contextlib.suppress(OSError):  # An older tmpfs has no extended attributes.
+                    os.setxattr(path, "user.job", b"earlier")
+
+
+def traces(top: Path) -> list[str]:
+    """The paths with an owner, a mode, a link or an attribute that no new checkout has."""
+    return [
+        f"{path}: {found.st_uid} {found.st_mode:o} {found.st_nlink}"
+        for path, found in ((path, path.lstat()) for path in top.rglob("*") if not path.is_symlink())
+        if found.st_uid != os.getuid()
+        or found.st_mode & 0o2002
+        or (path.is_file() and found.st_nlink > 1)
+        or "user.job" in os.listxattr(path)
+    ][:5]
 
 
 def jobs_follow_each_other(actor: Actor) -> None:
@@ -56,7 +78,7 @@ def jobs_follow_each_other(actor: Actor) -> None:
         if newest:
             actor.put(dict.fromkeys(newest))
         revisions.append((actor.put(newest := random_files(rng)), newest))
-    for method in "overlay", "plain":
+    for method in "overlay", "memory", "plain":
         root = actor.rig.tmp / actor.mark()
         with contextlib.ExitStack() as leftovers:
             held = []
@@ -69,10 +91,11 @@ def jobs_follow_each_other(actor: Actor) -> None:
                 empty = [str(path) for path in top.rglob("*") if path.is_dir() and not any(path.iterdir())]
                 found = [differences(files_in(top), wanted), empty, actor.do("status", cwd=root)["changes"]]
                 actor.observe("P107 P204", "the wrong files, empty folders and changes after `--reuse`", found, [[]] * 3, method)
-                if method == "overlay":
+                actor.observe("P202 P204 P293", "the paths that keep a trace of an earlier job", traces(top), [], method)
+                if method != "plain":
                     older = [str(path) for path in top.rglob("*") if path.lstat().st_mtime_ns < built.stat().st_mtime_ns]
-                    actor.observe("P204", "the paths of an overlay that look older to `make` than an earlier build", older, [])
-                if method == "overlay" and rng.random() < 0.3:
+                    actor.observe("P204 P293", "the paths that look older to `make` than an earlier build", older[:5], [], method)
+                if method != "plain" and rng.random() < 0.3:
                     path = rng.choice([path for path, (mode, _) in wanted.items() if mode != "symlink"])
                     held.append((leftovers.enter_context(open(top / path, "rb")), wanted[path][1]))
                     continue

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import re
 import signal
 import threading
 import time
@@ -44,21 +43,8 @@ class Deployment:
         self.drafts: list[tuple[str, str, bytes]] = []
         self.large_files: dict[str, bytes] = {}
 
-    def describe(self, *edits: tuple[str, str]) -> None:
-        """Edits the cluster's description, and restarts the nodes one at a time with the leader last."""
-        description = self.rig.cluster.dir / "cluster.toml"
-        for pattern, replacement in edits:
-            text, count = re.subn(pattern, replacement, description.read_text())
-            need(count, f"the description lacks {pattern}")
-            description.write_text(text)
-        self.actor.do("init", description, "--dir", self.rig.cluster.dir)
-        for node in self.rig.gateways + self.rig.caches + self.rig.ranked()[::-1]:
-            with self.rig.killed(node, how=signal.SIGTERM):
-                pass
-            need(self.rig.settle([node]), f"{node['name']} did not return")
-
     def add_the_second_store(self, bucket: Bucket) -> None:
-        self.describe(
+        self.actor.describe(
             (r'name = "replica-[12]"', r"\g<0>\npreferred_leader = true"),
             (r'(name = "cache-2"\n)region = .*', r'\1region = "region-2"\nfills_from = "region-2"'),
             (r"\Z", "\n" + bucket.settings.read_text().replace("[store.", "[second_store.")),
@@ -177,7 +163,7 @@ class Deployment:
             for node in region.nodes():
                 self.rig.wipe(node)
         region.bucket = Bucket(self.rig.tmp / "third.toml")
-        self.describe(*zip(lost_bucket.urls, region.bucket.urls, strict=True))
+        self.actor.describe(*zip(lost_bucket.urls, region.bucket.urls, strict=True))
         self.await_two_copies("P216", "after a store was replaced")
 
 

@@ -265,7 +265,22 @@ def two_tokens_fill_the_room_for_policies(it):
     )
 
 
+def patterns_have_their_own_owners(actor):
+    author, owner, api, docs = map(actor.person, ["author", "owner", "api", "docs"])
+    tables = f'[[pattern]]\nfiles = ["*.proto"]\nowners = ["{api}"]\n[[pattern]]\nfiles = ["/docs/"]\nowners = ["{docs}"]\n'
+    actor.put({"POLICY": f'owners = ["{owner}"]\n{tables}', "old.proto": "text\n"})
+    for path, needed in {"a/b.proto": api, "old.proto": api, "docs/c.proto": docs, "a/docs/d": owner}.items():
+        id, version = actor.propose({path: None if path == "old.proto" else "text\n"}, author)
+        answers = []
+        for approvers in {owner, api, docs} - {needed}, {needed}:
+            for approver in approvers:
+                actor.approve(id, version, approver)
+            answers.append(actor.post(id, "submit", author))
+        actor.observe("P290", "the answers to a submit without and with a pattern's owner", answers, ["policy", "ok"], path)
+
+
 UNDER_FAULTS = [
+    patterns_have_their_own_owners,
     rebase_again_and_again,
     rebase_like_git,
     rebase_over_rearrangements,

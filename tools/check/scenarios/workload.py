@@ -186,9 +186,11 @@ class Workload(Actor):
         while not self.rig.stop.wait(self.rng.uniform(0, 2 * pause_seconds)):
             step()
 
-    def run_under_faults(self, clients: Sequence[tuple[Callable[[], object], float]]) -> None:
+    def run_under_faults(
+        self, clients: Sequence[tuple[Callable[[], object], float]], kinds: Sequence[list[str]] = FAULTS
+    ) -> None:
         """Repeats each client's step, with pauses of about its number of seconds."""
-        faults = [Operations(self.rig, Silent(self.rig, f"prober{n}"), names) for n, names in enumerate(FAULTS)]
+        faults = [Operations(self.rig, Silent(self.rig, f"prober{n}"), names) for n, names in enumerate(kinds)]
         threads = [self.in_a_thread(player.play) for player in faults]
         threads += [self.in_a_thread(self.repeat, *client) for client in clients]
         self.rig.stop.wait(SECONDS)
@@ -213,7 +215,10 @@ class Workload(Actor):
 
     def note_run(self, feature: str, **parts: object) -> None:
         self.note("feature", feature=feature, requests=self.requests, reads=self.reads, texts=self.texts, t0=now(), **parts)
-        for node in self.rig.nodes:
+        self.note_panics()
+
+    def note_panics(self) -> None:
+        for node in self.rig.nodes + self.rig.search_nodes:
             log = node["log"].read_text(errors="replace")
             self.observe("P37", "what a node's log says of a panic", log.partition("panicked")[2][:300], "", node["name"])
 

@@ -1,0 +1,168 @@
+"""Purges beside nodes that are dead, cut off or rolled back, a purge that only lost replicas held, and `refuse_content`."""
+
+import signal
+import time
+
+from harness import each, files_in, need
+from record import now
+from scenarios.actor import Actor
+from scenarios.node_cache import differences
+from scenarios.purge_load import await_done, holders, is_done, purge
+from scenarios.servers import copy_disk, note_fault, use_older_disk
+
+
+class Leak:
+    """A secret that has landed, that every node has served, and that the head no longer has."""
+
+    def __init__(self, actor: Actor) -> None:
+        self.actor, self.data, name = actor, actor.rng.randbytes(3000), actor.mark()
+        self.seq, self.path = actor.put({name: self.data}), f"{actor.folder}/{name}"
+        for node in actor.rig.nodes:
+            actor.must(f"/v1/file/{self.seq}/{self.path}", node=node)
+        actor.put({name: None})
+        need(self.holders(), "the search cannot see a content in the servers' files")
+
+    def purge(self) -> None:
+        need(purge(self.actor, self.path, self.seq), "a purge was refused")
+
+    def holders(self) -> list[str]:
+        return holders(self.actor.rig.cluster.dir, [self.data[20:44]])
+
+    def servers(self) -> list[str]:
+        """The nodes that serve the secret now."""
+        asked = each(
+            lambda node: self.actor.ask(f"/v1/file/{self.seq}/{self.path}", node=node, timeout=3)[0], self.actor.rig.nodes
+        )
+        return [event["node"] for event in asked if event["answer"] == "ok"]
+
+
+def purges_wait_for_absent_nodes(actor: Actor) -> None:
+    rig = actor.rig
+    leak = Leak(actor)
+    actor.do("branch", "create", "open", "--at", leak.seq)
+    actor.observe("P280", "whether a content of an open branch was purged", purge(actor, leak.path, leak.seq), False)
+    actor.do("branch", "close", "open")
+    leak.purge()
+    actor.observe("P282", "whether a healthy cluster had erased a content in 60 s", await_done(actor, leak.path, 60))
+    for how in ["dead", "cut off"][: 1 + rig.can_cut]:
+        leak, absent = Leak(actor), [rig.ranked()[0], rig.caches[0]]
+        with rig.killed(*absent) if how == "dead" else rig.cut(absent, rig.nodes):
+            note_fault(actor, "purge_beside_absent_nodes")
+            leak.purge()
+            time.sleep(5.5)
+            actor.observe("P281", "the nodes that serve a content 5 s after its purge", leak.servers(), [], how)
+            left = leak.holders() if is_done(actor, leak.path) else []
+            actor.observe("P282", "the files that hold a content whose purge is done while nodes are absent", left, [], how)
+        actor.observe(
+            "P282", "whether a purge was done 60 s after the nodes returned", await_done(actor, leak.path, 60), True, how
+        )
+        actor.observe("P282", "the files that hold a purged content after the nodes returned", leak.holders(), [], how)
+
+
+def old_disks_return_after_a_purge(actor: Actor) -> None:
+    rig, leak = actor.rig, Leak(actor)
+    nodes = [rig.replicas[0], *rig.caches]
+    for node in nodes:
+        copy_disk(actor, node)
+    need(rig.settle(), "the nodes did not return")
+    leak.purge()
+    need(await_done(actor, leak.path, 120), "the purge did not end")
+    with rig.killed(*nodes):
+        each(use_older_disk, nodes)
+    note_fault(actor, "roll_back_after_a_purge")
+    served, deadline = leak.servers(), now() + 60
+    while leak.holders() and now() < deadline:
+        served += leak.servers()
+    actor.observe("P281", "the nodes that serve a purged content from an older disk", served, [])
+    actor.observe("P282", "the files of older disks that hold a purged content after 60 s", leak.holders(), [])
+
+
+def only_lost_replicas_held_a_purge(actor: Actor) -> None:
+    rig, leak = actor.rig, Leak(actor)
+    need(rig.settle(), "the nodes did not settle")
+    *lost, survivor = rig.ranked()
+    with rig.killed(survivor, how=signal.SIGTERM):
+        leak.purge()
+        rig.kill(*lost)
+        each(rig.wipe, lost)
+    note_fault(actor, "lose_a_purge")
+    actor.go_on_after_a_loss()
+    answers = {actor.call(f"/v1/file/{leak.seq}/{leak.path}", node=node)[0] for node in [survivor, *rig.caches]}
+    answers.add(actor.try_put({"again": leak.data})[0])
+    actor.observe("P280 P281", "the answers to reads and a land of a purged content after a loss", sorted(answers), ["purged"])
+    rig.start(*lost)
+    actor.observe("P282", "whether a purge was done 120 s after a loss", await_done(actor, leak.path, 120))
+    actor.observe("P282", "the files that hold a purged content after a loss", leak.holders(), [])
+
+
+def no_reader_shows_a_purged_text(actor: Actor) -> None:
+    rig, secret, path = actor.rig, actor.rng.randbytes(20).hex(), f"{actor.folder}/key"
+    rig.start(*rig.search_nodes)
+    others = {f"d{number % 9}/f{number}": ("file", b"file %d\n" % number) for number in range(1100)}
+    (listing := rig.tmp / "paths").write_text("".join(f"{actor.folder}/{name}\n" for name in ["key", *others]))
+    before = actor.put(others | {"key": "first\n"})
+    version = actor.propose({"key": f"first\n{secret}\n"})[1]
+    seq = actor.put({"key": f"first\n{secret}\n"})
+    actor.do("tag", "create", "leaky")
+    after = actor.put({"key": "first\nlast\n"})
+    routes = [f"/v1/diff/{before}/{seq}/", f"/v1/diff/{seq}/{after}/", f"/v1/diff/{before}/{version}/"]
+    commands: list[list] = [["show", seq], ["show", after], ["blame", path, "--at", seq]]
+    for revision in seq, version, "leaky":
+        routes += [f"/v1/file/{revision}/{path}", f"/v1/grep/{revision}?pattern={secret[:9]}"]
+        commands += [["cat", path, "--at", revision], ["grep", secret[:9], "--at", revision]]
+
+    def readers() -> list[str]:
+        answers = {f"{node['name']} {route}": actor.call(route, node=node) for node in rig.nodes for route in routes}
+        answers |= {str(words): actor.command(rig.program, *map(str, words)) for words in commands}
+        for method in "plain", "overlay", "memory", "mount":
+            flags = ["mount"] if method == "mount" else ["checkout", "--paths-from", listing, "--method", method]
+            actor.do(*flags, root := rig.tmp / actor.mark(), "--at", seq)
+            answers[method] = actor.command("cat", root / path)
+            if method != "mount":
+                wrong = [name for name in differences(files_in(root / actor.folder), others) if name != "key"]
+                actor.observe("P283", "the other files that are wrong in a long list with a secret", wrong, [], method)
+            actor.do("release", "--force", root)
+        return [reader for reader, answer in answers.items() if secret in str(answer)]
+
+    need(len(found := readers()) == len(rig.nodes) * len(routes) + len(commands) + 4, f"only these showed the secret: {found}")
+    need(purge(actor, path, seq) and await_done(actor, path, 120), "the purge did not end")
+    time.sleep(5.5)
+    actor.observe("P281 P285", "the readers that show a purged text", readers(), [])
+
+
+def refused_contents_stay_out(actor: Actor) -> None:
+    actor.put({"POLICY": "refuse_content = ['^KEY-[0-9]{8}$']\n", "file": "text\n"})
+    author, filler = actor.person("author"), actor.rng.randbytes(900_000).hex().encode() + b"\n"
+    contents = {
+        "plain": b"a\nKEY-12345678\n",
+        "CRLF": b"a\r\nKEY-12345678\r\n",
+        "a byte-order mark": b"\xef\xbb\xbfKEY-12345678",
+        "UTF-16": "a\r\nKEY-12345678\r\n".encode("utf-16"),
+        "binary": b"\0\xff\nKEY-12345678\n",
+        "large": filler + b"KEY-12345678\n" + filler,
+        "across 1 MiB": filler[: (1 << 20) - 6] + b"\nKEY-12345678\n" + filler,
+    }
+    for kind, data in contents.items():
+        answers = [actor.try_put({"key": data}, author)[0], actor.try_save(actor.mark(), {"key": data}, author)[0]]
+        with actor.copy("plain") as copy:
+            (copy.top / "key").write_bytes(data)
+            copy.do("commit", "-m", "A key")
+            answers += [copy.attempt(*command, who=author)[1].get("error") for command in (["land"], ["draft", "save"])]
+        actor.observe("P284", "the answers to lands and saves of a refused content", answers, ["policy"] * 4, kind)
+    actor.clone = actor.rig.tmp / actor.mark()
+    actor.git("clone", actor.url(actor.folder, who=author), actor.clone)
+    (actor.clone / "key").write_bytes(contents["plain"])
+    for command in ["add", "key"], ["commit", "-m", "Add"], ["rm", "key"], ["commit", "-m", "Remove"]:
+        actor.git(*command)
+    pushed = [ref for ref in ("main", "refs/for/main") if actor.git("push", "origin", f"HEAD:{ref}", limit=60)[0]["code"] == 0]
+    actor.observe("P284", "the refs that took a refused content in a lower commit", pushed, [])
+    actor.observe("P284", "the answer to a content that nearly matches", actor.try_put({"key": "KEY-1234567\n"}, author)[0], "ok")
+
+
+ALONE = [
+    no_reader_shows_a_purged_text,
+    purges_wait_for_absent_nodes,
+    old_disks_return_after_a_purge,
+    only_lost_replicas_held_a_purge,
+    refused_contents_stay_out,
+]
