@@ -6,9 +6,9 @@ import os
 import random
 from pathlib import Path
 
-from harness import files_in
+from harness import files_in, need
 from scenarios.actor import Actor
-from scenarios.node_cache import differences
+from scenarios.node_cache import FILES, differences
 
 Files = dict[str, tuple[str, str]]
 
@@ -74,6 +74,7 @@ def traces(top: Path) -> list[str]:
 def jobs_follow_each_other(actor: Actor) -> None:
     rng, revisions = actor.rng, []
     newest: Files = {}
+    (ballast := Actor(actor.rig, "ballast")).put(FILES)  # A checkout in memory needs 256 files.
     for _ in range(4):
         if newest:
             actor.put(dict.fromkeys(newest))
@@ -85,7 +86,9 @@ def jobs_follow_each_other(actor: Actor) -> None:
             for _ in range(16):
                 (seq, files), folder = rng.choice(revisions), rng.choice(["", "", "d0", "d1"])
                 (built := actor.rig.tmp / "built").touch()
-                actor.do("checkout", root, f"{actor.folder}/{folder}".rstrip("/"), "--at", seq, "--method", method, "--reuse")
+                paths = [f"{actor.folder}/{folder}".rstrip("/"), *[ballast.folder] * (method == "memory")]
+                used = actor.do("checkout", root, *paths, "--at", seq, "--method", method, "--reuse")["method"]
+                need(used == method, f"a checkout used {used}, and not {method}")
                 wanted = {path: (mode, text.encode()) for path, (mode, text) in files.items() if path.startswith(folder)}
                 top = root / actor.folder
                 empty = [str(path) for path in top.rglob("*") if path.is_dir() and not any(path.iterdir())]

@@ -95,7 +95,6 @@ FAULTS = (
     ["kill_leader", "stop_leader", "kill_minority", "pause_leader", "kill_majority", "empty_disk", "roll_back", "cut_leader"],
     ["kill_cache", "pause_cache", "empty_caches", "kill_gateway", "cut_cache"],
 )
-ALONE_AT_ONCE = 5
 SECONDS = 100  # The scenarios under faults start new rounds for this long.
 
 
@@ -175,14 +174,14 @@ class Stage:
             limits=regions.LIMITS if has_regions else {"stored_keep_s": 10, "log_keep_count": 400},
         )
 
-    def start(self):
+    def start(self, cluster_count):
         """Returns the processes that play the scenarios."""
         chosen = list(filter(self.is_chosen, ALONE))
         # The last scenarios take longest, so they start first. Each process ends at the first None that it takes.
         places = multiprocessing.SimpleQueue()
-        for place in [*reversed(range(len(chosen))), *[None] * ALONE_AT_ONCE]:
+        for place in [*reversed(range(len(chosen))), *[None] * cluster_count]:
             places.put(place)
-        jobs = [lambda: [self.alone(chosen[place]) for place in iter(places.get, None)]] * ALONE_AT_ONCE
+        jobs = [lambda: [self.alone(chosen[place]) for place in iter(places.get, None)]] * cluster_count
         jobs += [functools.partial(self.with_a_workload, scenario) for scenario in filter(self.is_chosen, WITH_A_WORKLOAD)]
         processes = [
             multiprocessing.Process(target=it)

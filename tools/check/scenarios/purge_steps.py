@@ -106,7 +106,7 @@ def no_reader_shows_a_purged_text(actor: Actor) -> None:
     actor.do("tag", "create", "leaky")
     after = actor.put({"key": "first\nlast\n"})
     routes = [f"/v1/diff/{before}/{seq}/", f"/v1/diff/{seq}/{after}/", f"/v1/diff/{before}/{version}/"]
-    commands: list[list] = [["show", seq], ["show", after], ["blame", path, "--at", seq]]
+    commands: list[list] = [["show", "-p", seq], ["show", "-p", after], ["blame", path, "--at", seq]]
     for revision in seq, version, "leaky":
         routes += [f"/v1/file/{revision}/{path}", f"/v1/grep/{revision}?pattern={secret[:9]}"]
         commands += [["cat", path, "--at", revision], ["grep", secret[:9], "--at", revision]]
