@@ -30,4 +30,4 @@ Planting a violation there only proves that the judge compares the two. So those
 
 ## What to do next
 
-[The check's page](../tools/check/README.md#what-it-does-not-cover) lists the gaps. The largest is a purge with two blob stores, with Garage, or beside expiring drafts.
+[The check's page](../tools/check/README.md#what-it-does-not-cover) lists the gaps. The largest is a purge with a bucket as the blob store, or beside expiring drafts.

@@ -3,7 +3,7 @@
 import signal
 import time
 
-from harness import each, files_in, need
+from harness import each, files_in, need, until
 from record import now
 from scenarios.actor import Actor
 from scenarios.node_cache import differences
@@ -57,6 +57,28 @@ def purges_wait_for_absent_nodes(actor: Actor) -> None:
             "P282", "whether a purge was done 60 s after the nodes returned", await_done(actor, leak.path, 60), True, how
         )
         actor.observe("P282", "the files that hold a purged content after the nodes returned", leak.holders(), [], how)
+
+
+def purges_reach_both_stores(actor: Actor) -> None:
+    stores = [actor.rig.cluster.dir / name for name in ("blobs", "second-blobs")]
+    (stores[1] / "founders").mkdir(parents=True)
+    actor.describe((r"\Z", f'\n[second_store]\nfolder = "{stores[1]}"\n'))
+    for store in stores:
+        leak = Leak(actor)
+        until(lambda: sum("blobs/" in file for file in leak.holders()) == 2, "a copy in each store", 120)
+        hidden = store.rename(store.with_suffix(".hidden"))
+        note_fault(actor, "purge_without_a_store")
+        leak.purge()
+        with actor.rig.killed(actor.rig.ranked()[0]):
+            pass
+        left = leak.holders() if await_done(actor, leak.path, 15) else []
+        actor.observe("P282", "the files that hold a content whose purge is done while a store is away", left, [], store.name)
+        hidden.rename(store)
+        actor.observe("P281", "the nodes that serve a purged content from a store that has returned", leak.servers(), [])
+        ending = [await_done(actor, leak.path, 120), leak.holders()]
+        actor.observe(
+            "P282", "whether a purge was done after a store returned, and the files left", ending, [True, []], store.name
+        )
 
 
 def old_disks_return_after_a_purge(actor: Actor) -> None:
@@ -160,6 +182,7 @@ def refused_contents_stay_out(actor: Actor) -> None:
 
 
 ALONE = [
+    purges_reach_both_stores,
     no_reader_shows_a_purged_text,
     purges_wait_for_absent_nodes,
     old_disks_return_after_a_purge,
