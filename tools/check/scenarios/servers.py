@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import multiprocessing
 import re
 import resource
 import shutil
@@ -54,6 +55,17 @@ def note_fault(it, name):
     it.note("fault", name=name, t0=now(), t1=now())
 
 
+def each_in_a_process(work, items):
+    """For work that would keep one Python interpreter busy for minutes."""
+    receivers = []
+    for item in items:
+        receiver, sender = multiprocessing.Pipe(duplex=False)
+        with sender:
+            multiprocessing.Process(target=lambda: sender.send(work(item))).start()
+        receivers.append(receiver)
+    return [receiver.recv() for receiver in receivers]
+
+
 def read_ledger(it, promise, acknowledged):
     """Records the acknowledged lands beside the change ids that each replica has in the end."""
     it.rig.high.value = 0
@@ -75,7 +87,7 @@ def read_ledger(it, promise, acknowledged):
         promise=promise,
         scenario=it.name,
         acknowledged=acknowledged,
-        trunks=[ids_on(node) for node in it.rig.replicas if is_ready],
+        trunks=each_in_a_process(ids_on, it.rig.replicas) if is_ready else [],
         t0=now(),
     )
 
