@@ -97,7 +97,7 @@ class PurgeLoad(Workload):
         rivals = [
             lambda: purge(self, path, revision),
             lambda: self.write({f"{name}/again": data})[0] if self.chance(0.5) else None,
-            lambda: self.write({f"{name}/relative": relative}, self.chance(0.3)),
+            lambda: self.write({f"{name}/relative": relative}, self.chance(0.3)) if self.chance(0.5) else None,
         ]
         has_purged, landed, _ = each(self.after_a_moment, rivals)
         self.races.append({"secret": name, "purged": has_purged, "land": landed})
@@ -105,6 +105,8 @@ class PurgeLoad(Workload):
             self.write({f"{name}/again": None})
         need(has_purged or purge(self, path, revision), f"the purge of {name} was refused")
         secret["returned"] = now()
+        if kind == "large" and self.chance(0.5):
+            self.write_erased_chunks(f"{name}/early", relative)
         secret["answers_afterwards"] = [
             self.write({f"{name}/later": data}, as_draft)[0] for as_draft in (False, True) if self.chance(0.5)
         ]
@@ -113,6 +115,12 @@ class PurgeLoad(Workload):
         each(lambda node: self.read_file((revision, path, data), node), self.rig.nodes)
         self.secrets[name] = secret | {"holders_when_done": holders(self.rig.cluster.dir, [sample])}
         self.samples.append(sample)
+        if kind == "large":
+            self.write_erased_chunks(f"{name}/late", cleaned + relative)
+
+    def write_erased_chunks(self, path: str, data: bytes) -> None:
+        answer = self.write({path: data}, as_draft=self.chance(0.3))[0]
+        self.observe("P8 P283", "the answer to a file that has the other chunks of a purged one", answer, "ok", path)
 
     def note_read(self, file: tuple[str, str, bytes], node: str, t0: float, answer: str) -> None:
         secret = self.secret_names.get(file[2])
