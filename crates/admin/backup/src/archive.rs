@@ -1,13 +1,11 @@
 //! Creates, extends and restores a backup.
 
 use std::io::Write;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use trunkline_client::Client;
-use trunkline_model::{
-    Changeset, Content, DraftEvent, DraftEventKind, EventNumber, FileEntry, Mode, Seq, codec,
-    pack_content,
-};
+use trunkline_model::{DraftEvent, DraftEventKind, EventNumber, Mode, Seq, codec, pack_content};
 use trunkline_protocol::ObjectRequester;
 use trunkline_state::{DraftHistoryEntry, oldest_live_week, restore_receipt};
 use trunkline_store::BlobStore;
@@ -20,7 +18,8 @@ use crate::history_file::{HistoryWriter, announce_admin_records};
 use crate::index::{FORMAT_WITHOUT_RELEASES, Index, Segment, is_save_due};
 use crate::listing::Listing;
 use crate::releases::{ClusterReleases, files_in};
-use crate::{BackupError, OnProgress, ProgressCounter, format_1, voided};
+use crate::segments::read_file;
+use crate::{BackupError, OnProgress, ProgressCounter, voided};
 
 /// Everything that landed up to one number, and the drafts as they were then.
 pub struct Backup {
@@ -219,25 +218,30 @@ impl Backup {
             drafts,
         )?;
         let (source, target) = (StoreArea::permanent(&self.store), StoreArea::permanent(target));
-        let (mut tip, progress) = (ChainEnd::ROOT, ProgressCounter::new(self.seq().0, on_progress));
-        let is_old =
-            |segment: &Segment| segment.through.seq.0 <= self.seq().0.saturating_sub(lands_to_read);
-        let (mut listing, mut unread_through) = (Listing::default(), Seq::ZERO);
-        if self.index.segments.first().is_some_and(is_old) {
-            listing = Listing::of(target.store).await?;
-        }
-        for segment in &self.index.segments {
-            if is_old(segment) && !listing.is_empty() {
-                unread_through = segment.through.seq;
+        let (tip, progress) = (self.index.tip(), ProgressCounter::new(self.seq().0, on_progress));
+        let ends = self.index.segments.iter().map(|segment| segment.through.seq);
+        let old_through =
+            ends.take_while(|end| end.0 <= tip.seq.0.saturating_sub(lands_to_read)).last();
+        let listing = Arc::new(match old_through {
+            Some(_) => Listing::of(target.store).await?,
+            None => Listing::default(),
+        });
+        let unread_through = old_through.filter(|_| !listing.is_empty()).unwrap_or_default();
+        let mut segments = self.map_segments(move |segment, run| {
+            let listing = if segment.through.seq <= unread_through {
+                listing.clone()
             } else {
-                listing = Listing::default();
-            }
-            let run = self.read_segment(tip, segment).await?;
-            let (files, source) = (files_of(&run), ObjectSource::Store(source));
+                Arc::default()
+            };
+            let mut files = files_of(&run);
+            files.retain(|id, file| file.is_chunked() || !listing.has(id));
+            (files, listing, Vec::from_iter(run.iter().map(codec::encode)))
+        });
+        while let Some((files, listing, lands)) = segments.try_next().await? {
+            let source = ObjectSource::Store(source);
             copy_unlisted(&files, &listing, source, target, &|| progress.add_object()).await?;
-            run.iter().try_for_each(|changeset| history.append_land(changeset))?;
-            tip = segment.through;
-            progress.add_lands(run.len());
+            lands.iter().try_for_each(|land| history.append(land))?;
+            progress.add_lands(lands.len());
         }
         for segment in &self.index.releases {
             let entries = self.read_release_segment(segment).await?;
@@ -285,7 +289,7 @@ impl Backup {
                 segment.through
             ))
         };
-        let bytes = match self.read_file(segment.entries).await {
+        let bytes = match read_file(&self.store, segment.entries).await {
             Err(BackupError::Damaged(why)) => return Err(damaged(why)),
             other => other?,
         };
@@ -297,50 +301,5 @@ impl Backup {
                 .last()
                 .is_some_and(|last| drafts::event_hash(&last.event) == segment.last_event);
         is_whole.then_some(entries).ok_or_else(|| damaged("the index differs".into()))
-    }
-
-    /// Reads a segment's changesets, and checks that their hash chain leads from `after` to the end
-    /// that the index records.
-    pub(crate) async fn read_segment(
-        &self,
-        after: ChainEnd,
-        segment: &Segment,
-    ) -> Result<Vec<Changeset>, BackupError> {
-        let read = async {
-            let bytes = self.read_file(segment.changesets).await?;
-            let run: Result<Vec<Changeset>, _> = match segment.format {
-                1 => format_1::decode(&bytes).map_err(|cause| cause.to_string()),
-                _ => codec::decode(&bytes).map_err(|cause| cause.to_string()),
-            };
-            let run = run.map_err(BackupError::Damaged)?;
-            let mut tip = after;
-            run.iter().try_for_each(|changeset| tip.advance(changeset))?;
-            (tip == segment.through)
-                .then_some(run)
-                .ok_or(BackupError::Damaged("the index differs".into()))
-        };
-        read.await.map_err(|error| match error {
-            BackupError::Damaged(why) => BackupError::Damaged(format!(
-                "lands {} to {}: {why}",
-                after.seq.next(),
-                segment.through.seq
-            )),
-            other => other,
-        })
-    }
-
-    pub(crate) async fn read_file(&self, file: FileEntry) -> Result<Vec<u8>, BackupError> {
-        let store = StoreArea::permanent(&self.store);
-        let object = store.get(file.content.into()).await?;
-        match file.open(object.unpack()).map_err(|wrong| BackupError::Damaged(wrong.to_string()))? {
-            Content::Whole(bytes) => Ok(bytes.into()),
-            Content::Chunked(list) => {
-                let mut bytes = Vec::new();
-                for chunk in list.0 {
-                    bytes.extend(store.get(chunk.blob).await?.unpack().plain);
-                }
-                Ok(bytes)
-            }
-        }
     }
 }

@@ -17,7 +17,7 @@
 use std::io::{self, BufRead, Read, Write};
 
 use minicbor::Encode;
-use trunkline_model::{Changeset, ContentId, codec};
+use trunkline_model::{ContentId, codec};
 use trunkline_state::HistoryItem;
 
 use crate::chain::ChainEnd;
@@ -75,17 +75,14 @@ impl<W: Write> HistoryWriter<W> {
         Ok(HistoryWriter { file, checksum: hash_of(line.as_bytes()) })
     }
 
-    pub(crate) fn append_land(&mut self, changeset: &Changeset) -> io::Result<()> {
-        self.append(&codec::encode(changeset))
-    }
-
     pub(crate) fn append_event(&mut self, entry: &impl Encode<()>) -> io::Result<()> {
         let encoded = codec::encode(entry);
         self.checksum = next_checksum(self.checksum, &encoded);
         self.append(&[&self.checksum.0[..], &encoded].concat())
     }
 
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+    /// A land is appended as its plain encoding.
+    pub(crate) fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all(&(bytes.len() as u64).to_le_bytes())?;
         self.file.write_all(bytes)
     }
@@ -201,8 +198,8 @@ fn read_one(file: &mut impl Read) -> Option<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use trunkline_model::{
-        Actor, ChangeId, Changes, DraftEvent, DraftEventKind, Header, ReleaseEvent, Timestamp,
-        VersionNumber,
+        Actor, ChangeId, Changes, Changeset, DraftEvent, DraftEventKind, Header, ReleaseEvent,
+        Timestamp, VersionNumber,
     };
     use trunkline_state::{DraftHistoryEntry, ReleaseHistoryEntry};
 
@@ -247,7 +244,7 @@ mod tests {
         let two_drafts = Some(DraftsEnd { last_event: 2, week: 9 });
         for (release_count, drafts) in [(0, None), (0, two_drafts), (1, None), (3, two_drafts)] {
             let mut writer = HistoryWriter::begin(Vec::new(), tip, release_count, drafts).unwrap();
-            lands.iter().for_each(|land| writer.append_land(land).unwrap());
+            lands.iter().for_each(|land| writer.append(&codec::encode(land)).unwrap());
             let mut history = Vec::from_iter(lands.iter().cloned().map(HistoryItem::Land));
             for _ in 0..release_count {
                 let event = ReleaseEvent::BranchClosed("old".parse().unwrap());

@@ -24,6 +24,7 @@ mod index;
 mod listing;
 mod progress;
 mod releases;
+mod segments;
 mod tombstones;
 mod verify;
 mod verify_record;

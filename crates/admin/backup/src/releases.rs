@@ -159,7 +159,7 @@ impl Backup {
                 segment.through
             ))
         };
-        match self.read_file(segment.entries).await {
+        match crate::segments::read_file(&self.store, segment.entries).await {
             Err(BackupError::Damaged(why)) => Err(damaged(why)),
             bytes => codec::decode(&bytes?).map_err(|cause| damaged(cause.to_string())),
         }

@@ -7,6 +7,7 @@ use std::pin::pin;
 use futures::future::{join, join_all, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use tokio::sync::mpsc;
 use trunkline_client::Client;
 use trunkline_model::{
     Changeset, ContentId, EventNumber, ObjectId, RefName, ReleaseEvent, Revision, Seq, Tombstones,
@@ -18,6 +19,7 @@ use crate::chain::{ChainEnd, next_batch};
 use crate::contents::{self, ObjectSource, StoreArea, chunks_of, files_of};
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::releases::{self, ClusterReleases};
+use crate::segments::read_segment;
 use crate::verify_record::{Span, VerifyRecord};
 use crate::verify_trees::compare_trees;
 use crate::{Backup, BackupError, OnProgress, ProgressCounter};
@@ -69,7 +71,7 @@ impl Backup {
             let mut tip = ChainEnd::ROOT;
             for segment in &self.index.segments {
                 if span.contains(segment.through.seq.0) {
-                    match self.read_segment(tip, segment).await {
+                    match read_segment(&self.store, tip, segment).await {
                         Ok(run) => {
                             let source = ObjectSource::Store(StoreArea::permanent(&self.store));
                             check.contents(tip.seq, &run, source).await
@@ -190,15 +192,29 @@ async fn read_lands(
         Ok(Some((compare, tip)))
     });
     let mut compared = pin!(batches.try_buffered(TREE_COMPARISONS_AT_ONCE));
-    while let Some((before, run, end)) = compared.try_next().await? {
-        if let Some(check) = &mut check {
-            check
-                .contents(before, &run, ObjectSource::Cluster(client, ObjectRequester::Verifier))
-                .await;
+    // The comparisons must go on while contents are read, or the replica would wait half of the time.
+    let (sender, mut runs) = mpsc::channel(TREE_COMPARISONS_AT_ONCE);
+    let compare_all = async move {
+        while let Some((before, run, end)) = compared.try_next().await? {
+            sender.send((before, run)).await.expect("the receiver outlives the sender");
+            tip = end;
         }
-        tip = end;
-    }
-    Ok(tip)
+        Ok(tip)
+    };
+    let read_contents = async {
+        while let Some((before, run)) = runs.recv().await {
+            if let Some(check) = &mut check {
+                check
+                    .contents(
+                        before,
+                        &run,
+                        ObjectSource::Cluster(client, ObjectRequester::Verifier),
+                    )
+                    .await;
+            }
+        }
+    };
+    join(compare_all, read_contents).await.0
 }
 
 /// Reads the first `count` events of branches and tags from one replica. With `check`, it reads their
