@@ -1,7 +1,7 @@
-# 186. A new Git gateway still starts at the first land
+# 186. Designs for a new Git gateway that fail
 
-**Today** a new gateway derives every commit before it serves one, and keeps every Git tree. At 5 million lands, 0.1.0 took 929 s and 18.5 GiB. The target is a shallow clone in 60 s, with 2 GB.
-Nothing below is built. This page records which designs fail, from reading the code, so that the next attempt can start from the last one.
+**Today** the last design on this page is built, with the changes that [216](216-the-git-index.md) describes. In 0.1.0, a new gateway derived every commit before it served one, and kept every Git tree.
+At 5 million lands that took 929 s and 18.5 GiB, and the target was a shallow clone in 60 s, with 2 GB. This page records which designs fail, from reading the code.
 
 | Design | Why not |
 |---|---|

@@ -68,9 +68,10 @@ section "What holds today", and leave the rest.
 | 181 | [A second blob store](181-a-second-blob-store.md) |
 | 182 | [Restarting beside dead replicas](182-restarting-beside-dead-replicas.md) |
 | 185 | [Recovery of a long history: copied trees, a record for `verify`, and a faster restore](185-recovery-of-a-long-history.md) |
-| 186 | [A new Git gateway still starts at the first land](186-a-new-git-gateway.md) |
+| 186 | [Designs for a new Git gateway that fail](186-a-new-git-gateway.md) |
 | 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
 | 211 | [A large land's rows are loaded before its verdict](211-a-verdict-with-its-rows-at-hand.md) |
+| 216 | [The Git index: a new gateway starts at a recent commit](216-the-git-index.md) |
 | 220 | [Sign-in, and revoking one token](220-sign-in.md) |
 | 221 | [The audit stream and the access log](221-audit-stream-and-access-log.md) |
 | 222 | [Offline tokens for a region that is cut off](222-offline-tokens.md) |
