@@ -132,6 +132,10 @@ pub fn run(context: &Context, args: Args) -> Result {
         ui.line(format_args!(
             "A pull has stopped at {place}. Run `trunkline pull --continue` or `--abort`."
         ))?;
+    } else if !working_copy.waiting_paths().is_empty() {
+        let title =
+            "Set aside until you resolve the conflicts and run `trunkline pull --continue`:";
+        section(ui, title, working_copy.waiting_paths().into_iter().map(&shown))?;
     } else if edits.is_empty() && unresolved.is_empty() {
         ui.line("Nothing to commit.")?;
     }

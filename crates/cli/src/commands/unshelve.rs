@@ -19,6 +19,7 @@ pub fn run(context: &Context, Args { name }: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
     let mut working_copy = current.open()?;
     let unresolved = working_copy.unshelve(&name)?;
+    current.note_followed(&working_copy);
     current.note_hidden_files(&working_copy)?;
     if !unresolved.is_empty() {
         return Err(conflicts("unshelved, but these files did not merge", unresolved, None));

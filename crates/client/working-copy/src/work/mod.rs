@@ -287,6 +287,24 @@ impl Work {
         self.layers().flat_map(Layer::values).all(Edit::is_plain)
     }
 
+    /// Whether each edit that shows finds its old file on `base`, and has room there.
+    pub(crate) fn fits(&self, base: &FileList) -> bool {
+        let mut tree = Tree::of(base);
+        for layer in self.layers() {
+            let shown = layer.iter().filter(|(_, edit)| !edit.is_waiting);
+            let (deleted, written): (Vec<_>, Vec<_>) =
+                shown.partition(|(_, edit)| edit.new.is_none());
+            for (path, edit) in deleted.into_iter().chain(written) {
+                let has_room = edit.new.is_none() || tree.obstacle(path).is_none();
+                if edit.old != tree.get(path) || !has_room {
+                    return false;
+                }
+                tree.set(path.clone(), edit.new);
+            }
+        }
+        true
+    }
+
     /// The tree after the first `count` layers.
     pub(crate) fn tree_after<'b>(&self, base: &'b FileList, count: usize) -> Tree<'b> {
         let applied = self.layers().take(count).flatten().filter(|(_, edit)| !edit.is_waiting);

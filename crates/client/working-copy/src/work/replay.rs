@@ -171,8 +171,8 @@ impl Replay<'_> {
     /// may make further edits wait.
     fn hold_back(&mut self, edits: &mut Layer, sources: &Renames, replayed: &mut Layer) {
         loop {
-            let is_blocked = |path: &RepoPath, _: &mut Edit| overlaps(&self.blocked, path);
-            let waiting = Vec::from_iter(edits.extract_if(.., is_blocked));
+            let must_wait = |path: &RepoPath, edit: &mut Edit| self.must_wait(path, edit);
+            let waiting = Vec::from_iter(edits.extract_if(.., must_wait));
             if waiting.is_empty() {
                 return;
             }
@@ -186,6 +186,16 @@ impl Replay<'_> {
                 }
             }
         }
+    }
+
+    /// An edit above or beneath a blocked path begins to wait only if a file is still there. Otherwise
+    /// a file that the user has put in place of a conflicted one would leave the disk.
+    fn must_wait(&self, path: &RepoPath, edit: &Edit) -> bool {
+        let beneath = self.blocked.range(path..).take_while(|inner| path.covers(inner));
+        let above = path.parents().filter_map(|folder| self.blocked.get(&folder));
+        let is_in_the_way =
+            |near: &RepoPath| near == path || edit.is_waiting || self.tree.get(near).is_some();
+        !self.blocked.is_empty() && beneath.chain(above).any(is_in_the_way)
     }
 
     /// Merges the two halves of a rename, so that the other side's edits move to our new name.

@@ -93,6 +93,12 @@ impl WorkingCopy<'_> {
         self.finish(Command::Resolve, transaction).map(|()| Vec::from_iter(resolved))
     }
 
+    /// The files that lack some of their edits until the conflicts have been resolved.
+    pub fn waiting_paths(&self) -> BTreeSet<&RepoPath> {
+        let edits = self.state.view.work.layers().flatten();
+        edits.filter(|(_, edit)| edit.is_waiting).map(|(path, _)| path).collect()
+    }
+
     pub(super) fn unresolved(&self) -> Result<Vec<RepoPath>> {
         Ok(self.open_conflicts()?.into_keys().collect())
     }

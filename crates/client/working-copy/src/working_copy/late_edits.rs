@@ -170,11 +170,14 @@ impl WorkingCopy<'_> {
         let mut on_disk =
             Outcomes::from_iter(postponed.into_iter().map(|step| (step.path, step.old)));
         on_disk.extend(late_edits.iter().map(|edit| (edit.path.clone(), edit.new)));
-        transaction.after.work.add_edits(layer_of(late_edits.clone()));
-        // A move must be able to finish without the trunk, and a conflict loses nothing.
-        self.replay_with(&mut transaction, Renames::new(), |merger| {
-            merger.without_needing_the_trunk()
-        })?;
+        // A needless replay could change which edits wait, and going back must be exact.
+        if !late_edits.is_empty() {
+            transaction.after.work.add_edits(layer_of(late_edits.clone()));
+            // A move must be able to finish without the trunk, and a conflict loses nothing.
+            self.replay_with(&mut transaction, Renames::new(), |merger| {
+                merger.without_needing_the_trunk()
+            })?;
+        }
 
         let base = self
             .bases(&transaction, raced.iter().map(|step| &step.path).chain(on_disk.keys()))?
@@ -184,8 +187,10 @@ impl WorkingCopy<'_> {
         let doubtful =
             late_edits.iter().filter(|edit| is_uncertain && merged.get(&edit.path) != edit.new);
         let disputed = Vec::from_iter(doubtful.chain(&raced).map(|edit| edit.path.clone()));
-        transaction.after.work.dispute(&base, &disputed);
-        self.replay(&mut transaction, Renames::new())?;
+        if !disputed.is_empty() {
+            transaction.after.work.dispute(&base, &disputed);
+            self.replay(&mut transaction, Renames::new())?;
+        }
 
         // A late edit may be what is in the way, and its replay then makes room.
         if late_edits.is_empty() {

@@ -146,19 +146,30 @@ impl WorkingCopy<'_> {
         let contested = bases.edits.iter().filter(|edit| paths.contains(&edit.path));
         self.contents
             .prefetch_unless_purged(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
-        let written = work.written_paths();
-        let ours = work
-            .names_in_base()
-            .into_iter()
-            .filter(|(to, _)| written.covers(to))
-            .map(|(to, from)| (from, to));
-        let mut followed = Renames::from_iter(
-            ours.filter(|(from, _)| is_incoming(from) && bases.new.get(from).is_some()),
-        );
+        self.replay_across_renames(transaction, transaction.before.origin.base)
+    }
 
-        let renames = self.follow_trunk_renames(transaction, transaction.before.origin.base)?;
-        self.replay(transaction, renames.clone())?;
-        let paths = transaction.after.work.paths();
+    /// Replays work that was written on `old_base`, and notes the renames that its merges follow.
+    pub(super) fn replay_across_renames(
+        &mut self,
+        transaction: &mut Transaction,
+        old_base: Seq,
+    ) -> Result<()> {
+        let (base, work) = (self.bases(transaction, [])?.new, &transaction.after.work);
+        let (written, mut ours) = (work.written_paths(), work.names_in_base());
+        ours.retain(|_, from| {
+            let renamed = work.layers().find_map(|layer| layer.get(from)).and_then(|edit| edit.old);
+            base.get(from).is_some_and(|theirs| Some(theirs) != renamed)
+        });
+
+        let renames = self.follow_trunk_renames(transaction, old_base)?;
+        self.replay_with(transaction, renames.clone(), |merger| {
+            merger.for_work_written_on(old_base)
+        })?;
+        let (paths, conflicts) =
+            (transaction.after.work.paths(), transaction.after.work.conflicts());
+        ours.retain(|to, _| written.covers(to) || conflicts.contains_key(to));
+        let mut followed = Renames::from_iter(ours.into_iter().map(|(to, from)| (from, to)));
         followed.extend(
             renames.into_iter().filter(|(from, to)| paths.contains(to) && !paths.contains(from)),
         );

@@ -224,13 +224,20 @@ impl WorkingCopy<'_> {
         let mut transaction = self.begin()?;
         transaction.after.shelves.remove(name);
         let own = std::mem::replace(&mut transaction.after.work, work);
-        self.record_renames(&mut transaction.after.work.edits);
-        transaction.after.work.add_edits(own.edits);
-        let remainders = self.subtract_lands(&mut transaction, &old_base, &lands)?;
-        let renames = self.follow_trunk_renames(&mut transaction, base)?;
-        self.replay_with(&mut transaction, renames, |merger| merger.for_work_written_on(base))?;
-        let stack = &mut transaction.after.work.stack;
-        stack.retain(|commit| !commit.edits.is_empty() || !remainders.contains(&commit.change_id));
+        // A replay could change which edits wait, so work that is in its old place gets none.
+        let is_in_place = base == self.origin().base
+            && own.is_empty()
+            && transaction.after.work.fits(&self.bases(&transaction, [])?.new);
+        if !is_in_place {
+            self.record_renames(&mut transaction.after.work.edits);
+            transaction.after.work.add_edits(own.edits);
+            let remainders = self.subtract_lands(&mut transaction, &old_base, &lands)?;
+            self.replay_across_renames(&mut transaction, base)?;
+            let stack = &mut transaction.after.work.stack;
+            stack.retain(|commit| {
+                !commit.edits.is_empty() || !remainders.contains(&commit.change_id)
+            });
+        }
         self.finish(Command::Unshelve, transaction)?;
         self.unresolved()
     }

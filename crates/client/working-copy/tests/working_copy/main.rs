@@ -12,3 +12,4 @@ mod reverting;
 mod sandbox;
 mod trunk;
 mod undoing;
+mod waiting;
