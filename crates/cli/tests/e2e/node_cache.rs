@@ -431,6 +431,22 @@ fn a_checkout_in_memory_is_a_whole_working_copy_and_outlives_its_daemon() {
 }
 
 #[test]
+fn the_first_command_in_a_checkout_in_memory_knows_which_files_were_checked_out() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = cluster_with_files();
+    let leak = cluster.land("Leak", &[("key", "secret\n")]);
+    assert_eq!(cluster.run("checkout job --method memory --json").json()["method"], "memory");
+    cluster.land("Clean", &[("key", "clean\n")]);
+    cluster.purge("key", leak);
+    let script = "trunkline daemon stop >&2; cd job; rm src/1/1
+        trunkline pull >&2; trunkline status; cat key; cd ..; trunkline release --force job >&2";
+    let expected = "Based on trunk 3.\nNot committed:\n  deleted  src/1/1\nclean\n";
+    assert_eq!(cluster.shell(script).ok(), expected);
+}
+
+#[test]
 fn releasing_a_checkout_in_memory_deletes_nothing_from_a_folder_that_is_mounted_in_it() {
     if !needs::root() {
         return;

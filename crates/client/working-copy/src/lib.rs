@@ -66,7 +66,7 @@ pub use patch::{patch, rename_patch};
 pub use renames::{recorded_renames, renames_in_commit, stored_renames};
 pub use state::{
     Command, LandConditions, LandStatus, Layout, LogEntry, MOUNT_UPPER, Origin, Unsynced, create,
-    create_unlisted, has_signpost, origin, signpost,
+    has_signpost, origin, signpost,
 };
 pub use trunkline_git_format::attributes::NeededConversion;
 pub use work::short_id;

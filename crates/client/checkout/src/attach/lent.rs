@@ -29,7 +29,12 @@ impl Overlays {
     ) -> io::Result<MemoryCheckout> {
         assert!(owner.can_have_tree(), "another job could go on using the tree's files");
         let tree = tree.lend()?;
-        trunkline_working_copy::create_unlisted(&path_of(&tree.tree().root()), origin)?;
+        let root = path_of(&tree.tree().root());
+        // The state is that of a plain checkout. The trunk could not list the same files later, after
+        // a purge or a loss of lands.
+        let files = tree.tree().files().iter().map(|(path, file)| (path, file));
+        trunkline_working_copy::create(&root, origin, files)?;
+        trunkline_working_copy::mark_unsynced(&root)?;
         let mount = in_namespace_of(owner, || {
             if is_old_kernel() {
                 drop(self.layer_namespace.enter(tree.tree())?);

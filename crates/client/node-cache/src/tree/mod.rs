@@ -68,6 +68,11 @@ impl FileTree {
         self.root.as_fd()
     }
 
+    /// The files that the tree was made with.
+    pub fn files(&self) -> &Listing {
+        &self.files
+    }
+
     /// Call this when the job has released the tree, so that the next job can wait for its files.
     pub fn announce_return(&self) -> TreeReturn {
         TreeReturn::new(&self.cache)

@@ -40,9 +40,6 @@ pub(crate) struct BaseFiles {
     /// The highest generation that any list has had.
     #[n(2)]
     generation: u64,
-    /// Set in a new checkout that has no list yet. The first command fetches it.
-    #[n(3)]
-    is_missing: Option<bool>,
 }
 
 #[derive(Debug, Clone, Encode, Decode)]
@@ -81,24 +78,7 @@ impl BaseFiles {
     ) -> (Self, Vec<u8>) {
         let files = Vec::from_iter(files.into_iter().map(|(path, file)| (path, Some(file))));
         let (list, bytes) = List::encode(0, &files);
-        (
-            BaseFiles { lists: vec![list], changes: Vec::new(), generation: 0, is_missing: None },
-            bytes,
-        )
-    }
-
-    pub(super) fn missing() -> Self {
-        BaseFiles { is_missing: Some(true), ..BaseFiles::unlisted(&FileList::default(), 0) }
-    }
-
-    pub(crate) fn is_missing(&self) -> bool {
-        self.is_missing.is_some()
-    }
-
-    /// Lists the base's files, if they are missing.
-    pub(super) fn fill(&mut self, folder: &Path, files: Vec<FileChange>) -> Result<()> {
-        self.is_missing = None;
-        self.change(folder, files).map(drop)
+        (BaseFiles { lists: vec![list], changes: Vec::new(), generation: 0 }, bytes)
     }
 
     /// The base that holds `files` in the state file. Lists up to `generation` may still be on disk.
@@ -106,7 +86,7 @@ impl BaseFiles {
         let files = files.under(&RepoPath::root()).iter();
         let changes =
             files.map(|(path, file)| FileChange { path: path.clone(), file: Some(*file) });
-        BaseFiles { lists: Vec::new(), changes: changes.collect(), generation, is_missing: None }
+        BaseFiles { lists: Vec::new(), changes: changes.collect(), generation }
     }
 
     /// The path of the list that the checkout began with, unless that list has been replaced.

@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{
@@ -141,35 +141,16 @@ pub fn create<'a>(
     origin: Origin,
     files: impl IntoIterator<Item = (&'a RepoPath, &'a FileEntry)>,
 ) -> io::Result<Unsynced> {
-    let (base, list) = BaseFiles::of(files);
-    create_with(root, origin, base, Some(list))
-}
-
-/// Like [`create`], without the list of the base's files. The first command there fetches that list, and
-/// so needs the trunk. Most CI jobs never run one.
-pub fn create_unlisted(root: &Path, origin: Origin) -> io::Result<Unsynced> {
-    create_with(root, origin, BaseFiles::missing(), None)
-}
-
-fn create_with(
-    root: &Path,
-    origin: Origin,
-    base: BaseFiles,
-    list: Option<Vec<u8>>,
-) -> io::Result<Unsynced> {
     let folder = root.join(STATE_FOLDER);
     fs::create_dir_all(&folder)?;
     hide_from_git(&folder)?;
-    let list = base.first_list(&folder).zip(list);
-    let state = (folder.join(STATE_FILE), file::encode(&StoredState::new(origin, base)));
-    let mut written = Vec::new();
-    for (path, bytes) in list.into_iter().chain([state]) {
-        let mut file = File::create(path)?;
-        file.write_all(&bytes)?;
-        written.push(file);
-    }
-    written.extend([File::open(&folder)?, File::open(root)?]);
-    Ok(Unsynced(written))
+    let write = |path: PathBuf, bytes: Vec<u8>| {
+        File::create(path).and_then(|mut file| file.write_all(&bytes).map(|()| file))
+    };
+    let (base, list) = BaseFiles::of(files);
+    let list = write(base.first_list(&folder).expect("a new base has its first list"), list)?;
+    let state = write(folder.join(STATE_FILE), file::encode(&StoredState::new(origin, base)))?;
+    Ok(Unsynced(vec![list, state, File::open(&folder)?, File::open(root)?]))
 }
 
 /// Keeps a Git repository around the working copy from adding, stashing or cleaning the state.
@@ -260,19 +241,6 @@ impl State {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other.at(folder),
         }
-    }
-
-    /// Durably lists the base's files in a checkout that was made without that list.
-    pub(crate) fn list_base_if_missing(
-        &mut self,
-        folder: &Path,
-        fetch: impl FnOnce(&Origin) -> Result<Vec<FileChange>>,
-    ) -> Result<()> {
-        if !self.head.base.is_missing() {
-            return Ok(());
-        }
-        self.head.base.fill(folder, fetch(&self.head.origin)?)?;
-        self.save(folder)
     }
 
     /// Replaces the head on disk, atomically and durably.

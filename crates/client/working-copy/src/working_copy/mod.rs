@@ -101,8 +101,7 @@ pub fn find_root(start: &Path) -> Result<&Path> {
 
 /// Whether a checkout holds local commits or changed files. Needs no network.
 ///
-/// A mount counts as holding some, and so does a touched checkout without a list of its base. Only
-/// [`WorkingCopy::has_unlanded_work`] can tell that it does not.
+/// A mount counts as holding some. Only [`WorkingCopy::has_unlanded_work`] can tell that it does not.
 pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
     let disk = Disk::open(root)?;
     let state = State::load(&disk.state_folder())?;
@@ -114,9 +113,6 @@ pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
     }
     let base = state.head.base.load(&disk.state_folder())?;
     let roots = state.with_stack_paths(&touched.roots(&disk, &base)?);
-    if state.head.base.is_missing() {
-        return Ok(!roots.paths().is_empty());
-    }
     let ignores = Ignores::new(&disk, &state.head.origin, None);
     Ok(!compare(&state, &disk, base, &roots, ignores, None)?.is_empty())
 }
@@ -138,8 +134,6 @@ pub fn reattach(root: &Path, trunk: TrunkId, host: &dyn WorkingCopyHost) -> Resu
     let lost_branch =
         state.head.origin.branch.clone().filter(|name| Some(name) != present_name.as_ref());
     if lost_branch.is_some() || !state.head.origin.is_on_trunk(host)? {
-        // If the lost base was never listed, its files count as added, and conflict where the trunk's differ.
-        state.list_base_if_missing(&disk.state_folder(), |_| Ok(Vec::new()))?;
         let contents = ContentStore::of(host, &disk);
         for commit in &state.stack {
             for change in commit.changes.iter() {
@@ -192,13 +186,10 @@ impl<'a> WorkingCopy<'a> {
         root: &Path,
         host: &'a dyn WorkingCopyHost,
     ) -> Result<(Self, Option<Error>)> {
-        let (lock, disk, mut state) = lock_and_load(root)?;
+        let (lock, disk, state) = lock_and_load(root)?;
         if state.head.origin.layout == Layout::Mount && !disk.is_live_fuse_mount() {
             return Err(Error::MountLost);
         }
-        state.list_base_if_missing(&disk.state_folder(), |origin| {
-            origin.fetch_base(host, &origin.selection)
-        })?;
         overlay_copy::refuse_upper_folder(&disk, &state)?;
         let may_be_upper_folder = overlay_copy::may_be_upper_folder(&disk, &state);
         // An older version or a power cut may have left that file out. In a read-only folder this

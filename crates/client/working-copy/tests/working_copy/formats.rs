@@ -112,21 +112,3 @@ fn a_working_copy_joins_only_a_trunk_that_has_its_base() {
     assert!(sandbox.open().edits(&Selection::everything()).unwrap().is_empty());
     assert_eq!(sandbox.open().land(None).unwrap().seq, Seq(3));
 }
-
-#[test]
-fn a_checkout_without_a_list_of_its_base_fetches_that_list_once() {
-    let sandbox = Sandbox::new(&[("edited", "old"), ("deleted", "old"), ("kept", "old")]);
-    let origin = origin(sandbox.root()).unwrap();
-    std::fs::remove_file(sandbox.path(".trunkline/base-0")).unwrap();
-    trunkline_working_copy::create_unlisted(sandbox.root(), origin).unwrap();
-    sandbox.write("edited", "new");
-    std::fs::remove_file(sandbox.path("deleted")).unwrap();
-    for calls_left in [None, Some(0)] {
-        sandbox.trunk.history().calls_left = calls_left;
-        let edits = sandbox.open().edits(&Selection::everything()).unwrap();
-        assert_eq!(
-            Vec::from_iter(edits.iter().map(|edit| edit.path.to_string())),
-            ["deleted", "edited"]
-        );
-    }
-}
