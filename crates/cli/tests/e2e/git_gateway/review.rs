@@ -270,6 +270,25 @@ fn git_fetches_a_draft_as_one_commit_on_its_base() {
 }
 
 #[test]
+fn a_partial_clone_gets_an_open_drafts_files_from_a_gateway_that_has_never_listed_it() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.in_app("save new drafted; git push -q origin HEAD:refs/for/main").ok();
+    for filter in ["blob:none", "tree:0"] {
+        let fetch = format!(
+            "rm -rf job; git clone -q --filter={filter} $GIT/trunk.git job
+             git -C job fetch -q origin refs/drafts/d1:draft"
+        );
+        cluster.shell(&fetch).ok();
+        cluster.wipe("git-1");
+        cluster.restart();
+        // On a busy machine, the gateway may need more than one request's time to list the drafts.
+        wait_until("Git gets the files", || cluster.shell("git -C job show draft").code() == 0);
+        assert_eq!(cluster.shell("git -C job show draft:app/new").ok(), "drafted\n");
+    }
+}
+
+#[test]
 fn git_fetches_a_draft_for_a_release_branch() {
     let cluster = small_cluster();
     cluster.clone_app();

@@ -202,12 +202,15 @@ impl GitGateway {
                 Err(error) if error.code == ErrorCode::NotFound => {
                     let catalog = self.catalog(payer).await?;
                     let current = self.open_current(payer, name).await?;
-                    attempt(
-                        current.clone(),
-                        self.release_refs(payer, &current, catalog).await?,
-                        true,
-                    )
-                    .await?
+                    let refs = self.release_refs(payer, &current, catalog).await?;
+                    match attempt(current.clone(), refs.clone(), true).await {
+                        // A partial clone asks for a draft's trees and blobs without naming the draft.
+                        Err(error) if error.code == ErrorCode::NotFound => {
+                            self.layer_refs(payer, &current, &[]).await?;
+                            attempt(current, refs, true).await?
+                        }
+                        answer => answer?,
+                    }
                 }
                 answer => answer?,
             };

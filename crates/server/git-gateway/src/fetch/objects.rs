@@ -48,7 +48,10 @@ impl Wants {
             } else if repository.store.find_crafted_blob(id)?.is_some() {
                 return Err(crafted_blob(id));
             } else {
-                return Err(Error::not_found(format!("this repository has no object {id}")));
+                return Err(Error::not_found(format!(
+                    "this repository has no object {id}; if it belongs to a draft or a candidate, \
+                     fetch that ref again"
+                )));
             }
         }
         Ok(wants)
