@@ -33,6 +33,13 @@ const CHANGES: [&str; 12] = [
     "mv a/a swapped && mv a/b a/a && mv swapped a/b",
 ];
 
+/// Keeps only a memory map of `view/x`. Python's own `mmap` would keep a descriptor too.
+const WRITE_THROUGH_MAP: &str = "import ctypes, mmap, os, sys
+libc, file = ctypes.CDLL(None), os.open('view/x', os.O_RDWR)
+libc.mmap.restype = ctypes.c_void_p
+address = libc.mmap(None, 1, mmap.PROT_WRITE, mmap.MAP_SHARED, file, 0)
+os.close(file); os.system('umount -l view; echo ready'); sys.stdin.read(); ctypes.memset(address, 0, 1)";
+
 /// Its mounts are private. A copy of one in another test's namespace would keep files from being handed on.
 #[expect(unsafe_code, reason = "unsharing is unsafe for descriptor tables, which stay shared here")]
 async fn machine() -> Option<Machine> {
@@ -104,9 +111,11 @@ async fn a_process_that_a_job_left_behind_reaches_no_file_of_the_next_job() {
         format!("exec unshare -m sh -c '{bound}; cd ..; echo ready; read line; cd view; {later}'"),
         format!("exec unshare -m sh -c '{bound}; umount -l .; {later}'"),
         format!("exec unshare -m sh -c '{bound}; exec 3>>x; cd ..; umount -l view; {later}'"),
+        format!("exec unshare -m sh -c '{bound}; cd ..; exec python3 -c \"$WRITE_THROUGH_MAP\"'"),
     ] {
         check_out(&machine, "job", &files(), Method::Memory).await;
         let mut command = shell(&machine.path("job"), &script);
+        command.env("WRITE_THROUGH_MAP", WRITE_THROUGH_MAP);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let mut left_behind = command.spawn().unwrap();
         let mut lines = BufReader::new(left_behind.stdout.take().unwrap()).lines();

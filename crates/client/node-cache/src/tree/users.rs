@@ -55,19 +55,30 @@ pub(super) fn is_mounted(tree: &FileTree) -> io::Result<bool> {
 }
 
 /// The inodes of the tree's file system that any process has as its current folder, and those that a
-/// process has open which was started `since` then. Servers have too many descriptors to look at them all.
+/// process has open or mapped which was started `since` then. Servers have too many descriptors to look at
+/// them all.
 pub(super) fn held_inodes(tree: &FileTree, since: BootTicks) -> io::Result<HashSet<u64>> {
-    let mut links = Vec::new();
+    let (mut links, mut mapped) = (Vec::new(), Vec::new());
     for process in processes()? {
         links.push(process.join("cwd"));
         if BootTicks::at_start_of(&process).is_some_and(|start| start >= since) {
             let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
             links.extend(descriptors.map(|descriptor| descriptor.path()));
+            let maps = fs::read(process.join("maps")).unwrap_or_default();
+            mapped.extend(String::from_utf8_lossy(&maps).lines().filter_map(mapped_file));
         }
     }
     let own_device = fstat(&tree.root)?.st_dev;
-    let targets = links.iter().filter_map(|link| device_and_inode(link));
+    let targets = links.iter().filter_map(|link| device_and_inode(link)).chain(mapped);
     Ok(targets.filter(|(device, _)| *device == own_device).map(|(_, inode)| inode).collect())
+}
+
+/// The device and the inode in a line of `/proc/PID/maps`.
+fn mapped_file(line: &str) -> Option<(u64, u64)> {
+    let mut fields = line.split(' ').skip(3);
+    let (major, minor) = fields.next()?.split_once(':')?;
+    let from_hex = |digits| u32::from_str_radix(digits, 16).ok();
+    Some((makedev(from_hex(major)?, from_hex(minor)?), fields.next()?.parse().ok()?))
 }
 
 fn processes() -> io::Result<Vec<PathBuf>> {

@@ -1,0 +1,12 @@
+# A memory map followed a file into the next job's checkout
+
+Tier 2. It was found by letting jobs leave processes behind, and was never released.
+
+**How it showed.** A process mapped a file through a bind mount of one folder of a checkout in memory, and closed its descriptor. The bind mount was detached with `umount --lazy`, and the checkout was released.
+The next job inherited that file, and then saw the process's writes.
+
+**Cause.** A detached mount is in no mount table. The node cache looked for its users only among descriptors and current folders.
+
+**Fix.** It also reads the memory maps of the processes that have started since the checkout.
+
+**Test.** `a_process_that_a_job_left_behind_reaches_no_file_of_the_next_job` in `crates/client/checkout/tests/methods/lent.rs`.
