@@ -29,3 +29,11 @@ They become conflicts, because they may lack what colleagues have landed since. 
 
 **Why.** A replay handles deletions first. A conflicted deletion shows markers, so the second replay took it for a written file, and met the new file before the conflict that this file had to wait for.
 The test is `a_file_that_replaces_a_conflicted_folder_still_waits_after_another_replay`.
+
+## Taking back a pull did not give back an ignored file
+
+**How it showed.** This one was found by hand. A colleague landed a file under the name of the user's ignored `.env`, and the pull made a conflict of the two.
+`undo` then left markers in that file, and `pull --abort` removed it, with only a copy of the markers in `displaced`. A new file of over 100 MiB stayed a conflict after `undo`.
+
+**Why.** The pull's snapshot lacks such a file, which enters the log with the merge that follows. Both commands now read it from there. They write it without adding it to the work, so it stays ignored.
+The test is `taking_back_a_pull_gives_back_a_hidden_file_that_it_has_merged`.

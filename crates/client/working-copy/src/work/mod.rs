@@ -344,7 +344,7 @@ impl<'b> Tree<'b> {
     }
 
     /// What keeps `path` from being a file: a file above it, or `path` itself if it is a folder.
-    fn obstacle(&self, path: &RepoPath) -> Option<RepoPath> {
+    pub(crate) fn obstacle(&self, path: &RepoPath) -> Option<RepoPath> {
         let is_folder = || self.get(path).is_none() && self.occupies(path);
         let file_above = path.parents().find(|folder| self.get(folder).is_some());
         file_above.or_else(|| is_folder().then(|| path.clone()))

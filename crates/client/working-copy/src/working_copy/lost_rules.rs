@@ -85,7 +85,12 @@ impl WorkingCopy<'_> {
     /// their files. A later file in such a folder thus obeys the rules.
     pub(super) fn forget_files_that_kept_their_rule(&mut self) {
         // If the folders cannot be read now, they stay hidden as a whole.
-        if let Ok(files) = self.hidden_without_rule() {
+        if let Ok(mut files) = self.hidden_without_rule() {
+            // Going back may yet restore a hidden file that has met a pulled one.
+            let (view, noted) = (&self.state.view, &self.state.head.formerly_ignored);
+            if view.pull_start.is_some() || !view.work.is_settled() {
+                files.extend(&view.work.paths() & noted);
+            }
             self.state.head.formerly_ignored = files;
         }
         if let Ok(files) = self.newly_ignored()

@@ -23,7 +23,7 @@ use crate::scan::Differences;
 use crate::state::{
     Command, DiskMove, LandStatus, Layout, MountMove, Operation, View, state_file_bytes,
 };
-use crate::work::{Edit, Layer, Renames, Tree, Work, layer_of};
+use crate::work::{Edit, Layer, Outcomes, Renames, Tree, Work, layer_of};
 
 /// Most file systems give a file its room in blocks of this size.
 const BLOCK_BYTES: u64 = 4096;
@@ -36,6 +36,8 @@ pub(super) struct Transaction {
     pub(super) base_changes: Vec<FileChange>,
     /// The untracked files and folders that the snapshot has left out because they are ignored.
     pub(super) ignored: Vec<RepoPath>,
+    /// Files that the move also writes where there is room, although they are no part of the work.
+    pub(super) untracked: Outcomes,
     /// Set if ignore rules change that are not among the working files.
     pub(super) changes_outer_rules: bool,
     /// The parts of the move that do not follow from the views.
@@ -52,9 +54,17 @@ pub(super) struct Bases {
 
 impl Transaction {
     pub(super) fn on(view: View) -> Self {
-        let (base_changes, ignored, changes_outer_rules, disk_move) = Default::default();
+        let (base_changes, ignored, untracked, changes_outer_rules, disk_move) = Default::default();
         let (before, after) = (view.clone(), view);
-        Transaction { before, after, base_changes, ignored, changes_outer_rules, disk_move }
+        Transaction {
+            before,
+            after,
+            base_changes,
+            ignored,
+            untracked,
+            changes_outer_rules,
+            disk_move,
+        }
     }
 }
 
@@ -196,9 +206,14 @@ impl WorkingCopy<'_> {
     pub(super) fn append(&mut self, command: Command, mut transaction: Transaction) -> Result<()> {
         let folder = self.disk.state_folder();
         refuse_link_conflicts(&transaction.after.work)?;
-        let bases = self.bases(&transaction, [])?;
+        let bases = self.bases(&transaction, transaction.untracked.keys())?;
         let on_disk = transaction.before.work.shown(&bases.old);
-        let wanted = transaction.after.work.shown(&bases.new);
+        let mut wanted = transaction.after.work.shown(&bases.new);
+        for (path, file) in std::mem::take(&mut transaction.untracked) {
+            if wanted.get(&path).is_none() && wanted.obstacle(&path).is_none() {
+                wanted.set(path, file);
+            }
+        }
         let mut planned = DiskMove {
             steps: on_disk.edits_to(&wanted, &bases.edits),
             ..std::mem::take(&mut transaction.disk_move)

@@ -10,7 +10,7 @@ use super::transaction::Transaction;
 use crate::error::{Error, Result};
 use crate::files::{FileList, Rename, is_aside_name};
 use crate::state::{Command, LogEntry, Origin, Shelf, View};
-use crate::work::{Renames, fold, layer_of};
+use crate::work::{Outcomes, Renames, fold, layer_of};
 
 impl WorkingCopy<'_> {
     /// The operations that can be gone back to, oldest first.
@@ -25,6 +25,7 @@ impl WorkingCopy<'_> {
         let (entry, last_part) = self.last_command()?;
         let read = |number| self.state.head.read(&self.disk.state_folder(), number);
         let mut transaction = self.begin_going_back(entry.number, read(entry.number)?.before)?;
+        transaction.untracked = self.untracked_files_merged_by(last_part, &transaction)?;
         let (mut then, now) = (read(last_part)?.after, &transaction.before.work);
         let bases = self.bases(&transaction, &then.work.paths())?;
         if then.lacks_old_files {
@@ -38,6 +39,7 @@ impl WorkingCopy<'_> {
         since.retain(|edit| {
             !conflicts.contains_key(&edit.path) || restored.get(&edit.path) == edit.old
         });
+        since.retain(|edit| !transaction.untracked.contains_key(&edit.path));
         if !since.is_empty() {
             transaction.after.work.add_edits(layer_of(since));
             self.replay_with(&mut transaction, Renames::new(), |merger| {
@@ -77,6 +79,7 @@ impl WorkingCopy<'_> {
         self.state.begin_log(&self.disk.state_folder())?;
         let pull = self.state.head.read(&self.disk.state_folder(), number)?;
         let mut transaction = self.begin_going_back(number, pull.before)?;
+        transaction.untracked = self.untracked_files_merged_by(number, &transaction)?;
         let incoming = transaction.base_changes.iter().map(|change| change.path.clone());
         let work = &transaction.after.work.paths() | &pull.after.work.paths();
         let involved = self.state.with_stack_paths(&incoming.chain(work).collect());
@@ -103,6 +106,24 @@ impl WorkingCopy<'_> {
             }
         }
         self.finish(Command::Restore(number), transaction)
+    }
+
+    /// The files that the move of operation `number` has met, but that the view to which we are `going_back`
+    /// lacks, because they were ignored or very large. Only the next operation has them as they were.
+    fn untracked_files_merged_by(&self, number: u64, going_back: &Transaction) -> Result<Outcomes> {
+        let head = &self.state.head;
+        if head.entry(number + 1).is_none_or(|entry| entry.command != Command::LateEdits) {
+            return Ok(Outcomes::new());
+        }
+        let mut merge = head.read(&self.disk.state_folder(), number + 1)?;
+        let mut met = merge.before.work.held.pop().unwrap_or_default();
+        let conflicts = merge.after.work.conflicts();
+        let base = self.bases(going_back, met.keys())?.new;
+        let restored = going_back.after.work.shown(&base);
+        met.retain(|path, edit| {
+            edit.new.is_some() && conflicts.contains_key(path) && restored.get(path).is_none()
+        });
+        Ok(met.into_iter().map(|(path, edit)| (path, edit.new)).collect())
     }
 
     /// The entry has the number of the command's first operation. The number of its last one follows.

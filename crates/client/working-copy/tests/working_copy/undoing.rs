@@ -381,3 +381,26 @@ fn a_pull_in_a_large_checkout_keeps_the_edits_that_it_does_not_meet() {
     assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
     assert_eq!(read("name~local"), "ours");
 }
+
+#[test]
+fn taking_back_a_pull_gives_back_a_hidden_file_that_it_has_merged() {
+    for (is_abort, loses_rule) in [(false, false), (false, true), (true, false), (true, true)] {
+        let sandbox = Sandbox::new(&[(".gitignore", ".env\n")]);
+        sandbox.write(".env", "secret\n");
+        if loses_rule {
+            sandbox.trunk.land_texts(&[(".gitignore", Some(""), None)]);
+            sandbox.open().pull().unwrap();
+        }
+        let before = look(&sandbox);
+        sandbox.trunk.land_texts(&[(".env", Some("example\n"), None)]);
+        assert_eq!(sandbox.open().pull().unwrap().unresolved, select(".env").paths());
+
+        match is_abort {
+            true => sandbox.open().abort_pull().unwrap(),
+            false => assert_eq!(sandbox.open().undo().unwrap().command, Command::Pull),
+        }
+        assert_eq!(look(&sandbox), before);
+        let status = sandbox.open().status(&Selection::everything()).unwrap();
+        assert!(status.edits.is_empty() && status.unresolved.is_empty(), "{:?}", status.edits);
+    }
+}
