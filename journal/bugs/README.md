@@ -11,6 +11,7 @@ Bugs with one cause share a file.
 - [A blob store passed for another, or for a whole pair](a-store-passed-for-another.md)
 - [A client gave up while a live node was still working on its land](client-gives-up-beside-a-live-attempt.md)
 - [Every TLS handshake took a second round trip, and used P-384](tls-handshake-took-a-second-round-trip.md)
+- [A first sign-in took a name that already meant somebody](sign-in-review.md)
 - [A purge harmed others, or left a copy](purge-review.md)
 - [A checkout in memory did not know which files it had got](checkout-in-memory-lacked-its-state.md)
 - [A partial clone could not get a draft's files from another gateway](git-partial-clone-lacks-a-drafts-files.md)

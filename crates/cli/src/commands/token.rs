@@ -136,6 +136,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
             context.ui.result(&CreatedToken { token: &token, serial }, &token)
         }
         Action::Bind { name, subject } => {
+            // Both usually come from a list that the provider has exported.
+            let [name, subject] =
+                [name, subject].map(|text| text.trim_start_matches('\u{feff}').trim().to_owned());
             let answer = json!({"name": name, "subject": subject});
             let text = format!("The person with the subject {subject:?} now signs in as {name:?}.");
             client.admin(AdminRequest::BindName { name, subject }).await?;

@@ -10,6 +10,7 @@
 mod config;
 mod identity_token;
 mod issuer;
+mod names;
 mod people;
 mod ring_signatures;
 mod workloads;
@@ -17,6 +18,7 @@ mod workloads;
 use std::path::Path;
 
 pub use config::SignInConfig;
+pub use names::{ClaimedName, check_name, is_look_alike};
 pub use people::{People, Person, Renewal};
 use trunkline_protocol::{Error, Result};
 pub use workloads::{TrustRule, Workloads};

@@ -27,6 +27,7 @@ use trunkline_protocol::{Error, Result, Role, SignInReply};
 use crate::config::ProviderSettings;
 use crate::identity_token::{Claims, IdentityToken, refusal};
 use crate::issuer::Issuer;
+use crate::names::ClaimedName;
 
 /// The time that a person has at the provider's pages.
 const PENDING_LIFETIME_S: i64 = 15 * 60;
@@ -78,7 +79,7 @@ pub struct Person {
     /// The provider's permanent id for the person.
     pub subject: String,
     /// The name that the provider gives now. Only a first sign-in needs one.
-    pub name: Result<String>,
+    pub name: Result<ClaimedName>,
     /// Set if the provider allows renewals.
     pub refresh_token: Option<RefreshToken>,
 }
@@ -194,7 +195,7 @@ impl People {
         })
     }
 
-    async fn name_of(&self, claims: &Claims, tokens: &Tokens) -> Result<String> {
+    async fn name_of(&self, claims: &Claims, tokens: &Tokens) -> Result<ClaimedName> {
         let (claim, mut profile) = (&self.settings.name_claim, claims.others.clone());
         profile["sub"] = claims.subject.clone().into();
         // By the standard, the code flow gives a profile only at the endpoint `userinfo`.
@@ -212,7 +213,11 @@ impl People {
             _ if claim == "email" && (verified == false || verified == "false") => {
                 Err(failed("the provider has not verified your email address"))
             }
-            Value::String(name) => Ok(name.trim().to_owned()),
+            Value::String(name) => Ok(ClaimedName {
+                text: name.trim().to_owned(),
+                is_verified: claim == "sub"
+                    || claim == "email" && (verified == true || verified == "true"),
+            }),
             _ => {
                 Err(failed(format!("the provider gave no `{claim}`, which `name_claim` asks for")))
             }

@@ -44,9 +44,9 @@ impl Workloads {
         self.issuers.values()
     }
 
-    /// The names that the rules give out.
-    pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.rules.iter().map(|rule| rule.grant.name.as_str())
+    /// What the rules give out.
+    pub fn grants(&self) -> impl Iterator<Item = &Grant> {
+        self.rules.iter().map(|rule| &rule.grant)
     }
 
     /// The first rule that a valid identity token matches, and the token's subject.

@@ -170,6 +170,7 @@ fn execute(
             names::follow(state, &entry)?;
             audit::append(state, *entry);
         }
+        Command::HoldNames(used) => used.iter().try_for_each(|name| names::hold(state, name))?,
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::Purge { token, time, purge } => return purges::purge(state, &token, time, *purge),
         Command::RestoreTombstone(tombstone) => purges::add(state, &tombstone)?,

@@ -4,16 +4,19 @@
 //! author could approve their own draft. These rows follow from the audit stream alone, so a restore
 //! of that stream brings them back.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_protocol::{AuditEntry, AuditKind, Identity};
 
-use crate::tables::{encode, read};
+use crate::tables::{decode, encode, read};
 use crate::transaction::Transaction;
-use crate::{Table, Tables};
+use crate::{KeyRange, Table, Tables};
 
-/// A person, or `None` if the name is that of tokens from an administrator.
+const PERSON_PREFIX: &[u8] = b"person/";
+
+/// A person, or `None` if only an administrator can give out the name.
 #[derive(Encode, Decode)]
 struct Holder(#[n(0)] Option<Identity>);
 
@@ -26,12 +29,18 @@ fn name_key(name: &str) -> Vec<u8> {
 }
 
 fn person_key(identity: &Identity) -> Vec<u8> {
-    [&b"person/"[..], blake3::hash(&encode(identity)).as_bytes()].concat()
+    [PERSON_PREFIX, blake3::hash(&encode(identity)).as_bytes()].concat()
 }
 
 /// The name that is bound to a person.
 pub fn name_of_person(tables: &dyn Tables, identity: &Identity) -> io::Result<Option<String>> {
     Ok(read(tables, Table::Metadata, &person_key(identity))?.map(|PersonRow(name)| name))
+}
+
+/// Every name that is bound to a person.
+pub fn names_of_people(tables: &dyn Tables) -> io::Result<BTreeSet<String>> {
+    let rows = tables.scan(Table::Metadata, &KeyRange::prefix(PERSON_PREFIX));
+    rows.map(|row| decode(&row?.1).map(|PersonRow(name)| name)).collect()
 }
 
 /// Whether exactly this name is bound to a person.
@@ -42,7 +51,8 @@ pub fn is_name_of_person(tables: &dyn Tables, name: &str) -> io::Result<bool> {
     }
 }
 
-fn is_free(tables: &dyn Tables, name: &str) -> io::Result<bool> {
+/// Whether nobody has held the name, in any letter case.
+pub fn is_name_free(tables: &dyn Tables, name: &str) -> io::Result<bool> {
     Ok(tables.get(Table::Metadata, &name_key(name))?.is_none())
 }
 
@@ -51,21 +61,27 @@ pub(crate) fn forbids(tables: &dyn Tables, entry: &AuditEntry) -> io::Result<boo
     let AuditKind::SignedIn { identity, .. } = &entry.kind else { return Ok(false) };
     Ok(match name_of_person(tables, identity)? {
         Some(own_name) => own_name != entry.by,
-        None => !is_free(tables, &entry.by)?,
+        None => !is_name_free(tables, &entry.by)?,
     })
 }
 
 /// Records what an event does to the names.
 pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Result<()> {
     match &entry.kind {
-        AuditKind::SignedIn { identity, .. } if is_free(state, &entry.by)? => {
+        AuditKind::SignedIn { identity, .. } if is_name_free(state, &entry.by)? => {
             bind(state, &entry.by, identity)?;
         }
         AuditKind::NameBound { name, identity } => bind(state, name, identity)?,
-        AuditKind::TokenCreated { name, .. } if is_free(state, name)? => {
-            state.put(Table::Metadata, &name_key(name), &Holder(None));
-        }
+        AuditKind::TokenCreated { name, .. } => hold(state, name)?,
         _ => {}
+    }
+    Ok(())
+}
+
+/// From now on, only an administrator can give out the name.
+pub(crate) fn hold(state: &mut Transaction<'_>, name: &str) -> io::Result<()> {
+    if is_name_free(state, name)? {
+        state.put(Table::Metadata, &name_key(name), &Holder(None));
     }
     Ok(())
 }

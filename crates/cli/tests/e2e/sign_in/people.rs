@@ -18,7 +18,7 @@ fn start_with_lifetime(lifetime: &str) -> Option<(Cluster, Running)> {
          name_claim = 'preferred_username'
          role = 'land'
          lifetime = '{lifetime}'
-         workloads = [{{ issuer = ISSUER, audience = 'ci', subject = '*', name = 'job', role = 'read' }}]"
+         workloads = [{{ issuer = ISSUER, audience = 'ci', subject = '*', name = 'job', role = 'read', for = 'pat' }}]"
     );
     let (cluster, provider) = start(&settings, "--caches 1")?;
     set_names(&cluster, &[("1", "ada"), ("2", "bob")]);
@@ -38,6 +38,19 @@ fn run_as(cluster: &Cluster, subject: &str, script: &str) -> Run {
         "unset TRUNKLINE_TOKEN; export SUBJECT={subject} HOME=$PWD/home-{subject} no_proxy='*'
          export GIT_{{AUTHOR,COMMITTER}}_{{NAME,EMAIL}}=person; mkdir -p $HOME\n{script}"
     ))
+}
+
+fn sign_in(cluster: &Cluster, subject: &str, name: &str) -> Run {
+    set_names(cluster, &[(subject, name)]);
+    run_as(cluster, subject, "trunkline login")
+}
+
+/// Replaces the cluster with one from the backup in the folder `safe`.
+fn restore(cluster: Cluster) -> Cluster {
+    cluster
+        .shell("trunkline down --dir cluster; rm -r cluster; trunkline restore safe --dir cluster")
+        .ok();
+    cluster.start_again("--sign-in sign-in.toml --replicas 1 --caches 1")
 }
 
 fn current_token(cluster: &Cluster, subject: &str) -> String {
@@ -94,10 +107,6 @@ fn a_browser_on_another_machine_can_sign_the_command_in() {
 #[test]
 fn nobody_takes_a_name_or_gets_a_second_one_without_an_administrator_even_after_a_restore() {
     let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
-    let sign_in = |cluster: &Cluster, subject, name| {
-        set_names(cluster, &[(subject, name)]);
-        run_as(cluster, subject, "trunkline login")
-    };
     cluster.created_token("--name carol --role land");
     assert_eq!(sign_in(&cluster, "1", "ada").ok(), "Signed in as ada.\n");
     assert_eq!(sign_in(&cluster, "1", "reviewer").ok(), "Signed in as ada.\n");
@@ -105,14 +114,12 @@ fn nobody_takes_a_name_or_gets_a_second_one_without_an_administrator_even_after_
     for name in ["ada", "ADA", "carol", "job", "admin"] {
         expect_text(sign_in(&cluster, "2", name), "belongs to another person or to a token");
     }
-    for name in ["cache:eu", "team/ada", "@owners"] {
-        expect_text(sign_in(&cluster, "2", name), "a person cannot have the name");
-    }
-    cluster.run("token bind carol --subject 3").ok();
+    expect_text(sign_in(&cluster, "2", "cache:eu"), "must begin with a letter or a digit");
+    expect_text(sign_in(&cluster, "2", "\u{430}da"), "readers could take for others");
+    cluster.shell(r"trunkline token bind 'carol ' --subject $' 3\r'").ok();
 
-    let restore = "trunkline backup safe; trunkline down --dir cluster; rm -r cluster; trunkline restore safe --dir cluster";
-    cluster.shell(restore).ok();
-    let cluster = cluster.start_again("--sign-in sign-in.toml --replicas 1 --caches 1");
+    cluster.run("backup safe").ok();
+    let cluster = restore(cluster);
     for name in ["ada", "carol", "agent"] {
         expect_text(sign_in(&cluster, "2", name), "belongs to another person or to a token");
     }
@@ -120,6 +127,41 @@ fn nobody_takes_a_name_or_gets_a_second_one_without_an_administrator_even_after_
     cluster.run("token bind ada --subject 2").ok();
     assert_eq!(sign_in(&cluster, "2", "bob").ok(), "Signed in as ada.\n");
     expect_text(sign_in(&cluster, "1", "ada"), "belongs to another person or to a token");
+}
+
+#[test]
+fn a_name_with_rights_or_a_history_is_not_free_even_if_a_backup_lacks_its_binding() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let policy = "[groups]\nleads = ['olga']";
+    cluster.land("Rules", &[("POLICY", policy), ("app/POLICY", "[check.test]\nby = 'ci'")]);
+    for name in ["olga", "OLGA", "ci", "pat"] {
+        expect_text(sign_in(&cluster, "3", name), "is reserved");
+    }
+    sign_in(&cluster, "1", "ada").ok();
+    Person { cluster: &cluster, token: current_token(&cluster, "1") }.save("one", &[("a", "a")]);
+    sign_in(&cluster, "2", "bob").ok();
+    let push = "git clone -q $(trunkline git-url) work; cd work; touch b; git add b; git commit -qm B; git push -q";
+    run_as(&cluster, "2", push).ok();
+
+    run_as(&cluster, "2", "trunkline backup safe").ok();
+    let cluster = restore(cluster);
+    for name in ["ada", "bob"] {
+        expect_text(sign_in(&cluster, "3", name), "belongs to another person or to a token");
+    }
+    expect_text(sign_in(&cluster, "3", "olga"), "is reserved");
+    assert_eq!(sign_in(&cluster, "3", "newcomer").ok(), "Signed in as newcomer.\n");
+    cluster.run("token bind olga --subject 4").ok();
+    assert_eq!(sign_in(&cluster, "4", "olga").ok(), "Signed in as olga.\n");
+}
+
+#[test]
+fn a_misspelt_name_of_a_person_or_a_trust_rule_is_reported() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    sign_in(&cluster, "1", "ada").ok();
+    expect_text(cluster.run("token revoke Ada"), "the tokens of \"ada\" are still valid");
+    expect_text(cluster.run("token revoke JOB"), "the tokens of \"job\" are still valid");
+    let land = "trunkline checkout work --method plain; cd work; echo \"owners = ['Ada']\" > POLICY; trunkline land -m Rules";
+    expect_text(cluster.shell(land), "the token's name is \"ada\"");
 }
 
 #[test]
@@ -172,6 +214,7 @@ fn a_copy_of_a_sign_in_is_not_renewed_after_a_revocation_or_after_signing_out() 
 #[test]
 fn an_expired_sign_in_voids_no_approval_and_cancels_no_waiting_submit() {
     let Some((cluster, _provider)) = start_with_lifetime("8s") else { return };
+    cluster.run("token bind ada --subject 1").ok();
     cluster.land("Rules", &[("POLICY", "owners = ['ada']\n[check.test]\nby = 'admin'")]);
     let version = Person::named(&cluster, "author").save("one", &[("a", "a")]);
     run_as(&cluster, "1", "trunkline login").ok();
@@ -194,7 +237,8 @@ fn a_person_signs_in_to_the_web_view_in_a_real_browser() {
         let claims = json!({"email": "ada@example.com", "email_verified": is_verified});
         cluster.write("people.json", json!({"1": claims}).to_string());
     };
-    cluster.land("First", &[("a", "one\n")]);
+    // A verified address needs no administrator, although a policy lists it.
+    cluster.land("First", &[("POLICY", "owners = ['ada@example.com']")]);
     let Some(browser) = Browser::signed_in(&cluster) else { return };
     let go_to_provider = || {
         browser.open("/change/1");

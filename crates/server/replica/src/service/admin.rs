@@ -64,7 +64,8 @@ pub(super) async fn admin(
             revoke(replica, caller, name).await.map(|()| AdminReply::Done)
         }
         AdminRequest::RevokeTokenAndWait { name } => {
-            revoke(replica, caller, name).await?;
+            revoke(replica, caller, name.clone()).await?;
+            super::token_names::report_missed_sign_in(replica, context, name).await?;
             list_uninformed(replica, context, replica.state.info().revocations_version).await
         }
         AdminRequest::ListUninformedNodes { version } => {
@@ -218,7 +219,7 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
 fn check_form(request: &AdminRequest) -> Result<()> {
     match request {
         AdminRequest::CreateToken { grant, .. } => grant.check_form(),
-        AdminRequest::BindName { name, subject } => super::sign_in::check_person(name, subject),
+        AdminRequest::BindName { name, subject } => super::sign_in::check_binding(name, subject),
         AdminRequest::CreateOfflineToken { grant, lifetime_s } => {
             grant.check_form().and(grant.check_offline(*lifetime_s))
         }

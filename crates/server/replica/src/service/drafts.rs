@@ -23,7 +23,7 @@ use trunkline_repo::{DraftService, HeldView, RequestContext};
 use trunkline_state::{DraftCommand, Reply, StateInfo, Tables, Week};
 
 use super::quota::QuotaCharge;
-use super::{Replica, git_files, land, objects, staging, token_list, validate, views};
+use super::{Replica, git_files, land, objects, staging, token_names, validate, views};
 
 #[async_trait]
 impl DraftService for Replica {
@@ -116,8 +116,7 @@ impl Host for Replica {
     }
 
     fn token_names(&self, tables: &dyn Tables) -> Result<BTreeSet<String>> {
-        let tokens = token_list::actors(self, tables)?.into_iter();
-        Ok(tokens.filter(|token| !token.is_revoked).map(|token| token.actor.name).collect())
+        token_names::in_use(self, tables)
     }
 
     fn open_count(&self) -> u64 {

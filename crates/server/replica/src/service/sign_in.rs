@@ -8,14 +8,17 @@ use trunkline_protocol::{
     SignInRequest, new_retry_id,
 };
 use trunkline_repo::ReadService;
-use trunkline_sign_in::{People, Person, Renewal};
-use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, Refusal, TokenId, name_of_person};
+use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
+use trunkline_state::{
+    AUDIT_FEATURE_LEVEL, Command, Refusal, TokenId, is_name_free, name_of_person,
+};
 
 use super::{Replica, admin, deployment, disk_error, token_list};
 use crate::state::{LiveState, refusal_error};
 
 /// OpenID Connect's own limit.
 const SUBJECT_BYTES_MAX: usize = 255;
+const IS_HELD: &str = "belongs to another person or to a token";
 
 pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<SignInReply> {
     let session = match (request, &replica.sign_in.people) {
@@ -60,7 +63,7 @@ async fn finish(replica: &Replica, people: &People, pending: &str, query: &str) 
     let command = Command::Audited { entry, command: Command::Noop.encode() }.encode();
     match replica.propose_slow(command, Default::default()).await? {
         Ok(_) => {}
-        Err(Refusal::NameHeld) => return Err(name_is_held(&name, &subject)),
+        Err(Refusal::NameHeld) => return Err(refused_name(&name, IS_HELD, &subject)),
         Err(refusal) => return Err(refusal_error(refusal)),
     }
     let first_token = session.token.clone();
@@ -120,49 +123,58 @@ async fn bound_name(replica: &Replica, identity: Identity) -> Result<Option<Stri
     replica.state.read(move |live| name_of_person(live, &identity)).await.map_err(disk_error)
 }
 
-/// Refuses the names that are held although the log has no row for them: those of trust rules, and
-/// those of tokens from `init`, from `up` or from before the audit stream began.
-async fn first_name(replica: &Replica, name: String, subject: &str) -> Result<String> {
-    check_person(&name, subject)?;
+/// The name for a first sign-in, unless only an administrator may give it out.
+async fn first_name(replica: &Replica, claimed: ClaimedName, subject: &str) -> Result<String> {
+    let ClaimedName { text: name, is_verified } = claimed;
+    let refused = |problem| refused_name(&name, problem, subject);
+    check_subject(subject)?;
+    check_name(&name).map_err(refused)?;
+    if is_look_alike(&name) {
+        return Err(refused("has letters that readers could take for others"));
+    }
     let wanted = simplified_name(&name);
-    let is_held = move |replica: &Replica, live: &LiveState| {
-        let (tokens, revocations) =
-            (token_list::actors(replica, live)?, replica.known_revocations()?);
-        let mut names = (tokens.iter().map(|token| token.actor.name.as_str()))
+    let find_problem = move |replica: &Replica, live: &LiveState| {
+        let is_wanted = |name: &str| simplified_name(name) == wanted;
+        let tokens = token_list::actors(replica, live)?.into_iter().map(|token| token.actor);
+        let workloads = replica.sign_in.workloads.grants().map(|grant| grant.actor(None));
+        let actors = Vec::from_iter(tokens.chain(workloads));
+        // The log has no row for a trust rule, or for a token from `init`, `up` or release 0.1.0.
+        let revocations = replica.known_revocations()?;
+        let mut held = (actors.iter().map(|actor| actor.name.as_str()))
             .chain(revocations.0.keys().map(String::as_str))
-            .chain(replica.sign_in.workloads.names())
             .chain(["admin", "web"]);
-        Ok(wanted.starts_with("admin-") || names.any(|held| simplified_name(held) == wanted))
+        let is_free = is_name_free(live, &wanted).map_err(disk_error)?;
+        if !is_free || wanted.starts_with("admin-") || held.any(is_wanted) {
+            return Ok(Some(IS_HELD));
+        }
+        // These names have rights before anybody holds them.
+        let (_, policies) = replica.state.policies();
+        let mut reserved = (policies.token_names().map(|(_, name)| name))
+            .chain(actors.iter().filter_map(|actor| actor.acts_for.as_deref()));
+        let is_reserved = !is_verified && reserved.any(is_wanted);
+        Ok(is_reserved.then_some("is reserved, because a policy lists it or an agent acts for it"))
     };
-    match replica.compute(&Budget::unlimited(), is_held).await? {
-        true => Err(name_is_held(&name, subject)),
-        false => Ok(name),
+    match replica.compute(&Budget::unlimited(), find_problem).await? {
+        Some(problem) => Err(refused(problem)),
+        None => Ok(name),
     }
 }
 
-/// Other characters mean something in a name: `:` marks a node, `/` a delegated token, and a first `@` a group.
-pub(super) fn check_person(name: &str, subject: &str) -> Result<()> {
+fn check_subject(subject: &str) -> Result<()> {
     if !trunkline_drafts::is_one_line(subject, SUBJECT_BYTES_MAX) {
         return Err(Error::invalid("a subject must be one line of 1 to 255 bytes"));
     }
-    let is_plain = |letter: char| {
-        (letter.is_alphanumeric() || " .-_+@'".contains(letter))
-            && !trunkline_model::is_deceptive(letter)
-    };
-    let has_plain_ends = name.starts_with(char::is_alphanumeric) && !name.ends_with(' ');
-    if Grant::check_name(name).is_ok() && has_plain_ends && name.chars().all(is_plain) {
-        return Ok(());
-    }
-    Err(Error::invalid(format!(
-        "a person cannot have the name {name:?}: it must begin with a letter or a digit, and may also \
-         hold spaces and any of .-_+@'. An administrator can choose a name for the subject {subject:?} \
-         with `trunkline token bind`"
-    )))
+    Ok(())
 }
 
-fn name_is_held(name: &str, subject: &str) -> Error {
+pub(super) fn check_binding(name: &str, subject: &str) -> Result<()> {
+    check_subject(subject)?;
+    check_name(name).map_err(|problem| Error::invalid(format!("the name {name:?} {problem}")))
+}
+
+fn refused_name(name: &str, problem: &str, subject: &str) -> Error {
     Error::forbidden(format!(
-        "the name {name:?} belongs to another person or to a token; an administrator can give you a \
-         name with `trunkline token bind`, and needs your subject, which is {subject:?}"
+        "the name {name:?} {problem}; an administrator can give you a name with \
+         `trunkline token bind`, and needs your subject, which is {subject:?}"
     ))
 }

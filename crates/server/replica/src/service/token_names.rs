@@ -7,11 +7,49 @@ use std::collections::BTreeSet;
 use trunkline_policy::{Policies, simplified_name};
 use trunkline_protocol::{Caller, Error, Grant, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{disk_error, is_name_of_person};
+use trunkline_state::{Tables, disk_error, is_name_of_person, names_of_people};
 
 use super::Replica;
 use super::token_list::{self, ListedActor};
 use crate::state::LiveState;
+
+/// The names of the people who sign in, and of the trust rules. No list holds their tokens.
+fn of_sign_ins(replica: &Replica, tables: &dyn Tables) -> Result<BTreeSet<String>> {
+    let mut names = names_of_people(tables).map_err(disk_error)?;
+    names.extend(replica.sign_in.workloads.grants().map(|grant| grant.name.clone()));
+    Ok(names)
+}
+
+/// Every name under which somebody has a valid token, or can get one by signing in.
+pub(super) fn in_use(replica: &Replica, tables: &dyn Tables) -> Result<BTreeSet<String>> {
+    let mut names = of_sign_ins(replica, tables)?;
+    let tokens = token_list::actors(replica, tables)?.into_iter();
+    names.extend(tokens.filter(|token| !token.is_revoked).map(|token| token.actor.name));
+    Ok(names)
+}
+
+/// Fails if an administrator has revoked `Pat`, and must have meant the person or the trust rule `pat`.
+/// The revocation stands, because a token that is not listed may have exactly that name.
+pub(super) async fn report_missed_sign_in(
+    replica: &Replica,
+    context: &RequestContext,
+    revoked: String,
+) -> Result<()> {
+    let check = move |replica: &Replica, live: &LiveState| {
+        let (names, tokens) = (of_sign_ins(replica, live)?, token_list::actors(replica, live)?);
+        if names.contains(&revoked) || tokens.iter().any(|token| token.actor.name == revoked) {
+            return Ok(());
+        }
+        match names.iter().find(|name| simplified_name(name) == simplified_name(&revoked)) {
+            Some(meant) => Err(Error::not_found(format!(
+                "the name {revoked:?} is revoked, but the tokens of {meant:?} are still valid; \
+                 revoke that name too"
+            ))),
+            None => Ok(()),
+        }
+    };
+    replica.compute(&context.budget, check).await
+}
 
 /// The grant to sign. An agent of an agent belongs to that agent's person.
 pub(super) async fn resolve(

@@ -1,5 +1,6 @@
 //! Fills a new replica's state with a backup's history, before there is a log.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
@@ -23,7 +24,11 @@ impl State {
             let advice = "it already holds a trunk; create the new cluster in an empty folder";
             return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
         }
-        let mut history = history.into_iter().peekable();
+        let mut used_names = BTreeSet::new();
+        let note_names = |item: &io::Result<HistoryItem>| {
+            used_names.extend(item.iter().flat_map(names_in).flatten().cloned());
+        };
+        let mut history = history.into_iter().inspect(note_names).peekable();
         let is_new_trunk = history.peek().is_none();
         while let Some(item) = history.next() {
             match item? {
@@ -45,8 +50,11 @@ impl State {
                 HistoryItem::EmptyBackup => {}
             }
         }
+        drop(history);
         if !is_new_trunk {
             self.restore_command(Command::RaiseFeatureLevel(crate::feature_level::BASE_LEVEL))?;
+            // The backup's audit stream, which says whose these names are, may be missing or behind.
+            self.restore_command(Command::HoldNames(Vec::from_iter(used_names)))?;
             self.restore_command(Command::FinishRestore)?;
         }
         Ok(())
@@ -90,5 +98,19 @@ impl State {
             Some(Err(refusal)) => Err(io::Error::other(refusal)),
             _ => Ok(()),
         }
+    }
+}
+
+/// The names on the token that caused an item. An imported author had no token.
+fn names_in(item: &HistoryItem) -> [Option<&String>; 2] {
+    match item {
+        HistoryItem::Land(land) => [Some(&land.header.landed_by), None],
+        HistoryItem::Release(entry) => {
+            [entry.changeset.as_ref().map(|land| &land.header.landed_by), None]
+        }
+        HistoryItem::Draft(entry) => {
+            [Some(&entry.event.actor.name), entry.event.actor.acts_for.as_ref()]
+        }
+        _ => [None, None],
     }
 }

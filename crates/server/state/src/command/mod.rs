@@ -288,6 +288,9 @@ pub enum Command {
     /// Repeats an event of the audit stream from a backup. It is applied directly, and never enters the log.
     #[n(131)]
     RestoreAuditEvent(#[n(0)] Box<trunkline_protocol::AuditEntry>),
+    /// Keeps first sign-ins from the names in a restored history. It is applied directly, and never enters the log.
+    #[n(132)]
+    HoldNames(#[n(0)] Vec<String>),
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -626,7 +629,9 @@ impl Command {
             Command::Tick(_) | Command::BlobsStored(_) | Command::RestoreDraftEvent(_) => {
                 STAGING_FEATURE_LEVEL
             }
-            Command::FinishRestore | Command::FollowLoss(_) => STRICT_RULES_FEATURE_LEVEL,
+            Command::FinishRestore | Command::HoldNames(_) | Command::FollowLoss(_) => {
+                STRICT_RULES_FEATURE_LEVEL
+            }
             Command::Release(_)
             | Command::ReleaseMirrored(_)
             | Command::RecordSeal(_)
