@@ -54,6 +54,20 @@ fn without_a_region_the_survivors_restart_in_turn_and_one_moves_to_a_new_machine
     world.finish()
 }
 
+#[test]
+fn replicas_start_together_although_one_of_two_stores_fails_most_requests() -> Outcome {
+    let (mut world, hosts) = cluster_with_regions::<3>()?;
+    world.set_store(StoreHealth::Flaky);
+    for _ in 0..10 {
+        hosts.into_iter().for_each(|host| world.kill(host));
+        // Now both of the others must finish a survey.
+        world.replace_disk(hosts[0], Default::default());
+        hosts.into_iter().for_each(|host| world.start(host));
+        world.settle()?;
+    }
+    Ok(())
+}
+
 /// The first store has missed the record that names the new members, so it must not vouch alone.
 #[test]
 fn an_old_disk_does_not_trust_the_one_store_that_it_reaches() -> Outcome {

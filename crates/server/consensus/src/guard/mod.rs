@@ -32,6 +32,7 @@ mod survey;
 mod ticket;
 
 use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,7 +43,7 @@ pub(crate) use record::Record;
 pub(crate) use repair::rewrite_record;
 pub(crate) use survey::{floor_from_survey, report};
 pub(crate) use ticket::{confirm_ticket, hold_ticket, leave_ticket};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Role;
 use crate::disk::Disk;
@@ -51,6 +52,8 @@ use crate::peer::{Floor, Lane, LeaderRequest, Request, Response};
 use crate::types::term_of;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const STEP_PATIENCE: Duration = Duration::from_secs(10);
+const TICKETS: &str = "the blob store, whose folder `tickets/` it must list and write";
 
 pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
     #[cfg(feature = "planted-bugs")]
@@ -61,14 +64,12 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
         loop {
             let survey = async {
                 let floor = floor_from_survey(node, disk).await?;
-                survey::require_whole_witness(node).await.map(|()| floor)
+                survey::require_whole_witness(node).await?;
+                let voided = retry_step(node, TICKETS, || node.witness.void_tickets()).await;
+                voided.map(|()| floor).map_err(|_| TICKETS.to_owned())
             };
             match survey.await {
-                Ok(floor) if node.witness.void_tickets().await.is_ok() => return floor,
-                Ok(_) => report_wait(
-                    node,
-                    "the blob store, whose folder `tickets/` it must list and write",
-                ),
+                Ok(floor) => return floor,
                 Err(awaited) => report_wait(node, &awaited),
             }
             sleep(RETRY_PAUSE).await;
@@ -79,6 +80,30 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
         floor = floor_from_marker(node) => floor,
         floor = surveys => floor,
         floor = ticket::floor_from_ticket(node, disk) => floor,
+    }
+}
+
+/// Repeats one of a survey's requests to the witness for a while. If each failure began the survey
+/// again, it would hardly ever finish with a store that fails often. A delay between two steps is no
+/// worse than a pause of the process.
+async fn retry_step<T, F: Future<Output = io::Result<T>>>(
+    node: &Node,
+    awaited: &str,
+    step: impl Fn() -> F,
+) -> io::Result<T> {
+    let began = Instant::now();
+    loop {
+        match step().await {
+            Err(cause)
+                if cause.kind() != ErrorKind::InvalidData && began.elapsed() < STEP_PATIENCE =>
+            {
+                if !node.status.borrow().role.is_ready() {
+                    report_wait(node, awaited);
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+            outcome => return outcome,
+        }
     }
 }
 

@@ -33,7 +33,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
 use super::record::WITNESS_TIMEOUT;
-use super::{Record, report_wait};
+use super::{Record, report_wait, retry_step};
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
 use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
@@ -107,7 +107,9 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
 
 /// Fails with what to wait for, unless the witness has every record that was ever acknowledged.
 pub(super) async fn require_whole_witness(node: &Node) -> Result<(), String> {
-    match timeout(WITNESS_TIMEOUT, node.witness.is_partial()).await {
+    match timeout(WITNESS_TIMEOUT, retry_step(node, WORKING_STORE, || node.witness.is_partial()))
+        .await
+    {
         Ok(Ok(false)) => Ok(()),
         Ok(Ok(true)) => Err(REMOVED_STORE.into()),
         _ => Err(WORKING_STORE.into()),
@@ -115,7 +117,7 @@ pub(super) async fn require_whole_witness(node: &Node) -> Result<(), String> {
 }
 
 async fn read_record(node: &Node, must_exist: bool) -> Result<Option<(LogId, Record)>, String> {
-    let mut newest = pin!(Record::newest(node, must_exist));
+    let mut newest = pin!(retry_step(node, WORKING_STORE, || Record::newest(node, must_exist)));
     let newest = match timeout(ANSWER_TIMEOUT, &mut newest).await {
         Ok(newest) => newest,
         Err(_) => {
