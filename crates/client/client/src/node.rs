@@ -34,6 +34,9 @@ pub(crate) const PROBE_AFTER: Duration = Duration::from_millis(120);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A probe may have to dial: TCP, TLS, then the request.
 const PROBE_ROUND_TRIPS: u32 = 3;
+/// A probe that has to dial needs this process to run this many times.
+const PROBE_STEPS: u32 = 6;
+const LAG_MAX: Duration = Duration::from_secs(5);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// A congested link has longer round trips than the shortest one, and a recent TCP handshake shows
 /// how long. The handshake counts for this long, which covers the rest of its dial.
@@ -341,9 +344,13 @@ impl Node {
             patience + round_trip * PROBE_ROUND_TRIPS
         };
         // The probe's own dial may show that the link is slower than was known.
+        // A timer that fires late shows that this process is slow, which is no fault of the node.
+        let mut lag = Duration::ZERO;
         loop {
-            let answer = timeout_at(began + limit(), &mut probe).await;
-            if answer.is_ok() || began.elapsed() >= limit() {
+            let due = began + limit() + PROBE_STEPS * lag;
+            let answer = timeout_at(due, &mut probe).await;
+            lag = lag.max(due.elapsed()).min(LAG_MAX);
+            if answer.is_ok() || began.elapsed() >= limit() + PROBE_STEPS * lag {
                 return answer.ok();
             }
         }
