@@ -22,7 +22,7 @@ use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use socket2::SockRef;
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
@@ -35,6 +35,7 @@ use crate::api_error::ApiError;
 use crate::app::App;
 use crate::auth::is_own_client;
 use crate::connection_state::{ConnectionState, StreamPlacement};
+use crate::frame_meter::is_only_preface;
 use crate::load_shedder::LoadShedder;
 use crate::poll_throttle::PollThrottle;
 use crate::request_body::RequestBody;
@@ -44,6 +45,9 @@ use crate::socket::{MonitoredSocket, ReadAheadSocket};
 /// A machine that reconnects thousands of writers at once can take this long. A stalled handshake costs
 /// little, and is displaced sooner if its place is needed.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A few clients send no request before they have the server's settings.
+const PREFACE_WAIT: Duration = Duration::from_secs(10);
+const PREFACE_BYTES_MAX: u64 = 1024;
 /// The kernel drops a client that takes none of our bytes for this long.
 const UNREAD_TIMEOUT_MS: u32 = 60_000;
 /// Without this limit the kernel takes megabytes of each response at once. A cache could then not
@@ -117,9 +121,21 @@ impl ConnectionHandler {
         state: &Arc<ConnectionState>,
     ) -> io::Result<()> {
         let opening = async {
-            let socket = timeout_at(state.deadline(), first_byte).await??;
+            let mut socket = timeout_at(state.deadline(), first_byte).await??;
+            let mut input = Vec::new();
+            if self.app.connections.is_crowded() {
+                timeout(PREFACE_WAIT, read_past_preface(&mut socket, &mut input))
+                    .await
+                    .ok()
+                    .transpose()?;
+            }
             self.app.connections.admit_first_request(state).await;
-            io::Result::Ok(socket)
+            io::Result::Ok(MonitoredSocket::new(
+                socket,
+                input.into(),
+                state.clone(),
+                self.app.clone(),
+            ))
         };
         match state.closing.run_until_cancelled(opening).await {
             Some(socket) => self.serve_http(socket?, descriptor, state).await,
@@ -136,7 +152,7 @@ impl ConnectionHandler {
     ) -> io::Result<()> {
         let service =
             hyper::service::service_fn(|request| self.respond(request, descriptor, state));
-        let socket = TokioIo::new(MonitoredSocket::new(socket, state.clone(), self.app.clone()));
+        let socket = TokioIo::new(socket);
         let (new_streams, mut streams) = (Arc::<NewStreams>::default(), FuturesUnordered::new());
         let http = http_builder(StreamExecutor(state.clone(), new_streams.clone()));
         let mut connection = pin!(http.serve_connection(socket, service));
@@ -251,6 +267,17 @@ impl ConnectionHandler {
             Ok(guard_body(response, throttle, move || open.record_progress()))
         }))
     }
+}
+
+/// Reads until a request has begun. An HTTP/2 client sends its preface and settings at once, and on a
+/// busy machine its first request can follow seconds later.
+async fn read_past_preface(
+    socket: &mut (impl AsyncRead + Unpin),
+    input: &mut Vec<u8>,
+) -> io::Result<()> {
+    let mut socket = socket.take(PREFACE_BYTES_MAX);
+    while is_only_preface(input) && socket.read_buf(input).await? > 0 {}
+    Ok(())
 }
 
 /// Awaits a response under a throttle, and passes the throttle on for the response's body.

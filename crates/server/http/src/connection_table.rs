@@ -162,6 +162,11 @@ impl ConnectionTable {
         }
     }
 
+    /// Whether half of the anonymous places are taken.
+    pub(crate) fn is_crowded(&self) -> bool {
+        2 * self.entries.lock().anonymous.0.len() >= self.anonymous_max
+    }
+
     /// Makes an opening connection anonymous, once there is room. It cannot be displaced while it waits.
     pub(crate) async fn admit_first_request(&self, connection: &Arc<ConnectionState>) {
         {
@@ -173,7 +178,10 @@ impl ConnectionTable {
         let try_admit = |may_displace: bool| {
             let Entries { anonymous, queued, .. } = &mut *self.entries.lock();
             let has_room = anonymous.0.len() < self.anonymous_max
-                || (may_displace && anonymous.displace_one());
+                || (may_displace && anonymous.displace_one() && {
+                    counter!("trunkline_anon").increment(1);
+                    true
+                });
             if has_room {
                 queued.remove(&connection.id);
                 anonymous.insert(connection);

@@ -37,6 +37,18 @@ pub(crate) struct FrameStart {
     pub(crate) ends_body: Option<bool>,
 }
 
+/// Whether the first bytes of a connection hold nothing of a request.
+pub(crate) fn is_only_preface(mut bytes: &[u8]) -> bool {
+    let mut meter = FrameMeter::default();
+    while !bytes.is_empty() {
+        bytes = &bytes[meter.advance(bytes).0..];
+        if meter.is_http1() || meter.is_in_header_block() {
+            return false;
+        }
+    }
+    true
+}
+
 impl FrameMeter {
     /// Follows `bytes` up to the end of the next frame's header, or of a block of headers. Returns how
     /// many bytes that took, and the frame if one has started.

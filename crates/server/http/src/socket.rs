@@ -35,14 +35,19 @@ pub(crate) struct MonitoredSocket<S> {
 }
 
 impl<S> MonitoredSocket<S> {
-    pub(crate) fn new(socket: S, state: Arc<ConnectionState>, app: Arc<App>) -> Self {
+    pub(crate) fn new(
+        socket: S,
+        held_back: Bytes,
+        state: Arc<ConnectionState>,
+        app: Arc<App>,
+    ) -> Self {
         MonitoredSocket {
             socket,
             state,
             app,
             pause: None,
             is_write_blocked: false,
-            held_back: Bytes::new(),
+            held_back,
             memory: Vec::new(),
             memory_wait: None,
         }

@@ -326,3 +326,26 @@ async fn a_crowd_of_slow_clients_needs_no_anonymous_place_until_each_sends_its_r
         assert_eq!(&status_line, b"HTTP/1.1 200");
     }
 }
+
+#[tokio::test]
+async fn an_http2_preface_alone_takes_no_scarce_anonymous_place() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const PREFACE_AND_SETTINGS: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    const GET_METRICS: &[u8] = b"\0\0\x0c\x01\x05\0\0\0\x01\x82\x86\x04\x08/metrics";
+
+    let node = start_with(Limits { anonymous_connections: 4, ..Limits::default() }).await;
+    let mut crowd = Vec::new();
+    for _ in 0..12 {
+        let mut connection = tokio::net::TcpStream::connect(&node.server_address).await.unwrap();
+        connection.write_all(PREFACE_AND_SETTINGS).await.unwrap();
+        crowd.push(connection);
+    }
+    crate::rig::client(std::slice::from_ref(&node)).status().await.unwrap();
+    for mut connection in crowd {
+        connection.write_all(GET_METRICS).await.unwrap();
+        let mut answer = Vec::new();
+        while !String::from_utf8_lossy(&answer).contains("trunkline_") {
+            assert_ne!(connection.read_buf(&mut answer).await.unwrap(), 0);
+        }
+    }
+}
