@@ -43,4 +43,4 @@ The writers also used 174 and 151 s of CPU in the last two runs. In the last one
 
 ## What is left
 
-Run the storm with the writers on machines of their own, and with the limit on open files that the systemd unit gives. If it still misses, make a client close a connection that it opened only for a probe.
+[A later entry](213-a-storm-of-slow-clients.md) ends most of the second dials.

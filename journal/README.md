@@ -72,6 +72,8 @@ section "What holds today", and leave the rest.
 | 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
 | 211 | [A large land's rows are loaded before its verdict](211-a-verdict-with-its-rows-at-hand.md) |
 | 216 | [The Git index: a new gateway starts at a recent commit](216-the-git-index.md) |
+| 212 | [Overload: a window at the caches, which was not kept](212-overload-once-more.md) |
+| 213 | [A storm of clients that are themselves slow](213-a-storm-of-slow-clients.md) |
 | 220 | [Sign-in, and revoking one token](220-sign-in.md) |
 | 221 | [The audit stream and the access log](221-audit-stream-and-access-log.md) |
 | 222 | [Offline tokens for a region that is cut off](222-offline-tokens.md) |

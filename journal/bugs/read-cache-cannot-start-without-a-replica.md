@@ -10,6 +10,9 @@ Tier 3. Cases: `read-cache-cannot-start-without-a-replica`.
 
 A second review found no smaller fix. Stored trunk numbers alone would not be enough, because a node [stops serving after 60 s](read-cut-off-node-must-break-one-of-two-promises.md) without a source of revocations. A cache that has just started cannot trust its disk to say when it last heard of them, since the disk may be an older copy. So a cache without the blob store would have to refuse anyway, or it could serve a revoked token.
 
+Two of those obstacles are gone in 0.2.0. A loss closes its trunk in the blob store, and the leader fills the store with every revocation. A cache beside the store could now save its recent lands, and serve them once it has read the store.
+That is not built. A cache on an older disk would still miss a revocation or a purge that was made while the store was down, and it could report no head.
+
 **Test.** Only the case.
 
 **Attempt to break it.** There is no fix to break.

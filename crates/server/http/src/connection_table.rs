@@ -15,7 +15,8 @@
 //! places. In both, an old connection is closed to make room for a new one.
 //!
 //! 1. It is *opening* until the first byte of a request has arrived. That can take a busy client
-//!    seconds, and holds little memory, so there are places for a whole fleet that reconnects.
+//!    seconds, and holds little memory, so there are places for a whole fleet that reconnects. While
+//!    the next stage is crowded, the preface of HTTP/2 does not count as such a byte.
 //! 2. It is *anonymous* while its requests are read. That can hold much more memory, so there are few
 //!    places, with a few requests on each. A client with a token passes this stage at once.
 
