@@ -2,6 +2,8 @@
 
 ## What holds today
 
+[Spare parts](203-spare-parts.md) have since replaced the idle trees, and changed how files move and are evicted.
+
 - An overlay's lower layer is an ordinary tree of the job's own files in the node cache's tmpfs. The tree is unpacked straight from bundles and from the network, with no copy in a segment.
 - Once the kernel has freed the overlay, the tree is idle. A new tree renames whole folders and single files out of all idle trees, and gives them its own time.
 - The EROFS image of [decision 67](067-one-copy-of-each-file.md) remains only for a job whose tree does not fit in memory. Its [preloader](080-the-preloaders-pauses.md) and the delayed unmount are gone.

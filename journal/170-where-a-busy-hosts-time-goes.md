@@ -2,6 +2,8 @@
 
 ## What holds today
 
+[Spare parts](203-spare-parts.md) have since replaced the idle trees, and changed how files move and are evicted.
+
 - A new tree is compared with the idle trees in one walk, because all are in path order.
 - Single files move between trees by a link and an unlink, on several threads. Only folders are renamed.
 - Eviction runs beside the making of a tree, and no longer before it.

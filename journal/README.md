@@ -70,6 +70,8 @@ section "What holds today", and leave the rest.
 | 185 | [Recovery of a long history: copied trees, a record for `verify`, and a faster restore](185-recovery-of-a-long-history.md) |
 | 186 | [Designs for a new Git gateway that fail](186-a-new-git-gateway.md) |
 | 200 | [Checking the queue, branches and regions by workloads of their own](200-checking-features-by-their-own-workloads.md) |
+| 203 | [Arranging a tree from spare parts](203-spare-parts.md) |
+| 204 | [Checkouts in memory, with no overlay](204-checkouts-in-memory.md) |
 | 211 | [A large land's rows are loaded before its verdict](211-a-verdict-with-its-rows-at-hand.md) |
 | 216 | [The Git index: a new gateway starts at a recent commit](216-the-git-index.md) |
 | 212 | [Overload: a window at the caches, which was not kept](212-overload-once-more.md) |

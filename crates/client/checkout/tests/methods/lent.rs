@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::SystemTime;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -63,13 +64,14 @@ fn change(root: &Path, script: &str, file: &str) -> bool {
 }
 
 async fn check_out(machine: &Machine, job: &str, files: &Tree, method: Method) {
-    let root = machine.path(job);
+    let (root, start) = (machine.path(job), SystemTime::now());
     assert_eq!(machine.checkout(&root, files, method).await.unwrap(), method);
     assert_eq!(read_tree(&root), *files);
     let paths = files.keys().map(|path| root.join(str::from_utf8(path).unwrap()));
     for file in paths.filter(|path| !path.is_symlink()) {
         for path in file.ancestors().take_while(|path| *path != root) {
             let found = path.metadata().unwrap();
+            assert!(found.modified().unwrap() >= start, "{path:?}");
             assert!([0o644, 0o755].contains(&(found.mode() & 0o7777)), "{path:?}");
             assert!(found.uid() == 0 && (found.is_dir() || found.nlink() == 1), "{path:?}");
             assert!(rustix::fs::getxattr(path, "trusted.note", &mut [0; 1]).is_err(), "{path:?}");
