@@ -127,7 +127,7 @@ def no_reader_shows_a_purged_text(actor: Actor) -> None:
     seq = actor.put({"key": f"first\n{secret}\n"})
     actor.do("tag", "create", "leaky")
     after = actor.put({"key": "first\nlast\n"})
-    routes = [f"/v1/diff/{before}/{seq}/", f"/v1/diff/{seq}/{after}/", f"/v1/diff/{before}/{version}/"]
+    routes = [f"/v1/diff/{before}/{seq}/{path}", f"/v1/diff/{seq}/{after}/{path}", f"/v1/diff/{before}/{version}/{path}"]
     commands: list[list] = [["show", "-p", seq], ["show", "-p", after], ["blame", path, "--at", seq]]
     for revision in seq, version, "leaky":
         routes += [f"/v1/file/{revision}/{path}", f"/v1/grep/{revision}?pattern={secret[:9]}"]
