@@ -42,3 +42,8 @@ To close the gap, the import must keep merged commits, and a fetch must follow s
 - `verify` checks a branch's changesets and contents, but does not compare its views between replicas.
 - A backup does not record that an approver was an administrator, so such an approval of an open draft must be given again after a restore.
 - Conflict markers and `op log` name a land of the branch as `@2`, without the branch.
+
+## A search with a model
+
+Somebody else compared 30 random histories with a model, each with up to four branches, tags, old bases, and files that become folders. It covered verdicts, checkouts, mounts, `pull --to`, `pick`, and clones of the trunk and of folders.
+Each history then lost its newest lands, 8 to a restore and 22 to `accept-data-loss`, went on differently, and reattached its working copies. No answer was wrong.

@@ -143,6 +143,15 @@ async fn a_descriptor_of_a_process_that_is_older_than_the_job_reaches_no_file_of
     check_out(&machine, "next", &files(), Method::Memory).await;
     fs::write(format!("/proc/self/fd/{}", kept.as_raw_fd()), "scribble").unwrap();
     assert_eq!(read_tree(&machine.path("next")), files());
+
+    let run = |script| assert!(shell(&machine.path("."), script).status().unwrap().success());
+    run("mkdir view && mount --bind next/a/a view");
+    let kept = File::open(machine.path("view/x")).unwrap();
+    run("umount --lazy view");
+    release_all(&machine, &["next"]);
+    check_out(&machine, "last", &files(), Method::Memory).await;
+    fs::write(format!("/proc/self/fd/{}", kept.as_raw_fd()), "scribble").unwrap();
+    assert_eq!(read_tree(&machine.path("last")), files());
 }
 
 /// Files at paths of few names, so that one tree has a file where the next has a folder.

@@ -23,7 +23,7 @@ use rustix::io::Errno;
 use super::FileTree;
 use super::node::{Folder, Node, join};
 use super::spare::Dismantler;
-use super::users::{self, BootTicks};
+use super::users;
 use super::writer::ROOT_NAME;
 use super::writes::{WriteWatch, WrittenFiles};
 use crate::janitor::{self, open_folder};
@@ -40,7 +40,7 @@ pub struct LentTree {
     tree: FileTree,
     /// Every change by the job gives a later ctime than this.
     last_ctime: Ctime,
-    lent_at: (SystemTime, Instant, BootTicks),
+    lent_at: (SystemTime, Instant),
     written: Arc<WrittenFiles>,
 }
 
@@ -49,7 +49,7 @@ impl FileTree {
     pub fn lend(self) -> io::Result<LentTree> {
         let written = WriteWatch::of(&self.cache, self.memory_root())?.add(self.modified);
         // In this order, the first clock can only seem to fall behind the second if it is set back.
-        let lent_at = (SystemTime::now(), Instant::now(), BootTicks::now());
+        let lent_at = (SystemTime::now(), Instant::now());
         let present_ctime = || {
             fs::fchown(&self.root, None, None)?;
             io::Result::Ok(ctime(&fs::fstat(&self.root)?))
@@ -78,14 +78,14 @@ impl LentTree {
     /// After an error or an early return, the tree's record is empty, and so all its files are deleted.
     fn take_back(&mut self) -> io::Result<()> {
         let mut record = std::mem::take(&mut self.tree.record);
-        let (wall_clock, steady_clock, boot_ticks) = self.lent_at;
+        let (wall_clock, steady_clock) = self.lent_at;
         let steady_time = steady_clock.elapsed();
         let was_clock_set_back = !wall_clock.elapsed().is_ok_and(|time| time >= steady_time);
         let Some(shelf) = self.tree.shelf.upgrade() else { return Ok(()) };
         if was_clock_set_back || users::is_mounted(&self.tree)? {
             return Ok(());
         }
-        let held = users::held_inodes(&self.tree, boot_ticks)?;
+        let held = users::held_inodes(&self.tree)?;
         let outer = open_folder(&self.tree.root, c"..")?;
         if !self.replace_root(&outer, &record)? {
             return Ok(());

@@ -8,27 +8,8 @@ use std::{fs, io};
 
 use foldhash::HashSet;
 use rustix::fs::{AtFlags, CWD, StatxFlags, fstat, major, makedev, minor, statx};
-use rustix::time::{ClockId, clock_gettime};
 
 use super::FileTree;
-
-/// The time since the machine booted, in the hundredths of a second that `/proc` uses.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(super) struct BootTicks(i64);
-
-impl BootTicks {
-    pub fn now() -> Self {
-        let now = clock_gettime(ClockId::Boottime);
-        BootTicks(now.tv_sec * 100 + now.tv_nsec / 10_000_000)
-    }
-
-    fn at_start_of(process: &Path) -> Option<Self> {
-        const FIELDS_AFTER_NAME: usize = 19;
-        let line = fs::read(process.join("stat")).ok()?;
-        let fields = str::from_utf8(line.rsplit(|byte| *byte == b')').next()?).ok()?;
-        fields.split_whitespace().nth(FIELDS_AFTER_NAME)?.parse().ok().map(BootTicks)
-    }
-}
 
 /// Whether any process sees a mount of the tree, or of a part of it.
 pub(super) fn is_mounted(tree: &FileTree) -> io::Result<bool> {
@@ -54,19 +35,15 @@ pub(super) fn is_mounted(tree: &FileTree) -> io::Result<bool> {
     Ok(false)
 }
 
-/// The inodes of the tree's file system that any process has as its current folder, and those that a
-/// process has open or mapped which was started `since` then. Servers have too many descriptors to look at
-/// them all.
-pub(super) fn held_inodes(tree: &FileTree, since: BootTicks) -> io::Result<HashSet<u64>> {
+/// The inodes of the tree's file system that any process has open, mapped, or as its current folder.
+pub(super) fn held_inodes(tree: &FileTree) -> io::Result<HashSet<u64>> {
     let (mut links, mut mapped) = (Vec::new(), Vec::new());
     for process in processes()? {
         links.push(process.join("cwd"));
-        if BootTicks::at_start_of(&process).is_some_and(|start| start >= since) {
-            let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
-            links.extend(descriptors.map(|descriptor| descriptor.path()));
-            let maps = fs::read(process.join("maps")).unwrap_or_default();
-            mapped.extend(String::from_utf8_lossy(&maps).lines().filter_map(mapped_file));
-        }
+        let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+        links.extend(descriptors.map(|descriptor| descriptor.path()));
+        let maps = fs::read(process.join("maps")).unwrap_or_default();
+        mapped.extend(String::from_utf8_lossy(&maps).lines().filter_map(mapped_file));
     }
     let own_device = fstat(&tree.root)?.st_dev;
     let targets = links.iter().filter_map(|link| device_and_inode(link)).chain(mapped);
