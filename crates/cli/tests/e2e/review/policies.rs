@@ -194,6 +194,9 @@ fn a_large_land_gets_through_while_other_policies_keep_changing() {
     let cluster = Cluster::start();
     let (admin, bot) = (Person::admin(&cluster), Person::named(&cluster, "bot"));
     cluster.land("Start", &[("lib/POLICY", "owners = ['olga']\ndirect = ['bot']")]);
+    for node in cluster.names("replica") {
+        assert_eq!(cluster.get(&node, "/v1/head?min=1").status, 200);
+    }
     let paths = Vec::from_iter((0..40_000).map(|n| format!("lib/{}/file-{n}", n % 200)));
     let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), "the same")));
     let is_over = AtomicBool::new(false);
@@ -202,8 +205,9 @@ fn a_large_land_gets_through_while_other_policies_keep_changing() {
             let (admin, is_over) = (&admin, &is_over);
             scope.spawn(move || {
                 for round in (0..1000).take_while(|_| !is_over.load(Relaxed)) {
+                    // A second edit of one policy is rightly judged again if its replica lacked the first.
                     let (path, text) =
-                        (format!("team-{team}/POLICY"), format!("approvals = {round}"));
+                        (format!("team-{team}-{round}/POLICY"), format!("approvals = {round}"));
                     admin.land(&format!("edit {team} {round}"), &[(&path, &text)]).ok();
                 }
             });

@@ -85,8 +85,13 @@ impl Judge<'_> {
                 })
             }
             (Request::Submit { id, .. }, Ok(Reply::Number(seq)), _) => self.judge_number(id, *seq),
-            (Request::Land { base, files, unchanged, .. }, _, Some(refusal)) => {
+            (Request::Land { id, base, files, unchanged, .. }, _, Some(refusal)) => {
                 if refusal.error == "policy" {
+                    // A refusal without needs repeats that of an earlier attempt, whose answer may be lost.
+                    let low = match refusal.needs.is_empty() {
+                        true => self.heads.at_least(self.index.operations[&**id].sent_us),
+                        false => low,
+                    };
                     let mut heads = self.model.policy_changes(low, high).into_iter();
                     let is_due = heads.any(|seq| self.model.direct_lack(by, files, seq).is_some());
                     return require(is_due, Promise::Policy, || "the land met the policy".into());
