@@ -26,6 +26,7 @@ Planting a violation there only proves that the judge compares the two. So those
 ## Wrong guesses
 
 - A checkout with `--method memory` seemed to keep the times of inherited files. It had fewer than 256 files, so it was a plain checkout, for which that is documented. The scenario now asserts the method.
+- A diff of a new land seemed to lack its only file. That was an empty first page with a cursor, which the manual allows.
 - Git gateways relay reads, but exchange no identity token. The manual promises the API only for caches and replicas.
 
 ## What to do next
