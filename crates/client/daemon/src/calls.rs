@@ -115,7 +115,8 @@ messages! {
         /// If given, the cache's capacity from now on.
         #[n(3)] cache_bytes: Option<u64>,
         /// The file of `trunkline login`, if the token is from there. A mount renews its token in it.
-        #[cbor(n(4), with = "foreign")] login_file: Option<PathBuf>,
+        #[cbor(n(4), encode_with = "foreign::encode", decode_with = "foreign::decode", is_nil = "Option::is_none")]
+        login_file: Option<PathBuf>,
     }
     /// The reply of a call that has nothing to report.
     Done {}
