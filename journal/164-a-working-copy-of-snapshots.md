@@ -167,3 +167,8 @@ Start reading at `work/mod.rs` and `work/replay.rs`, which are pure. Then read `
 - A mount knows its base only near the work, so it once chose a `~local` name that the base had. The replay now asks for each such name, and runs again.
 - `undo` first took back one operation. A `revert` that restores a `.gitignore` makes up to three, so a single `undo` left files missing.
 - `pull --continue` first refused without a change while any conflict was open. The resolved files then stayed outside their commits, and the refusal named the wrong commit.
+
+## 99,000 steps of the model
+
+Seeds 30000 to 30399 ran 99,046 steps, and ten sessions failed. One had landed [only the deletion of a renamed file](bugs/wc-pulled-rule-hides-a-renamed-file.md).
+Four had made a file wait, or replayed the work without need, and five were false alarms. After the fixes, only 24 sessions have run.
