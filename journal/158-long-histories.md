@@ -1,6 +1,6 @@
 # 158. Long histories: every tree stays readable, and recovery starts from a checkpoint
 
-**Today** a replica stores each tree node as the difference from the node that it replaces, and deletes none. [185](185-recovery-of-a-long-history.md) tells what became of steps 2 to 4, and [186](186-a-new-git-gateway.md) why step 5 needs another design. Step 6 is not built.
+**Today** a replica stores each tree node as the difference from the node that it replaces, and deletes none. [185](185-recovery-of-a-long-history.md) tells what became of steps 2 to 4, and [216](216-the-git-index.md) what replaced step 5. Step 6 is not built.
 [159](159-small-costs-of-a-long-history.md) has the independent fixes.
 
 ## The problem

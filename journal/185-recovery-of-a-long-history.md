@@ -1,7 +1,7 @@
 # 185. Recovery of a long history: copied trees, a record for `verify`, and a faster restore
 
 **Today** a replica without trees copies the newest ones from its peers, `verify --record` checks only a part of the history, and a restore lists old contents and replays lands in stacks.
-These are steps 2 to 4 of [158](158-long-histories.md). None has been shown to meet its target.
+These are steps 2 to 4 of [158](158-long-histories.md). [217](217-long-histories-measured-again.md) has the later measurements and changes.
 
 Both trunks had 5 million lands from `trunkline-bench age`, and their data in memory. The *large* one had 3 million files and five in a land. The *small* one had 200,000 files and two in a land.
 The machine's load average was 100 to 300 on 32 cores, so measure again on a quiet one. The figures for 0.1.0 are from the earlier study, and are not alternate runs.

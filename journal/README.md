@@ -77,6 +77,7 @@ section "What holds today", and leave the rest.
 | 216 | [The Git index: a new gateway starts at a recent commit](216-the-git-index.md) |
 | 212 | [Overload: a window at the caches, which was not kept](212-overload-once-more.md) |
 | 213 | [A storm of clients that are themselves slow](213-a-storm-of-slow-clients.md) |
+| 217 | [Long histories, measured again](217-long-histories-measured-again.md) |
 | 220 | [Sign-in, and revoking one token](220-sign-in.md) |
 | 221 | [The audit stream and the access log](221-audit-stream-and-access-log.md) |
 | 222 | [Offline tokens for a region that is cut off](222-offline-tokens.md) |
