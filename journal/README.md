@@ -30,6 +30,7 @@ section "What holds today", and leave the rest.
 | 124 | [Git names a change by its id](124-git-names-a-change-by-its-id.md) |
 | 207 | [A machine lists a long selection itself](207-machines-list-long-selections.md) |
 | 208 | [A new machine's CPU, and faster prewarming](208-a-new-machines-cpu.md) |
+| 209 | [Lands through a cache whose CPU and link are full](209-lands-through-a-full-cache.md) |
 | 210 | [`halyard` and `single-use` on separate machines, again](210-halyard-after-the-redesign.md) |
 | 227 | [Hooks read the feeds, and keep only a place](227-hooks.md) |
 | 228 | [Requested reviews, running checks and owners by pattern](228-reviewers-running-checks-and-patterns.md) |
