@@ -3,7 +3,7 @@
 ## What holds today
 
 A checkout still asks for one flat manifest, in the format of 0.1.0. The regional cache writes it while it walks the trees, and keeps the encoded files of whole folders by their tree ids.
-If the walk lacks a node, the cache fetches the selection's nodes level by level, and then walks once more.
+If the walk lacks a node, the cache fetches the selection's nodes level by level, and then walks once more. For a long list of paths, [the machine now walks the nodes itself](207-machines-list-long-selections.md).
 
 ## The problem
 

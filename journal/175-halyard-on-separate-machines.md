@@ -2,6 +2,8 @@
 
 ## What holds today
 
+[Entry 210](210-halyard-after-the-redesign.md) has newer runs. These were the findings at the time:
+
 - **The target of 4 s is missed by far.** With four caches and peers, `halyard` has a p50 of 4.3 s and a p99 of 30 s.
 - With four caches, the limit is the CI machine. A job costs it 4.6 s of CPU, and a burst brings its 4 cores 1.3 jobs a second.
 - Two caches for 66 machines were not enough. Their CPU ran out before their links did.

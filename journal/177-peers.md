@@ -4,6 +4,8 @@
 
 With `peer_address`, a node cache asks other node caches before the regional caches. It is off by default, because it opens a port. The code is in [`peers`](../crates/client/peers/src/lib.rs) and [`peer_directory.rs`](../crates/server/regional-cache/src/peer_directory.rs).
 
+The machines of four caches now [share one directory](210-halyard-after-the-redesign.md#what-it-showed).
+
 ## The problem
 
 A new machine fetches 170 MB for its first job, and a regional cache's link has 18 MB for each job of a burst.

@@ -19,11 +19,11 @@ Lands had a p99 of 338, 419 and 622 ms before, and 328, 443 and 467 ms after. Th
 On [separate machines](210-halyard-after-the-redesign.md), `ss` showed up to 123 connections with unsent data, while only 5 to 60 responses waited. The round trip to the replicas had grown from 40 to 130 ms.
 A response whose batch was not ready was taken to come from upstream, and left the queue for good. But a busy cache's disk reads are not ready at once either, and each escape made the next more likely.
 
-| `single-use`, 165 jobs on one cache, one run each | Lands' p50 | Lands' p99 |
+| `single-use`, 165 jobs on one cache | Lands' p50 | Lands' p99 |
 |---|---|---|
 | Release 0.1.0, with the whole head in its memory | 103 ms | 422 ms |
 | A response leaves the queue for good once a batch takes 20 ms | 162 ms | 870 ms |
-| **It returns to the queue** | 112 ms | 446 ms |
+| **It returns to the queue** | 112 and 105 ms | 446 and 356 ms |
 
 ## What is left
 
