@@ -65,6 +65,18 @@ The cache's CPU includes prewarming, and leaves out the lands. During the early 
 - **Without peers, the cache's CPU is full during each burst,** at 400 to 500 MB/s. Prewarming then brings 0.3 to 0.6 GB in 9 s, however many requests overlap. With peers it brings 0.8 to 1.2 GB.
 - **With peers, `single-use` still takes 6 GB from the cache,** which needs about 15 s. A larger swarm would share that among more jobs, so the machines of four caches now use one directory. That gain was not measured.
 
+## On one machine
+
+One run of the final code had five CI machines, `--method memory` and prewarming. Other programs overloaded the host, so trust its bytes more than its times.
+
+| For each job of `halyard` | Target | Measured |
+|---|---|---|
+| Bytes from the cache | 18 MB | 9.9 MB, beside 17.6 MB of prewarming |
+| The cache's CPU, with prewarming and without the lands | 0.09 s | 0.125 s |
+| Fetched over lacked bytes | 1.3 | 0.49, or 1.73 with prewarming |
+| Reads from the origin for each content | 1.1 | 1.00. Tree nodes added nearly as many reads |
+| Lands' p99 | 250 ms | 228 ms |
+
 ## What to do next
 
 1. Let the CI system place jobs by load. The benchmark places them at random, and the median machine's worst job took 10 s.
