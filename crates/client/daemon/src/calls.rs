@@ -115,7 +115,8 @@ messages! {
         /// If given, the cache's capacity from now on.
         #[n(3)] cache_bytes: Option<u64>,
         /// The file of `trunkline login`, if the token is from there. A mount renews its token in it.
-        #[cbor(n(4), encode_with = "foreign::encode", decode_with = "foreign::decode", is_nil = "Option::is_none")]
+        #[cbor(n(4), encode_with = "foreign::encode", decode_with = "foreign::decode")]
+        #[cbor(is_nil = "Option::is_none", nil = "absent_field")]
         login_file: Option<PathBuf>,
     }
     /// The reply of a call that has nothing to report.
@@ -455,4 +456,9 @@ impl ManifestPages {
         }
         Ok(Manifest { next: None, ..whole })
     }
+}
+
+/// The value of an optional field that a message leaves out.
+fn absent_field<T>() -> Option<Option<T>> {
+    Some(None)
 }

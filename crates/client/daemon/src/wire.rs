@@ -258,5 +258,7 @@ mod tests {
             Some(&access),
         );
         assert_eq!(message, b"\x05\0\x05\0\x0a\0\0\0\x82\x16\x83\x61t\x80\xf6\x82\x02\x01");
+        let decoded: Access = minicbor::decode(b"\x83\x61t\x80\xf6").unwrap();
+        assert_eq!(decoded.login_file, None);
     }
 }
