@@ -62,7 +62,8 @@ class PurgeLoad(Workload):
     def write(self, files: dict[str, bytes | None], as_draft: bool = False) -> tuple[str, str]:
         """Returns the answer and the revision."""
         answer, got = self.try_save(self.mark(), files) if as_draft else self.try_put(files)
-        need(answer in ("ok", "purged"), f"a write got {answer}: {got}")
+        # The caller judges a wait for erased chunks, and must go on to record its secret.
+        need(answer in ("ok", "purged") or "shares chunks" in got.get("message", ""), f"a write got {answer}: {got}")
         revision = "" if answer != "ok" else got["version"] if as_draft else str(self.saw(got["seq"]))
         self.files += [(revision, f"{self.folder}/{path}", data) for path, data in files.items() if revision and data]
         return answer, revision
@@ -97,7 +98,7 @@ class PurgeLoad(Workload):
         rivals = [
             lambda: purge(self, path, revision),
             lambda: self.write({f"{name}/again": data})[0] if self.chance(0.5) else None,
-            lambda: self.write({f"{name}/relative": relative}, self.chance(0.3)) if self.chance(0.5) else None,
+            lambda: self.write_erased_chunks(f"{name}/relative", relative) if self.chance(0.5) else None,
         ]
         has_purged, landed, _ = each(self.after_a_moment, rivals)
         self.races.append({"secret": name, "purged": has_purged, "land": landed})

@@ -65,7 +65,7 @@ def purges_reach_both_stores(actor: Actor) -> None:
     actor.describe((r"\Z", f'\n[second_store]\nfolder = "{stores[1]}"\n'))
     for store in stores:
         leak = Leak(actor)
-        until(lambda: sum("blobs/" in file for file in leak.holders()) == 2, "a copy in each store", 120)
+        until(lambda: all(holders(folder, [leak.data[20:44]]) for folder in stores), "a copy in each store", 120)
         hidden = store.rename(store.with_suffix(".hidden"))
         note_fault(actor, "purge_without_a_store")
         leak.purge()
