@@ -17,7 +17,7 @@ Bugs with one cause share a file.
 - [A checkout in memory did not know which files it had got](checkout-in-memory-lacked-its-state.md)
 - [A partial clone could not get a draft's files from another gateway](git-partial-clone-lacks-a-drafts-files.md)
 - [A memory map followed a file into the next job's checkout](memory-map-follows-a-file-to-the-next-job.md)
-- [A refused push can land later](refused-push-can-land-later.md) (open)
+- [A refused push can land later](refused-push-can-land-later.md)
 - [A guard that named no file let an untested tree land](guard-that-names-no-file.md)
 - [A pushed fix brought the whole trunk onto a release branch](git-push-brings-another-branch-along.md)
 - [After a restore, a working copy landed on another branch](working-copy-joins-another-branch-after-a-restore.md)

@@ -96,11 +96,14 @@ fn names_are_permanent_and_only_release_owners_give_them() {
     let (admin, [ada, rita]) =
         (Person::admin(&cluster), ["ada", "rita"].map(|name| Person::named(&cluster, name)));
     let once = json!({"at": BRANCH, "retry_id": "once"});
-    rita.send("PUT", "/v1/tag/v1", &once).refused(403, "forbidden");
+    let early = json!({"at": BRANCH, "retry_id": "early"});
+    rita.send("PUT", "/v1/tag/v1", &early).refused(403, "forbidden");
     cluster.land(
         "Policy",
         &[("POLICY", "release_owners = ['@release']\n[groups]\nrelease = ['rita']")],
     );
+    // A delayed copy of a refused request must not take effect.
+    rita.send("PUT", "/v1/tag/v1", &early).refused(409, "policy");
     let tag = rita.send("PUT", "/v1/tag/v1", &once).ok();
     assert_eq!(tag["at"], "release/1.0@0");
     assert_eq!(rita.send("PUT", "/v1/tag/v1", &once).ok(), tag);
@@ -119,6 +122,11 @@ fn names_are_permanent_and_only_release_owners_give_them() {
     }
     assert_snapshot!(cluster.run("branch list"), @"release/1.0  from trunk 1  0 lands");
     assert_eq!(cluster.run("tag list --json").json(), json!({"tags": []}));
+
+    let cut = json!({"retry_id": "cut"});
+    let branch = rita.send("PUT", "/v1/branch/next", &cut).ok();
+    cluster.land("Hand over", &[("POLICY", "release_owners = ['ada']")]);
+    assert_eq!(rita.send("PUT", "/v1/branch/next", &cut).ok(), branch);
 }
 
 #[test]

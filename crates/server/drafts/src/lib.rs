@@ -38,7 +38,7 @@ pub use base_tree::files_replaced_by_stack;
 pub use conditions::is_one_line;
 pub use host::{Condition, Host, Work};
 pub use list::list;
-pub use policy_gate::{Judgement, PolicyGate};
+pub use policy_gate::{Judgement, PolicyGate, refuse_for_good};
 pub use queue::{LayerParts, queue};
 pub use queue_index::QueueIndex;
 pub use read::{changes, draft, events, version};

@@ -430,13 +430,9 @@ pub(crate) fn attempt_of(caller: &Caller, retry_id: RetryId) -> RetryId {
     retry_id.step(caller.actor().name)
 }
 
-/// Keeps every later copy of an attempt from landing. Afterwards this replica's state shows whether
-/// an earlier copy has landed.
-pub(crate) async fn refuse_for_good(
-    host: &dyn Host,
-    budget: &Budget,
-    attempt: RetryId,
-) -> Result<()> {
+/// Keeps every later copy of an attempt from taking effect. Afterwards this replica's state shows
+/// whether an earlier copy has.
+pub async fn refuse_for_good(host: &dyn Host, budget: &Budget, attempt: RetryId) -> Result<()> {
     // During an upgrade from 0.1.0, a refusal must still be given.
     if host.info().feature_level < REFUSED_ATTEMPTS_FEATURE_LEVEL {
         return Ok(());

@@ -109,7 +109,8 @@ pub use purges::{ErasureReport, PURGE_FEATURE_LEVEL, PurgeTotals, erasure_report
 pub use quotas::{QuotaUse, quota_uses};
 pub use releases::{
     Named, RELEASES_FEATURE_LEVEL, ReleaseCommand, ReleaseTotals, branch_name, branches_after,
-    find_name, read_branch, read_release_event, release_events_after, tags_after,
+    find_name, has_release_receipt, read_branch, read_release_event, release_events_after,
+    tags_after,
 };
 pub use reply::{
     DraftReceipt, Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply,

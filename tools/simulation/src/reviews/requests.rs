@@ -86,7 +86,8 @@ pub(super) async fn send(
     let retry_id = RetryId::of(marker(index));
     let land = async |files| {
         let (changeset, objects) = changeset(land_id(index), index, files);
-        let request = LandRequest { base, stack: vec![changeset], objects, ..Default::default() };
+        let (stack, retry_id) = (vec![changeset], Some(retry_id));
+        let request = LandRequest { base, stack, objects, retry_id, ..Default::default() };
         replica.land(context, request).await.map(Answer::Landed)
     };
     let update = async |id, action| {

@@ -194,9 +194,14 @@ fn a_large_land_gets_through_while_other_policies_keep_changing() {
     let cluster = Cluster::start();
     let (admin, bot) = (Person::admin(&cluster), Person::named(&cluster, "bot"));
     cluster.land("Start", &[("lib/POLICY", "owners = ['olga']\ndirect = ['bot']")]);
-    for node in cluster.names("replica") {
-        assert_eq!(cluster.get(&node, "/v1/head?min=1").status, 200);
-    }
+    let wait_for_all_replicas = |seq: u64| {
+        for node in cluster.names("replica") {
+            wait_until("the replica has the policy", || {
+                cluster.get(&node, &format!("/v1/head?min={seq}")).status == 200
+            });
+        }
+    };
+    wait_for_all_replicas(1);
     let paths = Vec::from_iter((0..40_000).map(|n| format!("lib/{}/file-{n}", n % 200)));
     let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), "the same")));
     let is_over = AtomicBool::new(false);
@@ -205,10 +210,12 @@ fn a_large_land_gets_through_while_other_policies_keep_changing() {
             let (admin, is_over) = (&admin, &is_over);
             scope.spawn(move || {
                 for round in (0..1000).take_while(|_| !is_over.load(Relaxed)) {
-                    // A second edit of one policy is rightly judged again if its replica lacked the first.
                     let (path, text) =
-                        (format!("team-{team}-{round}/POLICY"), format!("approvals = {round}"));
-                    admin.land(&format!("edit {team} {round}"), &[(&path, &text)]).ok();
+                        (format!("team-{team}/POLICY"), format!("approvals = {round}"));
+                    let landed =
+                        admin.land(&format!("edit {team} {round}"), &[(&path, &text)]).ok();
+                    // The next edit would rightly be judged again at a replica that lacked this one.
+                    wait_for_all_replicas(landed["seq"].as_u64().unwrap());
                 }
             });
         }

@@ -7,7 +7,7 @@ use trunkline_client::Staging;
 use trunkline_git_format::GitId;
 use trunkline_model::{BranchNumber, ChangeId, ChangesetId, RepoPath, Seq};
 use trunkline_protocol::{
-    Caller, Error, ErrorCode, LandRequest, LogRequest, PackedObject, Result, Summary,
+    Caller, Error, ErrorCode, LandRequest, LogRequest, PackedObject, Result, Summary, new_retry_id,
 };
 
 use super::commits::{Chain, PushedCommit, forced_push};
@@ -188,8 +188,16 @@ impl PushInProgress<'_> {
         }
         let objects = self.send_contents(self.payer.client.stage(), commits).await?;
         let stack = commits.iter().map(|it| it.changeset(self.change_id(it.id))).collect();
-        let request =
-            LandRequest { base, base_id: Some(base_id), stack, objects, ..Default::default() };
+        // Both sends share it, so that a refusal of the second also stops a delayed copy of the first.
+        let retry_id = Some(new_retry_id());
+        let request = LandRequest {
+            base,
+            base_id: Some(base_id),
+            stack,
+            objects,
+            retry_id,
+            ..Default::default()
+        };
         match self.payer.client.land(request.clone()).await {
             Err(refusal) if refusal.needs_contents == Some(true) => {
                 self.send_reused_contents(commits).await.map_err(|_| refusal)?;

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use trunkline_admission::{Budget, QuotaPurpose};
-use trunkline_drafts::Host;
-use trunkline_model::{RefName, ReleaseEvent, Tag, codec};
+use trunkline_drafts::{Host, refuse_for_good};
+use trunkline_model::{RefName, ReleaseEvent, RetryId, Tag, codec};
 use trunkline_protocol::{
     Caller, Error, ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases, Result, Role,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
     Command, Named, RELEASES_FEATURE_LEVEL, Refusal, ReleaseCommand, StateInfo, Tip, branch_name,
-    branches_after, find_change, find_name, release_events_after, tags_after,
+    branches_after, find_change, find_name, has_release_receipt, release_events_after, tags_after,
 };
 
 use super::{Replica, branches, disk_error};
@@ -147,8 +147,38 @@ pub(super) async fn update(
         event_of(live, &replica.state.info(), action, created_by)
     };
     let event = replica.compute(budget, prepare).await?;
+    propose(replica, context, retry_id, event, verb).await?;
+    replica.confirm().await?;
+    Ok(match replica.compute(budget, move |_, live| holder(live, &name)).await? {
+        Named::Branch(branch) => Releases { branches: vec![branch], ..Releases::default() },
+        Named::Tag(tag) | Named::DeletedTag(tag) => {
+            Releases { tags: vec![tag], ..Releases::default() }
+        }
+    })
+}
+
+/// Succeeds if this or an earlier copy of the request has taken effect.
+async fn propose(
+    replica: &Replica,
+    context: &RequestContext,
+    retry_id: RetryId,
+    event: ReleaseEvent,
+    verb: &str,
+) -> Result<()> {
+    let (caller, budget) = (context.caller(), &context.budget);
     for _ in 0..JUDGEMENTS_MAX {
-        let policy_version = check_release_owner(replica, caller, verb)?;
+        let policy_version = match check_release_owner(replica, caller, verb) {
+            Ok(version) => version,
+            // The policy may have allowed an earlier copy, or may come to allow a delayed one.
+            Err(refusal) if caller.grant.role >= Role::Land => {
+                refuse_for_good(replica, budget, retry_id).await?;
+                let read = move |_: &Replica, live: &LiveState| {
+                    has_release_receipt(live, retry_id).map_err(disk_error)
+                };
+                return replica.compute(budget, read).await?.then_some(()).ok_or(refusal);
+            }
+            Err(refusal) => return Err(refusal),
+        };
         let command = ReleaseCommand {
             token: token_id(caller),
             retry_id,
@@ -158,21 +188,8 @@ pub(super) async fn update(
         };
         let entry = Command::ChangeReleases(Box::new(command)).encode();
         replica.charge(budget, QuotaPurpose::Land, entry.len().max(NAME_BYTES_MIN) as u64)?;
-        let reply = replica.propose_for(budget, entry, Duration::ZERO).await?;
-        match reply {
-            Ok(_) => {
-                replica.confirm().await?;
-                return Ok(
-                    match replica.compute(budget, move |_, live| holder(live, &name)).await? {
-                        Named::Branch(branch) => {
-                            Releases { branches: vec![branch], ..Releases::default() }
-                        }
-                        Named::Tag(tag) | Named::DeletedTag(tag) => {
-                            Releases { tags: vec![tag], ..Releases::default() }
-                        }
-                    },
-                );
-            }
+        match replica.propose_for(budget, entry, Duration::ZERO).await? {
+            Ok(_) => return Ok(()),
             Err(Refusal::PolicyChanged) => replica.confirm().await?,
             Err(refusal) => return Err(refusal_error(refusal)),
         }

@@ -7,6 +7,7 @@ use trunkline_model::{Branch, BranchNumber, RefName, ReleaseEvent, RetryId, Time
 use trunkline_protocol::AuditEntry;
 
 use super::rows::{ALL_KINDS, NameKind, Named, branch_key, event_key, existing_branch, find_name};
+use crate::attempts::is_attempt_refused;
 use crate::transaction::Transaction;
 use crate::{
     KeyRange, Outcome, Refusal, Reply, Table, Tables, Tip, TokenId, audit, changeset_id_at, tokens,
@@ -32,13 +33,23 @@ pub struct ReleaseCommand {
     pub time: Timestamp,
 }
 
+fn receipt_key(retry_id: RetryId) -> Vec<u8> {
+    [&b"rr"[..], &retry_id.0].concat()
+}
+
+/// Whether a command with this retry id has taken effect.
+pub fn has_release_receipt(tables: &dyn Tables, retry_id: RetryId) -> io::Result<bool> {
+    Ok(tables.get(Table::History, &receipt_key(retry_id))?.is_some())
+}
+
 pub(crate) fn apply(state: &mut Transaction<'_>, command: ReleaseCommand) -> io::Result<Reply> {
     let ReleaseCommand { token, retry_id, policy_version, event, time } = command;
-    let receipt_key = [&b"rr"[..], &retry_id.0].concat();
     if tokens::is_revoked(state, &token)? {
         return Ok(Err(Refusal::TokenRevoked));
-    } else if state.get(Table::History, &receipt_key)?.is_some() {
+    } else if has_release_receipt(state, retry_id)? {
         return Ok(Ok(Outcome::Done));
+    } else if is_attempt_refused(state, retry_id)? {
+        return Ok(Err(Refusal::RefusedBefore));
     } else if policy_version != state.info.policy_version {
         return Ok(Err(Refusal::PolicyChanged));
     }
@@ -49,7 +60,7 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: ReleaseCommand) -> io:
         audit::append(state, AuditEntry { time, by: token.actor_name(), kind });
     }
     if reply.is_ok() {
-        state.put(Table::History, &receipt_key, &true);
+        state.put(Table::History, &receipt_key(retry_id), &true);
     }
     Ok(reply)
 }

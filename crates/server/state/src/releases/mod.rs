@@ -7,7 +7,7 @@
 mod apply;
 mod rows;
 
-pub use apply::ReleaseCommand;
+pub use apply::{ReleaseCommand, has_release_receipt};
 pub(crate) use apply::{apply, perform, record_land};
 pub(crate) use rows::existing_branch;
 pub use rows::{
