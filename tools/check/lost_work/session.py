@@ -294,6 +294,10 @@ class Session:
         code = self.command(*words)
         if self.newest_operation == operation:
             return
+        # A command that changes nothing only records the files that it found, and a plain `undo` skips that record.
+        if self.moments[-1].command == "snapshot":
+            self.expect_disk(before, f"a command that took only a snapshot changed files: {words}")
+            return self.visit(self.moments[-1])
         # A `pull` may only take in earlier resolutions, and stop at a conflict before it has pulled.
         has_pulled = words == ["pull"] and self.moments[-1].command != "resolve"
         if has_pulled and code == CONFLICT and not had_conflict and self.newest_operation == operation + 1:
