@@ -37,16 +37,22 @@ class QueueRun(Run):
     def lines(self, tree: Tree) -> Lines:
         return {path: frozenset(self.texts[id].splitlines()) for path, id in tree.items()}
 
+    def still_deletes(self, version: str, path: str) -> bool:
+        """A rebase drops the deletion of a file that is gone already, so a later file of that name stays."""
+        older = self.versions[version].get("rebase_of")
+        return not older or path in self.beneath(version) and self.still_deletes(older, path)
+
     def with_edit(self, lines: Lines, version: str) -> Lines:
         """Adds and removes the lines that the version's author did. Lines are unique, so a clean merge does just that."""
         before = self.beneath(self.origin(version))
         merged, nothing = dict(lines), frozenset[str]()
         for path, id in self.save_of(version)["files"].items():
             old = set(self.texts[before[path]].splitlines()) if path in before else set()
-            present = merged.pop(path, nothing)
             if id:
                 new = set(self.texts[id].splitlines())
-                merged[path] = present - (old - new) | (new - old)
+                merged[path] = merged.get(path, nothing) - (old - new) | (new - old)
+            elif self.still_deletes(version, path):
+                merged.pop(path, None)
         return merged
 
     def stacks(self) -> Iterator[tuple[list[str], Policies]]:
