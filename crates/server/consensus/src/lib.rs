@@ -30,6 +30,7 @@ mod encoding;
 mod error;
 mod guard;
 mod handle;
+mod lending;
 mod log;
 mod machine;
 mod node;

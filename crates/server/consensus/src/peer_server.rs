@@ -15,7 +15,7 @@ use crate::peer::wire::{
     Hello, LeaderRequest, Numbered, Purpose, Request, Response, TICKETS_VERSION, VERSIONS, Welcome,
 };
 use crate::session::snapshot;
-use crate::{Error, Incoming, Transport, guard};
+use crate::{Error, Incoming, Transport, guard, lending};
 
 const PEER_TOO_OLD: &str = "a replica is too old for this request; upgrade it";
 
@@ -122,6 +122,7 @@ impl Node {
                 guard::hold_ticket(self, holder, number, epoch)
             }
             Request::ConfirmTicket { number, run } => guard::confirm_ticket(self, number, run),
+            Request::Borrow { after } => lending::lend(self, after).await,
             Request::Fitness => self.fitness().map(Response::Fitness),
             Request::Question(question) => {
                 let answer =

@@ -9,6 +9,7 @@ use crate::Role;
 use crate::alarm::Fault;
 use crate::disk::Disk;
 use crate::guard;
+use crate::lending;
 use crate::node::{Node, Route, Stage};
 use crate::peer::Floor;
 use crate::session::Session;
@@ -126,10 +127,18 @@ async fn run_sessions(
         *last_floor = Some(floor);
         let session = Session::start(node, disk.clone(), floor).await?;
         node.set_stage(Stage::Running(session.clone()));
-        session.run(node).await?;
+        let lender = tokio::select! {
+            biased;
+            ending = session.run(node) => ending.map(|()| None)?,
+            address = lending::find_lender(node, disk) => Some(address),
+        };
         floor = session.floor();
         drop(session);
         leave_raft(node, Stage::Guarded(disk.clone())).await;
+        if let Some(address) = lender {
+            *last_floor = Some(floor);
+            lending::borrow(node, disk, &address).await?;
+        }
     }
 }
 

@@ -145,6 +145,19 @@ impl Log {
         Ok(commands)
     }
 
+    /// Some of the entries after `known`. There are none unless this log has that very entry.
+    pub async fn entries_following(&self, known: LogId) -> io::Result<Vec<Entry>> {
+        let next = known.index.saturating_add(1);
+        let own = self.read_some(known.index..next).await?.first().map(|entry| entry.log_id);
+        if own.or(self.header().purged) != Some(known) {
+            return Ok(Vec::new());
+        }
+        let entries = self.read_some(next..u64::MAX).await?;
+        // The log may have been cut between the two reads.
+        let is_gapless = entries.first().is_some_and(|entry| entry.log_id.index == next);
+        Ok(if is_gapless { entries } else { Vec::new() })
+    }
+
     pub fn header(&self) -> Header {
         self.state.lock().header.clone()
     }
@@ -197,8 +210,12 @@ impl Log {
 
     /// Waits until every change so far is durable.
     pub async fn flush(&self) -> io::Result<()> {
+        self.append_durably(Vec::new()).await
+    }
+
+    pub async fn append_durably(&self, entries: Vec<Entry>) -> io::Result<()> {
         let (sender, receiver) = Types::oneshot();
-        self.push([], IOFlushed::signal(sender));
+        self.push(entries, IOFlushed::signal(sender));
         receiver.await.map_err(|_| closed())?
     }
 

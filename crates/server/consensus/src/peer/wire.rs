@@ -14,7 +14,7 @@ use trunkline_model::codec::{self, Extensible};
 
 use super::Report;
 use crate::encoding::mirror;
-use crate::types::{LogId, ReplicaId, Types, Vote};
+use crate::types::{Entry, LogId, ReplicaId, Types, Vote};
 use crate::{Digest, Error, Member, Software};
 
 /// The oldest version that a peer may have, and this replica's own. Peers connect if their ranges
@@ -117,6 +117,12 @@ pub(crate) enum Request {
         #[n(1)]
         run: u64,
     },
+    /// Asks for the entries that follow the sender's last one. It is answered with [`Response::Lent`].
+    #[n(9)]
+    Borrow {
+        #[cbor(n(0), with = "mirror")]
+        after: LogId,
+    },
     /// For whatever runs on top of the log. It is answered with [`Response::Reply`].
     #[n(100)]
     Question(#[cbor(n(0), with = "codec::foreign")] Bytes),
@@ -215,6 +221,14 @@ pub(crate) enum Response {
         #[n(0)]
         leads: bool,
     },
+    #[n(15)]
+    Lent {
+        /// The term of the last entry of the lender's whole log.
+        #[n(0)]
+        term: u64,
+        #[cbor(n(1), with = "mirror")]
+        entries: Vec<Entry>,
+    },
 }
 
 /// What a leader wants to know before it hands over to a replica.
@@ -273,7 +287,7 @@ mod tests {
     use crate::log::Header;
     use crate::peer::{Epoch, Floor, Ticket};
     use crate::state_machine::Meta;
-    use crate::types::{Command, Entry, Membership, StoredMembership, log_id};
+    use crate::types::{Command, Membership, StoredMembership, log_id};
 
     fn hex<T: Encode<()> + for<'b> Decode<'b, ()>>(value: T) -> String {
         let bytes = encode(&value);
