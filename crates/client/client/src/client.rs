@@ -298,8 +298,10 @@ impl Client {
     }
 
     /// Whether every node has lately said that it is starved, or been overtaken by another node.
+    /// A starved node misses some probes, and stays slow meanwhile.
     pub fn is_slow(&self) -> bool {
-        self.nodes.iter().all(|node| node.health() == crate::node::Health::Slow)
+        // Asking for the health also probes a slow node, which can then repeat that it is starved.
+        self.nodes.iter().all(|node| node.health() >= crate::node::Health::Slow && node.is_slow())
     }
 
     /// Whether every node was unreachable when last tried. The call probes those nodes in the
@@ -340,4 +342,19 @@ fn bearer(token: &str) -> Result<HeaderValue> {
         .map_err(|_| Error::unauthenticated("the token holds characters that no token has"))?;
     value.set_sensitive(true);
     Ok(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::Health;
+
+    #[tokio::test]
+    async fn a_starved_node_stays_slow_when_it_misses_a_probe() {
+        let client = Client::without_token(vec!["http://127.0.0.1:0".into()], None).unwrap();
+        client.nodes[0].mark(Health::Down);
+        assert!(!client.is_slow());
+        client.nodes[0].mark_slow();
+        assert!(client.is_slow());
+    }
 }

@@ -126,12 +126,19 @@ impl ObjectCache {
             keeps: context.purpose.keeps_objects(),
         };
         let owner = &self.peers.client(peer);
-        let mut outcome = download.request(owner, ObjectRequester::Peer, ObjectSource::Peer).await;
-        // One timeout may be a short stall of either machine, which is not worth a second read of
-        // the origin.
-        if outcome.is_err() && owner.is_cut_off() {
-            outcome = download.request(owner, ObjectRequester::Peer, ObjectSource::Peer).await;
-        }
+        let attempts = async {
+            let mut outcome =
+                download.request(owner, ObjectRequester::Peer, ObjectSource::Peer).await;
+            // One timeout may be a short stall of either machine, which is not worth a second read of
+            // the origin.
+            if outcome.is_err() && owner.is_cut_off() {
+                outcome = download.request(owner, ObjectRequester::Peer, ObjectSource::Peer).await;
+            }
+            outcome
+        };
+        let Some(outcome) = self.peers.unless_starved(peer, attempts).await else {
+            return self.fetch_from_network(claim, context, &others);
+        };
         match outcome {
             Ok(()) => {}
             // Bypassing an owner that protects the origin would overload the origin.

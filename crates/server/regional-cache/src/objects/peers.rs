@@ -139,11 +139,31 @@ impl Peers {
     /// nothing and its clients avoid it, so its keys are still read from the origin about once.
     pub(super) fn alive(&self) -> UsablePeers {
         let usable = UsablePeers::new(self.is_down.read().iter().map(|is_down| !is_down));
-        let may_leave_one_out = usable.given_up().next().is_none() && !*starvation().borrow();
-        let mut peers = (0..self.clients.len()).filter(|at| may_leave_one_out && *at != self.me);
-        match peers.find(|at| self.clients[*at].is_slow()) {
+        match self.starved_peer() {
             Some(starved) => usable.without(starved),
             None => usable,
+        }
+    }
+
+    fn starved_peer(&self) -> Option<usize> {
+        if self.is_down.read().contains(&true) || *starvation().borrow() {
+            return None;
+        }
+        (0..self.clients.len()).find(|at| *at != self.me && self.clients[*at].is_slow())
+    }
+
+    /// Waits for a request to `peer`, unless that peer is meanwhile left out for being starved.
+    pub(super) async fn unless_starved<F: Future>(
+        &self,
+        peer: usize,
+        request: F,
+    ) -> Option<F::Output> {
+        let mut request = std::pin::pin!(request);
+        loop {
+            let answer = timeout(CHECK_INTERVAL, &mut request).await.ok();
+            if answer.is_some() || self.starved_peer() == Some(peer) {
+                return answer;
+            }
         }
     }
 
