@@ -49,7 +49,7 @@ pub(crate) const ROUND_TRIP_DRIFT: f64 = 0.0005;
 pub(crate) const RESPONSES_AT_ONCE_MIN: usize = 2;
 /// While the link is not congested, this many more responses can start without waiting.
 pub(crate) const RESPONSES_AT_ONCE_SLACK: usize = 8;
-/// A response whose next batch takes longer is waiting for upstream, and gives up its turn.
+/// A response whose next batch takes longer gives up its turn, until that batch has come.
 pub(crate) const LOCAL_BATCH_WAIT: Duration = Duration::from_millis(20);
 /// A waiting response sends one object in this time. A client waits 3 s before it asks another cache.
 pub(crate) const QUEUED_BATCH_INTERVAL: Duration = Duration::from_secs(1);

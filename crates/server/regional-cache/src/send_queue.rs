@@ -135,16 +135,21 @@ enum ResponseState {
     AtSecondBatch,
     Waiting(oneshot::Receiver<()>),
     Sending,
-    /// The rest of the response comes from upstream, so this cache's link does not limit it.
-    Unscheduled,
+    /// The next batch is slow to come from the disk or from upstream, so others use the link meanwhile.
+    Paused,
 }
 
 impl<T> ScheduledResponse<T> {
     async fn next(&mut self) -> Option<Result<Vec<T>>> {
         if self.unsent.is_empty() {
-            let Ok(batch) = timeout(LOCAL_BATCH_WAIT, self.batches.next()).await else {
-                self.leave_queue();
-                return self.batches.next().await;
+            let batch = match timeout(LOCAL_BATCH_WAIT, self.batches.next()).await {
+                Ok(batch) => batch,
+                Err(_) => {
+                    if matches!(self.state, ResponseState::Waiting(_) | ResponseState::Sending) {
+                        self.leave_queue();
+                    }
+                    self.batches.next().await
+                }
             };
             self.unsent = match batch? {
                 Ok(batch) => batch,
@@ -153,9 +158,10 @@ impl<T> ScheduledResponse<T> {
         }
         match self.state {
             ResponseState::AtFirstBatch => self.state = ResponseState::AtSecondBatch,
-            ResponseState::AtSecondBatch => self.join_queue(),
+            ResponseState::AtSecondBatch => self.join_queue(VecDeque::push_back),
+            ResponseState::Paused => self.join_queue(VecDeque::push_front),
             ResponseState::Sending => self.with_queue(|queue| queue.has_sent = true),
-            ResponseState::Waiting(_) | ResponseState::Unscheduled => {}
+            ResponseState::Waiting(_) => {}
         }
         if let ResponseState::Waiting(granted) = &mut self.state {
             if timeout(QUEUED_BATCH_INTERVAL, granted).await.is_err() {
@@ -168,10 +174,10 @@ impl<T> ScheduledResponse<T> {
         Some(Ok(std::mem::take(&mut self.unsent)))
     }
 
-    fn join_queue(&mut self) {
+    fn join_queue(&mut self, push: fn(&mut VecDeque<oneshot::Sender<()>>, oneshot::Sender<()>)) {
         let (grant, granted) = oneshot::channel();
         self.with_queue(|queue| {
-            queue.waiting.push_back(grant);
+            push(&mut queue.waiting, grant);
             queue.grant_permits();
             if queue.is_busy() {
                 self.queues.became_busy.notify_one();
@@ -181,7 +187,7 @@ impl<T> ScheduledResponse<T> {
     }
 
     fn leave_queue(&mut self) {
-        let holds_permit = match std::mem::replace(&mut self.state, ResponseState::Unscheduled) {
+        let holds_permit = match std::mem::replace(&mut self.state, ResponseState::Paused) {
             // After closing, no permit can be granted unseen.
             ResponseState::Waiting(mut granted) => {
                 granted.close();
@@ -285,10 +291,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_response_from_the_disk_queues_too() {
+    async fn a_response_from_a_slow_disk_queues_too() {
         let queues = Arc::default();
         let _others = congested(&queues);
-        let read = |()| tokio::time::sleep(LOCAL_BATCH_WAIT / 10).map(|()| Ok(vec![(); 9]));
+        let read = |()| tokio::time::sleep(2 * LOCAL_BATCH_WAIT).map(|()| Ok(vec![(); 9]));
         let response = queues.schedule("ci", stream::repeat(()).then(read).boxed());
         let sizes: Vec<_> = response.take(2).map(|batch| batch.unwrap().len()).collect().await;
         assert_eq!(sizes, [9, 1]);
