@@ -4,7 +4,7 @@
 
 With `peer_address`, a node cache asks other node caches before the regional caches. It is off by default, because it opens a port. The code is in [`peers`](../crates/client/peers/src/lib.rs) and [`peer_directory.rs`](../crates/server/regional-cache/src/peer_directory.rs).
 
-The machines of four caches now [share one directory](210-halyard-after-the-redesign.md#what-it-showed).
+The machines of four caches now [share one directory](210-halyard-after-the-redesign.md#what-it-showed). [Tickets](bugs/peers-served-a-revoked-token.md) have replaced the secrets below, and a peer that sends only heartbeats is remembered.
 
 ## The problem
 

@@ -28,7 +28,3 @@ A response whose batch was not ready was taken to come from upstream, and left t
 ## What is left
 
 I did not find out what the remaining delay consists of. Manifests, tree nodes and each response's first batch bypass the queue. The limit also falls by only one response for each probe, and a land shares the cache's threads with the responses.
-
-## Not in the product yet
-
-The return to the queue is commit ffc33700. It is in the main branch's history through a merge that took none of its changes, because only its own crate's tests have run. To go on, run `git cherry-pick ffc33700`.

@@ -11,6 +11,7 @@ Bugs with one cause share a file.
 - [A blob store passed for another, or for a whole pair](a-store-passed-for-another.md)
 - [With a flaky blob store, a restarted replica stayed behind the guard for over 30 s](log-survey-starts-again-at-each-failure-of-the-store.md)
 - [A client gave up while a live node was still working on its land](client-gives-up-beside-a-live-attempt.md)
+- [Peers served a revoked token for a minute](peers-served-a-revoked-token.md)
 - [Every TLS handshake took a second round trip, and used P-384](tls-handshake-took-a-second-round-trip.md)
 - [A first sign-in took a name that already meant somebody](sign-in-review.md)
 - [A purge harmed others, or left a copy](purge-review.md)

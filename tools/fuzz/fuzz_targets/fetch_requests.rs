@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use trunkline_protocol::wire::{CompressedManifestCall, Wire};
-use trunkline_protocol::{FindPeersCall, PeerOffer, PeerRequest};
+use trunkline_protocol::{FindPeersCall, PeerReferral, PeerRequest};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let call = CompressedManifestCall(data.to_vec());
@@ -14,6 +14,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let bytes = Bytes::copy_from_slice(data);
     let _ = FindPeersCall::decode(bytes.clone());
     let _ = PeerRequest::decode(bytes.clone());
-    let _ = Vec::<PeerOffer>::decode(bytes);
+    let _ = Vec::<PeerReferral>::decode(bytes);
     let _ = trunkline_auth::self_signed_dialer(data);
 });

@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::timeout;
 use trunkline_model::{FileEntry, RepoPath};
 use trunkline_protocol::{
-    CountedJobsCall, Error, FindPeersCall, PeerOffer, PopularFilesRequest, ReadReport, Result,
+    CountedJobsCall, Error, FindPeersCall, PeerReferral, PopularFilesRequest, ReadReport, Result,
     Stream,
 };
 
@@ -33,7 +33,7 @@ impl Client {
     }
 
     /// Offers a download to other node caches, and gives those that have offered the same objects.
-    pub async fn find_peers(&self, call: FindPeersCall) -> Result<Vec<PeerOffer>> {
+    pub async fn find_peers(&self, call: FindPeersCall) -> Result<Vec<PeerReferral>> {
         // Each swarm fetches every popular file once from the caches, so there are few swarms.
         let mut urls = self.region_urls().await?.to_vec();
         urls.sort_unstable();

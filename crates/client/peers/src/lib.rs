@@ -7,13 +7,15 @@
 //! from its bundles once its offered download has ended (`serve`). A download waits only for earlier
 //! offers, so there is no cycle.
 //!
-//! Nothing that a peer sends is trusted, and no token goes to a peer. A caller shows a secret instead,
-//! which only the regional cache has given out, and only to tokens of the same name (`offers`).
+//! Nothing that a peer sends is trusted, and no token goes to a peer. A caller shows a *ticket* instead,
+//! which a regional cache gives only to valid tokens of the same name. A ticket lasts a few seconds, so a
+//! revoked token loses its access as soon as on any other node (`tickets`).
 
 mod fetch;
 mod limits;
 mod offers;
 mod serve;
+mod tickets;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -25,12 +27,14 @@ use trunkline_node_cache::NodeCache;
 
 use crate::limits::{FAILED_PEERS_MAX, PORTS_TRIED};
 use crate::offers::Offers;
+use crate::tickets::TicketChecker;
 
 /// One node cache's part among its peers.
 pub struct Peers {
     address: SocketAddr,
     certificate: Vec<u8>,
     offers: Offers,
+    tickets: TicketChecker,
     /// When each peer, named by its certificate, last failed.
     failures: Cache<Vec<u8>, Instant>,
 }
@@ -48,6 +52,7 @@ impl Peers {
             address: listener.local_addr()?,
             certificate,
             offers: Offers::default(),
+            tickets: TicketChecker::new(),
             failures: Cache::new(FAILED_PEERS_MAX),
         });
         tokio::spawn(peers.clone().serve(listener.try_into()?, tls.into(), cache));

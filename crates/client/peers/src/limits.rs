@@ -18,21 +18,23 @@ pub(crate) const RECEIVED_BYTES_MAX: usize = 80 << 20;
 pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
 /// A machine that has gone may not even refuse the connection.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a peer waits for its offered download, before it sends what it has. If that download waits for
-/// a busy regional cache, giving up on it only adds to that cache's load.
-pub(crate) const OFFER_WAIT: Duration = Duration::from_secs(15);
+/// An answer ends with its ticket, because a revoked token's downloads must end within 5 s.
+pub(crate) const TICKET_LIFETIME: Duration = Duration::from_millis(4900);
+/// A caller then gets new tickets, and connects again. The rest of their life is slack for slow messages.
+pub(crate) const TICKET_RENEWAL: Duration = Duration::from_millis(2500);
 /// A peer that waits sends an empty frame this often.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A peer that sends nothing for this long is frozen or gone.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The most time that all peers together can cost one download.
+/// The most time that all peers together can cost one download. If a peer waits for a busy regional cache,
+/// giving up on the peer only adds to that cache's load.
 pub(crate) const PEERS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A peer that has failed is not asked for this long.
 pub(crate) const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 pub(crate) const FAILED_PEERS_MAX: usize = 1024;
 /// Further callers are turned away at once, and ask somebody else.
 pub(crate) const CONNECTIONS_MAX: usize = 256;
-/// A caller must have shown a valid secret by then.
+/// A caller must have shown a valid ticket by then.
 pub(crate) const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bytes that are read from the bundles, or from the network, at a time.
 pub(crate) const BATCH_BYTES: usize = 256 << 10;

@@ -1,7 +1,7 @@
 //! Answers peers.
 //!
-//! A caller sends its secret, the length of a [`PeerRequest`] and that request. The answer is frames
-//! of objects, until the connection ends.
+//! A caller sends its trunk id, its ticket, the length of a [`PeerRequest`] and that request. The answer
+//! is frames of objects, until the connection ends.
 
 use std::io;
 use std::pin::pin;
@@ -13,14 +13,16 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use trunkline_model::TrunkId;
 use trunkline_node_cache::NodeCache;
-use trunkline_protocol::PeerRequest;
 use trunkline_protocol::wire::{Frame, Wire};
+use trunkline_protocol::{PeerRequest, PeerTicket};
 
 use crate::Peers;
 use crate::limits::{
     BATCH_BYTES, CONNECT_TIMEOUT, CONNECTIONS_MAX, GREETING_TIMEOUT, HEARTBEAT_INTERVAL,
-    OFFER_WAIT, PEERS_TIMEOUT, REQUEST_BYTES_MAX,
+    REQUEST_BYTES_MAX,
 };
 
 impl Peers {
@@ -40,7 +42,7 @@ impl Peers {
             let Ok(place) = places.clone().try_acquire_owned() else { continue };
             let answer = self.clone().answer(socket, tls.clone(), cache.clone());
             tokio::spawn(async move {
-                let outcome = timeout(PEERS_TIMEOUT, answer).await;
+                let outcome = answer.await;
                 tracing::debug!(%caller, ?outcome, "answered a peer");
                 drop(place);
             });
@@ -55,14 +57,25 @@ impl Peers {
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let greet = async {
-            let (mut stream, mut secret) = (tls.accept(socket).await?, [0; _]);
-            stream.read_exact(&mut secret).await?;
-            io::Result::Ok((
-                stream,
-                self.offers.admit(secret).ok_or(io::ErrorKind::PermissionDenied)?,
-            ))
+            let mut stream = tls.accept(socket).await?;
+            let (mut trunk, mut signature) = (TrunkId([0; _]), [0; _]);
+            stream.read_exact(&mut trunk.0).await?;
+            let issued_ms = stream.read_u64_le().await?;
+            stream.read_exact(&mut signature).await?;
+            io::Result::Ok((stream, trunk, PeerTicket { issued_ms, signature }))
         };
-        let (mut stream, trunk) = timeout(GREETING_TIMEOUT, greet).await??;
+        let (stream, trunk, ticket) = timeout(GREETING_TIMEOUT, greet).await??;
+        let time_left =
+            self.tickets.time_left(trunk, ticket).ok_or(io::ErrorKind::PermissionDenied)?;
+        timeout(time_left, self.send_objects(stream, trunk, cache)).await?
+    }
+
+    async fn send_objects(
+        &self,
+        mut stream: TlsStream<TcpStream>,
+        trunk: TrunkId,
+        cache: NodeCache,
+    ) -> io::Result<()> {
         let length = stream.read_u32_le().await?;
         if length > REQUEST_BYTES_MAX {
             return Err(io::ErrorKind::InvalidData.into());
@@ -71,7 +84,7 @@ impl Peers {
         stream.read_exact(&mut request).await?;
         let PeerRequest { offer, ids } =
             PeerRequest::decode(request.into()).map_err(io::Error::other)?;
-        let mut wait = pin!(timeout(OFFER_WAIT, self.offers.until_ended(offer)));
+        let mut wait = pin!(self.offers.until_ended(offer));
         while timeout(HEARTBEAT_INTERVAL, &mut wait).await.is_err() {
             stream.write_all(&Frame::Objects(Vec::new()).encode()).await?;
             stream.flush().await?;

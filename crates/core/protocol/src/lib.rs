@@ -50,7 +50,9 @@ pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;
 pub use hook::{FeedPosition, Hook, HookChange, HookList, HookProgress, HookSettings};
 pub use land::{Authorship, LandRequest, NewChangeset};
-pub use peers::{FindPeersCall, PEER_OFFER_LIFETIME, PeerOffer, PeerRequest, PeerSecret};
+pub use peers::{
+    FindPeersCall, PEER_OFFER_LIFETIME, PeerKey, PeerOffer, PeerReferral, PeerRequest, PeerTicket,
+};
 pub use popularity::{
     CountedJobsCall, PopularFiles, PopularFilesRequest, PopularityRank, ReadReport,
 };

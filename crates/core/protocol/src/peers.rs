@@ -9,8 +9,29 @@ use trunkline_model::ObjectId;
 /// A node cache is named to others for this long after its newest offer.
 pub const PEER_OFFER_LIFETIME: Duration = Duration::from_secs(50);
 
-/// Admits its holder to one node cache's contents of one trunk.
-pub type PeerSecret = [u8; 32];
+/// Signs the tickets for one node cache's contents of one trunk. Only regional caches learn it.
+pub type PeerKey = [u8; 32];
+
+/// Proves to a peer that a regional cache has accepted the caller's token at a certain time.
+#[derive(Clone, Copy, Encode, Decode)]
+pub struct PeerTicket {
+    /// That time or an earlier one, on [the peer's clock](PeerOffer::clock_ms).
+    #[n(0)]
+    pub issued_ms: u64,
+    /// A keyed hash of that time.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub signature: [u8; 32],
+}
+
+impl PeerTicket {
+    /// The ticket that this key gives for this time.
+    pub fn sign(key: &PeerKey, issued_ms: u64) -> Self {
+        PeerTicket {
+            issued_ms,
+            signature: blake3::keyed_hash(key, &issued_ms.to_le_bytes()).into(),
+        }
+    }
+}
 
 /// A download that a node cache will share with others.
 #[derive(Clone, Encode, Decode)]
@@ -21,12 +42,32 @@ pub struct PeerOffer {
     /// Its self-signed certificate, which is also its identity.
     #[cbor(n(1), with = "minicbor::bytes")]
     pub certificate: Vec<u8>,
-    /// What a caller must show.
+    /// What its callers' tickets must be signed with.
     #[cbor(n(2), with = "minicbor::bytes")]
-    pub secret: PeerSecret,
+    pub key: PeerKey,
     /// The node cache's own number for the download.
     #[n(3)]
     pub number: u64,
+    /// The time since the node cache started. Tickets use this clock, so no two machines' clocks must agree.
+    #[n(4)]
+    pub clock_ms: u64,
+}
+
+/// Sends a caller to a peer that has made an offer.
+#[derive(Clone, Encode, Decode)]
+pub struct PeerReferral {
+    /// Where the peer listens.
+    #[n(0)]
+    pub address: SocketAddr,
+    /// The peer's certificate.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub certificate: Vec<u8>,
+    /// What the caller must show.
+    #[n(2)]
+    pub ticket: PeerTicket,
+    /// The [number](PeerOffer::number) of the offer.
+    #[n(3)]
+    pub offer: u64,
 }
 
 /// Offers a download, and asks for earlier offers of the same objects.
@@ -38,6 +79,9 @@ pub struct FindPeersCall {
     /// The starts of a sample of the objects' ids. Every caller samples the same objects.
     #[n(1)]
     pub samples: Vec<u64>,
+    /// Earlier referrals that need new tickets.
+    #[n(2)]
+    pub expiring: Vec<PeerReferral>,
 }
 
 impl FindPeersCall {
@@ -50,7 +94,8 @@ impl FindPeersCall {
     pub fn new(own: PeerOffer, ids: &[ObjectId]) -> Self {
         let starts = ids.iter().map(|id| crate::region::prefix(*id));
         let sampled = starts.filter(|start| start.is_multiple_of(Self::SAMPLING_DIVISOR));
-        FindPeersCall { own, samples: sampled.take(Self::SAMPLES_MAX).collect() }
+        let samples = sampled.take(Self::SAMPLES_MAX).collect();
+        FindPeersCall { own, samples, expiring: Vec::new() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Knows which node caches have fetched which objects, and directs others to them. See journal entry 177.
 //!
 //! All of it is a hint that lives in bounded memory. Node caches meet only others whose tokens have the
-//! same name, so no reader can mislead another's machines, or learn their secrets.
+//! same name, so no reader can mislead another's machines.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use tokio::time::Instant;
-use trunkline_protocol::{FindPeersCall, PEER_OFFER_LIFETIME, PeerOffer};
+use trunkline_protocol::{FindPeersCall, PEER_OFFER_LIFETIME, PeerOffer, PeerReferral, PeerTicket};
 
 /// The samples of 3 million files, five times over, take about 170 MB.
 const SAMPLES_MAX: usize = 500_000;
@@ -53,6 +53,17 @@ struct Download {
 }
 
 impl Machine {
+    /// The machine's clock shows this or more, because its offer took some time to arrive.
+    fn clock_ms(&self, now: Instant) -> u64 {
+        self.newest_offer.clock_ms.saturating_add((now - self.offered_at).as_millis() as u64)
+    }
+
+    fn referral(&self, offer: u64, now: Instant) -> PeerReferral {
+        let PeerOffer { address, certificate, key, .. } = self.newest_offer.clone();
+        let ticket = PeerTicket::sign(&key, self.clock_ms(now));
+        PeerReferral { address, certificate, ticket, offer }
+    }
+
     fn load(&self, now: Instant) -> f64 {
         self.load / (now - self.load_at).div_duration_f64(LOAD_HALF_LIFE).exp2()
     }
@@ -66,11 +77,12 @@ impl PeerDirectory {
     }
 
     /// Records the caller's offer, and gives earlier offers that together cover most of its samples.
+    /// It also renews the expiring referrals.
     pub(crate) fn find(
         &self,
         token_name: &str,
-        FindPeersCall { own, samples }: FindPeersCall,
-    ) -> Vec<PeerOffer> {
+        FindPeersCall { mut own, samples, expiring }: FindPeersCall,
+    ) -> Vec<PeerReferral> {
         if own.certificate.len() > CERTIFICATE_BYTES_MAX {
             return Vec::new();
         }
@@ -78,12 +90,21 @@ impl PeerDirectory {
         let keys = Vec::from_iter(samples.map(|sample| self.hasher.hash_one((token_name, sample))));
         let machine = self.hasher.hash_one((token_name, &own.certificate));
         let (mut tables, now) = (self.tables.lock(), Instant::now());
-        let (sources_ready_at, offers): (Vec<_>, Vec<_>) =
+        let (sources_ready_at, mut referrals): (Vec<_>, Vec<_>) =
             tables.choose(machine, &keys, now).into_iter().unzip();
         let ready_at = sources_ready_at.into_iter().fold(now, Instant::max) + DOWNLOAD_TIME;
         let download = Download { machine, number: own.number, ready_at };
 
-        let load = tables.machines.peek(&download.machine).map_or(0.0, |known| known.load(now));
+        referrals.extend(expiring.iter().take(PEERS_IN_ANSWER).filter_map(|old| {
+            let peer =
+                tables.machines.peek(&self.hasher.hash_one((token_name, &old.certificate)))?;
+            Some(peer.referral(old.offer, now))
+        }));
+
+        let known = tables.machines.peek(&download.machine);
+        let load = known.map_or(0.0, |known| known.load(now));
+        // An offer that was slow to arrive must not shorten the life of the tickets.
+        own.clock_ms = own.clock_ms.max(known.map_or(0, |known| known.clock_ms(now)));
         tables.machines.insert(
             download.machine,
             Machine { newest_offer: own, offered_at: now, load, load_at: now },
@@ -100,7 +121,7 @@ impl PeerDirectory {
             }
             tables.holders.insert(key, holders);
         }
-        offers
+        referrals
     }
 }
 
@@ -115,7 +136,7 @@ impl Tables {
     }
 
     /// Takes the download that covers most of the samples that are left, for the wait that it costs, again and again.
-    fn choose(&mut self, caller: u64, keys: &[u64], now: Instant) -> Vec<(Instant, PeerOffer)> {
+    fn choose(&mut self, caller: u64, keys: &[u64], now: Instant) -> Vec<(Instant, PeerReferral)> {
         let mut uncovered =
             Vec::from_iter(keys.iter().map(|key| self.live_holders(*key, caller, now)));
         let next = || {
@@ -135,7 +156,7 @@ impl Tables {
             uncovered.retain(|holders| !holders.contains(&best));
             let mut machine = self.machines.get_mut(&best.machine)?;
             (machine.load, machine.load_at) = (machine.load(now) + 1.0, now);
-            Some((best.ready_at, PeerOffer { number: best.number, ..machine.newest_offer.clone() }))
+            Some((best.ready_at, machine.referral(best.number, now)))
         };
         std::iter::from_fn(next).take(PEERS_IN_ANSWER).collect()
     }
@@ -155,9 +176,9 @@ mod tests {
         samples: Range<u64>,
     ) -> Vec<u16> {
         let (address, certificate) = (([127, 0, 0, 1], port).into(), port.to_le_bytes().into());
-        let own = PeerOffer { address, certificate, secret: [0; 32], number: 1 };
-        let offers = directory.find(token_name, FindPeersCall { own, samples: samples.collect() });
-        offers.iter().map(|offer| offer.address.port()).collect()
+        let own = PeerOffer { address, certificate, key: [0; 32], number: 1, clock_ms: 0 };
+        let call = FindPeersCall { own, samples: samples.collect(), expiring: Vec::new() };
+        directory.find(token_name, call).iter().map(|referral| referral.address.port()).collect()
     }
 
     #[tokio::test(start_paused = true)]

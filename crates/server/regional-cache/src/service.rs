@@ -16,7 +16,7 @@ use trunkline_model::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply,
     GitIndexRequest, Grant, LandRequest, LandsByRequest, LogRequest, NodeRole, ObjectRequester,
-    PackedObject, PathRevision, PeerOffer, ReleaseQuery, ReleaseUpdate, Releases, Result,
+    PackedObject, PathRevision, PeerReferral, ReleaseQuery, ReleaseUpdate, Releases, Result,
     Revocations, SignInReply, SignInRequest, Status, Stream, Summary,
 };
 use trunkline_repo::{
@@ -149,7 +149,7 @@ impl ReadService for RegionalCache {
         batches.map_ok(|batch| batch.into_iter().map(Into::into).collect()).boxed()
     }
 
-    fn find_peers(&self, context: &RequestContext, call: FindPeersCall) -> Vec<PeerOffer> {
+    fn find_peers(&self, context: &RequestContext, call: FindPeersCall) -> Vec<PeerReferral> {
         self.peer_directory.find(context.caller().account(), call)
     }
 

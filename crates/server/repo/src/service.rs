@@ -14,8 +14,8 @@ use trunkline_model::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
     FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest,
-    LandsByRequest, LogRequest, ObjectRequester, PackedObject, PathRevision, PeerOffer, QueuePage,
-    QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest,
+    LandsByRequest, LogRequest, ObjectRequester, PackedObject, PathRevision, PeerReferral,
+    QueuePage, QueueQuery, ReleaseQuery, ReleaseUpdate, Releases, Result, Revocations, SaveRequest,
     SignInReply, SignInRequest, Status, Stream, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
 
@@ -115,7 +115,7 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
     ) -> Stream<Vec<PackedObject>>;
 
     /// Records a node cache's offer, and names its peers. Only a regional cache knows any.
-    fn find_peers(&self, _: &RequestContext, _: FindPeersCall) -> Vec<PeerOffer> {
+    fn find_peers(&self, _: &RequestContext, _: FindPeersCall) -> Vec<PeerReferral> {
         Vec::new()
     }
 

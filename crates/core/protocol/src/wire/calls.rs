@@ -14,7 +14,7 @@ use crate::{
     AdminReply, AdminRequest, Blame, BlameRequest, CountedJobsCall, Draft, DraftEvents, DraftPage,
     DraftQuery, DraftUpdate, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply,
     GitIndexRequest, LandRequest, LandsByRequest, LogRequest, Manifest, ManifestRequest,
-    ObjectRequester, PackedObject, PathRevision, PeerOffer, PeerRequest, PopularFiles,
+    ObjectRequester, PackedObject, PathRevision, PeerReferral, PeerRequest, PopularFiles,
     PopularFilesRequest, QueuePage, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Releases,
     Result, SaveRequest, Status, SubmitRequest, Submitted, Summary, VoidedEvents,
 };
@@ -262,7 +262,7 @@ calls! {
     "feed": FeedCall => Frame;
     "find-change": FindChangeCall => Option<Seq>;
     "find-git-commit": FindGitCommitCall => Option<Seq>;
-    "find-peers": FindPeersCall => Vec<PeerOffer>;
+    "find-peers": FindPeersCall => Vec<PeerReferral>;
     "git-index": GitIndexRequest => GitIndexReply, up to 512 << 10;
     "head": HeadCall => Seq;
     "land": LandRequest => Seq, up to 1 << 30;
@@ -348,7 +348,7 @@ macro_rules! as_single_field {
     )*};
 }
 
-as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, Vec<PeerOffer>, Tombstones, }
+as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, Vec<PeerReferral>, Tombstones, }
 as_single_field! { bool, u64, Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
 
 impl Wire for () {

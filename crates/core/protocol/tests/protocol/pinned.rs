@@ -197,10 +197,17 @@ pub fn samples() -> Vec<Sample> {
                 own: PeerOffer {
                     address: ([10, 0, 0, 1], 7).into(),
                     certificate: vec![1],
-                    secret: [2; 32],
+                    key: [2; 32],
                     number: 3,
+                    clock_ms: 5,
                 },
                 samples: vec![4],
+                expiring: vec![trunkline_protocol::PeerReferral {
+                    address: ([10, 0, 0, 1], 7).into(),
+                    certificate: vec![1],
+                    ticket: trunkline_protocol::PeerTicket { issued_ms: 5, signature: [2; 32] },
+                    offer: 3,
+                }],
             },
         ),
         message("CountedJobsCall", CountedJobsCall),

@@ -1,5 +1,7 @@
 //! Node caches that fetch from each other. Each cache folder stands for one machine.
 
+mod misbehaving;
+
 use rustix::process::{Pid, Signal, kill_process};
 use trunkline_client::metric_value;
 
