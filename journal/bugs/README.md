@@ -14,6 +14,7 @@ Bugs with one cause share a file.
 - [Peers served a revoked token for a minute](peers-served-a-revoked-token.md)
 - [Every TLS handshake took a second round trip, and used P-384](tls-handshake-took-a-second-round-trip.md)
 - [A first sign-in took a name that already meant somebody](sign-in-review.md)
+- [`verify --record` forgot damage, and vouched for a backup that it had never read](verify-record-vouched-for-too-much.md)
 - [A purge harmed others, or left a copy](purge-review.md)
 - [A checkout in memory did not know which files it had got](checkout-in-memory-lacked-its-state.md)
 - [A partial clone could not get a draft's files from another gateway](git-partial-clone-lacks-a-drafts-files.md)

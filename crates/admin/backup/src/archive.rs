@@ -48,7 +48,7 @@ impl Backup {
     pub async fn open_or_create(store: BlobStore) -> Result<Self, BackupError> {
         match Backup::open(store.clone()).await {
             Err(BackupError::NoBackup) => {
-                let index = Index::default();
+                let index = Index::empty();
                 index.save(&store).await?;
                 Ok(Backup { store, index, index_damage: None, saved_segments: 0 })
             }
@@ -59,6 +59,11 @@ impl Backup {
     /// The newest trunk number that the backup holds.
     pub fn seq(&self) -> Seq {
         self.index.tip().seq
+    }
+
+    /// When the first run began, in microseconds since 1970. That is 0 if release 0.1.0 wrote the index.
+    pub fn created_at_us(&self) -> u64 {
+        self.index.created_at_us.unwrap_or(0)
     }
 
     /// How many events of drafts the backup holds.

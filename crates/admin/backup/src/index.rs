@@ -8,6 +8,7 @@
 //! only that file.
 
 use std::fmt;
+use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use trunkline_model::{ContentId, EventNumber, FileEntry, Seq};
@@ -46,8 +47,9 @@ pub(crate) fn is_save_due(saved: usize, segments: usize) -> bool {
 
 /// An index is saved only after everything that it names is durable, so an interrupted run leaves
 /// a complete backup of an earlier number.
-#[derive(Default)]
 pub(crate) struct Index {
+    /// Tells this backup from an earlier one in the same place. Release 0.1.0 leaves it out.
+    pub(crate) created_at_us: Option<u64>,
     pub(crate) segments: Vec<Segment>,
     pub(crate) drafts: DraftIndex,
     pub(crate) releases: Vec<ReleaseSegment>,
@@ -73,6 +75,8 @@ struct IndexFields {
     drafts: Option<DraftIndex>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     releases: Vec<ReleaseSegment>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    created_at_us: Option<u64>,
 }
 
 /// How far an index has come. Lands count first, because an index that holds a land also holds
@@ -142,13 +146,13 @@ impl IndexCopy {
         if !(1..=FORMAT).contains(&format) {
             return Err(BackupError::Format(format));
         }
-        let IndexFields { segments, drafts, releases, .. } =
+        let IndexFields { segments, drafts, releases, created_at_us, .. } =
             IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
         }
         Ok(IndexCopy {
-            index: Index { segments, drafts: drafts.unwrap_or_default(), releases },
+            index: Index { created_at_us, segments, drafts: drafts.unwrap_or_default(), releases },
             checksum,
         })
     }
@@ -173,6 +177,16 @@ fn wrong_checksum(name: &str) -> BackupError {
 }
 
 impl Index {
+    /// The index of a backup that begins now.
+    pub(crate) fn empty() -> Self {
+        Index {
+            created_at_us: UNIX_EPOCH.elapsed().ok().map(|time| time.as_micros() as u64),
+            segments: Vec::new(),
+            drafts: DraftIndex::default(),
+            releases: Vec::new(),
+        }
+    }
+
     pub(crate) fn tip(&self) -> ChainEnd {
         self.segments.last().map_or(ChainEnd::ROOT, |segment| segment.through)
     }
@@ -236,6 +250,7 @@ impl Index {
             segments,
             drafts: Some(drafts),
             releases: self.releases.clone(),
+            created_at_us: self.created_at_us,
         };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");

@@ -52,8 +52,11 @@ impl Coverage {
         if self.checked_through > end || self.recheck_through > self.checked_through {
             *self = Coverage::default();
         }
-        let through =
-            if self.recheck_through == 0 { self.checked_through } else { self.recheck_through };
+        if self.recheck_through == 0 {
+            // The new lands will raise `checked_through`, and a recheck that fails must not move with it.
+            self.recheck_through = self.checked_through;
+        }
+        let through = self.recheck_through;
         let after = through.saturating_sub(self.checked_through.div_ceil(RECHECK_PARTS));
         let older = Vec::from_iter(Span { after, through }.pieces());
         let new = Span { after: self.checked_through, through: end };
@@ -134,6 +137,23 @@ mod tests {
                 coverage.advance(span);
             }
             assert!(last_checked.iter().all(|last| last.is_some_and(|last| day - last < 60)));
+        }
+    }
+
+    #[test]
+    fn old_damage_stays_in_every_plan_while_the_history_grows() {
+        for damaged in (1..=3000).step_by(37) {
+            let (mut coverage, mut was_found) = (Coverage::default(), false);
+            coverage.plan(3000).into_iter().for_each(|span| coverage.advance(span));
+            for day in 1..100 {
+                let plan = coverage.plan(3000 + day * 40);
+                let is_found = plan.iter().any(|span| span.contains(damaged));
+                assert!(is_found || !was_found, "day {day} has forgotten land {damaged}");
+                was_found = is_found;
+                let sound = plan.into_iter().take_while(|span| !span.contains(damaged));
+                sound.for_each(|span| coverage.advance(span));
+            }
+            assert!(was_found, "land {damaged} was never checked again");
         }
     }
 

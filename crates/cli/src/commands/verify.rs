@@ -48,7 +48,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
         Some(place) => {
             let backup = open_backup(place).await?;
             note_lost_files(&context.ui, &backup);
-            let record = args.open_record(format!("backup {:?}", std::path::absolute(place)?))?;
+            let place = PathBuf::from_iter(std::path::absolute(place)?.components());
+            let subject = format!("backup {place:?} created at {}", backup.created_at_us());
+            let record = args.open_record(subject)?;
             backup.verify(record, &bar).await.map_err(record_error)?
         }
         None => cluster(context, &args, &bar).await?,

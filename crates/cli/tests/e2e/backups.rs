@@ -160,6 +160,11 @@ fn verify_with_a_record_checks_what_is_new_and_comes_round_to_old_damage() {
     let failure = cluster.run("verify --record record.json --backup safe").to_string();
     assert!(failure.contains("of land 5") && failure.contains("of land 1"), "{failure}");
 
+    // The record knows nothing of a new backup in the same place.
+    cluster.shell("rm -r safe; trunkline backup safe").ok();
+    let report = cluster.run("verify --json --record record.json --backup safe").json();
+    assert_eq!(report["lands"], 5);
+
     fs::write(cluster.path("notes.txt"), "mine").unwrap();
     assert!(cluster.run("verify --record notes.txt").to_string().contains("name another file"));
     assert_eq!(fs::read(cluster.path("notes.txt")).unwrap(), b"mine");
