@@ -154,6 +154,27 @@ async fn a_descriptor_of_a_process_that_is_older_than_the_job_reaches_no_file_of
     assert_eq!(read_tree(&machine.path("last")), files());
 }
 
+#[tokio::test]
+async fn a_bind_mount_that_no_process_shows_reaches_no_file_of_the_next_job() {
+    let Some(machine) = machine().await else { return };
+    let run = |script: &str| shell(&machine.path("."), script).output().unwrap().stdout;
+    check_out(&machine, "job", &files(), Method::Memory).await;
+    let bind = "mkdir view; mount --bind job/a/a view; umount job; echo ready; read line";
+    let mut command = shell(&machine.path("."), &format!("exec unshare -m sh -c '{bind}'"));
+    let mut binder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(binder.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    let namespace = File::open(format!("/proc/{}/ns/mnt", binder.id())).unwrap();
+    binder.wait().unwrap();
+    release_all(&machine, &["job"]);
+
+    check_out(&machine, "next", &files(), Method::Memory).await;
+    let namespace_path = format!("/proc/{}/fd/{}", std::process::id(), namespace.as_raw_fd());
+    let file = machine.path("view/x").display().to_string();
+    let scribble = format!("nsenter --mount={namespace_path} sh -c 'echo in; echo more > {file}'");
+    assert_eq!(run(&scribble), b"in\n");
+    assert_eq!(read_tree(&machine.path("next")), files());
+}
+
 /// Files at paths of few names, so that one tree has a file where the next has a folder.
 fn random_tree(random: &mut StdRng) -> Tree {
     let mut files = Tree::new();

@@ -1,14 +1,10 @@
 //! Lends a tree to a job with no overlay between them, and takes back what the job has left untouched.
 //!
 //! Reading costs such a job a third of what it does through an overlay. But the job writes to the very
-//! files that a later job may get, so nothing is handed on unless three things hold, in this order:
-//!
-//! 1. No process [uses](super::users) any part of the tree through a mount of its own.
-//! 2. The job's mount has gone, with all its copies and all that was opened through them. Each of those
-//!    holds the tree's root, and the kernel reports the root's deletion only when its last holder has gone.
-//! 3. The file or folder has a ctime from before the job, and [was never open for writing](super::writes).
-//!
-//! The first check can be evaded on purpose. So lend only to a job that could read this process's memory anyway.
+//! files that a later job may get. So each file gets a new name in a new folder, and the old names are
+//! deleted. Whatever still holds one of them, such as a bind mount or an open file, thereby holds the old
+//! root. The kernel reports that root's deletion only when its last holder has gone, and without that
+//! report nothing is handed on.
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -18,12 +14,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashSet;
 use rustix::fs::{self, AtFlags, Stat, inotify};
-use rustix::io::Errno;
 
 use super::FileTree;
-use super::node::{Folder, Node, join};
-use super::spare::Dismantler;
-use super::users;
+use super::node::{Folder, Node};
 use super::writer::ROOT_NAME;
 use super::writes::{WriteWatch, WrittenFiles};
 use crate::janitor::{self, open_folder};
@@ -68,11 +61,13 @@ impl LentTree {
         &self.tree
     }
 
-    /// Whether a process may still have a mount of the tree. Call this every few seconds, because it also
+    /// Whether this mount namespace still shows the tree. Call this every few seconds, because it also
     /// empties the kernel's queue of reports about writes.
     pub fn is_mounted(&self) -> bool {
         self.written.watch.read_reports();
-        users::is_mounted(&self.tree).unwrap_or(true)
+        let mark = format!(" /{}/{ROOT_NAME}", self.tree.folder.name.as_bytes().escape_ascii());
+        let table = std::fs::read("/proc/thread-self/mountinfo");
+        table.map_or(true, |table| String::from_utf8_lossy(&table).contains(&mark))
     }
 
     /// After an error or an early return, the tree's record is empty, and so all its files are deleted.
@@ -81,49 +76,74 @@ impl LentTree {
         let (wall_clock, steady_clock) = self.lent_at;
         let steady_time = steady_clock.elapsed();
         let was_clock_set_back = !wall_clock.elapsed().is_ok_and(|time| time >= steady_time);
-        let Some(shelf) = self.tree.shelf.upgrade() else { return Ok(()) };
-        if was_clock_set_back || users::is_mounted(&self.tree)? {
+        if was_clock_set_back || self.tree.shelf.strong_count() == 0 {
             return Ok(());
         }
-        let held = users::held_inodes(&self.tree)?;
         let outer = open_folder(&self.tree.root, c"..")?;
-        if !self.replace_root(&outer, &record)? {
-            return Ok(());
+        if self.replace_root(&outer, &mut record)? {
+            self.drop_written(&self.tree.root, &mut record, &self.written.take()?)?;
+            self.tree.record = record;
         }
-        let mut sieve = Sieve {
-            dismantler: Dismantler::new(&self.tree.root, shelf),
-            last_ctime: self.last_ctime,
-            written: self.written.take()?,
-            held,
-            trash: outer,
-            trash_count: 0,
-        };
-        let sifted = sieve
-            .sift(&self.tree.root, &[], &mut record)
-            .and_then(|()| sieve.dismantler.shelve_entries(&[], record));
-        match sifted {
-            Ok(()) => {
-                sieve.dismantler.finish(
-                    &self.tree.cache,
-                    self.tree.family,
-                    self.tree.charge.take(),
-                );
-            }
-            Err(_) => sieve.dismantler.abandon(),
-        }
-        sifted
+        Ok(())
     }
 
-    /// Moves the recorded entries to a new root, deletes the old one, and says whether nobody held it.
-    fn replace_root(&mut self, outer: &OwnedFd, record: &Folder) -> io::Result<bool> {
-        fs::mkdirat(outer, RETURNED_NAME, fs::Mode::RWXU)?;
-        let lent = std::mem::replace(&mut self.tree.root, open_folder(outer, RETURNED_NAME)?);
-        for (name, _) in &record.entries {
-            match fs::renameat(&lent, &name[..], &self.tree.root, &name[..]) {
-                Err(Errno::NOENT) => {}
-                other => other?,
+    /// Links each untouched file beneath `old` into the same place beneath `new`.
+    fn link_untouched(&self, old: &OwnedFd, new: &OwnedFd, folder: &mut Folder) -> io::Result<()> {
+        // Swapping two folders changes none of their files.
+        let old_inode = fs::fstat(old)?.st_ino;
+        let is_same_folder = folder.inode.is_none_or(|inode| inode == old_inode);
+        for (name, slot) in &mut folder.entries {
+            let name = &name[..];
+            if let Some(Node::Folder(inner)) = slot {
+                let Ok(old_inner) = open_folder(old, name) else {
+                    *slot = None;
+                    continue;
+                };
+                fs::mkdirat(new, name, fs::Mode::RWXU)?;
+                let new_inner = open_folder(new, name)?;
+                fs::fchmod(&new_inner, (0o755 & !self.tree.family.1).into())?;
+                self.link_untouched(&old_inner, &new_inner, inner)?;
+            } else if fs::statat(old, name, AtFlags::SYMLINK_NOFOLLOW)
+                .is_ok_and(|found| ctime(&found) <= self.last_ctime && is_same_folder)
+            {
+                fs::linkat(old, name, new, name, AtFlags::empty())?;
+            } else {
+                *slot = None;
             }
         }
+        folder.inode = Some(fs::fstat(new)?.st_ino);
+        folder.add_up();
+        Ok(())
+    }
+
+    /// A holder may have written to a file after it was linked, and then have let go in time.
+    fn drop_written(
+        &self,
+        opened: &OwnedFd,
+        folder: &mut Folder,
+        written: &HashSet<u64>,
+    ) -> io::Result<()> {
+        for (name, slot) in &mut folder.entries {
+            if let Some(Node::Folder(inner)) = slot {
+                self.drop_written(&open_folder(opened, &name[..])?, inner, written)?;
+                continue;
+            }
+            let found = fs::statat(opened, &name[..], AtFlags::SYMLINK_NOFOLLOW)?;
+            let modified = Duration::new(found.st_mtime as u64, found.st_mtime_nsec as u32);
+            if modified != self.tree.modified || written.contains(&found.st_ino) {
+                fs::unlinkat(opened, &name[..], AtFlags::empty())?;
+                *slot = None;
+            }
+        }
+        folder.add_up();
+        Ok(())
+    }
+
+    /// Gives the untouched files a new root, deletes the old one, and says whether nobody held it.
+    fn replace_root(&mut self, outer: &OwnedFd, record: &mut Folder) -> io::Result<bool> {
+        fs::mkdirat(outer, RETURNED_NAME, fs::Mode::RWXU)?;
+        let lent = std::mem::replace(&mut self.tree.root, open_folder(outer, RETURNED_NAME)?);
+        self.link_untouched(&lent, &self.tree.root, record)?;
         let watch = inotify::init(inotify::CreateFlags::CLOEXEC | inotify::CreateFlags::NONBLOCK)?;
         let path = format!("/proc/self/fd/{}", lent.as_raw_fd());
         inotify::add_watch(&watch, path, inotify::WatchFlags::DELETE_SELF)?;
@@ -142,53 +162,6 @@ impl Drop for LentTree {
         if let Err(cause) = self.take_back() {
             tracing::warn!(%cause, "cannot hand on a job's files");
         }
-    }
-}
-
-/// Takes out of a returned tree all that the job has touched.
-struct Sieve<'a> {
-    dismantler: Dismantler<'a>,
-    last_ctime: Ctime,
-    written: HashSet<u64>,
-    held: HashSet<u64>,
-    /// What is moved here is deleted later.
-    trash: OwnedFd,
-    trash_count: u64,
-}
-
-impl Sieve<'_> {
-    fn sift(&mut self, opened: &OwnedFd, path: &[u8], folder: &mut Folder) -> io::Result<()> {
-        for (name, slot) in &mut folder.entries {
-            let found = match fs::statat(opened, &name[..], AtFlags::SYMLINK_NOFOLLOW) {
-                Err(Errno::NOENT) => {
-                    *slot = None;
-                    continue;
-                }
-                other => other?,
-            };
-            if self.held.contains(&found.st_ino) {
-                return Err(io::Error::other("a process still has one of them open"));
-            }
-            // A new or renamed entry has a new ctime too, and so has the folder that it is in.
-            let is_untouched =
-                ctime(&found) <= self.last_ctime && !self.written.contains(&found.st_ino);
-            if let Some(Node::Folder(inner)) = slot
-                && inner.inode == Some(found.st_ino)
-            {
-                let path = join(path, name);
-                self.sift(&open_folder(opened, &name[..])?, &path, inner)?;
-                if !is_untouched {
-                    self.dismantler.shelve_entries(&path, std::mem::take(inner))?;
-                }
-            }
-            if !is_untouched {
-                self.trash_count += 1;
-                fs::renameat(opened, &name[..], &self.trash, self.trash_count.to_string())?;
-                *slot = None;
-            }
-        }
-        folder.add_up();
-        Ok(())
     }
 }
 

@@ -12,7 +12,6 @@ mod node;
 mod preload;
 mod spare;
 mod turn;
-mod users;
 mod writer;
 mod writes;
 
