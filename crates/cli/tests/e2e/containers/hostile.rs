@@ -67,7 +67,6 @@ fn begin(method: Method) -> BeginCheckout {
         draft: None,
         umask: None,
         modified: None,
-        prefers_memory: None,
     }
 }
 

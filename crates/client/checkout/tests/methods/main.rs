@@ -3,7 +3,6 @@
 
 mod damage;
 mod fixture;
-mod lent;
 mod memory;
 mod reuse;
 mod similar;
