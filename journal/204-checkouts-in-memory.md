@@ -2,8 +2,6 @@
 
 ## What holds today
 
-**The method [was removed](240-removing-checkouts-in-memory.md) before its release,** because a job could reach the files of later jobs. It worked as follows.
-
 - `checkout --method memory` mounts the job's [tree](203-spare-parts.md) itself. The node cache writes the working copy's state, and the command gets no listing.
 - It is off by default, because the job's writes take memory and end with the mount. Files keep one link and get the checkout's time.
 - Only the node cache's own user gets it, in the node cache's mount namespace.

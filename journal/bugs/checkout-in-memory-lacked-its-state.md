@@ -15,5 +15,3 @@ But what the trunk lists for a number can change.
 Listing the purged files too would have been wrong for a checkout that was made after the purge, and no help with a lost base.
 
 **Test.** `the_first_command_in_a_checkout_in_memory_knows_which_files_were_checked_out` in `crates/cli/tests/e2e/node_cache.rs`.
-
-The method [has since been removed](../240-removing-checkouts-in-memory.md), together with its tests.

@@ -11,5 +11,3 @@ The next job inherited that file, and then saw the process's writes.
 Listing the descriptors and reading the maps of 876 processes took a script 0.12 s. A CI machine has far fewer processes.
 
 **Test.** `a_process_that_a_job_left_behind_reaches_no_file_of_the_next_job` in `crates/client/checkout/tests/methods/lent.rs`.
-
-A bind mount that no visible process used still reached later jobs, so the method [has since been removed](../240-removing-checkouts-in-memory.md), together with its tests.

@@ -279,6 +279,7 @@ class Trunkline:
         "one-node-cache",
         "one-node-cache-plain",
         "one-node-cache-overlay",
+        "one-node-cache-memory",
         "node-cache-each",
     ]
     landers: ClassVar = ["connection", "process"]
@@ -329,7 +330,7 @@ class Trunkline:
         """The regional caches were filled after the import."""
 
     def checkout(self, how, client, where, folders):
-        method = [f"--method={name}" for name in ("plain", "overlay") if how.endswith(name)]
+        method = [f"--method={name}" for name in ("plain", "overlay", "memory") if how.endswith(name)]
         return self.cli(self.cache_of(how, client), "checkout", *method, where, *folders)["method"]
 
     def update(self, how, client, where):

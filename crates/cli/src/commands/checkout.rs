@@ -46,7 +46,8 @@ pub struct Args {
     /// `auto` mounts an overlay if there are 256 or more files and the system allows it. An overlay
     /// takes far less CPU than writing the files. `plain` always writes an ordinary folder.
     /// `volatile` is `auto` for CI jobs: the overlay ignores fsync, and releasing it does not sync
-    /// the disk.
+    /// the disk. `memory` is `volatile` without the overlay: it is faster still, but all that the job
+    /// writes in the folder stays in memory.
     #[arg(long, env = "TRUNKLINE_CHECKOUT_METHOD", default_value = "auto", value_parser = method())]
     method: Method,
     /// If DIR is a working copy, replace it, and discard all its changes and other files
@@ -127,11 +128,12 @@ fn run_resume(context: &Context, dir: &Path) -> Result {
 }
 
 fn method() -> impl TypedValueParser<Value = Method> {
-    PossibleValuesParser::new(["auto", "plain", "overlay", "volatile"]).map(|name| {
+    PossibleValuesParser::new(["auto", "plain", "overlay", "volatile", "memory"]).map(|name| {
         match name.as_str() {
             "plain" => Method::Plain,
             "overlay" => Method::Overlay,
             "volatile" => Method::Volatile,
+            "memory" => Method::Memory,
             _ => Method::Auto,
         }
     })

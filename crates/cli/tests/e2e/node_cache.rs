@@ -409,6 +409,58 @@ fn an_overlay_runs_no_setuid_program_and_opens_no_device() {
 }
 
 #[test]
+fn a_checkout_in_memory_is_a_whole_working_copy_and_outlives_its_daemon() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = cluster_with_files();
+    for kernel in ["", "setarch --uname-2.6"] {
+        let script = format!(
+            "trunkline daemon stop >&2; export TRUNKLINE_CHECKOUT_METHOD=memory
+            {kernel} trunkline checkout job src nowhere --json 2>&1 | grep -o 'has no nowhere\\|memory'
+            trunkline checkout job --reuse >&2; grep \" $PWD/job \" /proc/self/mounts | grep -o 'tmpfs rw,nosuid,nodev'
+            trunkline daemon stop >&2; echo edited >> job/src/1/1; trunkline release job || echo refused
+            (cd job; trunkline land -m Edit >&2); trunkline cat src/1/1 | tail -1; trunkline release job >&2
+            test ! -e job; trunkline checkout job >&2; umount job; trunkline checkout job >&2
+            trunkline checkout expected --method plain --reuse >&2; diff -r -x .trunkline job expected
+            trunkline release --force job >&2; test ! -e job"
+        );
+        let expected = "has no nowhere\nmemory\ntmpfs rw,nosuid,nodev\nrefused\nedited\n";
+        assert_eq!(cluster.shell(&script).ok(), expected);
+    }
+}
+
+#[test]
+fn the_first_command_in_a_checkout_in_memory_knows_which_files_were_checked_out() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = cluster_with_files();
+    let leak = cluster.land("Leak", &[("key", "secret\n")]);
+    assert_eq!(cluster.run("checkout job --method memory --json").json()["method"], "memory");
+    cluster.land("Clean", &[("key", "clean\n")]);
+    cluster.purge("key", leak);
+    let script = "trunkline daemon stop >&2; cd job; rm src/1/1
+        trunkline pull >&2; trunkline status; cat key; cd ..; trunkline release --force job >&2";
+    let expected = "Based on trunk 3.\nNot committed:\n  deleted  src/1/1\nclean\n";
+    assert_eq!(cluster.shell(script).ok(), expected);
+}
+
+#[test]
+fn releasing_a_checkout_in_memory_deletes_nothing_from_a_folder_that_is_mounted_in_it() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = cluster_with_files();
+    cluster.land("Ignore", &[(".gitignore", "out\n")]);
+    let script = "trunkline checkout job --method memory >&2
+        mkdir disk job/out; mount --bind disk job/out; echo built > job/out/program
+        trunkline release job || echo refused; head -1 job/src/1/1
+        trunkline release --force job >&2; cat disk/program";
+    assert_eq!(cluster.shell(script).ok(), "refused\nfile 1\nbuilt\n");
+}
+
+#[test]
 fn an_object_that_the_blob_store_has_lost_is_a_retryable_error() {
     let cluster = Cluster::small();
     cluster.shell("trunkline checkout --method plain old").ok();

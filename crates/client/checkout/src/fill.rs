@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use trunkline_model::{RepoPath, Selection};
 use trunkline_working_copy::{Origin, Unsynced};
 
 use crate::error::At;
@@ -26,14 +27,18 @@ impl Target {
         let wanted = if has_layers { &[] } else { &files[..] };
         let clear = self.reuse_umask.map(|umask| Stamps::clear_all_but(&mut self, wanted, umask));
         let stamps = clear.transpose()?.filter(|_| !has_layers);
-        let (root, is_volatile) = (self.root(), method == Method::Volatile);
+        let (root, is_volatile) =
+            (self.root(), matches!(method, Method::Volatile | Method::Memory));
         let mut filled = None;
         if let Some(modified) = layers_modified {
             let durability = if is_volatile { Durability::Volatile } else { Durability::Synced };
             let unsynced = layers::prepare(root, origin, files, modified).at(root)?;
             match layers::mount(root, self.lock(), durability, supplier) {
                 Ok(()) => {
-                    filled = Some((if is_volatile { method } else { Method::Overlay }, unsynced))
+                    filled = Some((
+                        if is_volatile { Method::Volatile } else { Method::Overlay },
+                        unsynced,
+                    ))
                 }
                 Err(Error::CannotMount(_)) if method != Method::Overlay => {
                     layers::undo_prepare(root).at(root)?;
@@ -55,6 +60,16 @@ impl Target {
         unsynced.sync().at(root)?;
         self.keep()?;
         Ok(used)
+    }
+
+    /// Covers the folder with the working copy that the supplier has made in its memory. Only an empty
+    /// state folder stays beneath it, which the next checkout or release there takes for nothing.
+    pub fn cover(mut self, supplier: &mut impl Supplier) -> Result<()> {
+        if let Some(umask) = self.reuse_umask {
+            Stamps::clear_all_but(&mut self, &[], umask)?;
+        }
+        layers::attach(self.root(), self.lock(), Durability::Volatile, supplier)?;
+        self.keep()
     }
 
     /// Makes the folder a working copy with no files on disk, for a FUSE mount to cover.
@@ -83,4 +98,13 @@ impl Target {
         let files = files.iter().map(|(path, file)| (path, file));
         trunkline_working_copy::create(root, origin.clone(), files).at(root)
     }
+}
+
+/// The selected paths at which a checkout of `files` has nothing.
+pub fn absent_paths(selection: &Selection, files: &Listing) -> Vec<RepoPath> {
+    let is_absent = |selected: &&RepoPath| {
+        let first = files.get(files.partition_point(|(path, _)| path < *selected));
+        !selected.is_root() && first.is_none_or(|(path, _)| !selected.covers(path))
+    };
+    selection.paths().iter().filter(is_absent).cloned().collect()
 }

@@ -24,7 +24,7 @@ use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
 use trunkline_working_copy::{ChangedPaths, Origin, STATE_FOLDER, Unsynced, WorkingCopyLock};
 
-use crate::attach::{has_readable_marks, is_overlay};
+use crate::attach::{has_readable_marks, is_in_memory, is_overlay};
 use crate::error::At;
 use crate::layout::{LAYERS, README, README_TEXT, WORK, is_dormant, upper};
 use crate::overlay::path_of;
@@ -35,9 +35,11 @@ const ORIGIN: &str = "origin";
 const IN_USE_WAIT_MAX: Duration = Duration::from_secs(5);
 const IN_USE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The root of the overlay that is mounted exactly at `root`, if there is one.
+/// The root of the overlay or of the checkout in memory that is mounted exactly at `root`, if there is one.
 pub(crate) fn open_if_mounted(root: &Path) -> Option<OwnedFd> {
-    open_folder(root).ok().filter(|folder| is_overlay(folder.as_fd()))
+    open_folder(root)
+        .ok()
+        .filter(|folder| is_overlay(folder.as_fd()) || is_in_memory(folder.as_fd()))
 }
 
 fn open_folder(path: &Path) -> io::Result<OwnedFd> {
@@ -112,6 +114,16 @@ pub(crate) fn mount(
 ) -> Result<()> {
     trunkline_working_copy::mark_as_overlay(&upper(root)).at(root)?;
     supplier.wait_for_layers()?;
+    attach(root, lock, durability, supplier)
+}
+
+/// Has the supplier mount what it has made ready on `root`.
+pub(crate) fn attach(
+    root: &Path,
+    lock: &WorkingCopyLock,
+    durability: Durability,
+    supplier: &mut impl Supplier,
+) -> Result<()> {
     refuse_to_hide_files(root)?;
     match supplier.attach(open_folder(root).at(root)?.as_fd(), lock.as_fd(), durability) {
         // The daemon has died between mounting and saying so, and the mount now hides the layers.

@@ -1,14 +1,15 @@
 //! How files reach a folder, and leave it.
 //!
 //! A [`Target`] is an empty folder that one checkout has claimed. [`Target::fill`] makes it a working
-//! copy; if that fails, nothing is left behind. A [`Method`] picks one of two ways:
+//! copy; if that fails, nothing is left behind. A [`Method`] picks one of three ways:
 //!
 //! - *Plain* writes every file. Creating and removing the inodes costs several times as much as
 //!   reading them, but it needs no privileges and leaves an ordinary folder.
 //! - *Overlay* creates none. It mounts files that the node cache holds,
 //!   with overlayfs on top to take the writes. The daemon must be root, but the job need not be.
+//! - *Memory* mounts those files without the overlay, so the writes stay in memory. The job must be root.
 //!
-//! Either way the folder is writable, what is written there reaches neither the cache nor another
+//! In each way the folder is writable, what is written there reaches neither the cache nor another
 //! checkout, and no symlink within it is ever followed.
 //!
 //! The crate has two halves, which meet at [`Supplier`]. [`Target`], [`DormantCheckout`] and
@@ -35,9 +36,12 @@ mod target;
 mod unfinished;
 mod unlinked;
 
-pub use attach::{DetachedOverlay, Durability, Ids, LookupBudget, MountPoint, Overlays, Owner};
+pub use attach::{
+    DetachedOverlay, Durability, Ids, LookupBudget, MemoryCheckout, MountPoint, Overlays, Owner,
+};
 pub use child::EndingChild;
 pub use error::{Error, Result};
+pub use fill::absent_paths;
 pub use layers::{DormantCheckout, UpperFolder};
 pub use layout::is_dormant;
 pub use method::Method;

@@ -21,4 +21,10 @@ pub enum Method {
     /// In return, releasing it does not make the kernel sync the whole disk beneath it.
     #[n(3)]
     Volatile,
+    /// Like `Volatile`, but the folder is a tree in the node cache's memory, with no overlay.
+    // A large job then costs about half the CPU time. It is off because all that the job writes takes
+    // memory, and is gone once the folder is unmounted. Turn it on for CI jobs whose builds write
+    // elsewhere or little. See journal entry 204.
+    #[n(4)]
+    Memory,
 }

@@ -8,6 +8,7 @@ use trunkline_working_copy::{
     MOUNT_UPPER, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
 };
 
+use crate::attach::is_in_memory;
 use crate::error::At;
 use crate::layout::{self, is_dormant};
 use crate::remove::{self, has_begun, holds_no_files};
@@ -33,6 +34,11 @@ pub fn release(
         // There is no lock and no mark if the user has removed the state folder, as `rm -rf` does.
         // An overlay that has become read-only takes no mark either, and must go all the same.
         let _ = lock.as_ref().map(WorkingCopyLock::mark_released);
+        // Unmounting deletes a checkout in memory, so what has been saved since the check must stop that.
+        if !force && is_in_memory(overlay.as_fd()) {
+            target::check_no_mounts_within(&path.canonicalize().at(path)?)?;
+            remove::checked_files_only(path)?;
+        }
         drop(lock);
         detach(overlay.as_fd())?;
         drop(overlay);

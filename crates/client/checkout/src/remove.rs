@@ -25,6 +25,12 @@ pub(crate) fn working_copy(root: &Path, force: bool) -> Result<()> {
     empty_root(root).at(root)
 }
 
+/// Like [`checked_files`], but fails if there are other files. The state folder stays.
+pub(crate) fn checked_files_only(root: &Path) -> Result<()> {
+    let kept = checked_files(root).at(root)?;
+    if kept.is_empty() { Ok(()) } else { Err(Error::Kept(kept)) }
+}
+
 /// Removes the files that have not changed since `release` looked for work, and gives the others.
 fn checked_files(root: &Path) -> io::Result<Vec<PathBuf>> {
     let marker = root.join(STATE_FOLDER).join(RELEASED_MARKER);

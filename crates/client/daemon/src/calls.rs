@@ -167,6 +167,15 @@ messages! {
         #[n(9)] umask: Option<u32>,
         /// The modification time for the files of an overlay. The default is the present.
         #[n(10)] modified: Option<SystemTime>,
+        /// Whether to try a checkout in memory before `method`. A daemon of 0.1.0 ignores it.
+        #[n(11)] prefers_memory: Option<bool>,
+    }
+    /// What a command learns of a working copy that the daemon has made in its memory.
+    MemorySummary {
+        /// How many files it holds.
+        #[n(0)] files: u64,
+        /// The selected paths at which the revision has nothing.
+        #[n(1)] absent: Vec<RepoPath>,
     }
     /// The files of a checkout.
     CheckoutListing {
@@ -184,6 +193,8 @@ messages! {
         #[n(5)] umask: Option<u32>,
         /// The attributes in and above the checkout that would make Git convert files.
         #[n(6)] conversions: Option<Vec<String>>,
+        /// Set if the working copy is in memory, and only needs attaching. The manifest is then empty.
+        #[n(8)] in_memory: Option<MemorySummary>,
         /// The release branch that `base` is on.
         #[n(7)] branch: Option<RefName>,
     }

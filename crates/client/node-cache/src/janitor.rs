@@ -69,19 +69,26 @@ fn sweep(root: &OwnedFd) -> Result<()> {
     })
 }
 
-/// Removes a file, or a folder with all in it. Nothing else may change that folder meanwhile. However
+/// Removes a file, or a folder with all in it. A job may be changing that folder meanwhile. However
 /// deep it is, this allocates nothing and keeps two folders open at most.
 pub(crate) fn remove(parent: &OwnedFd, name: impl Arg + Copy) -> Result<()> {
     match fs::unlinkat(parent, name, AtFlags::empty()) {
         Err(Errno::ISDIR) => {}
         other => return other,
     }
-    let (mut folder, mut depth) = (open_folder(parent, name)?, 0);
+    let mut folder = open_folder(parent, name)?;
+    // Counting the levels would lead out of the folder if a job moved a subfolder up.
+    let top_inode = fs::fstat(&folder)?.st_ino;
     loop {
-        (folder, depth) = match remove_entries(&folder)? {
-            Some(subfolder) => (subfolder, depth + 1),
-            None if depth == 0 => return fs::unlinkat(parent, name, AtFlags::REMOVEDIR),
-            None => (open_folder(&folder, c"..")?, depth - 1),
+        folder = match remove_entries(&folder) {
+            Ok(Some(subfolder)) => subfolder,
+            Ok(None) if fs::fstat(&folder)?.st_ino != top_inode => open_folder(&folder, c"..")?,
+            Ok(None) => match fs::unlinkat(parent, name, AtFlags::REMOVEDIR) {
+                Err(Errno::NOTEMPTY) => open_folder(parent, name)?,
+                other => return other,
+            },
+            Err(Errno::NOENT | Errno::ISDIR | Errno::NOTDIR) => open_folder(parent, name)?,
+            Err(cause) => return Err(cause),
         };
     }
 }

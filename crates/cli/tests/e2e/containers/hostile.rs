@@ -67,6 +67,7 @@ fn begin(method: Method) -> BeginCheckout {
         draft: None,
         umask: None,
         modified: None,
+        prefers_memory: None,
     }
 }
 

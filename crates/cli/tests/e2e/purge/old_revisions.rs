@@ -22,8 +22,9 @@ fn purged_after(script: &str) -> Cluster {
 #[test]
 fn a_checkout_leaves_the_file_out_and_pulls_from_there() {
     let cluster = purged_after("trunkline checkout cached");
-    for method in
-        ["plain", "overlay"].into_iter().filter(|method| *method == "plain" || needs::overlays())
+    for method in ["plain", "overlay", "memory"]
+        .into_iter()
+        .filter(|method| *method == "plain" || needs::overlays())
     {
         let run = cluster.run(&format!("checkout {method} --at 2 --method {method} --json"));
         assert_eq!(run.json()["purged"], json!(["conf", "key"]));

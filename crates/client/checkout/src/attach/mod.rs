@@ -20,6 +20,7 @@ mod flags;
 mod fuse;
 mod hidden;
 mod idmap;
+mod lent;
 mod mount;
 mod old_kernel;
 
@@ -32,11 +33,12 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use trunkline_node_cache::{FileTree, PinnedFiles, TreeReturn};
+use trunkline_node_cache::{FileTree, LentTree, PinnedFiles, TreeReturn};
 
 pub use self::budget::LookupBudget;
 use self::idmap::IdMaps;
-pub(crate) use self::mount::{has_readable_marks, is_overlay};
+pub use self::lent::MemoryCheckout;
+pub(crate) use self::mount::{has_readable_marks, is_in_memory, is_overlay};
 use self::old_kernel::{LayerNamespace, is_old_kernel};
 use crate::overlay::{Lease, path_of};
 use crate::{Error, LowerLayers, Result, background};
@@ -81,7 +83,12 @@ pub struct Owner {
 impl Owner {
     /// Whether this kernel has the calls with which such a job gets an overlay.
     pub fn can_have_overlay(&self) -> bool {
-        self.is_trusted && self.process.is_none() || !is_old_kernel()
+        self.can_have_tree() || !is_old_kernel()
+    }
+
+    /// Whether such a job may have a tree of the node cache's memory with no overlay.
+    pub fn can_have_tree(&self) -> bool {
+        self.is_trusted && self.process.is_none()
     }
 }
 
@@ -106,6 +113,8 @@ pub struct Overlays {
     unmounts: OnceLock<OwnedFd>,
     /// By watch descriptor.
     attached: Mutex<HashMap<i32, Attached>>,
+    /// The trees that are mounted with no overlay, each with the id of its mount. The newest is last.
+    lent: Mutex<Vec<(u64, LentTree)>>,
 }
 
 struct Attached {
@@ -117,8 +126,8 @@ struct Attached {
 impl Overlays {
     /// Preloads the overlays that exceed this budget.
     pub fn with_budget(budget: LookupBudget) -> Self {
-        let (id_maps, layer_namespace, unmounts, attached) = Default::default();
-        Overlays { id_maps, layer_namespace, budget, unmounts, attached }
+        let (id_maps, layer_namespace, unmounts, attached, lent) = Default::default();
+        Overlays { id_maps, layer_namespace, budget, unmounts, attached, lent }
     }
 
     /// Mounts an overlay of `layers` in the owner's mount namespace. `charge` is dropped once the
@@ -178,14 +187,27 @@ impl Overlays {
         let lower = entry.as_ref().and_then(|entry| entry.lease.tree.as_ref());
         let returning = lower.map(FileTree::announce_return);
         let pins = entry.and_then(|entry| entry.lease.pins.take());
-        Ok(Some(DetachedOverlay { overlays: self.clone(), pins, returning, root: Some(root) }))
+        drop(attached);
+        // Before Linux 6.8, a mount that was removed by hand may have had the same id.
+        let mut lent = self.lent.lock();
+        let tree = lent.iter().rposition(|(id, _)| *id == mount_id).map(|at| lent.remove(at).1);
+        let returning = returning.or_else(|| Some(tree.as_ref()?.tree().announce_return()));
+        Ok(Some(DetachedOverlay {
+            overlays: self.clone(),
+            pins,
+            tree,
+            returning,
+            root: Some(root),
+        }))
     }
 
     /// Lets go of all that was held for overlays that the kernel has freed, as when a container dies.
     pub fn tidy(&self) {
         let freed = self.take_freed();
-        if !freed.is_empty() {
-            background::spawn(move || drop(freed));
+        let unmounted =
+            Vec::from_iter(self.lent.lock().extract_if(.., |(_, tree)| !tree.is_mounted()));
+        if !freed.is_empty() || !unmounted.is_empty() {
+            background::spawn(move || drop((freed, unmounted)));
         }
     }
 
@@ -221,6 +243,7 @@ impl Drop for Overlays {
         for (_, attached) in self.attached.get_mut().drain() {
             std::mem::forget((attached.lease.memory_files, attached.lease.tree));
         }
+        self.lent.get_mut().drain(..).for_each(std::mem::forget);
     }
 }
 
@@ -231,6 +254,7 @@ impl Drop for Overlays {
 pub struct DetachedOverlay {
     overlays: Arc<Overlays>,
     pins: Option<PinnedFiles>,
+    tree: Option<LentTree>,
     returning: Option<TreeReturn>,
     root: Option<OwnedFd>,
 }
@@ -238,10 +262,11 @@ pub struct DetachedOverlay {
 impl Drop for DetachedOverlay {
     fn drop(&mut self) {
         let (overlays, pins, root) = (self.overlays.clone(), self.pins.take(), self.root.take());
-        let returning = self.returning.take();
+        let (tree, returning) = (self.tree.take(), self.returning.take());
         background::spawn(move || {
             drop(pins);
             drop(root);
+            drop(tree);
             // Unless a process is still inside the overlay, the next job can have its files at once.
             drop(overlays.take_freed());
             drop(returning);

@@ -125,9 +125,19 @@ pub(super) fn create(
     if may_remount && fs::fstatvfs(&place.root)?.f_flag.intersects(limits) {
         mount = flags::lock(mount)?;
     }
-    let id = mount_id(mount.as_fd())?;
-    fs::fsetxattr(&upper, OWNER_ATTRIBUTE, &owner_mark(id, owner), XattrFlags::empty())?;
+    let id = mark_as_owners(mount.as_fd(), upper.as_fd(), owner)?;
     Ok(NewOverlay { mount, id, scaffolding })
+}
+
+/// Lets the owner detach `mount`, whose root shows the attributes of `folder`. Gives the mount's id.
+pub(super) fn mark_as_owners(
+    mount: BorrowedFd,
+    folder: BorrowedFd,
+    owner: &Owner,
+) -> io::Result<u64> {
+    let id = mount_id(mount)?;
+    fs::fsetxattr(folder, OWNER_ATTRIBUTE, &owner_mark(id, owner), XattrFlags::empty())?;
+    Ok(id)
 }
 
 /// Fails if the owner could use an overlay on `root` to look beneath a mount.
@@ -180,11 +190,11 @@ pub(super) fn attach(mount: BorrowedFd, root: BorrowedFd, owner: &Owner) -> io::
 /// Whoever closes the last descriptor in it pays for freeing it.
 pub(super) fn detach(root: BorrowedFd, owner: &Owner) -> io::Result<Option<u64>> {
     let is_on_overlay = || Ok(fuse::file_system_of(root)? == Some(OVERLAYFS_MAGIC));
-    let is_overlay = match owner.is_trusted {
-        true => is_overlay(root),
+    let may_be_checkout = match owner.is_trusted {
+        true => is_overlay(root) || is_in_memory(root),
         false => is_mount_root(root) && in_namespace_of(owner, is_on_overlay)?,
     };
-    if !is_overlay {
+    if !may_be_checkout {
         return Ok(None);
     }
     let (id, mut mark) = (mount_id(root)?, [0; 12]);
@@ -225,6 +235,13 @@ pub(crate) fn is_overlay(folder: BorrowedFd) -> bool {
         && fs::fstatfs(folder).is_ok_and(|system| system.f_type as u32 == OVERLAYFS_MAGIC)
 }
 
+/// Whether `folder` is the root of a checkout that the node cache's memory holds. Only root can tell.
+pub(crate) fn is_in_memory(folder: BorrowedFd) -> bool {
+    is_mount_root(folder)
+        && fs::fstatfs(folder).is_ok_and(|system| system.f_type as u32 == libc::TMPFS_MAGIC as u32)
+        && has_readable_marks(&path_of(&folder))
+}
+
 fn is_mount_root(folder: BorrowedFd) -> bool {
     let status = fuse::cached_status(folder, StatxFlags::empty());
     status.is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
@@ -240,7 +257,7 @@ pub(crate) fn has_readable_marks(upper: &Path) -> bool {
 /// namespace, folders and credentials with it. `work` must not use absolute paths, which would be
 /// the job's.
 #[expect(unsafe_code, reason = "unsharing is unsafe for descriptor tables, which stay shared here")]
-fn in_namespace_of<T: Send>(
+pub(super) fn in_namespace_of<T: Send>(
     owner: &Owner,
     work: impl FnOnce() -> io::Result<T> + Send,
 ) -> io::Result<T> {

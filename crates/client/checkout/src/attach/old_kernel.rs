@@ -7,7 +7,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{self, CWD, Mode, OFlags};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags, MoveMountFlags,
@@ -45,15 +45,8 @@ impl LayerNamespace {
         tree: &FileTree,
         root: BorrowedFd,
     ) -> io::Result<()> {
-        let copy = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-        let job = open_tree(root, "", copy | OpenTreeFlags::AT_EMPTY_PATH)?;
-        let mut namespace = self.0.lock();
-        match &*namespace {
-            Some(made) => {
-                thread::move_into_link_name_space(made.as_fd(), Some(LinkNameSpaceType::Mount))?
-            }
-            None => *namespace = Some(enter_new_namespace(tree.memory_root())?),
-        }
+        let job = copy_of_mount(root)?;
+        let _alone = self.enter(tree)?;
         fchdir(tree.root())?;
         move_mount(&job, "", CWD, JOB_PLACE, FROM_DESCRIPTOR)?;
         let create = || {
@@ -66,6 +59,24 @@ impl LayerNamespace {
         unmount(JOB_PLACE, UnmountFlags::DETACH)?;
         Ok(created?)
     }
+
+    /// Moves this short-lived thread into the namespace. No other enters until the result is dropped.
+    pub fn enter(&self, tree: &FileTree) -> io::Result<MutexGuard<'_, Option<OwnedFd>>> {
+        let mut namespace = self.0.lock();
+        match &*namespace {
+            Some(made) => {
+                thread::move_into_link_name_space(made.as_fd(), Some(LinkNameSpaceType::Mount))?
+            }
+            None => *namespace = Some(enter_new_namespace(tree.memory_root())?),
+        }
+        Ok(namespace)
+    }
+}
+
+/// A mount that has `folder` as its root, and is attached nowhere.
+pub(super) fn copy_of_mount(folder: BorrowedFd) -> io::Result<OwnedFd> {
+    let copy = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    Ok(open_tree(folder, "", copy | OpenTreeFlags::AT_EMPTY_PATH)?)
 }
 
 /// Moves this thread into a new namespace that holds only an empty root and `memory`.

@@ -59,7 +59,7 @@ impl LowerLayers {
         match method {
             Method::Plain => false,
             Method::Overlay => true,
-            Method::Auto | Method::Volatile => {
+            Method::Auto | Method::Volatile | Method::Memory => {
                 files.len() >= OVERLAY_FILES_MIN && kernel::is_allowed() && owner.can_have_overlay()
             }
         }

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use trunkline_checkout::{
-    DormantCheckout, Durability, Error, Ids, Listing, LookupBudget, LowerLayers, Method,
-    MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents, without_kept,
+    DormantCheckout, Durability, Error, Ids, Listing, LookupBudget, LowerLayers, MemoryCheckout,
+    Method, MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents, without_kept,
 };
 use trunkline_model::{Mode, ObjectId, RepoPath, Selection, Seq, TrunkId, pack_content};
 use trunkline_node_cache::{CachedContents, NodeCache, Upstream};
@@ -154,6 +154,11 @@ impl Machine {
         };
         let modified = LowerLayers::are_wanted(&files, method, &owner()).then(SystemTime::now);
         let mut supplier = self.supplier(files.clone());
+        if method == Method::Memory {
+            let tree = self.contents.tree(&files, settings()).await?.unwrap();
+            supplier.in_memory = Some(self.overlays.lend(tree, origin, &owner()).unwrap());
+            return target.cover(&mut supplier).map(|()| method);
+        }
         let fill = move || target.fill(&origin, &files, method, modified, &mut supplier);
         tokio::task::spawn_blocking(fill).await.unwrap()
     }
@@ -183,6 +188,7 @@ impl Machine {
             contents: self.contents.clone(),
             files,
             layers: None,
+            in_memory: None,
             bytes: Cursor::default(),
         }
     }
@@ -218,6 +224,7 @@ struct InProcess {
     contents: CachedContents,
     files: Listing,
     layers: Option<LowerLayers>,
+    in_memory: Option<MemoryCheckout>,
     bytes: Cursor<Vec<u8>>,
 }
 
@@ -241,6 +248,9 @@ impl Supplier for InProcess {
     }
 
     fn attach(&mut self, root: BorrowedFd, _: BorrowedFd, durability: Durability) -> Result<()> {
+        if let Some(checkout) = self.in_memory.take() {
+            return self.overlays.attach_lent(checkout, root, &owner()).map_err(Error::CannotMount);
+        }
         let place = MountPoint {
             root: root.try_clone_to_owned().unwrap(),
             durability,

@@ -3,6 +3,7 @@
 
 mod damage;
 mod fixture;
+mod lent;
 mod memory;
 mod reuse;
 mod similar;

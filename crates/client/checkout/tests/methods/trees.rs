@@ -5,7 +5,6 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::mount::{OpenTreeFlags, open_tree};
 use trunkline_checkout::Method;
 use trunkline_model::Mode;
 
@@ -14,7 +13,7 @@ use crate::memory::machine_with_overlays;
 
 const MIB: u64 = 1 << 20;
 
-fn tree(files: &[(&str, &str)]) -> Tree {
+pub fn tree(files: &[(&str, &str)]) -> Tree {
     let file = |(path, text): &(&str, &str)| ((*path).into(), (Mode::File, (*text).into()));
     files.iter().map(file).collect()
 }
@@ -25,7 +24,7 @@ async fn check_out(machine: &Machine, job: &str, tree: &Tree) {
 }
 
 /// A released job's tree is idle once it has given back its share of the memory.
-fn release_all(machine: &Machine, jobs: &[&str]) {
+pub fn release_all(machine: &Machine, jobs: &[&str]) {
     jobs.iter().for_each(|job| machine.release(machine.path(job), true).unwrap());
     machine.wait_until(|| machine.cache.running_memory_bytes() == 0);
 }
@@ -94,23 +93,6 @@ async fn a_process_that_a_job_left_behind_keeps_its_files_and_sees_none_of_the_n
     assert_eq!(fs::read(old.join("a/x")).unwrap(), b"1");
     assert!(!old.join("a/secret").exists());
     let _ = fs::write(old.join("a/x"), "scribble");
-    assert_eq!(read_tree(&machine.path("two")), second);
-}
-
-#[tokio::test]
-async fn a_bind_mount_that_is_in_no_mount_table_reaches_no_file_of_the_next_job() {
-    let Some(machine) = machine_with_overlays(1 << 30, 64 * MIB).await else { return };
-    check_out(&machine, "one", &tree(&[("a/x", "1")])).await;
-    let bind = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-    let bound = open_tree(rustix::fs::CWD, machine.path("one/a"), bind).unwrap();
-    machine.release(machine.path("one"), true).unwrap();
-    let second = tree(&[("a/x", "1"), ("a/secret", "2")]);
-    check_out(&machine, "two", &second).await;
-
-    let old = Path::new("/proc/self/fd").join(bound.as_raw_fd().to_string());
-    assert_eq!(fs::read(old.join("x")).unwrap(), b"1");
-    assert!(!old.join("secret").exists());
-    let _ = fs::write(old.join("x"), "scribble");
     assert_eq!(read_tree(&machine.path("two")), second);
 }
 

@@ -10,7 +10,7 @@ use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use trunkline_checkout::{
-    DormantCheckout, Durability, Error, Ids, Listing, Method, Supplier, Target,
+    DormantCheckout, Durability, Error, Ids, Listing, Method, Supplier, Target, absent_paths,
 };
 use trunkline_model::{FileChange, Layer, RepoPath, Revision, RevisionName, Selection, Seq};
 use trunkline_protocol::ErrorCode;
@@ -19,7 +19,7 @@ use trunkline_working_copy::{Layout, Origin};
 use super::{Connection, DaemonClient, offer_resources_once, real_path};
 use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
-    GetCluster, GetDraftBase, ProbeOverlay, SendContents, StopMount,
+    GetCluster, GetDraftBase, MemorySummary, ProbeOverlay, SendContents, StopMount,
 };
 use crate::{Failure, Resources, Result};
 
@@ -112,19 +112,29 @@ impl DaemonClient {
                 EarlierCheckout::Reuse => Target::claim_to_reuse(folder, umask)?,
             };
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
-            let reply = session.receive_listing()?;
+            let mut reply = session.receive_listing()?;
             let (revision, base) = (Revision::with_layer(reply.base, draft), reply.base);
-            let layers_modified = reply.is_overlay.then_some(modified);
-            let (origin, files) = origin_and_files(call, reply)?;
-            let absent = absent_paths(selection, &files);
-            let method = target.fill(&origin, &files, method, layers_modified, &mut session)?;
+            let (files, absent, method) = match reply.in_memory.take() {
+                Some(MemorySummary { files, absent }) => {
+                    target.cover(&mut session)?;
+                    (files, absent, Method::Memory)
+                }
+                None => {
+                    let layers_modified = reply.is_overlay.then_some(modified);
+                    let (origin, files) = origin_and_files(call, reply)?;
+                    let absent = absent_paths(selection, &files);
+                    let used =
+                        target.fill(&origin, &files, method, layers_modified, &mut session)?;
+                    (files.len() as u64, absent, used)
+                }
+            };
             let Session { fetched_bytes, conversions, purged, .. } = session;
             // A process that a signal ended now would leave a checkout that it has not reported.
             std::mem::forget(signals);
             Ok(CheckedOut {
                 revision,
                 base,
-                files: files.len() as u64,
+                files,
                 fetched_bytes,
                 method,
                 absent,
@@ -243,7 +253,8 @@ fn begin(
     BeginCheckout {
         at,
         selection: selection.clone(),
-        method,
+        method: if method == Method::Memory { Method::Volatile } else { method },
+        prefers_memory: (method == Method::Memory).then_some(true),
         resources,
         draft,
         umask: None,
@@ -258,15 +269,6 @@ fn origin_and_files(call: BeginCheckout, reply: CheckoutListing) -> Result<(Orig
     let origin = Origin { trunk, base, selection, layout, base_id: manifest.at_id, draft, branch };
     let present = |change: FileChange| Some((change.path, change.file?));
     Ok((origin, manifest.items.into_iter().filter_map(present).collect()))
-}
-
-/// The selected paths at which a checkout of `files` has nothing.
-fn absent_paths(selection: &Selection, files: &Listing) -> Vec<RepoPath> {
-    let is_absent = |selected: &&RepoPath| {
-        let first = files.get(files.partition_point(|(path, _)| path < *selected));
-        !selected.is_root() && first.is_none_or(|(path, _)| !selected.covers(path))
-    };
-    selection.paths().iter().filter(is_absent).cloned().collect()
 }
 
 /// This process's umask. It can be read only by setting it.

@@ -3,18 +3,23 @@
 //! Every file belongs to one tree, so it has one link and no other job changes its times. A tree is
 //! never changed while an overlay uses it, and an overlay never writes to it. Once the kernel has freed
 //! the overlay, the tree is cut into [spare parts](spare). A new tree is [arranged](arrange) from those,
-//! and only the rest is unpacked. Journal entries 138 and 203 have the reasons.
+//! and only the rest is unpacked. A tree can also be [lent](lent) to a job without an overlay. Journal
+//! entries 138, 203 and 204 have the reasons.
 
 mod arrange;
+mod lent;
 mod node;
 mod preload;
 mod spare;
 mod turn;
+mod users;
 mod writer;
+mod writes;
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::try_join;
@@ -22,6 +27,7 @@ use tokio::task::spawn_blocking;
 use trunkline_protocol::Result;
 
 use self::arrange::{Arranged, Arranger};
+pub use self::lent::LentTree;
 use self::node::{Folder, tree_bytes};
 pub(crate) use self::spare::SpareParts;
 use self::spare::{Dismantler, Family, Shelf, Unarranged};
@@ -29,6 +35,7 @@ pub use self::turn::TreeReturn;
 pub(crate) use self::turn::Turns;
 use self::writer::TreeWriter;
 pub use self::writer::{FileSettings, Listing};
+pub(crate) use self::writes::WriteWatch;
 use crate::deliver::{DeliveryError, Place, Sink};
 use crate::fetch::compute;
 use crate::limits::HALF_LIFE_CAPACITIES;
@@ -41,6 +48,8 @@ pub struct FileTree {
     cache: NodeCache,
     root: OwnedFd,
     files: Listing,
+    /// The modification time of all files, since 1970.
+    modified: Duration,
     /// What may be handed on.
     record: Folder,
     family: Family,
@@ -50,13 +59,18 @@ pub struct FileTree {
     charge: Option<MemoryCharge>,
     _keep_list: Arc<MemoryFile>,
     /// Holds the root. Dropping it removes all that was not handed on.
-    _folder: Arc<MemoryFile>,
+    folder: Arc<MemoryFile>,
 }
 
 impl FileTree {
     /// The tree's root. Other jobs' files can be reached from it, so a job must never get this descriptor.
     pub fn root(&self) -> BorrowedFd<'_> {
         self.root.as_fd()
+    }
+
+    /// The files that the tree was made with.
+    pub fn files(&self) -> &Listing {
+        &self.files
     }
 
     /// Call this when the job has released the tree, so that the next job can wait for its files.
@@ -144,12 +158,13 @@ impl CachedContents {
             cache: self.cache.clone(),
             root: writer.root.try_clone().map_err(DeliveryError::Sink)?,
             files,
+            modified: settings.modified,
             record,
             family,
             shelf,
             charge: Some(charge),
             _keep_list: memory.keep_list(&[writer.folder.name]).map_err(DeliveryError::Sink)?,
-            _folder: writer.folder.clone(),
+            folder: writer.folder.clone(),
         }))
     }
 }

@@ -20,6 +20,9 @@ use crate::janitor::open_folder;
 use crate::limits::{BATCH_NODES, BATCHES_AT_ONCE};
 use crate::memory::MemoryStore;
 
+/// The name of a tree's root within the tree's own folder of the memory.
+pub(super) const ROOT_NAME: &str = "files";
+
 /// The files of a checkout, in path order.
 pub type Listing = Arc<[(RepoPath, FileEntry)]>;
 
@@ -70,10 +73,9 @@ impl TreeWriter {
         let time = Timespec::try_from(modified).map_err(io::Error::other)?;
         let times = Timestamps { last_access: time, last_modification: time };
         let (outer, folder) = memory.create_folder()?;
-        // The janitor keeps its marks in the mode of the outer folder.
         let permissions = fs::Mode::from(0o755 & !umask);
-        fs::mkdirat(&outer, c"files", permissions)?;
-        let root = open_folder(&outer, c"files")?;
+        fs::mkdirat(&outer, ROOT_NAME, permissions)?;
+        let root = open_folder(&outer, ROOT_NAME)?;
         let must_chmod = fs::Mode::from_raw_mode(fs::fstat(&root)?.st_mode) != permissions;
         Ok(TreeWriter { root, folder: folder.into(), files, umask, must_chmod, times })
     }
@@ -100,14 +102,14 @@ impl TreeWriter {
         Ok(())
     }
 
-    /// Makes the new folders beneath the one at `path`.
+    /// Makes the new folders beneath the one at `path`, and records their inodes.
     pub fn make_new_folders(&self, path: &[u8], folder: &mut Folder) -> io::Result<()> {
         for (name, node) in &mut folder.entries {
             let Some(Node::Folder(inner)) = node else { continue };
             let path = join(path, name);
-            if !inner.exists {
+            if inner.inode.is_none() {
                 self.make_folder(&path)?;
-                inner.exists = true;
+                inner.inode = Some(fs::statat(&self.root, &path[..], AtFlags::empty())?.st_ino);
             }
             self.make_new_folders(&path, inner)?;
         }
