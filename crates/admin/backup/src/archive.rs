@@ -15,10 +15,10 @@ use crate::contents::{ObjectSource, StoreArea, copy, copy_unlisted, files_of};
 use crate::draft_copier::DraftCopier;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::history_file::{HistoryWriter, announce_admin_records};
-use crate::index::{FORMAT_WITHOUT_RELEASES, Index, Segment, is_save_due};
+use crate::index::{FORMAT_WITHOUT_RELEASES, Index, is_save_due};
 use crate::listing::Listing;
 use crate::releases::{ClusterReleases, files_in};
-use crate::segments::read_file;
+use crate::segments::{Segment, read_file};
 use crate::{BackupError, OnProgress, ProgressCounter, voided};
 
 /// Everything that landed up to one number, and the drafts as they were then.

@@ -11,14 +11,15 @@ use std::fmt;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
-use trunkline_model::{ContentId, EventNumber, FileEntry, Seq};
+use trunkline_model::{ContentId, EventNumber, Seq};
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
 use crate::chain::ChainEnd;
 use crate::drafts::{DraftIndex, hash_of};
 use crate::releases::ReleaseSegment;
-use crate::{Backup, BackupError, format_1};
+use crate::segments::Segment;
+use crate::{Backup, BackupError};
 
 /// The newest format that this program writes. It also reads every earlier one. Format 2 numbered the fields
 /// of changesets, 3 added drafts, 4 added renewals of versions and voided votes, and 5 added branches and tags.
@@ -53,17 +54,6 @@ pub(crate) struct Index {
     pub(crate) segments: Vec<Segment>,
     pub(crate) drafts: DraftIndex,
     pub(crate) releases: Vec<ReleaseSegment>,
-}
-
-/// A run of changesets, stored like a file's content.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Segment {
-    pub(crate) through: ChainEnd,
-    pub(crate) changesets: FileEntry,
-    /// The format in which the changesets are encoded. A backup that an older program began keeps
-    /// that program's segments.
-    #[serde(default = "format_1::number")]
-    pub(crate) format: u32,
 }
 
 #[derive(Serialize, Deserialize)]

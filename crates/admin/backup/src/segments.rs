@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt};
+use serde::{Deserialize, Serialize};
 use trunkline_model::{Changeset, Content, FileEntry, codec};
 use trunkline_store::BlobStore;
 
 use crate::chain::ChainEnd;
 use crate::contents::StoreArea;
-use crate::index::Segment;
 use crate::{Backup, BackupError, format_1};
 
 /// Each takes one core to decode and hash, and a few MiB unless it is one huge land.
@@ -76,4 +76,15 @@ pub(crate) async fn read_file(store: &BlobStore, file: FileEntry) -> Result<Vec<
             Ok(bytes)
         }
     }
+}
+
+/// A run of changesets, stored like a file's content.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub(crate) through: ChainEnd,
+    pub(crate) changesets: FileEntry,
+    /// The format in which the changesets are encoded. A backup that an older program began keeps
+    /// that program's segments.
+    #[serde(default = "format_1::number")]
+    pub(crate) format: u32,
 }

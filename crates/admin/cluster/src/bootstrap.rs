@@ -17,11 +17,11 @@ use futures::future::join_all;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use trunkline_auth::{NodeKind, make_private_folder};
-use trunkline_backup::{HistoryItem, empty_history, read_history};
+use trunkline_auth::make_private_folder;
+use trunkline_backup::{HistoryItem, read_history};
 
-use crate::files::{ignore_not_found, read_node_config, replace_file};
-use crate::folder::{ClusterFolder, NodeFolder, RestoredHistory};
+use crate::files::{ignore_not_found, read_node_config};
+use crate::folder::bootstrap_files::bootstrap_file;
 use crate::store_file::resolve_store_paths;
 
 /// A replica's data is built in this subfolder of its data folder, which may be a mount point.
@@ -34,40 +34,6 @@ const ATTEMPT: &str = "bootstrap-attempt";
 /// A replica whose data folder has no log counts as empty, so the log moves up last.
 const LOG: &str = "log";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-
-/// The bootstrap file of the replica with this configuration file.
-fn bootstrap_file(config_file: &Path) -> PathBuf {
-    config_file.with_extension("bootstrap")
-}
-
-/// Whether the node's folder holds a bootstrap file.
-pub fn has_bootstrap_file(node: &NodeFolder) -> bool {
-    bootstrap_file(&node.config()).exists()
-}
-
-/// Gives each replica an empty history, or the history that `restore` has left in the folder.
-pub(crate) fn write_bootstrap_files(cluster: &ClusterFolder) -> Result<()> {
-    let restored = RestoredHistory::in_folder(&cluster.dir).history();
-    for replica in cluster.nodes().iter().filter(|node| node.kind == NodeKind::Replica) {
-        let file = bootstrap_file(&replica.config());
-        replace_file(&file, empty_history())?;
-        if restored.exists() {
-            fs::remove_file(&file)?;
-            fs::hard_link(&restored, &file)?;
-            File::open(&replica.folder)?.sync_all()?;
-        }
-    }
-    Ok(())
-}
-
-/// Removes the files once the cluster runs, so that a node folder that is copied or emptied later
-/// cannot start a second cluster.
-pub(crate) fn remove_bootstrap_files(cluster: &ClusterFolder) -> io::Result<()> {
-    cluster
-        .nodes()
-        .iter()
-        .try_for_each(|node| ignore_not_found(fs::remove_file(bootstrap_file(&node.config()))))
-}
 
 /// Whether the replica has a bootstrap file, and no data but that of an interrupted bootstrap.
 pub fn needs_bootstrap(config_file: &Path, data_dir: &Path) -> bool {

@@ -28,7 +28,7 @@ mod store_file;
 mod survey;
 
 pub use backups::{open_backup, open_or_create_backup, restore};
-pub use bootstrap::{bootstrap, has_bootstrap_file, needs_bootstrap};
+pub use bootstrap::{bootstrap, needs_bootstrap};
 pub use change::{ClusterChange, NewNode};
 pub use data_loss::DataLossPlan;
 pub use description::{
@@ -37,6 +37,7 @@ pub use description::{
 };
 pub use error::ClusterError;
 pub use files::read_node_config;
+pub use folder::bootstrap_files::has_bootstrap_file;
 pub use folder::{ClusterFolder, FolderLock, NodeFolder};
 pub use rollout::{Rollout, RolloutReport};
 pub use sign_in_file::read_sign_in;

@@ -13,9 +13,9 @@ use tokio::time::sleep;
 use trunkline_auth::NodeKind;
 use trunkline_protocol::{AdminRequest, Grant};
 
-use crate::bootstrap::remove_bootstrap_files;
 use crate::change::ClusterChange;
 use crate::error::{ClusterError, Result};
+use crate::folder::bootstrap_files::remove_bootstrap_files;
 use crate::folder::{ClusterFolder, NodeFolder};
 use crate::local;
 

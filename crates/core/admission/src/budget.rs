@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::caller_memory::{MemoryAccount, RequestSize};
+use crate::caller_memory::{MemoryAccount, OPEN_REQUEST_BYTES, RequestSize};
 use crate::land_queue::QueuePosition;
 use crate::pool::drop_after;
 use crate::quota::{DailyQuota, QuotaPurpose, UnrecordedQuota};
@@ -24,9 +24,6 @@ const LATE_REFUSAL_CHARGE: Duration = Duration::from_secs(1);
 const ABANDONED_WRITE_CHARGE: Duration = Duration::from_secs(5);
 /// A fetch begins once one such part of the share fits, which it does beside 60 busy callers.
 const FETCH_PARTS_MAX: usize = 64;
-/// What any open request takes: its task, its stream and its handler's state. It counts only towards
-/// the caller's total, because each pool limits its requests by their number.
-pub(crate) const OPEN_REQUEST_BYTES: usize = 8 << 10;
 
 /// Charges one request's work to its caller. Clones are cheap, and the request counts as open until
 /// the last clone is dropped.

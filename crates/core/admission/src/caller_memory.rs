@@ -16,9 +16,12 @@ use foldhash::HashMap;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::budget::OPEN_REQUEST_BYTES;
-use crate::pool::lock;
+use crate::mutex::lock;
 use crate::{CallerName, Workload};
+
+/// What any open request takes: its task, its stream and its handler's state. It counts only towards
+/// the caller's total, because each pool limits its requests by their number.
+pub(crate) const OPEN_REQUEST_BYTES: usize = 8 << 10;
 
 /// The workloads of a caller with a token. They come first in [`Workload::ALL`].
 const WORKLOADS: usize = Workload::Anonymous as usize;

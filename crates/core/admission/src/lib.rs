@@ -23,6 +23,7 @@ mod budget;
 mod caller_memory;
 mod land_queue;
 mod limits;
+mod mutex;
 mod node;
 mod pool;
 mod quota;

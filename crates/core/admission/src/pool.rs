@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::CallerName;
 use crate::caller_memory::MemoryAccount;
+use crate::mutex::lock;
 
 const WASTED_FETCH_PENALTY: Duration = Duration::from_secs(10);
 
@@ -209,14 +210,6 @@ impl FairPool {
             drop(sender.send(self.permit(caller, amount)));
         }
     }
-}
-
-/// Locks a mutex that every request takes.
-///
-/// These mutexes come from the standard library, whose waiters sleep. A waiter in `parking_lot` first
-/// yields the processor several times, and on a busy machine each yield costs a whole time slice.
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The wait for a [`Permit`]. Dropping it leaves the queue.

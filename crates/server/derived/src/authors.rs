@@ -7,7 +7,8 @@ use foldhash::HashSet;
 use trunkline_model::{Change, Seq};
 use trunkline_state::LandRecord;
 
-use crate::deriver::{Derivation, Deriver, Kind};
+use crate::cursor::Kind;
+use crate::deriver::{Derivation, Deriver};
 use crate::store::{Batch, KeySpace};
 
 pub(crate) const KIND: Kind = Kind::new("authors", 1, b'a');

@@ -7,7 +7,8 @@ use minicbor::{Decode, Encode};
 use trunkline_model::{Change, FileEntry, Mode, Seq};
 use trunkline_state::LandRecord;
 
-use crate::deriver::{Derivation, Deriver, Kind};
+use crate::cursor::Kind;
+use crate::deriver::{Derivation, Deriver};
 use crate::store::{Batch, KeySpace};
 
 pub(crate) const KIND: Kind = Kind::new("contents", 1, b'c');

@@ -18,6 +18,7 @@
 mod authors;
 mod checkpoints;
 mod contents;
+mod cursor;
 mod deriver;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -45,8 +46,10 @@ use trunkline_database::{DiskFolder, Folder, TableOptions, damaged};
 use trunkline_model::{FileEntry, Object, ObjectId, RepoPath, Seq, TreeId, TreeNode};
 use trunkline_state::{StateInfo, Tables};
 
-use deriver::{Deriver, Kind};
-pub use deriver::{Gap, Progress};
+pub use cursor::Gap;
+use cursor::Kind;
+use deriver::Deriver;
+pub use deriver::Progress;
 pub use limits::TREE_DISTANCE_MAX;
 use store::{DerivedStore, KeySpace};
 pub use tree_copy::TreePeers;

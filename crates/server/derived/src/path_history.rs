@@ -8,7 +8,8 @@ use trunkline_model::{Change, RepoPath, Seq};
 use trunkline_state::{LandRecord, PathKey, PathWalk};
 
 use crate::checkpoints::Position;
-use crate::deriver::{Derivation, Deriver, Kind};
+use crate::cursor::Kind;
+use crate::deriver::{Derivation, Deriver};
 use crate::limits::PENDING_TOUCHES_MAX;
 use crate::store::{Batch, KeySpace};
 

@@ -13,7 +13,7 @@ use minicbor::{Decode, Encode};
 use trunkline_database::{Database, Durability, Folder, Keys, Rows, damaged};
 use trunkline_model::codec;
 
-use crate::deriver::{Cursor, Kind};
+use crate::cursor::{Cursor, Kind};
 use crate::limits::BATCH_BYTES_MAX;
 
 /// All rows are in one table.

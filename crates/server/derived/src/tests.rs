@@ -15,7 +15,8 @@ use trunkline_state::{LandRecord, MemoryTables, Proposal};
 
 use super::*;
 use crate::checkpoints::Position;
-use crate::deriver::{Cursor, Derivation};
+use crate::cursor::Cursor;
+use crate::deriver::Derivation;
 use crate::store::Batch;
 use crate::worker::Step;
 

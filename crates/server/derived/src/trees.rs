@@ -17,7 +17,8 @@ use trunkline_model::{
 use trunkline_state::LandRecord;
 
 use crate::checkpoints::Position;
-use crate::deriver::{Derivation, Deriver, Kind};
+use crate::cursor::Kind;
+use crate::deriver::{Derivation, Deriver};
 use crate::limits::{
     FIRST_PENDING_CHANGES_BYTES_MAX, PENDING_CHANGES_BYTES_MAX, TREE_UPDATE_ROWS_MAX,
 };

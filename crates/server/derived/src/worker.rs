@@ -10,7 +10,8 @@ use trunkline_model::Seq;
 use trunkline_state::{LandRecord, StateInfo, Tables, scan_lands};
 
 use crate::checkpoints::{IntervalEnd, Position, interval_end, next_checkpoint};
-use crate::deriver::{Cursor, Derivation, Deriver, Gap, Progress};
+use crate::cursor::{Cursor, Gap};
+use crate::deriver::{Derivation, Deriver, Progress};
 use crate::limits::{COPY_PAUSES, HEAD_STEPS_PER_BACKFILL, IDLE_CHECK_INTERVAL, RETRY_PAUSE};
 use crate::store::{Batch, KeySpace};
 use crate::tree_copy::{TreePeers, collect_offers, copy_nodes};

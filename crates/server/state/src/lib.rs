@@ -38,6 +38,7 @@ mod backlog;
 mod command;
 mod convert;
 mod drafts;
+mod feature_levels;
 mod git_heads;
 pub mod git_index;
 mod history;
@@ -74,13 +75,8 @@ pub use attempts::{REFUSED_ATTEMPTS_FEATURE_LEVEL, is_attempt_refused};
 pub use audit::{AUDIT_FEATURE_LEVEL, audit_events_after};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
-    CREATOR_ROOM_FEATURE_LEVEL, Command, DRAFTS_FEATURE_LEVEL, DraftCommand, DraftOperation,
-    EntryHeader, FEATURE_LEVEL, Fragment, GIT_HEADS_FEATURE_LEVEL, INFORMED_NODES_FEATURE_LEVEL,
-    InlineObject, LASTING_REFUSALS_FEATURE_LEVEL, NewVersion, POLICY_WRITERS_FEATURE_LEVEL,
-    PolicyEdit, PreparedLand, RENEWAL_FEATURE_LEVEL, RETENTION_FEATURE_LEVEL,
-    SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, StagingId,
-    TOKEN_LIST_FEATURE_LEVEL, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
-    check_feature_level,
+    Command, DraftCommand, DraftOperation, EntryHeader, Fragment, InlineObject, NewVersion,
+    PolicyEdit, PreparedLand, StagingId, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
 };
 pub use convert::{disk_error, proposal_error, refusal_error, summary, token_id, unexpected};
 pub use drafts::queue::{EntryPlan, QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, QueueTotals};
@@ -127,6 +123,14 @@ pub use tokens::{informed_nodes, revocations, token_records};
 pub use uploads::{Upload, UploadEvent, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::{Week, oldest_live_week};
 pub use written_files::written_files;
+
+pub use feature_levels::{
+    CREATOR_ROOM_FEATURE_LEVEL, DRAFTS_FEATURE_LEVEL, FEATURE_LEVEL, GIT_HEADS_FEATURE_LEVEL,
+    INFORMED_NODES_FEATURE_LEVEL, LASTING_REFUSALS_FEATURE_LEVEL, POLICY_WRITERS_FEATURE_LEVEL,
+    RENEWAL_FEATURE_LEVEL, RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL,
+    STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, TOKEN_LIST_FEATURE_LEVEL,
+    check_feature_level,
+};
 
 /// Reads an object that came in the log, with a land or ahead of one. If an accepted land names the
 /// object and this gives `None`, the blob store has it.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use trunkline_model::ObjectId;
 
-use crate::command::RETENTION_FEATURE_LEVEL;
+use crate::feature_levels::RETENTION_FEATURE_LEVEL;
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
 use crate::{RetainedNumber, Table, Tables, Week, backlog, staged_contents, uploads};

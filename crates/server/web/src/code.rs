@@ -8,13 +8,12 @@ use trunkline_protocol::Result;
 use trunkline_repo::{DIFF_BYTES_PER_TEXT_BYTE, Repo};
 
 use crate::highlight::Passage;
-use crate::layout::other_fields;
+use crate::layout::{PAGE_LINES, other_fields};
 use crate::link::{query_number, with_query};
 use crate::text;
 
 /// No more of a file than this is read for a page.
 pub(crate) const TEXT_BYTES_MAX: u64 = 4 << 20;
-pub(crate) const PAGE_LINES: usize = 2000;
 
 /// The file, or its first [`TEXT_BYTES_MAX`]. The caller is charged for comparing it, too.
 pub(crate) async fn read_start(repo: &Repo, file: FileEntry) -> Result<Vec<u8>> {

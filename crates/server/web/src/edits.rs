@@ -9,9 +9,10 @@ use trunkline_model::{Change, FileEntry, Mode, RepoPath, Revision};
 use trunkline_protocol::Result;
 use trunkline_repo::Repo;
 
-use crate::code::{self, PAGE_LINES, TEXT_BYTES_MAX};
+use crate::code::{self, TEXT_BYTES_MAX};
 use crate::diff::{self, Excerpt, PAGE_LONG_LINE_BYTES, Window};
 use crate::highlight::{Colours, Passage, question};
+use crate::layout::PAGE_LINES;
 use crate::link::query;
 use crate::{Web, text};
 

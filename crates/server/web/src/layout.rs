@@ -14,6 +14,8 @@ use trunkline_repo::Repo;
 use crate::link::{Place, changed_query, encode, link, query, review_link, with_query};
 use crate::text;
 
+pub(crate) const PAGE_LINES: usize = 2000;
+
 /// For answers that do not set their own. The server adds `nosniff` to every answer.
 const HEADERS: [(&str, &str); 5] = [
     (
@@ -104,7 +106,7 @@ pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
         tabs.extend(is_file.then_some(("blame", "Blame")));
     }
     html! {
-        .bar data-page-lines=[(is_file && current != "log").then_some(crate::code::PAGE_LINES)] {
+        .bar data-page-lines=[(is_file && current != "log").then_some(PAGE_LINES)] {
             (place.breadcrumbs())
             form.at action="/go" {
                 input type="hidden" name="to" value=(place.when(Seq::ZERO).link(current));

@@ -14,8 +14,8 @@ use reqwest::{Body, Method, RequestBuilder, Response};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::findings::{Findings, statuses};
 use super::rpc::{Call, Object};
-use super::scenarios::{Findings, statuses};
 use super::{Target, expect_ok, new_token, status_of};
 use crate::api::{Access, Api};
 

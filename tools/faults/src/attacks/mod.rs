@@ -6,6 +6,7 @@
 
 mod amplification;
 mod bystanders;
+mod findings;
 mod memory;
 mod rpc;
 mod scenarios;

@@ -1,6 +1,5 @@
 //! The attacks themselves.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +16,7 @@ use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::findings::{Findings, statuses};
 use super::rpc::{Call, Object};
 use super::{Target, amplification, expect_ok, status_of, tiny_frames};
 use crate::api::{Access, Api};
@@ -81,9 +81,6 @@ pub enum Attack {
     MalformedCalls,
 }
 
-/// What an attack achieved: whether each result is acceptable, and its description.
-pub(super) type Findings = Vec<(bool, String)>;
-
 impl fmt::Display for Attack {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let value = self.to_possible_value().expect("no attack is hidden");
@@ -138,16 +135,6 @@ impl Attack {
             Attack::MalformedCalls => amplification::malformed_calls(&target).await,
         }
     }
-}
-
-/// A note of the statuses that the attacker got. An attack whose requests were malformed or
-/// unauthorized has shown nothing, and so fails the test. So does an internal error.
-pub(super) fn statuses(what: &str, statuses: impl IntoIterator<Item = u16>) -> (bool, String) {
-    let mut counts = BTreeMap::<u16, usize>::new();
-    statuses.into_iter().for_each(|status| *counts.entry(status).or_default() += 1);
-    let is_real =
-        !counts.is_empty() && [400, 403, 404, 500].iter().all(|it| !counts.contains_key(it));
-    (is_real, format!("the attacker's {what}, by status (0 is no answer): {counts:?}"))
 }
 
 impl Target {

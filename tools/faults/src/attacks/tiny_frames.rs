@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 
 use super::Target;
-use super::scenarios::Findings;
+use super::findings::Findings;
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;

@@ -10,6 +10,7 @@
 //!
 //! After `init`, an operator copies the node folders to their machines. `up` runs them in place.
 
+pub(crate) mod bootstrap_files;
 mod keys;
 mod nodes;
 mod restored;
@@ -31,7 +32,7 @@ use trunkline_client::Client;
 use trunkline_model::TrunkId;
 use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, Grant, Role};
 
-use crate::bootstrap::{has_bootstrap_file, remove_bootstrap_files, write_bootstrap_files};
+use self::bootstrap_files::{has_bootstrap_file, remove_bootstrap_files, write_bootstrap_files};
 use crate::description::{ClusterDescription, SearchNodeDescription};
 use crate::error::ClusterError;
 use crate::files::{ignore_not_found, replace_file};

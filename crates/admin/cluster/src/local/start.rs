@@ -10,8 +10,9 @@ use trunkline_client::Client;
 use trunkline_protocol::{Freshness, Status};
 
 use super::{ports, process};
-use crate::bootstrap::{bootstrap, needs_bootstrap, remove_bootstrap_files};
+use crate::bootstrap::{bootstrap, needs_bootstrap};
 use crate::error::{ClusterError, Result};
+use crate::folder::bootstrap_files::remove_bootstrap_files;
 use crate::folder::{ClusterFolder, NodeFolder};
 
 /// After this time a quorum is enough, so a paused or recovering node does not block the start.

@@ -10,7 +10,6 @@ use trunkline_git_format::request::Deepen;
 use trunkline_model::Timestamp;
 use trunkline_protocol::{Error, Result};
 
-use super::objects::too_large;
 use crate::line::{Line, height, is_on_main};
 use crate::repository::Repository;
 
@@ -207,4 +206,11 @@ fn oldest_since(
         }
     }
     Ok(Some(if walked >= heights.start { walked } else { 0 }))
+}
+
+pub(super) fn too_large() -> Error {
+    Error::too_large(
+        "this fetch is too large; clone one folder with a URL that ends in \
+         /trunk.git:/SOME/FOLDER.git, or run `git clone --depth 1 --filter=blob:none --sparse URL`",
+    )
 }

@@ -15,7 +15,7 @@ use trunkline_git_format::tree::{Entry, EntryKind};
 use trunkline_model::{FileEntry, Mode};
 use trunkline_protocol::{Error, Result};
 
-use super::history::{CommitSelection, Positions, Run};
+use super::history::{CommitSelection, Positions, Run, too_large};
 use crate::limits::{LISTED_OBJECT_BYTES, MEMORY_STEP_BYTES};
 use crate::releases::{ReleaseRef, ReleaseRefs};
 use crate::repository::Repository;
@@ -178,13 +178,6 @@ fn estimate_objects(
         }
     }
     Ok(objects)
-}
-
-pub(super) fn too_large() -> Error {
-    Error::too_large(
-        "this fetch is too large; clone one folder with a URL that ends in \
-         /trunk.git:/SOME/FOLDER.git, or run `git clone --depth 1 --filter=blob:none --sparse URL`",
-    )
 }
 
 struct Walk<'a> {

@@ -10,7 +10,6 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, StatusCode, Uri};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{
     ChangeId, CheckResult, CheckRun, Comment, DraftState, EventNumber, Guard, RepoPath, RetryId,
@@ -23,6 +22,7 @@ use trunkline_protocol::{
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
 
+use super::body::{parse, retry_id};
 use super::land::{
     BODY_BYTES_MAX, CheckedChange, FileChange, PackedChangeset, pack_changeset, parse_base_id,
     parse_body,
@@ -66,18 +66,6 @@ fn draft_id(uri: &Uri) -> Result<ChangeId> {
     url::refuse_query(uri)?;
     let id = String::from_utf8(url::first_element(uri));
     Ok(ChangeId::new(id.map_err(|_| Error::invalid("a change id is UTF-8 text"))?)?)
-}
-
-/// An empty body stands for `{}`.
-pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { body });
-    parsed.map(|Object(fields)| fields).map_err(|cause| {
-        Error::invalid(format!("the body is malformed: {:.1000}", cause.to_string()))
-    })
-}
-
-pub(super) fn retry_id(given: Option<String>) -> RetryId {
-    given.map_or_else(new_retry_id, RetryId::of)
 }
 
 fn version(text: Option<String>) -> Result<Option<VersionNumber>> {

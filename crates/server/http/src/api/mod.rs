@@ -1,5 +1,6 @@
 //! The public API. Each route's handler, types and OpenAPI description share a file.
 
+mod body;
 mod diff;
 mod drafts;
 mod files;

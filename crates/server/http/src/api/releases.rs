@@ -13,7 +13,7 @@ use trunkline_protocol::{Error, ReleaseAction, ReleaseQuery, ReleaseUpdate, Rele
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
 
-use super::drafts::{parse, retry_id};
+use super::body::{parse, retry_id};
 use super::url;
 use crate::api_error::ApiResult;
 use crate::app::App;

@@ -8,11 +8,15 @@ use trunkline_protocol::{
     Result, Revocations, Role, SignInReply,
 };
 use trunkline_repo::{ReadService, RequestContext};
+use trunkline_sign_in::check_name;
 use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, Outcome, TokenId};
 
 use super::informed_nodes::list_uninformed;
 use super::{Replica, audit, deployment, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
+
+/// OpenID Connect's own limit.
+const SUBJECT_BYTES_MAX: usize = 255;
 
 const HOST_BYTES_MAX: usize = 256;
 
@@ -219,7 +223,7 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
 fn check_form(request: &AdminRequest) -> Result<()> {
     match request {
         AdminRequest::CreateToken { grant, .. } => grant.check_form(),
-        AdminRequest::BindName { name, subject } => super::sign_in::check_binding(name, subject),
+        AdminRequest::BindName { name, subject } => check_binding(name, subject),
         AdminRequest::CreateOfflineToken { grant, lifetime_s } => {
             grant.check_form().and(grant.check_offline(*lifetime_s))
         }
@@ -240,4 +244,16 @@ fn check_address(address: &str) -> Result<()> {
         }
         _ => Err(Error::invalid("a replica's address must have the form `host:port`")),
     }
+}
+
+fn check_binding(name: &str, subject: &str) -> Result<()> {
+    check_subject(subject)?;
+    check_name(name).map_err(|problem| Error::invalid(format!("the name {name:?} {problem}")))
+}
+
+pub(super) fn check_subject(subject: &str) -> Result<()> {
+    if !trunkline_drafts::is_one_line(subject, SUBJECT_BYTES_MAX) {
+        return Err(Error::invalid("a subject must be one line of 1 to 255 bytes"));
+    }
+    Ok(())
 }

@@ -13,11 +13,10 @@ use trunkline_state::{
     AUDIT_FEATURE_LEVEL, Command, Refusal, TokenId, is_name_free, name_of_person,
 };
 
+use super::admin::check_subject;
 use super::{Replica, admin, deployment, disk_error, token_list};
 use crate::state::{LiveState, refusal_error};
 
-/// OpenID Connect's own limit.
-const SUBJECT_BYTES_MAX: usize = 255;
 const IS_HELD: &str = "belongs to another person or to a token";
 
 pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<SignInReply> {
@@ -158,18 +157,6 @@ async fn first_name(replica: &Replica, claimed: ClaimedName, subject: &str) -> R
         Some(problem) => Err(refused(problem)),
         None => Ok(name),
     }
-}
-
-fn check_subject(subject: &str) -> Result<()> {
-    if !trunkline_drafts::is_one_line(subject, SUBJECT_BYTES_MAX) {
-        return Err(Error::invalid("a subject must be one line of 1 to 255 bytes"));
-    }
-    Ok(())
-}
-
-pub(super) fn check_binding(name: &str, subject: &str) -> Result<()> {
-    check_subject(subject)?;
-    check_name(name).map_err(|problem| Error::invalid(format!("the name {name:?} {problem}")))
 }
 
 fn refused_name(name: &str, problem: &str, subject: &str) -> Error {

@@ -10,7 +10,7 @@ use trunkline_model::{
 use super::DraftRecord;
 use super::numbering::next_version;
 use super::queue::QueueEntry;
-use super::room::{DraftRoom, check_room};
+use super::room::{DraftRoom, check_room, is_same_check};
 use super::rows::{
     IndexRow, VersionRow, entry_key, event_key, page_key, read_version, receipt_key, record_key,
     refusal_key, state_key, version_key, waiting_key,
@@ -190,10 +190,6 @@ fn check(
         _ => record.is_some(),
     };
     if is_current { Ok(()) } else { Err(Refusal::DraftChanged) }
-}
-
-pub(super) fn is_same_check(report: &CheckReport, reporter: &Actor, name: &str) -> bool {
-    report.actor.name == reporter.name && report.result.name == name
 }
 
 /// Changes one draft's record, and keeps its events and index rows in step.

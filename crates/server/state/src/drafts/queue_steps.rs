@@ -4,9 +4,10 @@ use trunkline_model::{
     Candidate, CandidateNumber, CheckReport, CheckResult, DraftEventKind, Revision, VersionNumber,
 };
 
-use super::apply::{Edit, is_same_check};
+use super::apply::Edit;
 use super::numbering::skip_ahead;
 use super::queue::{CandidateReport, QueueEntry, QueueStep};
+use super::room::is_same_check;
 use super::rows::candidate_key;
 use crate::Table;
 

@@ -14,12 +14,11 @@
 
 use std::io;
 
-use trunkline_model::{Actor, Vote, codec};
+use trunkline_model::{Actor, CheckReport, Vote, codec};
 
 use super::DraftRecord;
-use super::apply::is_same_check;
 use super::rows::read_version;
-use crate::command::CREATOR_ROOM_FEATURE_LEVEL;
+use crate::feature_levels::CREATOR_ROOM_FEATURE_LEVEL;
 use crate::limits::{DRAFT_BYTES_MAX, DRAFT_NAMES_MAX};
 use crate::{DraftOperation, Refusal, STRICT_RULES_FEATURE_LEVEL, Tables};
 
@@ -144,4 +143,8 @@ pub(super) fn check_room(
     let is_full = names as u64 >= DRAFT_NAMES_MAX / share
         || record.history_bytes >= DRAFT_BYTES_MAX / share && !has_creators_room;
     if is_full || has_used_own_room { Err(Refusal::DraftFull) } else { Ok(()) }
+}
+
+pub(super) fn is_same_check(report: &CheckReport, reporter: &Actor, name: &str) -> bool {
+    report.actor.name == reporter.name && report.result.name == name
 }

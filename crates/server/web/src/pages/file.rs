@@ -15,9 +15,9 @@ use trunkline_protocol::{Blame, BlameRequest, Error, Result};
 use trunkline_repo::Repo;
 
 use super::files_at;
-use crate::code::{self, PAGE_LINES, TEXT_BYTES_MAX, line_pager, mode_tag};
+use crate::code::{self, TEXT_BYTES_MAX, line_pager, mode_tag};
 use crate::highlight::{Colours, question};
-use crate::layout::{self, Section, place_bar};
+use crate::layout::{self, PAGE_LINES, Section, place_bar};
 use crate::link::{Place, query};
 use crate::{Site, Web, markdown, text};
 
