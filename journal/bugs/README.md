@@ -29,6 +29,7 @@ Bugs with one cause share a file.
 - [Links and labels of the web view misled their reader](web-links-and-labels-misled.md)
 - [A pushed tag named another branch](git-tag-names-another-branch.md)
 - [`undo --to` could not bring back some files](wc-undo-could-not-reach-some-files.md)
+- [Going back dropped later work, or could not go on](wc-going-back.md)
 - [A replay hid a file behind a conflict](wc-replay-hides-a-file-behind-a-conflict.md)
 - [A pulled rule hid a renamed file](wc-pulled-rule-hides-a-renamed-file.md)
 - [A script could take a late Git head for the head](git-late-head-without-a-notice.md)

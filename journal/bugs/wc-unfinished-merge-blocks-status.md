@@ -10,4 +10,4 @@ Tier 3. Cases: `wc-unfinished-merge-blocks-status`.
 
 **Cost.** None.
 
-**Fixed with [the working copy of snapshots](../164-a-working-copy-of-snapshots.md).** With a silent cluster, the pull is [taken back](wc-unfinished-move-of-a-mount-blocks-commit.md), so the files and the base agree. The test is `a_file_that_waits_for_a_merge_does_not_seem_to_undo_the_trunks_change`. An obstacle on the disk still causes the refusal, because some files have then been changed already.
+**Fixed with [the working copy of snapshots](../164-a-working-copy-of-snapshots.md).** With a silent cluster, the pull is [taken back](wc-unfinished-move-of-a-mount-blocks-commit.md), so the files and the base agree. The test is `a_file_that_waits_for_a_merge_does_not_seem_to_undo_the_trunks_change`. The refusal beside an obstacle on the disk [was fixed later](wc-going-back.md).

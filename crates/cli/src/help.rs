@@ -5,9 +5,10 @@ use std::fmt::Write;
 use clap::Command;
 
 /// Each heading and its commands, in the order in which the help shows them.
-const GROUPS: [(&str, &str); 8] = [
+const GROUPS: [(&str, &str); 9] = [
     ("Get a working copy (developers and CI jobs)", "checkout mount release"),
     ("Make a change (developers)", "status diff commit pull land resolve revert drop backout"),
+    ("Go back, or switch tasks (developers)", "undo op shelve unshelve"),
     ("Review a change before it lands (developers and CI jobs)", "draft review check submit queue"),
     ("Adjust a working copy (developers)", "paths track prefetch bypass root"),
     ("Ship a release (release owners)", "branch pick tag"),

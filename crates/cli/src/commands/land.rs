@@ -50,7 +50,7 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let (ui, mut current) = (&context.ui, CurrentWorkingCopy::here(context)?);
     current.host.uploads_all = args.upload_all;
-    let mut working_copy = current.open()?;
+    let mut working_copy = current.open_to_change()?;
     let branch = context.branch_of(working_copy.origin().base)?;
     let message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
     let unchanged = args.unchanged.iter().map(|path| locate(path)).collect::<Result<_>>()?;

@@ -64,6 +64,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let Some(PullOutcome { seq, file_count, landed_draft_count, landed_copy_count, unresolved }) =
         outcome?
     else {
+        current.note_left_out(&working_copy)?;
         let seq = context.named(working_copy.origin().base)?;
         let text =
             format!("At {seq}; the pull is {}.", if args.abort { "aborted" } else { "finished" });

@@ -26,7 +26,7 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
     let markers = if args.keep_markers { MarkerPolicy::Keep } else { MarkerPolicy::Refuse };
-    let mut working_copy = current.open()?;
+    let mut working_copy = current.open_to_change()?;
     let paths =
         working_copy.resolve(&current.select_known(&working_copy, &args.paths)?, markers)?;
     let text = format!("Resolved {}.", count(paths.len(), "conflict"));

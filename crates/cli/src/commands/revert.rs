@@ -23,8 +23,9 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let mut working_copy = current.open()?;
+    let mut working_copy = current.open_to_change()?;
     let paths = working_copy.revert(&current.select_known(&working_copy, &args.paths)?)?;
+    current.note_left_out(&working_copy)?;
     let text = format!("Reverted {}.", count(paths.len(), "file"));
     context.ui.result(&json!({"reverted": paths_json(&paths)}), text)
 }

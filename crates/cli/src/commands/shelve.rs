@@ -23,7 +23,7 @@ pub struct Args {
 
 pub fn run(context: &Context, Args { name, list }: Args) -> Result {
     let (ui, current) = (&context.ui, CurrentWorkingCopy::here(context)?);
-    let mut working_copy = current.open()?;
+    let mut working_copy = if list { current.open_to_read()? } else { current.open_to_change()? };
     if list && ui.is_json() {
         return ui.json(&json!({"shelves": Vec::from_iter(working_copy.shelves())}));
     } else if list {
@@ -31,5 +31,6 @@ pub fn run(context: &Context, Args { name, list }: Args) -> Result {
     }
     working_copy.shelve(&name)?;
     current.note_hidden_files(&working_copy)?;
+    current.note_conflicts(&working_copy)?;
     ui.result(&json!({"shelf": name}), format!("Shelved your work as {name:?}."))
 }

@@ -23,7 +23,7 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let mut working_copy = current.open()?;
+    let mut working_copy = current.open_to_change()?;
     let selection = current.select_known(&working_copy, &args.paths)?;
     let (field, verb, paths) = match args.undo {
         true => ("untracked", "No longer tracking", working_copy.untrack(&selection)?),

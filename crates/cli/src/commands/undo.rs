@@ -1,5 +1,4 @@
 use serde_json::json;
-use trunkline_model::Selection;
 
 use crate::context::Context;
 use crate::error::Result;
@@ -18,7 +17,7 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let mut working_copy = current.open()?;
+    let mut working_copy = current.open_to_change()?;
     let (number, text) = match args.to {
         Some(number) => {
             working_copy.restore(number)?;
@@ -37,7 +36,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         }
     };
     current.note_hidden_files(&working_copy)?;
-    let unresolved = working_copy.status(&Selection::everything())?.unresolved;
-    current.note_paths("These files have conflicts:", &Vec::from_iter(unresolved.into_keys()))?;
+    current.note_displaced(working_copy.just_displaced());
+    current.note_conflicts(&working_copy)?;
     context.ui.result(&json!({"operation": number, "seq": working_copy.origin().base}), text)
 }

@@ -17,7 +17,7 @@ pub struct Args {
 
 pub fn run(context: &Context, Args { name }: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let mut working_copy = current.open()?;
+    let mut working_copy = current.open_to_change()?;
     let unresolved = working_copy.unshelve(&name)?;
     current.note_followed(&working_copy);
     current.note_hidden_files(&working_copy)?;

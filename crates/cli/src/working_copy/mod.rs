@@ -170,14 +170,21 @@ impl<'a> CurrentWorkingCopy<'a> {
             .inspect(|it| self.note_recovery(it))
     }
 
+    /// Like [`Self::open`], for a command that takes a snapshot even if it is refused.
+    pub fn open_to_change(&self) -> Result<WorkingCopy<'_>> {
+        let mut working_copy = self.open()?;
+        working_copy.promise_snapshot();
+        Ok(working_copy)
+    }
+
     /// Like [`Self::open`], for a command that changes nothing, and so can work beside a plan of file
     /// changes that cannot be finished.
     pub fn open_to_read(&self) -> Result<WorkingCopy<'_>> {
         let (working_copy, obstacle) = WorkingCopy::open_to_read(&self.root, &self.host)?;
         if let Some(obstacle) = obstacle {
             self.context.ui.note(format_args!(
-                "warning: {}. Until that is put right, some files are older than the base, and no \
-                 command can change the working copy.",
+                "warning: {}. Until that is put right, some files on the disk are older than this \
+                 command shows them, and no command can change the working copy.",
                 harmless(&obstacle.to_string())
             ));
         }
@@ -210,7 +217,7 @@ impl<'a> CurrentWorkingCopy<'a> {
 
     /// Opens it, and finds out what became of a land that was cut short.
     pub fn open_settled(&self) -> Result<WorkingCopy<'_>> {
-        let mut working_copy = self.open()?;
+        let mut working_copy = self.open_to_change()?;
         if matches!(
             working_copy.land_status(),
             LandStatus::Unanswered | LandStatus::Acknowledged(_)
@@ -249,9 +256,21 @@ impl<'a> CurrentWorkingCopy<'a> {
         }
     }
 
-    /// Warns of new files that a pulled `.gitignore` has begun to hide, and of files that stay hidden
-    /// although their rule is gone.
+    /// Lists the conflicts after a command that succeeds although it leaves some.
+    pub fn note_conflicts(&self, working_copy: &WorkingCopy<'_>) -> Result {
+        self.note_paths("These files have conflicts:", &working_copy.unresolved()?)
+    }
+
+    /// Warns of the purged files that this command has not brought back.
+    pub fn note_left_out(&self, working_copy: &WorkingCopy<'_>) -> Result {
+        let title = "warning: left out these files, which an administrator has purged:";
+        self.note_paths(title, working_copy.just_left_out())
+    }
+
+    /// Like [`Self::note_left_out`]. Also warns of new files that a pulled `.gitignore` has begun to hide,
+    /// and of files that stay hidden although their rule is gone.
     pub fn note_hidden_files(&self, working_copy: &WorkingCopy<'_>) -> Result {
+        self.note_left_out(working_copy)?;
         let warn = |title, paths: Vec<RepoPath>, hint| {
             self.note_paths(title, &paths)?;
             if !paths.is_empty() {

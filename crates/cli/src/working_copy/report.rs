@@ -390,6 +390,7 @@ pub fn command_text(command: Command, origin: &Origin) -> String {
         Command::Take => "draft take",
         Command::Repair => "repair",
         Command::Renames => "search for renames",
+        Command::Snapshot => "snapshot",
     };
     text.to_owned()
 }

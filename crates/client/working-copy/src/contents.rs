@@ -18,7 +18,7 @@ use trunkline_model::{
 use trunkline_protocol::PackedObject;
 
 use crate::disk::{Disk, SyncMethod, sync_path};
-use crate::error::{Error, Result, WithPath, display_path};
+use crate::error::{Error, Result, WithPath, display_path, unless_purged};
 use crate::host::WorkingCopyHost;
 use crate::parallel;
 
@@ -68,7 +68,12 @@ impl<'a> ContentStore<'a> {
 
     /// Like [`Self::prefetch`], for a caller that can do without a purged file.
     pub fn prefetch_unless_purged(&self, files: impl IntoIterator<Item = FileEntry>) -> Result<()> {
-        crate::error::unless_purged(self.prefetch(files)).map(drop)
+        unless_purged(self.prefetch(files)).map(drop)
+    }
+
+    /// Whether the file is known to be unreadable because an administrator has purged it.
+    pub(crate) fn is_purged(&self, file: &FileEntry) -> bool {
+        !self.is_local(file) && matches!(unless_purged(self.host.read(file, 0, 1)), Ok(None))
     }
 
     /// Like [`Self::prefetch`], but gives up if the trunk does not answer soon. Says whether they have come.

@@ -157,6 +157,9 @@ impl Mover<'_> {
 
     /// The steps that a killed command has not made.
     pub(crate) fn open_steps<'s>(&self, steps: &'s [FileEdit]) -> Result<Vec<&'s FileEdit>> {
+        if !self.staging(self.operation).is_intact()? {
+            return Ok(Vec::from_iter(steps));
+        }
         steps.iter().try_for_each(|step| self.settle_swap(step))?;
         let roots = || self.contents.host.touched()?.roots(self.disk, &FileList::default());
         let (touched, mut open) = (self.is_mount.then(roots).transpose()?, Vec::new());

@@ -241,6 +241,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn is_purged(&self) -> bool {
+        matches!(self, Error::Trunk(cause) if cause.code == trunkline_protocol::ErrorCode::Purged)
+    }
+
     /// The error for a file of the state whose `bytes` cannot be understood.
     pub fn unreadable(path: &Path, bytes: &[u8]) -> Self {
         if bytes.is_empty() {
@@ -293,7 +297,7 @@ impl From<InvalidChanges> for Error {
 /// Gives `None` if a read has failed because an administrator has purged the content.
 pub fn unless_purged<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
-        Err(Error::Trunk(error)) if error.code == trunkline_protocol::ErrorCode::Purged => Ok(None),
+        Err(error) if error.is_purged() => Ok(None),
         other => other.map(Some),
     }
 }

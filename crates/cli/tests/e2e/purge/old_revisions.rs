@@ -53,7 +53,10 @@ fn a_working_copy_that_has_the_file_pulls_and_keeps_its_edits() {
     let cluster =
         purged_after("for name in clean edited committed; do trunkline checkout $name; done");
     assert_eq!(cluster.shell("cd clean; trunkline pull >&2; cat *").ok(), "a\nb\nc\nthree\n");
-    let _ = cluster.shell("cd clean; trunkline undo");
+    assert_eq!(
+        cluster.shell("cd clean; trunkline undo >&2 && cat *; trunkline diff").ok(),
+        "two\n"
+    );
     assert_eq!(
         cluster.shell("cd clean; trunkline pull >&2; cat *; trunkline diff").ok(),
         "a\nb\nc\nthree\n"
@@ -68,6 +71,31 @@ fn a_working_copy_that_has_the_file_pulls_and_keeps_its_edits() {
         assert!(pull.to_string().contains("did not merge"), "{pull}");
         let resolve = "grep -q mine conf*; grep -q mine key*; rm conf* key*; echo mine > conf; trunkline pull --continue; trunkline status --json";
         assert_eq!(cluster.shell(&format!("cd {name}; ({resolve}) | tail -n 1")).json()["base"], 3);
+    }
+}
+
+#[test]
+fn going_back_to_a_purged_version_leaves_the_file_out() {
+    let mut kinds = vec![("plain", "checkout --method plain")];
+    kinds.extend(needs::overlays().then_some(("overlay", "checkout --method overlay")));
+    kinds.extend(needs::fuse().then_some(("mounted", "mount")));
+    let create =
+        |(name, command): &(_, _)| format!("trunkline {command} {name}; echo mine > {name}/conf;");
+    let cluster = purged_after(&String::from_iter(kinds.iter().map(create)));
+    // The node cache learns of the purge with this checkout.
+    cluster.run("checkout other").ok();
+    for (name, _) in kinds {
+        let run = |script: &str| cluster.shell(&format!("set -e; cd {name}; {script}")).ok();
+        // A mount's base lists the file, so there it shows as deleted.
+        let changed = if name == "mounted" { "conf\n" } else { "" };
+        for (there, back) in [("revert conf", "undo"), ("shelve", "undo"), ("shelve", "unshelve")] {
+            assert!(run(&format!("trunkline {there} 2>&1")).contains("has purged:\n  conf\n"));
+            assert_eq!(run("test ! -e conf; trunkline diff --name-only"), changed, "{name}");
+            let again = format!("trunkline {back} >&2 || test $? = 3; grep -x mine conf");
+            assert_eq!(run(&again), "mine\n", "{name}");
+        }
+        let onward = "trunkline revert conf; trunkline pull || trunkline revert conf";
+        assert_eq!(run(&format!("({onward}) >&2; cat *; trunkline diff")), "a\nb\nc\nthree\n");
     }
 }
 

@@ -450,19 +450,24 @@ fn the_local_work_can_be_read_while_an_obstacle_keeps_a_killed_pull_from_finishi
 
 #[test]
 fn diff_does_not_undo_the_trunks_change_while_an_obstacle_keeps_a_merge_from_being_written() {
-    if !needs::root() || !needs::programs(&["unshare", "strace"]) {
+    if !needs::root() || !needs::programs(&["strace"]) {
         return;
     }
-    let cluster = Kind::Plain.in_new_cluster("mkdir locked; seq 9 > locked/a");
-    elsewhere(&cluster, "sed -i s/1/theirs/ locked/a");
-    let script = format!(
-        "cd work; echo mine >> locked/a; ({} trunkline pull) 2> /dev/null
-        mount --bind -o ro locked locked; trunkline diff 2> ../said || grep -c locked/a ../said
-        umount locked; trunkline diff | grep '^[-+][a-z1]'",
-        killer("renameat2", 1)
-    );
-    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", &script]));
-    assert_eq!(shown.ok(), "1\n+mine\n");
+    for kind in Kind::all() {
+        let cluster =
+            kind.in_new_cluster("mkdir locked; seq 9 | tee locked/{a,both,committed,late}");
+        elsewhere(&cluster, "sed -i s/1/theirs/ locked/*");
+        let script = format!(
+            "echo mine >> locked/committed; trunkline commit -m Mine >&2
+            echo mine | tee -a locked/a >> locked/late; sed -i s/1/ours/ locked/both
+            ({} trunkline pull) 2> /dev/null || echo late >> locked/late
+            look() {{ trunkline status; trunkline diff; trunkline diff --stack; }}
+            mount --bind -o ro locked locked; look > ../blocked || true; head -n1 locked/a
+            umount locked; look | diff ../blocked -; trunkline diff locked/a | grep '^[-+][a-z1]'",
+            killer("renameat2", 1)
+        );
+        assert_eq!(printed(&cluster, &script), "1\n+mine\n");
+    }
 }
 
 #[test]
@@ -475,12 +480,12 @@ fn status_does_not_leave_out_an_edit_that_undoes_a_step_of_a_blocked_plan() {
     let script = format!(
         "cd work; ({} trunkline pull) 2> /dev/null; mount --bind -o ro locked locked
         cat a locked/b; trunkline status 2> /dev/null
-        echo old > a; trunkline status 2> ../said || grep -c locked/b ../said
+        echo old > a; trunkline status 2> /dev/null | tail -n +3
         umount locked; trunkline diff --name-only",
         killer("renameat2", 2)
     );
     let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", &script]));
-    assert_eq!(shown.ok(), "new\nold\nBased on trunk 2.\nNothing to commit.\n1\na\n");
+    assert_eq!(shown.ok(), "new\nold\nBased on trunk 2.\nNothing to commit.\n  modified a\na\n");
 }
 
 /// Kills `command` in `work` after it has saved its plan and before the mount has moved. Then runs

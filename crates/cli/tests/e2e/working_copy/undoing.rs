@@ -94,3 +94,14 @@ fn a_shelved_commit_does_not_bring_back_its_land_after_a_backout() {
         quietly unshelve; quietly land; trunkline cat a | xargs";
     assert_eq!(printed(&cluster, script), "1\n1\n1 2 3 4 5 6 7 8 kept\n");
 }
+
+#[test]
+fn every_refused_command_takes_a_snapshot() {
+    let script = "echo mine > b; elsewhere 'echo theirs > b'; code pull > /dev/null
+        for command in commit land pull drop unshelve 'resolve b' 'draft save' 'backout 2' 'undo --to 99'; do echo $command > notes; code $command; done | grep -c '^[13]$'
+        for number in {3..11}; do quietly undo --to $number; cat notes; done | paste -sd,";
+    assert_eq!(
+        printed(&Kind::Plain.in_new_cluster(FIRST_LAND), script),
+        "9\ncommit,land,pull,drop,unshelve,resolve b,draft save,backout 2,undo --to 99\n"
+    );
+}

@@ -55,6 +55,9 @@ pub(crate) struct Shelf {
     pub(crate) base: Seq,
     #[n(1)]
     pub(crate) work: Work,
+    /// See [`View::tracked`].
+    #[n(2)]
+    pub(crate) tracked: Option<BTreeSet<RepoPath>>,
 }
 
 /// The command that made an operation.
@@ -120,6 +123,9 @@ pub enum Command {
     /// `pick`.
     #[n(19)]
     Pick,
+    /// A command that was refused, or had nothing to do. Its result is that of the previous operation.
+    #[n(20)]
+    Snapshot,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]

@@ -9,7 +9,7 @@ use std::path::Path;
 use trunkline_model::{FileEntry, RepoPath, Selection};
 
 use super::{WorkingCopy, lock_and_load};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unless_purged};
 use crate::files::{FileEdit, can_be_text};
 use crate::hash_cache::Rechunker;
 use crate::limits::TEXT_BYTES_MAX;
@@ -68,7 +68,8 @@ impl WorkingCopy<'_> {
         markers: MarkerPolicy,
     ) -> Result<Vec<RepoPath>> {
         let edits = self.edits(selection)?;
-        let marked = self.adding_markers(&edits, |path, file| self.disk.read(path, file.mode))?;
+        let marked =
+            self.adding_markers(&edits, |path, file| self.read_working_file(path, file))?;
         if markers == MarkerPolicy::Refuse && !marked.is_empty() {
             return Err(Error::Markers(marked));
         }
@@ -99,7 +100,8 @@ impl WorkingCopy<'_> {
         edits.filter(|(_, edit)| edit.is_waiting).map(|(path, _)| path).collect()
     }
 
-    pub(super) fn unresolved(&self) -> Result<Vec<RepoPath>> {
+    /// The files whose conflicts the user has yet to resolve.
+    pub fn unresolved(&self) -> Result<Vec<RepoPath>> {
         Ok(self.open_conflicts()?.into_keys().collect())
     }
 
@@ -112,7 +114,9 @@ impl WorkingCopy<'_> {
         // The markers may have been moved or copied to another file.
         if !conflicts.is_empty() {
             let edits = self.edits(&Selection::everything())?;
-            for path in self.adding_markers(&edits, |path, file| self.disk.read(path, file.mode))? {
+            for path in
+                self.adding_markers(&edits, |path, file| self.read_working_file(path, file))?
+            {
                 let kind = match open.get(&path) {
                     Some(ConflictKind::NotMerged | ConflictKind::Unreported) => {
                         ConflictKind::NotMergedWithMarkers
@@ -127,11 +131,11 @@ impl WorkingCopy<'_> {
 
     fn kind_if_open(&self, path: &RepoPath, cause: ConflictCause) -> Result<Option<ConflictKind>> {
         let head = &self.state.head;
-        Ok(match (cause, self.disk.file(path)?) {
+        Ok(match (cause, self.working_file(path)?) {
             (ConflictCause::Markers, None) => None,
             (ConflictCause::Markers, Some(file)) => {
                 let has_markers = match can_be_text(&file) {
-                    true => count_markers(&self.disk.read(path, file.mode)?) > 0,
+                    true => count_markers(&self.read_working_file(path, &file)?) > 0,
                     false => file.size > TEXT_BYTES_MAX,
                 };
                 (has_markers && !head.allowed_markers.contains(&file.content))
@@ -226,7 +230,8 @@ impl WorkingCopy<'_> {
             };
             let now = count_markers(&read(&edit.path, &new)?);
             let old = edit.old.filter(|file| now > 0 && can_be_text(file));
-            let before = old.map(|file| self.contents.read(&file)).transpose()?;
+            let before =
+                unless_purged(old.map(|file| self.contents.read(&file)).transpose())?.flatten();
             Ok((now > count_markers(&before.unwrap_or_default())).then(|| edit.path.clone()))
         })?;
         Ok(marked.into_iter().flatten().collect())

@@ -107,7 +107,7 @@ impl WorkingCopy<'_> {
     /// Moves the mount, and gives the steps that it has left out because of late edits.
     ///
     /// If the trunk cannot supply the new base, no file has changed yet, and the operation is taken back.
-    fn move_mount(
+    pub(super) fn move_mount(
         &mut self,
         MountMove { from, mut changes, previous_state }: MountMove,
         planned: &DiskMove,
@@ -254,26 +254,6 @@ impl WorkingCopy<'_> {
             self.state.view.lacks_old_files = false;
         }
         Ok(())
-    }
-
-    /// Whether each file that a blocked move has yet to change is free of local work. Any other file
-    /// would seem to undo the trunk's change, or would lack the work that the move brings back.
-    pub(super) fn can_be_read_beside_move(&self) -> Result<bool> {
-        let Some(DiskMove { steps, mount_move: None, .. }) = &self.state.head.pending else {
-            return Ok(false);
-        };
-        let work = self.state.view.work.paths();
-        // Once a step has been made, even its old version is an edit.
-        let open = self.mover(self.state.head.newest()).open_steps(steps)?;
-        for step in steps {
-            let file = self.disk.file(&step.path)?;
-            let is_update = open.binary_search_by(|open| open.path.cmp(&step.path)).is_ok()
-                && !work.contains(&step.path);
-            if file != step.new && (file != step.old || !is_update) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 }
 

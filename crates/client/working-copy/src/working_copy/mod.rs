@@ -1,9 +1,10 @@
-//! An open working copy: opening it, asking what it holds, and releasing it.
+//! An open working copy: opening it, and asking what it holds.
 //!
 //! Each submodule adds one group of commands to [`WorkingCopy`].
 
 mod attributes;
 mod backout;
+mod blocked_move;
 mod commit;
 mod conflicts;
 mod drafts;
@@ -17,21 +18,21 @@ mod merging;
 mod overlay_copy;
 mod power_cut;
 mod pull;
+mod release;
 mod storing;
 mod tracking;
 mod transaction;
 mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use trunkline_model::{FileEntry, GIT_FOLDER, RepoPath, Selection, Seq, TrunkId};
+use trunkline_model::{FileEntry, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::NewChangeset;
 
 use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
-use crate::disk::{Disk, STATE_FOLDER, folders_above};
+use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{DoubtfulMove, Error, Result, display_path};
 use crate::files::{FileEdit, FileList, Rename};
 use crate::host::{ChangedPaths, WorkingCopyHost};
@@ -39,10 +40,10 @@ use crate::ignores::Ignores;
 use crate::lock::WorkingCopyLock;
 use crate::merge::Merger;
 use crate::moves::MoveSearch;
+use crate::renames;
 use crate::scan::{Differences, compare};
 use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
-use crate::work::short_id;
-use crate::{checked_files, renames};
+use crate::work::{Outcomes, short_id};
 
 pub use self::attributes::unobeyed_attributes;
 pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
@@ -72,6 +73,11 @@ pub struct WorkingCopy<'a> {
     just_added: Vec<RepoPath>,
     /// The renames that this command has followed in a merge.
     just_followed: BTreeMap<RepoPath, RepoPath>,
+    just_left_out: Vec<RepoPath>,
+    /// What a blocked move has yet to put at each path.
+    unmoved: Outcomes,
+    /// See [`Self::promise_snapshot`].
+    owes_snapshot: bool,
 }
 
 /// What has not been committed.
@@ -181,7 +187,7 @@ impl<'a> WorkingCopy<'a> {
 
     /// Like [`Self::open`], for a command that changes nothing. If something keeps a killed command's
     /// changes to the files from being finished, this gives that error too. The files that have yet
-    /// to be changed then do not count as edits. It fails if one of those files has local work.
+    /// to be changed are then read as they will be afterwards.
     pub fn open_to_read(
         root: &Path,
         host: &'a dyn WorkingCopyHost,
@@ -208,6 +214,9 @@ impl<'a> WorkingCopy<'a> {
             just_displaced: None,
             just_added: Vec::new(),
             just_followed: BTreeMap::new(),
+            just_left_out: Vec::new(),
+            unmoved: Outcomes::new(),
+            owes_snapshot: false,
         };
         if let Err(error) = working_copy.resume_moving() {
             return working_copy.leave_move_unfinished(error);
@@ -220,19 +229,6 @@ impl<'a> WorkingCopy<'a> {
             working_copy.maybe_not_copied = working_copy.question_missing_files()?;
         }
         Ok((working_copy, None))
-    }
-
-    fn leave_move_unfinished(mut self, error: Error) -> Result<(Self, Option<Error>)> {
-        let is_obstacle = match &error {
-            Error::Trunk(cause) => cause.is_retryable(),
-            other => matches!(other, Error::PlanBlocked(_)),
-        };
-        let Ok(saved) = State::load(&self.disk.state_folder()) else { return Err(error) };
-        (self.state, self.listed) = (saved, OnceLock::new());
-        match is_obstacle && self.can_be_read_beside_move().unwrap_or(false) {
-            true => Ok((self, Some(error))),
-            false => Err(error),
-        }
     }
 
     /// The missing files that have just become conflicts, because this folder may be a copy of only
@@ -361,9 +357,7 @@ impl<'a> WorkingCopy<'a> {
         let roots = intersect(&roots, selection);
         let found = compare(&self.state, &self.disk, base, &roots, ignores, Some(&self.contents));
         let mut found = self.lock.check_not_released().and(found)?;
-        if let Some(planned) = &self.state.head.pending {
-            found.edits = edits_beside_move(found.edits, &planned.steps);
-        }
+        self.anticipate_move(&mut found.edits, selection)?;
         Ok(found)
     }
 
@@ -400,11 +394,6 @@ impl<'a> WorkingCopy<'a> {
     /// The contents of the base and of the stack.
     pub fn contents(&self) -> &ContentStore<'a> {
         &self.contents
-    }
-
-    /// Reads the working file that is the new side of an uncommitted edit.
-    pub fn read_working_file(&self, path: &RepoPath, file: &FileEntry) -> Result<Vec<u8>> {
-        self.disk.read(path, file.mode)
     }
 
     /// Those of the selected paths that are neither on disk, nor in the base or a local commit.
@@ -471,13 +460,13 @@ impl<'a> WorkingCopy<'a> {
 
     /// The renames among uncommitted edits, as a commit of them would record them.
     pub fn renames(&self, edits: &[FileEdit]) -> Vec<Rename> {
-        let read = |path: &RepoPath, file: &FileEntry| self.disk.read(path, file.mode);
+        let read = |path: &RepoPath, file: &FileEntry| self.read_working_file(path, file);
         renames::as_pairs(renames::find(edits, &self.contents, &read))
     }
 
     /// Like [`Self::renames`], but leaves out the edited files if the trunk does not answer soon.
     pub fn renames_without_waiting(&self, edits: &[FileEdit]) -> Vec<Rename> {
-        let read = |path: &RepoPath, file: &FileEntry| self.disk.read(path, file.mode);
+        let read = |path: &RepoPath, file: &FileEntry| self.read_working_file(path, file);
         let can_read = |files| self.contents.prefetch_soon(files);
         renames::as_pairs(renames::find_if_readable(edits, &self.contents, &read, can_read))
     }
@@ -516,95 +505,6 @@ impl<'a> WorkingCopy<'a> {
     pub fn just_displaced(&self) -> Option<PathBuf> {
         self.just_displaced.as_deref().map(display_path)
     }
-
-    /// Marks the working copy as released, unless removing it would lose work. Checking and
-    /// marking happen under one lock, so no commit can come between. An editor takes no lock, so the
-    /// removal that follows keeps whatever has changed since the check began.
-    pub fn release(self) -> Result<()> {
-        self.lock.mark_check_start()?;
-        let listed = self.list_files();
-        // Only a user who has no work here may be told that `--force` saves the room for the list.
-        self.refuse_to_lose_work().and(listed).inspect_err(|_| {
-            self.lock.unmark_check_start();
-            checked_files::forget(&self.disk);
-        })?;
-        self.lock.mark_released()
-    }
-
-    fn list_files(&self) -> Result<()> {
-        let base = self.listed_base()?.unwrap_or_default();
-        let roots = self.host.touched()?.roots(&self.disk, &base)?;
-        checked_files::record(&self.disk, &roots, self.state.head.origin.layout).map_err(|error| {
-            match error {
-                Error::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
-                    Error::NoRoomToRelease
-                }
-                other => other,
-            }
-        })
-    }
-
-    fn refuse_to_lose_work(&self) -> Result<()> {
-        if let Some(shelf) = self.shelves().next() {
-            return Err(Error::HoldsShelf(shelf.to_owned()));
-        }
-        // This slow search comes first, so that an edit during it leaves the working copy whole.
-        let nested = self.refuse_nested_repositories(&self.host.touched()?);
-        // A `.gitignore` names what a build can make again. The user's own rules hide notes and
-        // secrets too, so the files that only they hide count as work here.
-        let (touched, ignores) = (self.host.touched()?, self.ignores().without_global_rules());
-        let found = self.differences_where(&touched, &Selection::everything(), ignores)?;
-        if self.state.has_unlanded_commits() || !found.is_empty() && self.has_unlanded_work()? {
-            return Err(Error::UnlandedWork(self.disk.root_path().to_owned()));
-        }
-        nested?;
-        if !found.edits.is_empty() {
-            let paths = found.edits.into_iter().map(|edit| edit.path);
-            return Err(Error::GloballyIgnored(paths.collect()));
-        }
-        let newly_ignored = self.newly_ignored()?;
-        if !newly_ignored.is_empty() {
-            return Err(Error::NewlyIgnored(newly_ignored));
-        }
-        let formerly_ignored = self.formerly_ignored()?;
-        if !formerly_ignored.is_empty() {
-            return Err(Error::FormerlyIgnored(formerly_ignored));
-        }
-        self.sole_copies()?.pop().map_or(Ok(()), |folder| Err(Error::HoldsSoleCopies(folder)))
-    }
-
-    /// Fails if the folder holds another working copy or a Git repository. This searches the ignored
-    /// folders too, which a scan for changes leaves out.
-    fn refuse_nested_repositories(&self, touched: &ChangedPaths) -> Result<()> {
-        let refuse_git = |folder: &RepoPath| match self.disk.holds_folder(folder, GIT_FOLDER) {
-            true => Err(Error::HoldsGitRepository(self.disk.display_path(folder).join(GIT_FOLDER))),
-            false => Ok(()),
-        };
-        let base = self.listed_base()?.unwrap_or_default();
-        let mut left = touched.roots(&self.disk, &base)?.paths().to_vec();
-        // A `.git` folder is touched under its stand-in name, so it lies beside one of these paths.
-        folders_above(left.iter()).iter().try_for_each(refuse_git)?;
-        while let Some(path) = left.pop() {
-            let Some(folder) = self.disk.folder(&path)? else { continue };
-            if !path.is_root() && self.disk.is_working_copy(&path) {
-                return Err(Error::HoldsWorkingCopy(self.disk.display_path(&path)));
-            }
-            refuse_git(&path)?;
-            // A folder that cannot be listed, or whose path is too long, is no usable working copy.
-            let names = folder.subfolder_names().unwrap_or_default();
-            left.extend(names.iter().flat_map(|name| path.join(name)));
-        }
-        Ok(())
-    }
-}
-
-/// Leaves out the files that differ from the tip only because their steps have not been made.
-fn edits_beside_move(edits: Vec<FileEdit>, steps: &[FileEdit]) -> Vec<FileEdit> {
-    let is_waiting = |edit: &FileEdit| {
-        let step = steps.binary_search_by(|step| step.path.cmp(&edit.path)).map(|at| &steps[at]);
-        step.is_ok_and(|step| (step.old, step.new) == (edit.new, edit.old))
-    };
-    edits.into_iter().filter(|edit| !is_waiting(edit)).collect()
 }
 
 /// The paths that both selections cover.

@@ -53,6 +53,8 @@ impl WorkingCopy<'_> {
         }
         if seq == self.origin().base && landed.is_empty() {
             self.origin().confirm_base(self.host)?;
+            // Scripts poll with `pull`, and that must not cost a scan.
+            self.owes_snapshot = false;
             return Ok(PullOutcome { seq, ..PullOutcome::default() });
         }
         let leaving = || landed.values().filter(|land| !land.landed.is_empty());

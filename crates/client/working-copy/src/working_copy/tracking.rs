@@ -11,7 +11,6 @@ use super::transaction::{Bases, Transaction};
 use crate::disk::DiskEntry;
 use crate::error::Result;
 use crate::state::Command;
-use crate::work::Work;
 
 impl WorkingCopy<'_> {
     /// Makes the selected files count as changes although they are ignored, and names those that
@@ -89,7 +88,7 @@ impl WorkingCopy<'_> {
         };
         after.tracked.extend(tracked);
         if command != Command::Track {
-            let uncommitted = after.all_work().flat_map(Work::uncommitted).flatten();
+            let uncommitted = after.work.uncommitted().flatten();
             let present = uncommitted.filter(|(_, edit)| edit.new.is_some()).map(|(path, _)| path);
             after.tracked = present.filter(|path| after.tracked.contains(path)).cloned().collect();
         }

@@ -19,9 +19,11 @@ use crate::error::{Error, Result, WithPath};
 use crate::files::{FileEdit, FileList, is_aside_name};
 use crate::ignores::is_rules_path;
 use crate::limits::NEW_FILE_BYTES_MAX;
+use crate::parallel;
 use crate::scan::Differences;
+use crate::staging::new_file;
 use crate::state::{
-    Command, DiskMove, LandStatus, Layout, MountMove, Operation, View, state_file_bytes,
+    Command, DiskMove, LandStatus, Layout, MountMove, Operation, State, View, state_file_bytes,
 };
 use crate::work::{Edit, Layer, Outcomes, Renames, Tree, Work, layer_of};
 
@@ -38,6 +40,8 @@ pub(super) struct Transaction {
     pub(super) ignored: Vec<RepoPath>,
     /// Files that the move also writes where there is room, although they are no part of the work.
     pub(super) untracked: Outcomes,
+    /// Files that the move leaves out, because their contents are purged.
+    pub(super) purged: Vec<RepoPath>,
     /// Set if ignore rules change that are not among the working files.
     pub(super) changes_outer_rules: bool,
     /// The parts of the move that do not follow from the views.
@@ -62,6 +66,7 @@ impl Transaction {
             base_changes,
             ignored,
             untracked,
+            purged: Vec::new(),
             changes_outer_rules,
             disk_move,
         }
@@ -209,14 +214,15 @@ impl WorkingCopy<'_> {
         let bases = self.bases(&transaction, transaction.untracked.keys())?;
         let on_disk = transaction.before.work.shown(&bases.old);
         let mut wanted = transaction.after.work.shown(&bases.new);
-        for (path, file) in std::mem::take(&mut transaction.untracked) {
+        for (path, file) in transaction.untracked.clone() {
             if wanted.get(&path).is_none() && wanted.obstacle(&path).is_none() {
                 wanted.set(path, file);
             }
         }
+        transaction.purged.iter().for_each(|path| wanted.set(path.clone(), None));
         let mut planned = DiskMove {
             steps: on_disk.edits_to(&wanted, &bases.edits),
-            ..std::mem::take(&mut transaction.disk_move)
+            ..transaction.disk_move.clone()
         };
         let (old, new) = (&transaction.before.origin, &transaction.after.origin);
         let (is_mount, is_on_same_base) = (old.layout == Layout::Mount, old.base_id == new.base_id);
@@ -240,7 +246,12 @@ impl WorkingCopy<'_> {
         if !planned.steps.is_empty() {
             // After a power cut, a torn file would pass for an edit.
             self.sync_checkout()?;
-            self.mover(number).prepare(&planned)?;
+            if let Err(error) = self.mover(number).prepare(&planned) {
+                let can_go_on = error.is_purged()
+                    && goes_back(command)
+                    && self.leave_out_purged(&mut transaction, &planned.steps)?;
+                return if can_go_on { self.append(command, transaction) } else { Err(error) };
+            }
             let has_room = self.check_room_for_old_files(&planned.steps, &bases.old);
             has_room.inspect_err(|_| self.mover(number).clear_slots(number))?;
         }
@@ -257,7 +268,7 @@ impl WorkingCopy<'_> {
         }
         self.note_outcome(command, &mut transaction, &planned, number);
 
-        let Transaction { before, after, base_changes, .. } = transaction;
+        let Transaction { before, after, base_changes, purged, .. } = transaction;
         let asides = planned.asides.clone();
         let is_needed = changes_rules
             || !planned.move_back.is_empty()
@@ -276,7 +287,63 @@ impl WorkingCopy<'_> {
             if is_mount { Vec::new() } else { base_changes },
         )?;
         self.listed = (!is_mount).then_some(bases.new).map(Into::into).unwrap_or_default();
+        self.just_left_out.extend(purged);
+        self.owes_snapshot = false;
         Ok(())
+    }
+
+    /// Makes the transaction do without the purged files that these steps write. Says whether there are any.
+    fn leave_out_purged(&self, transaction: &mut Transaction, steps: &[FileEdit]) -> Result<bool> {
+        let purged = parallel::map(steps, 16, |step| {
+            Ok(new_file(step)
+                .filter(|file| self.contents.is_purged(file))
+                .map(|_| step.path.clone()))
+        })?;
+        let purged = BTreeSet::from_iter(purged.into_iter().flatten());
+        if self.origin().layout == Layout::Checkout {
+            // The base loses such a file, as that of a new checkout does, so it does not count as deleted.
+            let absent = &purged - &transaction.after.work.paths();
+            let changes = &mut transaction.base_changes;
+            changes.retain(|change| !absent.contains(&change.path));
+            changes.extend(absent.into_iter().map(|path| FileChange { path, file: None }));
+            changes.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        }
+        transaction.purged.extend(purged.iter().cloned());
+        Ok(!purged.is_empty())
+    }
+
+    /// The files that this command has not brought back, because an administrator has purged them.
+    pub fn just_left_out(&self) -> &[RepoPath] {
+        &self.just_left_out
+    }
+
+    /// Makes sure that the log has the working files when this value is dropped, even if the command is
+    /// refused.
+    pub fn promise_snapshot(&mut self) {
+        self.owes_snapshot = true;
+    }
+
+    /// Appends an operation that changes nothing, unless the log has the working files already.
+    fn append_snapshot(&mut self) -> Result<()> {
+        let folder = self.disk.state_folder();
+        // A failed command may have changed the state in memory.
+        (self.state, self.listed) = (State::load(&folder)?, Default::default());
+        let head = &self.state.head;
+        if head.pending.is_some() || head.has_lost_base || !self.lock.guards(&folder)? {
+            return Ok(());
+        }
+        self.anchor()?;
+        let (before, after) = (self.begin()?.before, self.state.view.clone());
+        if before == after {
+            return Ok(());
+        }
+        self.state.begin_log(&folder)?;
+        if before == self.state.head.read(&folder, self.state.head.newest())?.before {
+            return Ok(());
+        }
+        let operation =
+            Operation { before, after, base_edits: Some(Vec::new()), asides: Vec::new() };
+        self.state.append(&folder, Command::Snapshot, operation, Vec::new())
     }
 
     /// Updates what is remembered of the last pull, the last land, the drafts and the conflicts.
@@ -368,6 +435,21 @@ impl WorkingCopy<'_> {
         self.contents.keep_only(files)?;
         head.remove_expired(&folder)
     }
+}
+
+impl Drop for WorkingCopy<'_> {
+    fn drop(&mut self) {
+        if self.owes_snapshot && !std::thread::panicking() {
+            // The command has changed no file, and its own outcome is what the user must see.
+            let _ = self.append_snapshot();
+        }
+    }
+}
+
+/// Whether the command only brings back files that the working copy has had before.
+fn goes_back(command: Command) -> bool {
+    use Command::{Restore, Revert, Shelve, Undo, Unshelve};
+    matches!(command, Revert | Shelve | Unshelve | Undo(_) | Restore(_))
 }
 
 /// No working file can hold a submodule link, so its conflict could be neither shown nor resolved.

@@ -8,7 +8,7 @@ use super::WorkingCopy;
 use super::transaction::Transaction;
 
 use crate::error::{Error, Result};
-use crate::files::{FileList, Rename, is_aside_name};
+use crate::files::{FileEdit, FileList, Rename, is_aside_name};
 use crate::state::{Command, LogEntry, Origin, Shelf, View};
 use crate::work::{Outcomes, Renames, fold, layer_of};
 
@@ -33,13 +33,35 @@ impl WorkingCopy<'_> {
             then.work = now.clone();
         }
         let mut since = then.work.shown(&bases.old).edits_to(&now.shown(&bases.old), &[]);
-        // An attempt to resolve a conflict goes away with that conflict.
+        // An attempt to resolve a conflict goes away with that conflict. The file may hold other new
+        // work too, so it gets a copy.
         let (conflicts, restored) =
             (then.work.conflicts(), transaction.after.work.shown(&bases.new));
-        since.retain(|edit| {
-            !conflicts.contains_key(&edit.path) || restored.get(&edit.path) == edit.old
+        let attempts = since.extract_if(.., |edit| {
+            conflicts.contains_key(&edit.path) && restored.get(&edit.path) != edit.old
         });
+        for FileEdit { path, new, .. } in
+            attempts.filter(|edit| edit.new != restored.get(&edit.path))
+        {
+            if let Some(file) = new.filter(|file| self.contents.is_local(file)) {
+                self.copy_displaced(transaction.after.origin.base, "aborted", &path, file)?;
+            }
+        }
+        // An edit that came while the command was under way may be waiting for such a conflict.
+        let late = now.uncommitted().flatten().filter(|(path, edit)| {
+            edit.is_waiting && then.work.layers().all(|layer| layer.get(*path) != Some(edit))
+        });
+        let late = late.filter(|(path, edit)| edit.old == restored.get(path));
+        since.splice(
+            ..0,
+            late.map(|(path, edit)| FileEdit { path: path.clone(), old: edit.old, new: edit.new }),
+        );
         since.retain(|edit| !transaction.untracked.contains_key(&edit.path));
+        // A purged file is missing because the command has left it out.
+        since.retain(|FileEdit { path, old, new }| {
+            let is_disputed_deletion = new.is_none() && restored.get(path) != *old;
+            !(is_disputed_deletion && old.is_some_and(|old| self.contents.is_purged(&old)))
+        });
         if !since.is_empty() {
             transaction.after.work.add_edits(layer_of(since));
             self.replay_with(&mut transaction, Renames::new(), |merger| {
@@ -65,10 +87,11 @@ impl WorkingCopy<'_> {
         let has_base = view.origin.base_id == self.origin().base_id
             || self.logged_since(number)?.0.is_some()
             || view.origin.is_on_trunk(self.host)?;
-        let transaction = match has_base {
+        let mut transaction = match has_base {
             true => self.begin_going_back(number, view)?,
             false => self.begin_rescue(&view.work)?,
         };
+        keep_shelves(&mut transaction, number);
         self.finish(Command::Restore(number), transaction)
     }
 
@@ -105,6 +128,7 @@ impl WorkingCopy<'_> {
                 self.copy_displaced(transaction.after.origin.base, "aborted", path, file)?;
             }
         }
+        keep_shelves(&mut transaction, number);
         self.finish(Command::Restore(number), transaction)
     }
 
@@ -138,7 +162,7 @@ impl WorkingCopy<'_> {
             number = match entry.command {
                 Command::Start | Command::Repair => return Err(Error::NothingToUndo),
                 Command::Landed(seq) => return Err(Error::UndoOfLand(Some(seq))),
-                Command::LateEdits | Command::Renames => number - 1,
+                Command::LateEdits | Command::Renames | Command::Snapshot => number - 1,
                 Command::Undo(undone) => undone - 1,
                 _ => {
                     let last_part = last_part.get_or_insert(*entry);
@@ -156,7 +180,13 @@ impl WorkingCopy<'_> {
         let (mut transaction, (logged, asides)) = (self.begin()?, self.logged_since(number)?);
         let origin = Origin { trunk: self.origin().trunk, ..view.origin };
         transaction.base_changes = match logged {
-            _ if origin == *self.origin() => Vec::new(),
+            Some(mut changes) if origin == *self.origin() => {
+                // The same base may have lost its purged files in between.
+                let listed = self.listed_base()?.unwrap_or_default();
+                changes.retain(|change| listed.get(&change.path) != change.file);
+                changes
+            }
+            None if origin == *self.origin() => Vec::new(),
             Some(changes) => changes,
             None => self.fetch_changes_to(&origin)?,
         };
@@ -220,7 +250,9 @@ impl WorkingCopy<'_> {
         if work.is_empty() {
             return Err(Error::NothingChanged);
         }
-        transaction.after.shelves.insert(name.to_owned(), Shelf { base: self.origin().base, work });
+        let (base, tracked) =
+            (self.origin().base, Some(std::mem::take(&mut transaction.after.tracked)));
+        transaction.after.shelves.insert(name.to_owned(), Shelf { base, work, tracked });
         transaction.after.pull_start = None;
         self.finish(Command::Shelve, transaction)
     }
@@ -228,10 +260,9 @@ impl WorkingCopy<'_> {
     /// Replays a shelf's work on the present base, and gives the conflicts.
     pub fn unshelve(&mut self, name: &str) -> Result<Vec<RepoPath>> {
         let shelf = self.state.view.shelves.get(name).cloned();
-        let Shelf { base, work } = shelf.ok_or_else(|| Error::NoSuchShelf(name.to_owned()))?;
-        if self.has_work_of_its_own()? {
-            return Err(Error::WorkInTheWay);
-        }
+        let Shelf { base, work, tracked } =
+            shelf.ok_or_else(|| Error::NoSuchShelf(name.to_owned()))?;
+        let purged = self.refuse_work_of_its_own()?;
         // The checkout may have lost some of these paths since.
         self.select(&work.changed_base_paths().into_iter().collect())?;
         let (mut lands, mut old_base) = (BTreeMap::new(), FileList::default());
@@ -244,7 +275,9 @@ impl WorkingCopy<'_> {
         }
         let mut transaction = self.begin()?;
         transaction.after.shelves.remove(name);
-        let own = std::mem::replace(&mut transaction.after.work, work);
+        transaction.after.tracked.extend(tracked.unwrap_or_default());
+        let mut own = std::mem::replace(&mut transaction.after.work, work);
+        own.edits.retain(|path, edit| edit.new.is_some() || !purged.contains(path));
         // A replay could change which edits wait, so work that is in its old place gets none.
         let is_in_place = base == self.origin().base
             && own.is_empty()
@@ -263,10 +296,29 @@ impl WorkingCopy<'_> {
         self.unresolved()
     }
 
-    fn has_work_of_its_own(&self) -> Result<bool> {
+    /// A file that is missing because it is purged is no work. Gives the paths of such files.
+    fn refuse_work_of_its_own(&self) -> Result<Vec<RepoPath>> {
         let work = &self.state.view.work;
-        Ok(!work.stack.is_empty()
-            || !work.is_settled()
-            || !self.edits(&Selection::everything())?.is_empty())
+        if !work.stack.is_empty() || !work.is_settled() {
+            return Err(Error::WorkInTheWay);
+        }
+        let purged_path = |edit: FileEdit| match (edit.old, edit.new) {
+            (Some(old), None) if self.contents.is_purged(&old) => Ok(edit.path),
+            _ => Err(Error::WorkInTheWay),
+        };
+        self.edits(&Selection::everything())?.into_iter().map(purged_path).collect()
+    }
+}
+
+/// Shelves never expire, so going back to operation `number` keeps each one whose work it does not bring
+/// back. An older shelf of the same name gets that number added to its name.
+fn keep_shelves(Transaction { before, after, .. }: &mut Transaction, number: u64) {
+    for (name, shelf) in &before.shelves {
+        if after.all_work().all(|work| *work != shelf.work) {
+            let (mut name, mut shelf) = (name.clone(), shelf.clone());
+            while let Some(older) = after.shelves.insert(name.clone(), shelf) {
+                (name, shelf) = (format!("{name}~{number}"), older);
+            }
+        }
     }
 }

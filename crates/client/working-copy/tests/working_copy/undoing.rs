@@ -404,3 +404,96 @@ fn taking_back_a_pull_gives_back_a_hidden_file_that_it_has_merged() {
         assert!(status.edits.is_empty() && status.unresolved.is_empty(), "{:?}", status.edits);
     }
 }
+
+/// An edit of the last line of `list`, which conflicts with the trunk's.
+fn conflicted() -> Sandbox {
+    let sandbox = Sandbox::new(&[("list", &numbers(1))]);
+    sandbox.replace("list", "9", "ours");
+    sandbox.trunk.land_texts(&[("list", Some(&numbers(1).replace('9', "theirs")), None)]);
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    sandbox
+}
+
+#[test]
+fn undoing_a_conflict_copies_the_edits_of_its_file_aside() {
+    let sandbox = conflicted();
+    sandbox.replace("list", "3", "unrelated");
+    sandbox.open().undo().unwrap();
+    assert_eq!(sandbox.texts()["list"], numbers(1).replace('9', "ours"));
+    assert!(is_in_a_file(&sandbox.path(".trunkline/displaced"), "unrelated"));
+    sandbox.open().revert(&Selection::everything()).unwrap();
+    assert!(matches!(sandbox.open().release(), Err(Error::HoldsSoleCopies(_))));
+}
+
+#[test]
+fn refused_commands_take_one_snapshot_which_undo_skips() {
+    let sandbox = conflicted();
+    let snapshot = newest_operation(&sandbox) + 1;
+    sandbox.write("notes", "wanted");
+    for _ in 0..2 {
+        let mut working_copy = sandbox.open();
+        working_copy.promise_snapshot();
+        working_copy.commit("Refused", &Selection::everything()).unwrap_err();
+    }
+    assert_eq!(newest_operation(&sandbox), snapshot);
+    sandbox.write("notes", "overwritten");
+    assert_eq!(sandbox.open().undo().unwrap().command, Command::Pull);
+    assert_eq!(sandbox.texts()["notes"], "overwritten");
+    sandbox.open().restore(snapshot).unwrap();
+    assert_eq!(sandbox.texts()["notes"], "wanted");
+}
+
+#[test]
+fn going_back_keeps_each_shelf_whose_work_it_does_not_bring_back() {
+    let sandbox = Sandbox::new(&[("list", "old")]);
+    let shelve = |name, text| {
+        sandbox.write("list", text);
+        sandbox.open().shelve(name).unwrap();
+        newest_operation(&sandbox)
+    };
+    let names = || Vec::from_iter(sandbox.open().shelves()).join(" ");
+    let unshelve = shelve("task", "first") + 1;
+    sandbox.open().unshelve("task").unwrap();
+    shelve("task", "second");
+    let last_shelve = shelve("other", "third");
+    sandbox.open().restore(unshelve).unwrap();
+    assert_eq!(names(), "other task task~3");
+    sandbox.open().unshelve("task").unwrap();
+    assert_eq!(sandbox.texts()["list"], "second");
+    sandbox.open().restore(last_shelve).unwrap();
+    assert_eq!([&names(), &sandbox.texts()["list"]], ["task task~3", "third"]);
+}
+
+#[test]
+fn a_shelf_takes_along_its_exceptions_to_the_ignore_rules() {
+    let sandbox = Sandbox::new(&[(".gitignore", ".env\n")]);
+    let edit_count = || sandbox.open().edits(&Selection::everything()).unwrap().len();
+    sandbox.write(".env", "example");
+    sandbox.open().track(&select(".env")).unwrap();
+    sandbox.open().shelve("task").unwrap();
+    sandbox.write(".env", "secret");
+    assert_eq!(edit_count(), 0);
+    fs::remove_file(sandbox.path(".env")).unwrap();
+    sandbox.open().unshelve("task").unwrap();
+    assert_eq!((edit_count(), &sandbox.texts()[".env"][..]), (1, "example"));
+}
+
+#[test]
+fn an_edit_during_a_conflicting_pull_comes_back_whichever_way_the_pull_ends() {
+    for way in ["undo", "abort", "resolve"] {
+        let sandbox = Sandbox::new(&[("list", &numbers(1))]);
+        sandbox.replace("list", "9", "ours");
+        sandbox.commit("Ours");
+        sandbox.trunk.land_texts(&[("list", Some(&numbers(1).replace('9', "theirs")), None)]);
+        let (path, text) = (sandbox.path("list"), sandbox.texts()["list"].replace('1', "late"));
+        sandbox.trunk.interrupt_after(0, move || fs::write(path, text).unwrap());
+        sandbox.open().pull().unwrap();
+        assert_eq!(sandbox.open().unfinished_pull().unwrap().set_aside, select("list").paths());
+        match way {
+            "undo" => sandbox.open().undo().map(drop).unwrap(),
+            "abort" => sandbox.open().abort_pull().unwrap(),
+            _ => sandbox.resolve_all(),
+        }
+        assert!(sandbox.texts()["list"].starts_with("late\n"), "{way}");
+    }
+}
