@@ -17,6 +17,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import Any
 from urllib.parse import parse_qs, unquote, urlsplit
 from xml.sax.saxutils import escape
 
@@ -32,6 +33,7 @@ class Contents:
     unsynced: list[tuple[float, str, bytes | None]] = field(default_factory=list)
     # For each port, the status and the code with which it refuses every request.
     refusals: dict[int, tuple[int, str] | None] = field(default_factory=dict)
+    may_delete: bool = True
     lock: threading.Lock = field(default_factory=threading.Lock)
 
     def put(self, key: str, data: bytes) -> None:
@@ -39,6 +41,10 @@ class Contents:
             self.unsynced.pop(0)
         self.unsynced.append((time.monotonic(), key, self.objects.get(key)))
         self.objects[key] = data
+
+    def holders(self, samples: list[bytes]) -> list[str]:
+        unfinished = {f"the unfinished upload {upload}": b"".join(parts.values()) for upload, parts in self.parts.items()}
+        return [key for key, data in (self.objects | unfinished).items() if any(sample in data for sample in samples)]
 
     def forget(self, seconds: float) -> int:
         """Takes back the newest puts, and returns their count. Older puts then count as synced."""
@@ -97,6 +103,9 @@ class Handler(BaseHTTPRequestHandler):
     def control(self, order: dict) -> Answer:
         if "refuse" in order:
             self.contents.refusals[order["port"]] = order["refuse"]
+        self.contents.may_delete = order.get("may_delete", self.contents.may_delete)
+        if "holders" in order:
+            return Answer(body=json.dumps(self.contents.holders(list(map(bytes.fromhex, order["holders"])))).encode())
         count = self.contents.forget(**order["forget"]) if "forget" in order else len(self.contents.objects)
         return Answer(body=str(count).encode())
 
@@ -108,10 +117,15 @@ class Handler(BaseHTTPRequestHandler):
             return self.multipart(key, query, body)
         if "delete" in query:
             keys = re.findall("<Key>(.*?)</Key>", body.decode())
+            if not self.contents.may_delete:  # S3 answers 200, and names each key that it has kept.
+                denial = "<Code>AccessDenied</Code><Message>Access Denied</Message>"
+                return xml("DeleteResult", "".join(f"<Error><Key>{kept}</Key>{denial}</Error>" for kept in keys))
             for deleted in keys:
                 objects.pop(deleted, None)
             return xml("DeleteResult", "".join(f"<Deleted><Key>{deleted}</Key></Deleted>" for deleted in keys))
         if self.command == "DELETE":
+            if not self.contents.may_delete:
+                return error(403, "AccessDenied")
             objects.pop(key, None)
             return Answer(204)
         if self.command == "PUT":
@@ -196,10 +210,10 @@ class Bucket:
             f'access_key_id = "id"\nsecret_key_file = "{settings.with_suffix(".secret")}"\nallow_http = true\n'
         )
 
-    def order(self, **order: object) -> int:
+    def order(self, **order: object) -> Any:
         link = http.client.HTTPConnection("127.0.0.1", self.ports[0])
         link.request("POST", "/control", json.dumps(order))
-        return int(link.getresponse().read())
+        return json.load(link.getresponse())
 
     def object_count(self) -> int:
         return self.order()
@@ -207,6 +221,16 @@ class Bucket:
     def forget(self, seconds: float) -> int:
         """Loses the puts of the last seconds, as a power cut does."""
         return self.order(forget={"seconds": seconds})
+
+    def holders(self, samples: list[bytes]) -> list[str]:
+        """The objects and unfinished uploads that have one of the samples."""
+        return self.order(holders=[sample.hex() for sample in samples])
+
+    @contextlib.contextmanager
+    def refusing_deletes(self) -> Iterator[None]:
+        self.order(may_delete=False)
+        yield
+        self.order(may_delete=True)
 
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:

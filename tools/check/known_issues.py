@@ -13,7 +13,6 @@ SIGNS = {
     "read-cache-cannot-start-without-a-replica": ("P33", "a cache that restarted without the replicas"),
     "runs-overload-keeps-under-80-percent": ("P39", "80%"),
     "draft-refused-submit-leaves-bytes-for-good": ("P78", "refused large submits"),
-    "wc-refused-commit-takes-no-snapshot": ("P227", "a refused commit did not keep"),
 }
 
 

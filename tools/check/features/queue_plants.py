@@ -64,6 +64,16 @@ def candidate_that_was_read(run: QueueRun) -> dict:
     return next(event for event in run.candidates if event["candidate"] in run.trees and len(event["versions"]) > 1)
 
 
+def keep_a_deleted_file(run: QueueRun) -> None:
+    tree, path = next(
+        (run.trees[event["candidate"]], path)
+        for event in run.candidates
+        if event["candidate"] in run.trees
+        for path in run.save_of(event["version"])["files"].keys() - run.trees[event["candidate"]].keys()
+    )
+    tree[path] = next(iter(run.texts))
+
+
 RULES = [
     (
         "P241 P242 P245",
@@ -102,7 +112,10 @@ RULES = [
     (
         "P248",
         rules.candidates_hold_their_versions,
-        {"a candidate holds a version that it does not name": lambda run: candidate_that_was_read(run)["versions"].pop(0)},
+        {
+            "a candidate holds a version that it does not name": lambda run: candidate_that_was_read(run)["versions"].pop(0),
+            "a candidate has a file that its version deletes": keep_a_deleted_file,
+        },
     ),
     ("P250", rules.candidates_in_test_have_a_run, {"no event asks": lambda run: entry_in_test(run).update(candidate="c0")}),
     (

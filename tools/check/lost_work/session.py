@@ -261,12 +261,17 @@ class Session:
         interrupted = self.disk()
         for _ in range(self.rng.choice([0, 1, 3])):
             self.edit()
-        typed = marks(self.disk().values(), "u") - marks(interrupted.values())
+        edited = self.disk()
+        typed = marks(edited.values(), "u") - marks(interrupted.values())
         self.recover(is_offline=process.returncode < 0 and not node_cache and self.rng.random() < 0.2)
         self.note_operations(before, interrupted)
         print("    finished", {path: self.disk().get(path) for path in differing(interrupted, self.disk())})
         self.read_status()
-        lost = typed - marks(self.disk().values())
+        waiting = (self.status.get("unfinished_pull") or {}).get("set_aside", [])
+        if (lost := typed - marks(self.disk().values())) and lost <= marks(edited.get(path) for path in waiting):
+            # A later edit of a conflicted file waits outside the folder, and must return with the abort.
+            self.command("pull", "--abort")
+            lost -= marks(self.disk().values())
         expect(not lost, f"finishing a killed command drops later edits: {words} {lost}")
 
     def recover(self, is_offline: bool) -> None:

@@ -95,6 +95,15 @@ def empty_replicas_get_their_trees(actor: Actor) -> None:
                 question(actor, replica, answers, hardship)
     read_ledger(actor, "P222", acknowledged)
     actor.observe("P58 P222", "the exit code of `verify` after replicas got new trees", actor.attempt("verify")[0], 0)
+    actor.do("backup", backup := rig.tmp / "backup")
+    rig.kill(*rig.nodes)
+    with actor.restored(backup) as reader:
+        reader.folder = actor.folder
+        with reader.rig.killed(node := reader.rig.ranked()[0]):
+            reader.rig.wipe(node)
+        note_fault(actor, "lose_the_trees")
+        for asked in node, *reader.rig.nodes:
+            question(reader, asked, answers, "a restore")
 
 
 WITH_A_WORKLOAD = [empty_replicas_get_their_trees]

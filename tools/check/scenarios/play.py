@@ -10,7 +10,7 @@ import traceback
 from harness import each, run
 from operations import Operations
 from record import now
-from rig import Rig
+from rig import GARAGE_SCRIPT, Rig
 from scenarios import (
     access,
     cache_files,
@@ -23,12 +23,14 @@ from scenarios import (
     large_submits,
     long_history,
     losses,
+    lying_peer,
     mounts,
     next_jobs,
     node_cache,
     ordinary_use,
     overload,
     peers,
+    purge_buckets,
     purge_load,
     purge_steps,
     queue_load,
@@ -82,6 +84,8 @@ MODULES = (
     feed_load,
     long_history,
     peers,
+    lying_peer,
+    purge_buckets,
     purge_load,
     purge_steps,
     sign_in,
@@ -91,6 +95,14 @@ ALONE = [scenario for module in MODULES for scenario in getattr(module, "ALONE",
 WITH_A_WORKLOAD = [scenario for module in MODULES for scenario in getattr(module, "WITH_A_WORKLOAD", [])]
 # The other scenarios that are alone get three.
 REPLICAS = {servers.first_replica_on_an_older_disk: 1, **losses.REPLICAS, **rival_operators.REPLICAS}
+ON_A_BUCKET = (
+    *stores.ON_A_BUCKET,
+    purge_buckets.a_bucket_resists_a_purge,
+    purge_load.purges_on_a_bucket,
+    regions.regions_are_lost,
+)
+NEEDS_GARAGE = (purge_buckets.garage_loses_a_node_during_a_purge,)
+MAY_USE_GARAGE = (*NEEDS_GARAGE, *queue_load.WITH_A_WORKLOAD, *release_load.WITH_A_WORKLOAD, *feed_load.WITH_A_WORKLOAD)
 FAULTS = (
     ["kill_leader", "stop_leader", "kill_minority", "pause_leader", "kill_majority", "empty_disk", "roll_back", "cut_leader"],
     ["kill_cache", "pause_cache", "empty_caches", "kill_gateway", "cut_cache"],
@@ -99,8 +111,9 @@ SECONDS = 100  # The scenarios under faults start new rounds for this long.
 
 
 class Stage:
-    def __init__(self, tmp, replicas, can_cut, older_program, names=None):
+    def __init__(self, tmp, replicas, can_cut, older_program, names=None, has_garage=False):
         self.tmp, self.replicas, self.can_cut, self.older_program = tmp, replicas, can_cut, older_program
+        self.has_garage = has_garage
         self.record = ScenarioRecord(tmp / "record.jsonl")
         self.is_chosen = lambda scenario: not names or scenario.__name__ in names
 
@@ -110,6 +123,9 @@ class Stage:
             work()
         except Exception:  # noqa: BLE001
             self.record.note("mistake", what=f"In the scenario {name}: {traceback.format_exc()}")
+
+    def store_of(self, scenario):
+        return "bucket" if scenario in ON_A_BUCKET else "garage" if self.has_garage and scenario in MAY_USE_GARAGE else "folder"
 
     def on_a_cluster(self, name, replicas, work, **options):
         def play():
@@ -121,6 +137,8 @@ class Stage:
             finally:
                 for process in rig.processes.values():
                     process.kill()
+                if rig.store == "garage":
+                    run(GARAGE_SCRIPT, "down", rig.garage)
                 for machine in tmp.glob("machine-*"):
                     rig.cluster.cli("daemon", "stop", "--cache-dir", machine, code=None)
                 for log in tmp.glob("cluster/*/node.log"):
@@ -151,17 +169,16 @@ class Stage:
             thread.join()
 
     def alone(self, scenario):
-        if scenario in upgrades.ALONE and not self.older_program:
+        if scenario in upgrades.ALONE and not self.older_program or scenario in NEEDS_GARAGE and not self.has_garage:
             return
-        is_on_a_bucket = scenario in stores.ON_A_BUCKET
         first_program = self.older_program if scenario in upgrades.BEGIN_OLDER else None
         self.on_a_cluster(
             f"s{ALONE.index(scenario)}",
             REPLICAS.get(scenario, 3),
             lambda rig: scenario(Actor(rig, scenario.__name__)),
             old_program=first_program,
-            store="bucket" if is_on_a_bucket else "folder",
-            limits={"stored_keep_s": stores.KEEP_SECONDS if is_on_a_bucket else 0},
+            store=self.store_of(scenario),
+            limits={"stored_keep_s": stores.KEEP_SECONDS if scenario in stores.ON_A_BUCKET else 0},
         )
 
     def with_a_workload(self, scenario):
@@ -170,7 +187,7 @@ class Stage:
             f"w{WITH_A_WORKLOAD.index(scenario)}",
             5 if has_regions else self.replicas,
             lambda rig: scenario(Actor(rig, scenario.__name__)),
-            store="bucket" if has_regions else "folder",
+            store=self.store_of(scenario),
             limits=regions.LIMITS if has_regions else {"stored_keep_s": 10, "log_keep_count": 400},
         )
 

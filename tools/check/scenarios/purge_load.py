@@ -5,10 +5,12 @@ import contextlib
 import os
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from harness import each, files_in, need
 from record import content_id, now
+from rig import Rig
 from scenarios.actor import Actor
 from scenarios.workload import FAULTS, Workload
 
@@ -29,6 +31,10 @@ def holders(folder: Path, samples: list[bytes]) -> list[str]:
             if any(sample in data for sample in samples):
                 found.append(str(path.relative_to(folder)))
     return found
+
+
+def holders_among_servers(rig: Rig, samples: list[bytes]) -> list[str]:
+    return holders(rig.cluster.dir, samples) + (rig.bucket.holders(samples) if rig.store == "bucket" else [])
 
 
 def is_done(actor: Actor, path: str) -> bool:
@@ -114,7 +120,7 @@ class PurgeLoad(Workload):
         self.observe("P282", "whether a purge under faults was done within 240 s", await_done(self, path, 240), True, name)
         secret["done"] = now()
         each(lambda node: self.read_file((revision, path, data), node), self.rig.nodes)
-        self.secrets[name] = secret | {"holders_when_done": holders(self.rig.cluster.dir, [sample])}
+        self.secrets[name] = secret | {"holders_when_done": holders_among_servers(self.rig, [sample])}
         self.samples.append(sample)
         if kind == "large":
             self.write_erased_chunks(f"{name}/late", cleaned + relative)
@@ -213,13 +219,22 @@ def purges_under_faults(actor: Actor) -> None:
     load.read_by_checkout(load.files[0])
     load.read_everything(load, "after purges")
     load.do("backup", backup)
-    for name, folder in ("servers", rig.cluster.dir), ("node cache", Path(load.env["TRUNKLINE_CACHE_DIR"])), ("backup", backup):
-        need(holders(folder, [kept[20:44]]), f"the search cannot see the contents in the files of the {name}")
-        load.observe("P282", f"the files of the {name} that hold a secret in the end", holders(folder, load.samples), [])
+    searches = {
+        "servers": partial(holders_among_servers, rig),
+        "node cache": partial(holders, Path(load.env["TRUNKLINE_CACHE_DIR"])),
+        "backup": partial(holders, backup),
+    }
+    for name, search in searches.items():
+        need(search([kept[20:44]]), f"the search cannot see the contents in the files of the {name}")
+        load.observe("P282", f"the files of the {name} that hold a secret in the end", search(load.samples), [])
     load.observe("P283", "the exit code of `verify` on a backup after purges", load.attempt("verify", "--backup", backup)[0], 0)
     rig.kill(*rig.nodes)
     with load.restored(backup) as reader:
         load.read_everything(reader, "after purges and a restore")
 
 
-WITH_A_WORKLOAD = [purges_under_faults]
+def purges_on_a_bucket(actor: Actor) -> None:
+    purges_under_faults(actor)
+
+
+WITH_A_WORKLOAD = [purges_under_faults, purges_on_a_bucket]

@@ -7,7 +7,7 @@ from harness import each, files_in, need, until
 from record import now
 from scenarios.actor import Actor
 from scenarios.node_cache import differences
-from scenarios.purge_load import await_done, holders, is_done, purge
+from scenarios.purge_load import await_done, holders, holders_among_servers, is_done, purge
 from scenarios.servers import copy_disk, note_fault, use_older_disk
 
 
@@ -16,17 +16,18 @@ class Leak:
 
     def __init__(self, actor: Actor) -> None:
         self.actor, self.data, name = actor, actor.rng.randbytes(3000), actor.mark()
+        self.sample = self.data[20:44]
         self.seq, self.path = actor.put({name: self.data}), f"{actor.folder}/{name}"
         for node in actor.rig.nodes:
             actor.must(f"/v1/file/{self.seq}/{self.path}", node=node)
         actor.put({name: None})
-        need(self.holders(), "the search cannot see a content in the servers' files")
+        need(holders(actor.rig.cluster.dir, [self.sample]), "the search cannot see a content in the servers' files")
 
     def purge(self) -> None:
         need(purge(self.actor, self.path, self.seq), "a purge was refused")
 
     def holders(self) -> list[str]:
-        return holders(self.actor.rig.cluster.dir, [self.data[20:44]])
+        return holders_among_servers(self.actor.rig, [self.sample])
 
     def servers(self) -> list[str]:
         """The nodes that serve the secret now."""
@@ -65,7 +66,7 @@ def purges_reach_both_stores(actor: Actor) -> None:
     actor.describe((r"\Z", f'\n[second_store]\nfolder = "{stores[1]}"\n'))
     for store in stores:
         leak = Leak(actor)
-        until(lambda: all(holders(folder, [leak.data[20:44]]) for folder in stores), "a copy in each store", 120)
+        until(lambda: all(holders(folder, [leak.sample]) for folder in stores), "a copy in each store", 120)
         hidden = store.rename(store.with_suffix(".hidden"))
         note_fault(actor, "purge_without_a_store")
         leak.purge()

@@ -63,6 +63,8 @@ class Deployment:
     def await_two_copies(self, promise: str, when: str) -> None:
         has_both = self.status_says("Every content is in both")
         self.actor.observe(promise, f"whether `cluster status` reported two copies {when}", has_both)
+        # The next steps take a store away, and would report contents as lost that are only late.
+        need(has_both or self.status_says("Every content is in both", 300), f"no second copy came {when}")
 
     @contextlib.contextmanager
     def saving_drafts(self) -> Iterator[None]:

@@ -27,7 +27,10 @@ FAULTS = (
         *("kill_leader", "stop_leader", "kill_minority", "pause_leader", "kill_majority", "kill_everything", "empty_disk"),
         *("roll_back", "roll_back_behind_a_lagger", "delete_derived", "cut_leader", "cut_one_way"),
     ],
-    ["kill_cache", "pause_cache", "empty_caches", "kill_gateway", "empty_gateway", "cut_cache", "hide_store"],
+    [
+        *("kill_cache", "pause_cache", "empty_caches", "kill_gateway", "empty_gateway", "cut_cache", "hide_store"),
+        *("kill_garage_node", "pause_garage", "slow_down_bucket", "lose_an_endpoint"),
+    ],
 )
 
 
