@@ -66,7 +66,7 @@ My first hedged read dropped the losing replica for good. If the winner then sta
 
 ## What is left
 
-- The first 0.6 s of starvation are slow for everybody, since that is how long two stalls take. In a phase of 12 s that is the p99. A fetch that already waits for a starved owner is not moved.
+- The first 0.6 s of starvation are slow for everybody, since that is how long two stalls take. In a phase of 12 s that is the p99.
 - A program that uses the HTTP API and picks a cache at random stays slow on half of its requests, unless it heeds the header.
 - The fault suite starves nodes, but has no slow disk. A stuck replica is tested in `failover.rs` of the crate `http`.
 - A blob store whose reads alone are slow delays new contents that the replicas still retain. A cache could ask for retained copies while its store is slow.

@@ -84,6 +84,8 @@ section "What holds today", and leave the rest.
 | 224 | [Refusing contents by pattern](224-refusing-contents.md) |
 | 225 | [A purge that takes nothing else with it](225-tombstones.md) |
 | 226 | [Erasing a content from every tier](226-erasing-every-tier.md) |
+| 246 | [Copying entries from a replica that waits behind the guard](246-lending-entries.md) |
+| 247 | [Ten failure scenarios, and every run of them](247-the-failure-scenarios.md) |
 | 230 | [Searching any revision](230-search.md) |
 | 231 | [Trigrams alone are not enough](231-trigrams-and-word-filters.md) |
 | 236 | [Checking purges, hooks and sign-in from outside](236-checking-purges-hooks-and-sign-in.md) |

@@ -8,6 +8,8 @@ story is in that decision.
 
 Bugs with one cause share a file.
 
+- [A running majority elected nobody, because the newest entries were on a replica that waited for the blob store (open for very long lags)](log-only-holder-waits-behind-the-guard.md)
+- [A starved cache became an owner again whenever it missed a probe](read-starved-cache-became-an-owner-again.md)
 - [A blob store passed for another, or for a whole pair](a-store-passed-for-another.md)
 - [With a flaky blob store, a restarted replica stayed behind the guard for over 30 s](log-survey-starts-again-at-each-failure-of-the-store.md)
 - [A client gave up while a live node was still working on its land](client-gives-up-beside-a-live-attempt.md)
@@ -331,7 +333,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [After an accepted loss, a JSON land on a lost base overwrote a newer land](log-json-land-on-a-lost-base-overwrites.md)
 - [A land did not send a content that the blob store had lost](log-land-names-a-content-that-the-store-lost.md)
 - [Small lands had no quota, and a restart refilled the quota of uploads](log-lands-have-no-quota.md)
-- [The largest lands delayed all small lands, and passed their token's bound on memory (the second is open)](log-largest-lands-delay-small-lands.md)
+- [The largest lands delayed all small lands, and passed their token's bound on memory (open)](log-largest-lands-delay-small-lands.md)
 - [An older disk led alone after the records in the blob store had vanished](log-older-disk-leads-when-the-records-have-vanished.md)
 - [One token could fill the backlog for every other token](log-one-token-fills-the-backlog-for-everyone.md)
 - [One token could fill the log's queue for every other token](log-one-token-fills-the-log-for-everyone.md)

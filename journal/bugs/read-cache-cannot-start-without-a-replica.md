@@ -13,6 +13,9 @@ A second review found no smaller fix. Stored trunk numbers alone would not be en
 Two of those obstacles are gone in 0.2.0. A loss closes its trunk in the blob store, and the leader fills the store with every revocation. A cache beside the store could now save its recent lands, and serve them once it has read the store.
 That is not built. A cache on an older disk would still miss a revocation or a purge that was made while the store was down, and it could report no head.
 
+Serving only [offline tokens](../222-offline-tokens.md) does not make it safe. A cache that keeps running misses only what happened during the outage. One that starts on an older disk would also forget revocations and purges that it had confirmed,
+and would serve a secret that `purge` had reported as erased. A running cache of the same region could vouch for it, but that cache already serves the region's clients.
+
 **Test.** Only the case.
 
 **Attempt to break it.** There is no fix to break.
