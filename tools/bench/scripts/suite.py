@@ -2,6 +2,7 @@
 """Plays the one-machine workloads, several to an import. Prints one JSON line for each.
 
   compare    The import, `lands` and a small `burst`: with --baseline if it is given, then with this build.
+  bursts     The standard burst and the hard bursts, scaled to one machine of 32 cores. Needs root and bubblewrap.
   load       `lands` at rising rates, with write-behind drained before each.
   ceiling    `ceiling` at each of --ceiling-rates.
   peak       `peak`, with its 23,000 writers split over two replayers.
@@ -30,6 +31,18 @@ from systems import sh
 
 CORES = sorted(os.sched_getaffinity(0))
 SETTLE_MS = 5000  # for write-behind, between the lands that make a history and those that are timed
+# Ten CI machines of 2 cores leave 12 of 32 cores to the servers. The lands end soon after the last job is due.
+TEN_MACHINES = "--scale 0.105 --writers 2300 --seconds 16"
+BURSTS = {
+    "burst": "--scale 0.0105 --writers 2300 --bursts 2 --spacing-s 11 --seconds 25",
+    "unprivileged": "--scale 0.0105 --writers 2300 --bursts 1 --spacing-s 11 --seconds 14",
+    "move": TEN_MACHINES,
+    "asset": TEN_MACHINES,
+    "crowded": "--scale 0.143 --writers 2300 --seconds 16",
+    "real-size": TEN_MACHINES,
+    "sweep": TEN_MACHINES,
+    "surge": "--seconds 10",
+}
 
 
 def spread(latency):
@@ -58,6 +71,8 @@ def digest(report):
     }
     if len(backlog) >= 30:
         line.update(backlog_each_10_s=backlog[9::10])
+    if burst := report.get("burst"):
+        line.update(burst_jobs=burst["count"], burst=spread(burst), machine_cpu_ms=report["cpu_ms_per_job"])
     if lands["huge"]["count"]:
         line.update(huge_land_ms=spread(lands["huge"])[2])
     if jobs["count"] > 1:  # a run of lands has one job, to check the head
@@ -145,7 +160,8 @@ class Cluster:
     def replay(self, *workload):
         trace = self.trace(workload)
         warm_up_ms = json.loads((self.dir / "workload.json").read_text())["warm_up_ms"]
-        return self.checked("replay", *trace, *self.flags, "--warm-up-ms", warm_up_ms)
+        containers = ["--containers"] if workload[0] == "unprivileged" else []
+        return self.checked("replay", *trace, *self.flags, *containers, "--warm-up-ms", warm_up_ms)
 
     def replay_in_slices(self, workload, lead_s, *parts):
         """Each part is a replayer's cores and flags."""
@@ -245,6 +261,18 @@ class Suite:
                 burst = cluster.replay("burst", "--scale", 0.015, "--bursts", 1, "--spacing-s", 4)
                 result(test="burst", build=build, **digest(burst))
 
+    def bursts(self) -> None:
+        with self.cluster() as cluster:
+            sh(self.bench, "warm", *cluster.flags)
+            for name in self.args.bursts:
+                cluster.drain()
+                began = time.monotonic()
+                try:
+                    figures = digest(cluster.replay(name, *BURSTS[name].split()))
+                except RuntimeError as error:  # the other bursts can still use the import
+                    figures = {"error": str(error)}
+                result(test=name, seconds=time.monotonic() - began, **figures)
+
     def load(self):
         with self.cluster() as cluster:
             for rate in self.args.load_rates:
@@ -301,9 +329,9 @@ class Suite:
 
 def main():
     parser = flags(__doc__)
-    parser.add_argument(
-        "tests", nargs="+", choices=["compare", "load", "ceiling", "peak", "big", "big_file", "apart", "history", "huge"]
-    )
+    tests = ["compare", "bursts", "load", "ceiling", "peak", "big", "big_file", "apart", "history", "huge"]
+    parser.add_argument("tests", nargs="+", choices=tests)
+    parser.add_argument("--bursts", nargs="+", choices=BURSTS, default=BURSTS, help="play only these bursts")
     parser.add_argument("--baseline", type=Path, help="an older trunkline program")
     parser.add_argument("--servers", type=Path, help="the trunkline program to measure, if not this build's")
     parser.add_argument("--cache-disk-bytes", type=int, help="for each regional cache, where the disk is short")
