@@ -21,9 +21,10 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from common import Bed, flags, percentiles, result
-from systems import Git, Subversion, Trunkline, cpu_seconds, sh
+from systems import Baseline, Git, Subversion, Trunkline, cpu_seconds, sh
 
 PROJECTS_IN_JOB = 10
 LANDS_BEFORE_UPDATE = 100
@@ -79,8 +80,7 @@ class Contest:
 
     def __init__(self, bed, args):
         self.bed, self.args, self.results, self.landed = bed, args, [], {}
-        rng = random.Random(args.seed)
-        self.jobs = [rng.sample(bed.projects, PROJECTS_IN_JOB) for _ in range(args.jobs)]
+        self.rng = random.Random(args.seed)
         self.original = bed.clients / "original"
         self.original.mkdir()
         unpack = 'git -C "$0" archive HEAD "$1" | tar -xC "$2"'
@@ -204,12 +204,30 @@ class Contest:
             server_cpu_ms=1e3 * cpu / len(landed),
         )
 
+    def play_round(self, systems: list) -> None:
+        self.results.clear()
+        self.jobs = [self.rng.sample(self.bed.projects, PROJECTS_IN_JOB) for _ in range(self.args.jobs)]
+        for system in systems:
+            system.between_tests()
+            system.warm(self.bed.projects, self.bed.clients / "warm")
+            for how in system.checkouts:
+                if how not in self.args.skip:
+                    self.checkouts(system, how)
+        for system in systems:
+            for how in system.landers:
+                for writers in self.args.connections if how == "connection" else self.args.writers:
+                    self.lands(system, how, writers)
+            if isinstance(system, Trunkline):
+                system.drain()  # so that its write-behind slows nobody else
+        self.ratios()
+
     def ratios(self):
         """How many times better Trunkline did than the peers in their best way."""
+        results = [line for line in self.results if line["system"] != Baseline.name]
 
         def best(pick, figure, test, *names):
             return pick(
-                (it[figure] for it in self.results if it["test"] == test and (it["system"] in names or it["how"] in names)),
+                (it[figure] for it in results if it["test"] == test and (it["system"] in names or it["how"] in names)),
                 default=math.nan,
             )
 
@@ -232,6 +250,9 @@ def main():
     parser.add_argument("--connections", type=int, nargs="*", default=[64, 256], help="writers that keep theirs")
     parser.add_argument("--seconds", type=float, default=10, help="of each test of lands")
     parser.add_argument("--peers", nargs="*", choices=["git", "svn"], default=["git", "svn"])
+    parser.add_argument("--baseline", type=Path, help="an older trunkline program, which competes as a further system")
+    parser.add_argument("--rounds", type=int, default=1, help="repeat all tests, with new jobs, without loading again")
+    parser.add_argument("--skip", nargs="*", default=[], help="ways to check out, as the field `how` names them")
     parser.add_argument("--keep", action="store_true", help="leave the servers' data, which is slow to remove")
     args = parser.parse_args()
     with contextlib.ExitStack() as stack:
@@ -239,24 +260,17 @@ def main():
         with ThreadPoolExecutor() as pool:
             peers = {"git": (Git, bed.source, bed.work), "svn": (Subversion, bed.source, bed.work, bed.clients)}
             loading = [pool.submit(*peers[name]) for name in args.peers]
+            if args.baseline:
+                (folder := bed.work / "baseline").mkdir()
+                loading.append(pool.submit(Baseline, bed.source, folder, bed.programs, folder, args.baseline.resolve()))
             loading.append(pool.submit(Trunkline, bed.source, bed.work, bed.programs, bed.work))
             preparing = pool.submit(Contest, bed, args)
         for loaded in loading:
             if not loaded.exception():
                 stack.callback(loaded.result().stop)
         systems, contest = [loaded.result() for loaded in loading], preparing.result()
-
-        # Trunkline's turn is the last, so that its write-behind slows nobody else.
-        for system in systems:
-            system.between_tests()
-            system.warm(bed.projects, bed.clients / "warm")
-            for how in system.checkouts:
-                contest.checkouts(system, how)
-        for system in systems:
-            for how in system.landers:
-                for writers in args.connections if how == "connection" else args.writers:
-                    contest.lands(system, how, writers)
-        contest.ratios()
+        for _ in range(args.rounds):
+            contest.play_round(systems)
 
 
 if __name__ == "__main__":

@@ -284,14 +284,15 @@ class Trunkline:
     ]
     landers: ClassVar = ["connection", "process"]
 
-    def __init__(self, source, work, programs, clients):
-        self.program, self.dir, self.caches = programs / "trunkline", work / "cluster", clients / "caches"
+    def __init__(self, source, work, programs, clients, program=None):
+        self.program, self.bench = program or programs / "trunkline", programs / "trunkline-bench"
+        self.dir, self.caches = work / "cluster", clients / "caches"
         sh(self.program, "up", "--detach", "--tls", "--dir", self.dir, "--port", 0)
         self.cluster = json.loads((self.dir / "cluster.json").read_text())
         self.pids = [node["pid"] for node in self.cluster["nodes"]]
         try:
             self.cli("shared", "import", "git", source)
-            sh(programs / "trunkline-bench", "warm", "--cluster", self.dir / "cluster.json", "--work-dir", work)
+            sh(self.bench, "warm", "--cluster", self.dir / "cluster.json", "--trunkline", self.program, "--work-dir", work)
         except BaseException:
             self.stop()
             raise
@@ -312,6 +313,9 @@ class Trunkline:
     def stop(self):
         self.between_tests()
         sh(self.program, "down", "--dir", self.dir)
+
+    def drain(self) -> None:
+        sh(self.bench, "warm", "--drain-only", "--cluster", self.dir / "cluster.json")
 
     def head(self):
         return self.cli("shared", "head")["seq"]
@@ -376,3 +380,10 @@ class Trunkline:
             return True
 
         return land
+
+
+class Baseline(Trunkline):
+    """An older Trunkline, with its default checkout method."""
+
+    name = "baseline"
+    checkouts: ClassVar = ["one-node-cache", "node-cache-each"]
