@@ -4,18 +4,17 @@
 //!
 //! Each KIND is one pass over the trace's jobs, at the trunk numbers that they name. `folders` and
 //! `graphs` fetch the manifests of that kind of job at the head, and `old` those of the other jobs.
-//! `contents` fetches every content of the first
-//! eight jobs, and verifies it.
+//! `contents` has 24 new machines fetch the contents of the first eight jobs at once.
 
 #![expect(clippy::print_stdout, reason = "the figures are its purpose")]
 
-use std::collections::HashSet;
 use std::error::Error;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
 use serde_json::Value;
+use tokio::task::JoinSet;
 use trunkline_client::{Client, Config, metric_value};
 use trunkline_model::{ObjectId, RepoPath, Selection, Seq};
 use trunkline_protocol::{Freshness, ObjectRequester};
@@ -23,6 +22,9 @@ use trunkline_protocol::{Freshness, ObjectRequester};
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const JOB_FILES: f64 = 60_000.0;
+const MACHINES: usize = 24;
+/// About as many as a node cache asks for at once.
+const REQUEST_IDS: usize = 6000;
 
 struct Job {
     at: Seq,
@@ -35,10 +37,7 @@ async fn main() -> Result<()> {
     let mut arguments = std::env::args().skip(1);
     let trace = arguments.next().ok_or("see the top of cache_cost.rs for the arguments")?;
     let url = std::env::var("TRUNKLINE_URL")?;
-    let client = Client::new(Config {
-        ca_file: std::env::var_os("TRUNKLINE_CA").map(Into::into),
-        ..Config::new(&url, &std::env::var("TRUNKLINE_TOKEN")?)
-    })?;
+    let client = connect(&url)?;
     let jobs = read_jobs(&trace, client.head(Freshness::Confirmed).await?)?;
     for kind in arguments {
         match kind.as_str() {
@@ -97,26 +96,51 @@ async fn contents(client: &Client, url: &str, jobs: &[Job]) -> Result<()> {
         let ids = items.iter().filter_map(|item| Some(ObjectId::from(item.file?.content)));
         requests.push(Vec::from_iter(ids));
     }
-    let (before_s, started, mut count) = (cpu_s(client, url).await?, Instant::now(), 0);
-    for ids in requests {
-        let mut lacking = HashSet::<_>::from_iter(ids.iter().copied());
-        let mut batches = client.objects(ids, ObjectRequester::Client);
-        while let Some(batch) = batches.try_next().await? {
-            for object in batch {
-                lacking.remove(&object.verify()?.id());
-                count += 1;
-            }
-        }
-        assert!(lacking.is_empty(), "{} objects did not come", lacking.len());
+    let (before_s, started) = (cpu_s(client, url).await?, Instant::now());
+    let mut machines = JoinSet::new();
+    for ids in requests.iter().cycle().take(MACHINES) {
+        machines.spawn(download(connect(url)?, ids.clone()));
     }
-    let rate = f64::from(count) / (cpu_s(client, url).await? - before_s);
+    let (downloads, mut delays) = (tokio::spawn(machines.join_all()), Vec::new());
+    while !downloads.is_finished() {
+        // The cache forwards this call to a replica, as it does a land.
+        let asked = Instant::now();
+        client.head(Freshness::Confirmed).await?;
+        delays.push(asked.elapsed());
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let count: usize = downloads.await?.into_iter().sum();
+    let rate = count as f64 / (cpu_s(client, url).await? - before_s);
+    delays.sort_unstable();
+    let (median, worst) = (delays[delays.len() / 2], delays[delays.len() - 1]);
     let metrics = client.metrics(url).await?;
     let from_disk = metric_value(&metrics, "trunkline_cache_disk_hits_total").unwrap_or_default();
     println!(
-        "contents: {count} in {:.1?}, {rate:.0} for each CPU second; {from_disk} from disk so far",
+        "contents: {count} in {:.1?}, {rate:.0} for each CPU second; {from_disk} from disk so far; \
+         a forwarded call took {median:.0?}, and at worst {worst:.0?}",
         started.elapsed()
     );
     Ok(())
+}
+
+/// Gives the count of objects. It verifies only a sample, so that few cores can keep a cache busy.
+async fn download(client: Client, ids: Vec<ObjectId>) -> usize {
+    let mut count = 0;
+    for ids in ids.chunks(REQUEST_IDS) {
+        let mut batches = client.objects(ids.to_vec(), ObjectRequester::Client);
+        while let Some(batch) = batches.try_next().await.expect("the cache sends every object") {
+            assert!(batch.first().is_none_or(|object| object.unpack().is_ok()));
+            count += batch.len();
+        }
+    }
+    count
+}
+
+fn connect(url: &str) -> Result<Client> {
+    Ok(Client::new(Config {
+        ca_file: std::env::var_os("TRUNKLINE_CA").map(Into::into),
+        ..Config::new(url, &std::env::var("TRUNKLINE_TOKEN")?)
+    })?)
 }
 
 async fn cpu_s(client: &Client, url: &str) -> Result<f64> {
