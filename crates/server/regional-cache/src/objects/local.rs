@@ -47,10 +47,6 @@ impl LocalObjects {
         }
     }
 
-    pub(crate) fn is_in_memory(&self, id: ObjectId) -> bool {
-        self.memory.contains_key(&id)
-    }
-
     pub(super) fn get_from_memory(&self, id: ObjectId) -> Option<Object> {
         self.memory.get(&id)
     }
@@ -60,7 +56,7 @@ impl LocalObjects {
     }
 
     pub(crate) fn holds(&self, id: ObjectId) -> bool {
-        self.is_in_memory(id) || self.disk.find(id).is_some()
+        self.memory.contains_key(&id) || self.disk.find(id).is_some()
     }
 
     /// The space that the object takes in memory or on the disk, whichever is more.

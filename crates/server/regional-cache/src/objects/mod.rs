@@ -12,6 +12,7 @@ mod local;
 mod origin;
 mod peers;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::vec;
 
@@ -84,9 +85,9 @@ impl ObjectCache {
             objects: self.clone(),
             purpose,
             budget,
-            unchecked: ids,
+            unchecked: ids.into(),
             unfetched: Vec::new(),
-            hits: vec::IntoIter::default(),
+            not_in_memory: Vec::new(),
             on_disk: vec::IntoIter::default(),
             misses: None,
             failure: None,
@@ -133,9 +134,9 @@ struct ObjectResponse {
     objects: Arc<ObjectCache>,
     purpose: Purpose,
     budget: Budget,
-    /// Ids that have not been looked up yet, or that were evicted before they were sent.
-    unchecked: Vec<ObjectId>,
-    hits: vec::IntoIter<ObjectId>,
+    /// Ids that have not been looked up yet, or that must be looked up again.
+    unchecked: VecDeque<ObjectId>,
+    not_in_memory: Vec<ObjectId>,
     on_disk: vec::IntoIter<StoredObject>,
     /// Misses that wait for the caller's share of fetches.
     unfetched: Vec<ObjectId>,
@@ -167,31 +168,25 @@ impl ObjectResponse {
             } else if !self.unfetched.is_empty() {
                 let permit = self.budget.fetches(self.unfetched.len()).await;
                 self.start_fetch(permit);
-            } else if self.unchecked.is_empty() {
+            } else if self.not_in_memory.is_empty() {
                 return self.failure.take().map(Err);
             } else {
-                self.look_up();
+                self.look_up_on_disk();
             }
         }
     }
 
-    /// Separates hits from misses. The misses are fetched at once if the caller's budget allows, so
-    /// that they travel while the hits are sent.
-    fn look_up(&mut self) {
-        let mut hits = std::mem::take(&mut self.unchecked);
+    /// The misses are fetched at once if the caller's budget allows, so that they travel while the disk
+    /// is read.
+    fn look_up_on_disk(&mut self) {
         let (local, mut on_disk, mut misses) = (&self.objects.local, Vec::new(), Vec::new());
-        for id in hits.extract_if(.., |id| !local.is_in_memory(*id)) {
+        for id in std::mem::take(&mut self.not_in_memory) {
             match local.find_on_disk(id) {
                 Some(stored) => on_disk.push(stored),
                 None => misses.push(id),
             }
         }
-        if self.purpose.has_waiting_caller() {
-            let not_in_memory = on_disk.len() + misses.len();
-            counter!("trunkline_cache_hits_total").increment(hits.len() as u64);
-            counter!("trunkline_cache_misses_total").increment(not_in_memory as u64);
-        }
-        (self.hits, self.on_disk) = (hits.into_iter(), on_disk.into_iter());
+        self.on_disk = on_disk.into_iter();
         if misses.is_empty() {
             return;
         }
@@ -240,18 +235,26 @@ impl ObjectResponse {
         batch.objects
     }
 
+    /// Looks each id up only when its object can be sent, because a lookup costs more than encrypting
+    /// the object.
     fn next_hits(&mut self) -> Vec<Object> {
-        let (mut batch, mut bytes) = (Vec::with_capacity(self.hits.len().min(512)), 0);
+        let (mut batch, mut bytes) = (Vec::with_capacity(self.unchecked.len().min(512)), 0);
+        let misses_before = self.not_in_memory.len();
         while bytes < RESPONSE_BATCH_BYTES
-            && let Some(id) = self.hits.next()
+            && let Some(id) = self.unchecked.pop_front()
         {
             match self.objects.local.get_from_memory(id) {
                 Some(object) => {
                     bytes += object.packed().len();
                     batch.push(object);
                 }
-                None => self.unchecked.push(id),
+                None => self.not_in_memory.push(id),
             }
+        }
+        if self.purpose.has_waiting_caller() {
+            let miss_count = self.not_in_memory.len() - misses_before;
+            counter!("trunkline_cache_hits_total").increment(batch.len() as u64);
+            counter!("trunkline_cache_misses_total").increment(miss_count as u64);
         }
         batch
     }
