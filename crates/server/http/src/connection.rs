@@ -53,6 +53,9 @@ const UNREAD_TIMEOUT_MS: u32 = 60_000;
 /// Without this limit the kernel takes megabytes of each response at once. A cache could then not
 /// choose which response to send first. Bytes in flight do not count, so long links stay fast.
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// The kernel handles just under 64 KiB as one packet. With rustls's default of 64 KiB, the records' headers
+/// would turn each write into two packets. See journal entry 243.
+const TLS_WRITE_BYTES: usize = 56 << 10;
 const HTTP1_HEAD_BYTES_MAX: usize = 64 << 10;
 /// HTTP/2 counts 32 bytes for each header beside its text. The longest path takes 12 KiB in a URL.
 const HTTP2_HEAD_BYTES_MAX: u32 = 32 << 10;
@@ -108,6 +111,7 @@ impl ConnectionHandler {
             let mut socket = Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??);
             socket.fill_buf().await?;
             socket.get_mut().0.end_opening();
+            socket.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BYTES));
             Ok(socket)
         });
         self.serve_once_open(first_byte, descriptor, state).await
