@@ -13,3 +13,5 @@ Tier 2. Cases: `wc-pull-loses-a-write-to-a-file-that-it-replaces`.
 **Attempt to break it.** An independent review refused the flags of `renameat2`, and lost writes (`pull-loses-a-write-where-files-cannot-be-swapped`). It judged that no promise covers a write through a descriptor after the pull has ended, since that file is no longer in the folder.
 
 **Cost.** A plan reads each replaced or deleted file twice. An overlay also copies each such file of its lower layer to the upper one, until the plan ends. The time was not measured.
+
+**It showed again in 0.2.0,** on a machine with a load of over 100. The writer had opened the file before the swap, and wrote after the second read, while the pull synced its last save. Each replaced file is now read a third time, right before it is removed. The time of that read was not measured. The test is `a_write_to_a_replaced_file_during_the_last_save_of_a_pull_is_kept`.

@@ -128,6 +128,18 @@ impl Mover<'_> {
         Ok(leftovers)
     }
 
+    /// Removes each replaced file right after a last look at it. Gives the steps whose replaced files have
+    /// changed, and so stay in their slots. No saved move may need the slots.
+    pub(crate) fn discard_old_files(&self, steps: &[FileEdit]) -> Result<Vec<FileEdit>> {
+        let staging = self.staging(self.operation);
+        let raced =
+            parallel::map(steps, 32, |step| match staging.read(std::slice::from_ref(step))?[..] {
+                [Slot::Changed] => Ok(Some(step.clone())),
+                _ => staging.empty(&[step]).map(|()| None),
+            })?;
+        Ok(raced.into_iter().flatten().collect())
+    }
+
     /// Removes an operation's slots. No saved move may need them.
     pub(crate) fn clear_slots(&self, operation: u64) {
         // What is left only takes up space.

@@ -428,6 +428,23 @@ fn a_plan_that_meets_a_read_only_folder_is_refused_before_it_begins() {
 }
 
 #[test]
+fn a_write_to_a_replaced_file_during_the_last_save_of_a_pull_is_kept() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("echo old > a");
+    elsewhere(&cluster, "echo new > a");
+    // The pull stops when it syncs the state for the second time.
+    let script = "exec 7>> a
+        strace -f -qq -o ../trace -P $(pwd -P)/.trunkline/state.new -e trace=fdatasync \
+            -e inject=fdatasync:signal=STOP:when=2 trunkline pull > /dev/null 2>&1 &
+        until grep -qs 'stopped by SIGSTOP' ../trace; do kill -0 $! || exit; sleep 0.05; done
+        cat a; echo late >&7; kill -CONT $(awk '{ print $1; exit }' ../trace)
+        wait $! || echo $?; cat .trunkline/displaced/2/overwritten/a";
+    assert_eq!(printed(&cluster, script), "new\n3\nold\nlate\n");
+}
+
+#[test]
 fn the_local_work_can_be_read_while_an_obstacle_keeps_a_killed_pull_from_finishing() {
     if !needs::root() || !needs::programs(&["unshare", "strace"]) {
         return;

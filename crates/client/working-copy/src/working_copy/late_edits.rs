@@ -52,15 +52,21 @@ impl WorkingCopy<'_> {
     pub(super) fn finish_moving(&mut self, is_resumed: bool) -> Result<()> {
         for attempt in 1.. {
             let Some(planned) = self.state.head.pending.clone() else { break };
-            let leftovers = self.carry_out(planned, is_resumed && attempt == 1).map_err(blocked)?;
+            let steps = planned.steps.clone();
+            let mut leftovers =
+                self.carry_out(planned, is_resumed && attempt == 1).map_err(blocked)?;
             self.anchor()?;
             if leftovers.is_empty() {
                 self.state.head.pending = None;
                 self.forget_files_that_kept_their_rule();
                 self.save()?;
                 let newest = self.state.head.newest();
-                self.mover(newest).clear_slots(newest);
-                return Ok(());
+                // The save has waited for the disk, and a program may still have had an old file open.
+                leftovers.raced = self.mover(newest).discard_old_files(&steps)?;
+                if leftovers.is_empty() {
+                    self.mover(newest).clear_slots(newest);
+                    return Ok(());
+                }
             }
             if attempt == FILE_ATTEMPTS_MAX {
                 let mut left =
