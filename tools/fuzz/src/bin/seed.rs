@@ -66,8 +66,13 @@ fn seed_git() {
     seed("git_pack", &[&start[..], &header, &writer.take()[1..]].concat());
 }
 
+const POLICY: &str = "owners = ['@leads']\ngroups.leads = ['ada']\ndirect = ['bot']\napprovals = 2
+queue = true\ninputs = ['lib']\nmerge = ['*.lock']\nrefuse_content = ['^KEY-[0-9]{8}$']
+check.test.by = 'ci'\npattern = [{files = ['*.proto', '/api/'], owners = ['pat']}]";
+
 fn main() {
     seed_git();
+    seed("policy", POLICY.as_bytes());
     let mut land = sample_land("three", 2, &["a", "b/d/f", "g"]);
     for entry_bytes in [60, 250] {
         let entries = commands(&land, entry_bytes).unwrap().into_iter();
