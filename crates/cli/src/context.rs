@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use trunkline_client::Client;
 
 use crate::error::Result;
@@ -47,7 +47,13 @@ impl Context {
 
     /// Runs a future to its end, on a runtime with a worker for each core.
     pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
-        let start = || Runtime::new().expect("the system can start threads and poll sockets");
+        self.block_on_runtime(Builder::new_multi_thread(), work)
+    }
+
+    /// The same with other settings for the runtime, unless it has started already.
+    pub fn block_on_runtime<T>(&self, mut runtime: Builder, work: impl Future<Output = T>) -> T {
+        let start =
+            || runtime.enable_all().build().expect("the system can start threads and poll sockets");
         self.runtime.get_or_init(start).block_on(work)
     }
 

@@ -202,7 +202,9 @@ impl Command {
             Command::Revert(args) => revert::run(context, args),
             Command::Review(args) => review::run(context, args),
             Command::Root(args) => root::run(context, args),
-            Command::Serve(args) => context.block_on(serve::run(context, args)),
+            Command::Serve(args) => {
+                context.block_on_runtime(args.runtime(), serve::run(context, args))
+            }
             Command::Show(args) => show::run(context, args),
             Command::Status(args) => status::run(context, args),
             Command::Queue(args) => queue::run(context, args),

@@ -41,6 +41,20 @@ enum NodeRole {
     Search,
 }
 
+impl Args {
+    /// The settings for the node's async runtime.
+    pub fn runtime(&self) -> tokio::runtime::Builder {
+        /// A busy worker looks at the sockets after this many tasks. Tokio's default of 61 suits short
+        /// tasks, but a cache's tasks each send hundreds of KiB while lands wait. See journal entry 244.
+        const CACHE_TASKS_BETWEEN_POLLS: u32 = 4;
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        if matches!(self.role, NodeRole::Cache) {
+            runtime.event_interval(CACHE_TASKS_BETWEEN_POLLS);
+        }
+        runtime
+    }
+}
+
 pub async fn run(context: &Context, Args { role, config: file }: Args) -> Result {
     let stop = stop_requests()?;
     let file = file.canonicalize().with_context(|| format!("cannot use {}", file.display()))?;
