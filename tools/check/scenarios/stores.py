@@ -147,13 +147,17 @@ def environment_names_another_bucket(actor: Actor) -> None:
     )
 
 
-def old_copy_beneath_the_mount_point(actor: Actor) -> None:
+def old_copy_beneath_the_mount_point(actor: Actor, has_an_unrecorded_seal: bool = False) -> None:
     """The blob store moved to a volume, and its old files stayed beneath. The volume is then away for a moment."""
     if not (rig := actor.rig).can_cut:
         return
     store, volume = rig.cluster.dir / "blobs", rig.tmp / "volume"
     actor.put({"first": "before the move\n"})
     with rig.killed(*rig.nodes, how=signal.SIGTERM):
+        if has_an_unrecorded_seal:
+            seals = [seal.name.rpartition("-") for seal in (store / "founders").iterdir() if seal.is_file()]
+            number, stem = max((int(number), stem) for stem, _, number in seals)
+            (store / "founders" / f"{stem}-{number + 1}").touch()
         run("cp", "-a", store, volume)
         run("mount", "--bind", volume, store)
     actor.put({"second": "after the move\n"})
@@ -164,6 +168,11 @@ def old_copy_beneath_the_mount_point(actor: Actor) -> None:
     run("mount", "--bind", volume, store)
     note_fault(actor, "unmount_over_an_old_copy")
     actor.observe("P5 P135", "the landed files that went into an old copy of the blob store", unreadable(actor, files), [])
+
+
+def old_copy_has_the_next_seal(actor: Actor) -> None:
+    """The leader stopped after it had written a seal, and before the log recorded that seal."""
+    old_copy_beneath_the_mount_point(actor, has_an_unrecorded_seal=True)
 
 
 def restore_beside_other_files(actor: Actor) -> None:
@@ -189,4 +198,10 @@ ON_A_BUCKET = [
     save_drafts_without_the_bucket,
     bucket_refuses_for_a_while,
 ]
-ALONE = [*ON_A_BUCKET, environment_names_another_bucket, old_copy_beneath_the_mount_point, restore_beside_other_files]
+ALONE = [
+    *ON_A_BUCKET,
+    environment_names_another_bucket,
+    old_copy_beneath_the_mount_point,
+    old_copy_has_the_next_seal,
+    restore_beside_other_files,
+]
