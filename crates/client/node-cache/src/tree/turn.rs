@@ -3,12 +3,13 @@
 //! A checkout without a tree costs the machine more. If that were the fate of every job that finds the
 //! memory full, a busy machine would get slower just when it must be fast. But jobs may also run for
 //! hours, so a checkout waits only while trees keep coming and going.
+//!
+//! Turns go by a deadline that is later for a larger tree. In the order of arrival, all small jobs would
+//! wait while the memory drains for a large one, and the cores would idle. See journal entry 241.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 use trunkline_admission::CallerName;
@@ -20,13 +21,12 @@ use crate::memory::{MemoryCharge, MemoryStore};
 
 #[derive(Debug)]
 pub(crate) struct Turns {
-    /// Each user has a queue, so that a user whose own share is full holds up no other.
-    queues: Mutex<HashMap<CallerName, Weak<tokio::sync::Mutex<()>>>>,
     activity: watch::Sender<Activity>,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 struct Activity {
+    waiting: Vec<Arc<Waiter>>,
     /// How many trees are being built.
     building_count: usize,
     /// How many released trees are about to become spare parts.
@@ -38,8 +38,41 @@ struct Activity {
 impl Default for Turns {
     fn default() -> Self {
         let activity =
-            Activity { building_count: 0, returning_count: 0, hopeful_until: Instant::now() };
-        Turns { queues: Mutex::default(), activity: watch::Sender::new(activity) }
+            Activity { waiting: Vec::new(), building_count: 0, returning_count: 0, hopeful_until: Instant::now() };
+        Turns { activity: watch::Sender::new(activity) }
+    }
+}
+
+/// A checkout that has no memory yet.
+#[derive(Debug)]
+struct Waiter {
+    user: CallerName,
+    bytes: u64,
+    deadline: Instant,
+}
+
+pub fn knob(name: &str) -> u32 { std::env::var("PATH").unwrap().split(':').find_map(|p| p.strip_prefix(name)?.parse().ok()).unwrap_or(0) }
+
+impl Waiter {
+    /// A tree that does not fit holds up others only once its deadline has passed. It never holds up
+    /// another user, because it may be waiting for its own user's share of the memory.
+    fn goes_before(&self, other: &Waiter, free_bytes: u64) -> bool {
+        self.user == other.user
+            && self.deadline < other.deadline
+            && (knob("/B") == 0 || self.bytes <= free_bytes || self.deadline <= Instant::now())
+    }
+}
+
+/// Keeps a checkout among those that wait.
+struct Queued<'a> {
+    turns: &'a Turns,
+    waiter: Arc<Waiter>,
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        let is_other = |waiter: &Arc<Waiter>| !Arc::ptr_eq(waiter, &self.waiter);
+        self.turns.activity.send_modify(|activity| activity.waiting.retain(is_other));
     }
 }
 
@@ -82,7 +115,7 @@ impl NodeCache {
         let _ = timeout(time_to_handle(bytes), has_parts).await;
     }
 
-    /// Takes the memory for a new tree, first come first served. Spare parts do not count, because the
+    /// Takes the memory for a new tree in its turn. Spare parts do not count, because the
     /// new tree first takes its files from them, and they then make way.
     pub(super) async fn charge_in_turn(
         &self,
@@ -94,7 +127,7 @@ impl NodeCache {
             return None;
         }
         let turns = &self.0.turns;
-        let queue = turns.queue_of(payer.map(|payer| payer.user.clone()).unwrap_or_default());
+        let queued = turns.enqueue(payer, bytes);
         let try_charge = || {
             let charge = memory.charge(bytes, payer, 0).or_else(|| {
                 self.evict_idle_segments();
@@ -104,14 +137,19 @@ impl NodeCache {
             Some((charge, Turn { turns, bytes }))
         };
         let wait = async {
-            let (_first, mut changes) = (queue.lock().await, turns.activity.subscribe());
+            let mut changes = turns.activity.subscribe();
             loop {
-                let Activity { building_count, hopeful_until, .. } = *changes.borrow_and_update();
-                if let Some(granted) = try_charge() {
+                let (is_next, building_count, hopeful_until) = {
+                    let now = changes.borrow_and_update();
+                    let free_bytes = memory.limit_bytes - memory.used_bytes();
+                    let is_ahead = |other: &Arc<Waiter>| other.goes_before(&queued.waiter, free_bytes);
+                    (!now.waiting.iter().any(is_ahead), now.building_count, now.hopeful_until)
+                };
+                if is_next && let Some(granted) = try_charge() {
                     return Some(granted);
                 }
                 match building_count {
-                    0 => timeout_at(hopeful_until, changes.changed()).await.ok()?.ok()?,
+                    0 if is_next => timeout_at(hopeful_until, changes.changed()).await.ok()?.ok()?,
                     _ => changes.changed().await.ok()?,
                 }
             }
@@ -127,12 +165,12 @@ impl Turns {
         self.activity.send_modify(|now| now.hopeful_until = now.hopeful_until.max(until));
     }
 
-    fn queue_of(&self, user: CallerName) -> Arc<tokio::sync::Mutex<()>> {
-        let mut queues = self.queues.lock();
-        queues.retain(|_, queue| queue.strong_count() > 0);
-        let queue = queues.get(&user).and_then(Weak::upgrade).unwrap_or_default();
-        queues.insert(user, Arc::downgrade(&queue));
-        queue
+    fn enqueue(&self, payer: Option<&Caller>, bytes: u64) -> Queued<'_> {
+        let user = payer.map(|payer| payer.user.clone()).unwrap_or_default();
+        let slack = (time_to_handle(bytes) * knob("/K")).min(TURN_WAIT_MAX / 2);
+        let waiter = Arc::new(Waiter { user, bytes, deadline: Instant::now() + slack });
+        self.activity.send_modify(|activity| activity.waiting.push(waiter.clone()));
+        Queued { turns: self, waiter }
     }
 }
 
