@@ -115,5 +115,8 @@ pub(crate) const TREE_BYTES_PER_SECOND: u64 = 400 << 20;
 /// A checkout stops waiting for memory once all jobs have had the time to read their trees, and none has
 /// gone for this long. The jobs that hold the memory are then doing more than reading.
 pub(crate) const TURN_PATIENCE: Duration = Duration::from_secs(3);
+/// Smaller checkouts may pass one that waits for memory, for this many times as long as its tree takes
+/// to unpack. That is about 5 s for 60,000 files.
+pub(crate) const TURN_SLACK_FACTOR: u32 = 3;
 /// The longest that a checkout waits for memory, however many checkouts are ahead of it.
 pub(crate) const TURN_WAIT_MAX: Duration = Duration::from_secs(30);

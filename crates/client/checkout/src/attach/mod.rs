@@ -151,7 +151,7 @@ impl Overlays {
                 && !self.budget.try_take(tree.file_count(), Instant::now())
             {
                 tree.preload(overlay.mount.as_fd())?;
-            } else if let Some(tree) = &layers.lease.tree { tree.look_up_if_large(overlay.mount.as_fd()); }
+            }
             // An overlay's root cannot be deleted, so the only events are those of the unmount.
             let watch = inotify::add_watch(
                 self.unmounts()?,

@@ -38,24 +38,6 @@ impl FileTree {
         })
     }
 
-    /// Looks up every file in `overlay` on several cores, if the tree takes several cores' share of the memory.
-    pub fn look_up_if_large(&self, overlay: BorrowedFd) {
-        let memory = self.cache.0.memory.as_ref().expect("a tree is in the memory");
-        let bytes = self.charge.as_ref().map_or(0, |charge| charge.bytes);
-        let p = super::turn::knob("/P");
-        if p == 0 || p == 1 && bytes <= memory.limit_bytes / rayon::current_num_threads() as u64 { return; }
-        self.files.par_chunks(BATCH_NODES).for_each(|batch| {
-            for files in batch.chunk_by(|(one, _), (next, _)| split(one.as_bytes()).0 == split(next.as_bytes()).0) {
-                let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-                let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
-                let Ok(shown) = fs::openat2(overlay, split(files[0].0.as_bytes()).0, flags, fs::Mode::empty(), rules) else { continue };
-                for (path, _) in files {
-                    let _ = fs::accessat(&shown, split(path.as_bytes()).1, fs::Access::EXISTS, AtFlags::SYMLINK_NOFOLLOW | AtFlags::EACCESS);
-                }
-            }
-        })
-    }
-
     fn preload_folder(
         &self,
         files: &Files,

@@ -5,7 +5,7 @@
 //! hours, so a checkout waits only while trees keep coming and going.
 //!
 //! Turns go by a deadline that is later for a larger tree. In the order of arrival, all small jobs would
-//! wait while the memory drains for a large one, and the cores would idle. See journal entry 241.
+//! wait while the memory drains for a large one. See journal entry 241.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use trunkline_admission::CallerName;
 
 use crate::NodeCache;
 use crate::in_flight::Caller;
-use crate::limits::{TREE_BYTES_PER_SECOND, TURN_PATIENCE, TURN_WAIT_MAX};
+use crate::limits::{TREE_BYTES_PER_SECOND, TURN_PATIENCE, TURN_SLACK_FACTOR, TURN_WAIT_MAX};
 use crate::memory::{MemoryCharge, MemoryStore};
 
 #[derive(Debug)]
@@ -37,8 +37,12 @@ struct Activity {
 
 impl Default for Turns {
     fn default() -> Self {
-        let activity =
-            Activity { waiting: Vec::new(), building_count: 0, returning_count: 0, hopeful_until: Instant::now() };
+        let activity = Activity {
+            waiting: Vec::new(),
+            building_count: 0,
+            returning_count: 0,
+            hopeful_until: Instant::now(),
+        };
         Turns { activity: watch::Sender::new(activity) }
     }
 }
@@ -47,19 +51,13 @@ impl Default for Turns {
 #[derive(Debug)]
 struct Waiter {
     user: CallerName,
-    bytes: u64,
     deadline: Instant,
 }
 
-pub fn knob(name: &str) -> u32 { std::env::var("PATH").unwrap().split(':').find_map(|p| p.strip_prefix(name)?.parse().ok()).unwrap_or(0) }
-
 impl Waiter {
-    /// A tree that does not fit holds up others only once its deadline has passed. It never holds up
-    /// another user, because it may be waiting for its own user's share of the memory.
-    fn goes_before(&self, other: &Waiter, free_bytes: u64) -> bool {
-        self.user == other.user
-            && self.deadline < other.deadline
-            && (knob("/B") == 0 || self.bytes <= free_bytes || self.deadline <= Instant::now())
+    /// Nobody holds up another user, because a user whose own share of the memory is full may wait long.
+    fn goes_before(&self, other: &Waiter) -> bool {
+        self.user == other.user && self.deadline < other.deadline
     }
 }
 
@@ -141,15 +139,16 @@ impl NodeCache {
             loop {
                 let (is_next, building_count, hopeful_until) = {
                     let now = changes.borrow_and_update();
-                    let free_bytes = memory.limit_bytes - memory.used_bytes();
-                    let is_ahead = |other: &Arc<Waiter>| other.goes_before(&queued.waiter, free_bytes);
+                    let is_ahead = |other: &Arc<Waiter>| other.goes_before(&queued.waiter);
                     (!now.waiting.iter().any(is_ahead), now.building_count, now.hopeful_until)
                 };
                 if is_next && let Some(granted) = try_charge() {
                     return Some(granted);
                 }
                 match building_count {
-                    0 if is_next => timeout_at(hopeful_until, changes.changed()).await.ok()?.ok()?,
+                    0 if is_next => {
+                        timeout_at(hopeful_until, changes.changed()).await.ok()?.ok()?
+                    }
                     _ => changes.changed().await.ok()?,
                 }
             }
@@ -167,8 +166,8 @@ impl Turns {
 
     fn enqueue(&self, payer: Option<&Caller>, bytes: u64) -> Queued<'_> {
         let user = payer.map(|payer| payer.user.clone()).unwrap_or_default();
-        let slack = (time_to_handle(bytes) * knob("/K")).min(TURN_WAIT_MAX / 2);
-        let waiter = Arc::new(Waiter { user, bytes, deadline: Instant::now() + slack });
+        let slack = (time_to_handle(bytes) * TURN_SLACK_FACTOR).min(TURN_WAIT_MAX / 2);
+        let waiter = Arc::new(Waiter { user, deadline: Instant::now() + slack });
         self.activity.send_modify(|activity| activity.waiting.push(waiter.clone()));
         Queued { turns: self, waiter }
     }
@@ -176,4 +175,20 @@ impl Turns {
 
 fn time_to_handle(bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / TREE_BYTES_PER_SECOND as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_tree_passes_a_large_one_only_until_that_has_waited_long() {
+        let turns = Turns::default();
+        let large = turns.enqueue(None, 100 << 30);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert!(turns.enqueue(None, 1 << 20).waiter.goes_before(&large.waiter));
+        tokio::time::advance(TURN_WAIT_MAX / 2).await;
+        assert!(large.waiter.goes_before(&turns.enqueue(None, 0).waiter));
+        assert_eq!(turns.activity.borrow().waiting.len(), 1);
+    }
 }
