@@ -89,6 +89,7 @@ section "What holds today", and leave the rest.
 | 230 | [Searching any revision](230-search.md) |
 | 231 | [Trigrams alone are not enough](231-trigrams-and-word-filters.md) |
 | 236 | [Checking purges, hooks and sign-in from outside](236-checking-purges-hooks-and-sign-in.md) |
+| 240 | [Bind mounts that the node cache cannot see](240-unseen-bind-mounts.md) |
 | 255 | [Checking the release](255-checking-the-release.md) |
 | 192 | [The merge queue](192-the-merge-queue.md) |
 | 193 | [Driving a long queue](193-driving-a-long-queue.md) |

@@ -19,6 +19,8 @@ Bugs with one cause share a file.
 - [`verify --record` forgot damage, and vouched for a backup that it had never read](verify-record-vouched-for-too-much.md)
 - [A purge harmed others, or left a copy](purge-review.md)
 - [A checkout in memory did not know which files it had got](checkout-in-memory-lacked-its-state.md)
+- [A bind mount on a container's host followed a folder to the next job](host-bind-mount-follows-a-folder.md)
+- [The error about a damaged lock named no file](damaged-lock-is-not-named.md)
 - [A partial clone could not get a draft's files from another gateway](git-partial-clone-lacks-a-drafts-files.md)
 - [A memory map followed a file into the next job's checkout](memory-map-follows-a-file-to-the-next-job.md)
 - [A refused push can land later](refused-push-can-land-later.md)

@@ -47,7 +47,7 @@ pub struct Args {
     /// takes far less CPU than writing the files. `plain` always writes an ordinary folder.
     /// `volatile` is `auto` for CI jobs: the overlay ignores fsync, and releasing it does not sync
     /// the disk. `memory` is `volatile` without the overlay: it is faster still, but all that the job
-    /// writes in the folder stays in memory.
+    /// writes in the folder stays in memory, and the machine's jobs must trust each other.
     #[arg(long, env = "TRUNKLINE_CHECKOUT_METHOD", default_value = "auto", value_parser = method())]
     method: Method,
     /// If DIR is a working copy, replace it, and discard all its changes and other files

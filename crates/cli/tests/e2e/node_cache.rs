@@ -461,6 +461,34 @@ fn releasing_a_checkout_in_memory_deletes_nothing_from_a_folder_that_is_mounted_
 }
 
 #[test]
+fn a_bind_mount_on_a_containers_host_reaches_no_file_of_the_containers_next_job() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = cluster_with_files();
+    let container = "trunkline checkout job --method memory >&2; echo > ready; read line < bound
+        trunkline release --force job >&2; trunkline checkout next --method memory >&2
+        echo > ready; read line < written; head -1 next/src/1/1";
+    let host = "mkdir private; mkfifo ready bound written; exec 3<>ready
+        mount --make-rshared /; mount -t tmpfs --make-private tmpfs private; mkdir private/view
+        unshare --pid --fork --mount-proc --propagation unchanged sh -e container &
+        read line <&3; mount --bind job/src/1 private/view; echo > bound
+        read line <&3; echo scribble > private/view/1 || true; echo > written; wait $!";
+    fs::write(cluster.path("container"), container).unwrap();
+    fs::write(cluster.path("host"), host).unwrap();
+    let script = "trunkline daemon stop >&2; unshare --mount sh -e host";
+    assert_eq!(cluster.shell(script).ok(), "file 1\n");
+}
+
+#[test]
+fn a_lock_that_is_no_file_is_named() {
+    let cluster = Cluster::small();
+    let script = "export TRUNKLINE_CACHE_DIR=$PWD/other; mkdir -m 700 other other/node
+        mkdir other/node/starting.lock; trunkline checkout job 2>&1 || true";
+    assert!(cluster.shell(script).ok().contains("other/node/starting.lock: Is a directory"));
+}
+
+#[test]
 fn an_object_that_the_blob_store_has_lost_is_a_retryable_error() {
     let cluster = Cluster::small();
     cluster.shell("trunkline checkout --method plain old").ok();

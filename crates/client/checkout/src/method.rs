@@ -23,8 +23,9 @@ pub enum Method {
     Volatile,
     /// Like `Volatile`, but the folder is a tree in the node cache's memory, with no overlay.
     // A large job then costs about half the CPU time. It is off because all that the job writes takes
-    // memory, and is gone once the folder is unmounted. Turn it on for CI jobs whose builds write
-    // elsewhere or little. See journal entry 204.
+    // memory and is gone once the folder is unmounted, and because a job that hides a bind mount from
+    // `/proc` can reach the files of later jobs. Turn it on for CI jobs that trust each other, and whose
+    // builds write elsewhere or little. See journal entries 204 and 240.
     #[n(4)]
     Memory,
 }

@@ -75,7 +75,11 @@ impl Home {
 
     /// Waits for a lock, which lasts as long as the answer.
     pub fn lock(&self, name: &str) -> Result<File> {
-        let (file, started) = (self.open(name)?, Instant::now());
+        let cannot_open = |cause| {
+            let message = format!("cannot open the lock {}: {cause}", self.join(name).display());
+            Failure::local(message, "remove it if it is not a plain file")
+        };
+        let (file, started) = (self.open(name).map_err(cannot_open)?, Instant::now());
         loop {
             match file.try_lock() {
                 Ok(()) => return Ok(file),

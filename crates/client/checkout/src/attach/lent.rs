@@ -47,7 +47,7 @@ impl Overlays {
     /// Mounts the working copy on `root`. It lasts until it is detached or unmounted.
     pub fn attach_lent(
         &self,
-        checkout: MemoryCheckout,
+        mut checkout: MemoryCheckout,
         root: BorrowedFd,
         owner: &Owner,
     ) -> io::Result<()> {
@@ -57,6 +57,7 @@ impl Overlays {
         fs::fchmod(shown, Mode::from_raw_mode(hidden.st_mode))?;
         let mount_id = mount::mark_as_owners(checkout.mount.as_fd(), shown, owner)?;
         mount::attach(checkout.mount.as_fd(), root, owner)?;
+        checkout.tree.note_attached();
         self.lent.lock().push((mount_id, checkout.tree));
         Ok(())
     }

@@ -68,6 +68,13 @@ impl LentTree {
         &self.tree
     }
 
+    /// Call this once the job's mount is attached.
+    pub fn note_attached(&mut self) {
+        if users::may_be_out_of_sight(&self.tree).unwrap_or(true) {
+            self.tree.record = Folder::default();
+        }
+    }
+
     /// Whether a process may still have a mount of the tree. Call this every few seconds, because it also
     /// empties the kernel's queue of reports about writes.
     pub fn is_mounted(&self) -> bool {

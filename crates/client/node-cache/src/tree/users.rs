@@ -3,6 +3,7 @@
 //! A container or a sandbox may mount one folder or file of a job's tree. Such a mount outlasts the job's
 //! own, and would follow that folder into the next job's tree.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -11,10 +12,28 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, fstat, major, makedev, minor, statx};
 
 use super::FileTree;
 
+/// The kernel gives the machine's own PID namespace this fixed inode.
+const MACHINE_PID_NAMESPACE: u64 = 0xEFFF_FFFC;
+
+/// Whether the tree's mount may have spread to processes that `/proc` does not show, as it does from a
+/// container with a shared volume to the container's host.
+pub(super) fn may_be_out_of_sight(tree: &FileTree) -> io::Result<bool> {
+    if fs::metadata("/proc/self/ns/pid")?.ino() == MACHINE_PID_NAMESPACE {
+        return Ok(false);
+    }
+    let (mark, table) = (mark_in_mount_table(tree)?, fs::read("/proc/thread-self/mountinfo")?);
+    let is_shared = |line: &str| line.contains(&mark) && line.contains(" shared:");
+    Ok(String::from_utf8_lossy(&table).lines().any(is_shared))
+}
+
+fn mark_in_mount_table(tree: &FileTree) -> io::Result<String> {
+    let (device, name) = (fstat(&tree.root)?.st_dev, tree.folder.name);
+    Ok(format!(" {}:{} /{}/", major(device), minor(device), name.as_bytes().escape_ascii()))
+}
+
 /// Whether any process sees a mount of the tree, or of a part of it.
 pub(super) fn is_mounted(tree: &FileTree) -> io::Result<bool> {
-    let (device, name) = (fstat(&tree.root)?.st_dev, tree.folder.name);
-    let mark = format!(" {}:{} /{}/", major(device), minor(device), name.as_bytes().escape_ascii());
+    let mark = mark_in_mount_table(tree)?;
     let has_mark = |table: Vec<u8>| String::from_utf8_lossy(&table).contains(&mark);
     if has_mark(fs::read("/proc/thread-self/mountinfo")?) {
         return Ok(true);
