@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use futures::future::{join_all, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::SetOnce;
@@ -167,8 +167,7 @@ impl CachedContents {
         let chunked = files.iter().filter(|file| file.is_chunked());
         let list_ids = Vec::from_iter(chunked.map(|file| ObjectId::from(file.content)));
         let mut lists = self.objects(&list_ids).await?.into_iter();
-        let mut blobs = Vec::<Blob>::with_capacity(files.len());
-        let mut index_of = HashMap::with_capacity(files.len());
+        let (mut blobs, mut index_of) = (Vec::<Blob>::new(), HashMap::default());
         let capacity_bytes = self.cache.bundle_capacity_bytes();
         for (index, file) in files.iter().enumerate() {
             let mut offset = 0;
@@ -203,7 +202,6 @@ impl CachedContents {
         // A claim ends after its bundles are written, so this order of locks misses no object.
         let mut claims = self.cache.0.claims.lock();
         let found = self.cache.0.bundles.find(self.trunk, blobs.iter().map(|blob| blob.id));
-        claims.reserve(found.iter().filter(|bundled| bundled.is_none()).count());
         for (blob, bundled) in blobs.into_iter().zip(found) {
             let find_segment = || {
                 let segments = self.cache.0.segments.lock();
@@ -271,14 +269,13 @@ impl CachedContents {
         BUFFERS.with_borrow_mut(|[plain, packed]| {
             let objects = Vec::from_iter(&objects);
             let mut read = self.cache.0.bundles.read(&objects, packed);
-            let mut unpacked = Unpacked::new(plain);
             for (index, blob) in blobs.into_iter().enumerate() {
-                match read.unpack_onto(index, unpacked.plain) {
-                    Some(kind) => unpacked.add(blob, kind),
+                plain.clear();
+                match read.unpack_onto(index, plain) {
+                    Some(kind) => blob.hand_over(kind, plain, sink)?,
                     None => lost.push(blob),
                 }
             }
-            unpacked.hand_over(sink)?;
             Ok(lost)
         })
     }
@@ -305,7 +302,7 @@ impl CachedContents {
     /// Each batch is unpacked as soon as it is full, while the later ones are still on their way.
     async fn download(&self, blobs: Vec<Blob>, sink: &Sink, route: Route) -> Delivered<Vec<Blob>> {
         let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
-        let mut awaited = HashMap::with_capacity(blobs.len());
+        let mut awaited = HashMap::default();
         for blob in blobs {
             if let Some(twin) = awaited.insert(blob.id, blob) {
                 return Err(wrong_size(twin.id, twin.size).into());
@@ -341,59 +338,28 @@ impl CachedContents {
     ) -> Delivered<Vec<Blob>> {
         BUFFERS.with_borrow_mut(|[plain, scratch]| {
             let (mut kept, mut damaged) = (Vec::with_capacity(batch.len()), Vec::new());
-            let mut unpacked = Unpacked::new(plain);
             for (blob, object) in batch {
-                let length_before = unpacked.plain.len();
+                plain.clear();
                 let mut verify = || {
                     check_size(
                         blob.id,
                         UnpackedObject::stated_len(&object.packed),
                         Some(blob.size),
                     )?;
-                    UnpackedObject::verify_onto(blob.id, &object.packed, unpacked.plain)
+                    UnpackedObject::verify_onto(blob.id, &object.packed, plain)
                         .map_err(arrived_damaged)
                 };
                 let verified = verify();
                 if verified.is_err() && route == Route::PeersFirst {
-                    unpacked.plain.truncate(length_before);
                     damaged.push(blob);
                     continue;
                 }
+                blob.hand_over(verified?, plain, sink)?;
                 kept.extend(blob.is_worth_keeping.then_some(object));
-                unpacked.add(blob, verified?);
             }
-            unpacked.hand_over(sink)?;
             self.cache.write_bundle(self.trunk, &kept, scratch);
             Ok(damaged)
         })
-    }
-}
-
-/// A batch's blobs, back to back. All are unpacked before any is written, because zstd and the kernel
-/// would otherwise keep driving each other out of the core's caches.
-struct Unpacked<'a> {
-    plain: &'a mut Vec<u8>,
-    blobs_and_ends: Vec<(Blob, ObjectKind, usize)>,
-}
-
-impl<'a> Unpacked<'a> {
-    fn new(plain: &'a mut Vec<u8>) -> Self {
-        plain.clear();
-        Unpacked { plain, blobs_and_ends: Vec::new() }
-    }
-
-    /// Call this after appending the blob's bytes.
-    fn add(&mut self, blob: Blob, kind: ObjectKind) {
-        self.blobs_and_ends.push((blob, kind, self.plain.len()));
-    }
-
-    fn hand_over(self, sink: &Sink) -> Delivered {
-        let mut start = 0;
-        for (blob, kind, end) in self.blobs_and_ends {
-            blob.hand_over(kind, &self.plain[start..end], sink)?;
-            start = end;
-        }
-        Ok(())
     }
 }
 
