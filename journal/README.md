@@ -90,6 +90,8 @@ section "What holds today", and leave the rest.
 | 231 | [Trigrams alone are not enough](231-trigrams-and-word-filters.md) |
 | 236 | [Checking purges, hooks and sign-in from outside](236-checking-purges-hooks-and-sign-in.md) |
 | 240 | [Bind mounts that the node cache cannot see](240-unseen-bind-mounts.md) |
+| 241 | [The order in which checkouts get memory](241-the-order-of-turns.md) |
+| 242 | [A job on an empty machine](242-a-job-on-an-empty-machine.md) |
 | 255 | [Checking the release](255-checking-the-release.md) |
 | 192 | [The merge queue](192-the-merge-queue.md) |
 | 193 | [Driving a long queue](193-driving-a-long-queue.md) |
