@@ -29,8 +29,8 @@ fn run_jobs_until_asked_for(cluster: &Cluster, route: &str) {
 fn a_machine_lists_a_long_selection_itself_unless_the_tree_is_too_deep() {
     let cluster = Cluster::with("--replicas 1 --caches 1");
     let make = "trunkline checkout work --method plain; cd work; mkdir -p wide whole/inner other
-        seq 2200 | split -a 3 -l 1 - wide/; seq 9 | split -l 1 - whole/inner/; echo 1 > other/file
-        trunkline land -m Start; (ls -d wide/* | sed -n 'p;n'; echo whole) > ../list";
+        seq 9200 | cut -c 1-2 | split -a 3 -l 1 - wide/; seq 9 | split -l 1 - whole/inner/; echo 1 > other/file
+        trunkline land -m Start; (ls -d wide/* | sed '0~10d'; echo whole) > ../list";
     cluster.shell(make).ok();
     run_jobs_until_asked_for(&cluster, "tree-nodes");
     let asked = requests(&cluster, "tree-nodes");

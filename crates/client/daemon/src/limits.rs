@@ -41,8 +41,9 @@ pub(crate) const REPLAYED_LAND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// For the manifests that this machine makes itself.
 pub(crate) mod local_manifest {
-    /// A shorter selection costs a regional cache little, and is not worth a round trip for each level.
-    pub const PATHS_MIN: usize = 1024;
+    /// A cache lists fewer paths in about 10 ms, as it does a job of folders. Listing them here would
+    /// delay the job by a round trip for each level, and by a node for nearly each scattered path.
+    pub const PATHS_MIN: usize = 8192;
     /// No ordinary tree is this deep.
     pub const LEVELS_MAX: usize = 48;
     /// Each of these three is enough for about 400,000 files in ordinary folders.
