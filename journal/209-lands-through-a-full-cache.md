@@ -3,7 +3,7 @@
 ## What holds today
 
 A response that waits in [the send queue](../crates/server/regional-cache/src/send_queue.rs) sends one object a second. One whose next batch is slow gives up its turn, and returns to the front when the batch has come.
-**The target of 250 ms is still missed** when every job runs on a new machine without peers.
+That missed the target of 250 ms when every job ran on a new machine without peers. [Entry 244](244-a-busy-cache-on-a-real-link.md) found another cause.
 
 ## The problem
 

@@ -10,7 +10,7 @@ One host cannot tell, because it has cores for only five CI machines, and loopba
 
 - **One cache now serves 33 machines,** where release 0.1.0 times out a fifth of the jobs.
 - **The targets of 4 s and 6 s are missed by far.** `halyard` has a p99 of 32 s by default, and 13 s with `--method memory` and peers. `single-use` has 47 s, and 21 s with both.
-- `halyard` is limited by the CPU of its busiest or slowest CI machines. `single-use` is limited by the cache, even with peers.
+- `halyard` is limited by the CPU of its busiest or slowest CI machines. `single-use` is limited by [the cache's link](244-a-busy-cache-on-a-real-link.md), even with peers.
 
 ## Conditions
 

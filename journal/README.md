@@ -31,6 +31,8 @@ section "What holds today", and leave the rest.
 | 207 | [A machine lists a long selection itself](207-machines-list-long-selections.md) |
 | 208 | [A new machine's CPU, and faster prewarming](208-a-new-machines-cpu.md) |
 | 209 | [Lands through a cache whose CPU and link are full](209-lands-through-a-full-cache.md) |
+| 243 | [What serving an object costs](243-what-serving-an-object-costs.md) |
+| 244 | [A busy cache on a real link](244-a-busy-cache-on-a-real-link.md) |
 | 210 | [`halyard` and `single-use` on separate machines, again](210-halyard-after-the-redesign.md) |
 | 227 | [Hooks read the feeds, and keep only a place](227-hooks.md) |
 | 228 | [Requested reviews, running checks and owners by pattern](228-reviewers-running-checks-and-patterns.md) |
