@@ -2,7 +2,7 @@
 
 ## What holds today
 
-For 1,024 paths or more, the node cache asks for the view, fetches the tree nodes that it lacks level by level, and walks them. It keeps 128 MiB of nodes in memory, together with its mounts.
+For 8,192 paths or more, the node cache asks for the view, fetches the tree nodes that it lacks level by level, and walks them. It keeps 128 MiB of nodes in memory, together with its mounts.
 Shorter selections still get [a manifest from pieces](149-manifests-from-cached-pieces.md). The code is in [`local_manifest.rs`](../crates/client/daemon/src/server/local_manifest.rs).
 
 ## The problem

@@ -21,7 +21,7 @@ use crate::limits::{
     SEGMENT_CAPACITY_DIVISOR, SEGMENTS_MAX,
 };
 use crate::memory::MemoryStore;
-use crate::prewarm::PrewarmGate;
+use crate::prewarm_gate::PrewarmGate;
 use crate::segment::{Segment, SegmentBody};
 use crate::segment_index::SegmentIndex;
 use crate::tree::{SpareParts, Turns, WriteWatch};

@@ -11,7 +11,8 @@ use trunkline_admission::CallerName;
 use trunkline_model::{Content, FileEntry, ObjectId, ObjectKind, TrunkId, UnpackedObject};
 use trunkline_protocol::{Error, ErrorCode, PackedObject, Result, Stream};
 
-use crate::fetch::{self, Sources, wrong_size};
+use crate::download::wrong_size;
+use crate::fetch::{self, Sources};
 use crate::in_flight::Caller;
 use crate::limits::{ATTEMPTS_MAX, JOIN_BYTES_PER_SECOND, JOIN_WAIT, SEGMENT_BYTES};
 use crate::segment::{Segment, damaged, stored_bytes};

@@ -19,7 +19,7 @@ use trunkline_protocol::{Error, PackedObject, Result};
 
 use crate::CachedContents;
 use crate::bundles::BundledObject;
-use crate::fetch::{
+use crate::download::{
     Download, Route, arrived_damaged, check_size, compute, left_out, reserve, wrong_size,
 };
 use crate::limits::{

@@ -5,27 +5,22 @@
 
 use std::cell::RefCell;
 use std::io::Write;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::oneshot;
-use trunkline_model::{DamagedObject, ObjectId, UnpackedObject};
-use trunkline_protocol::{Error, PackedObject, Result, Stream};
+use trunkline_model::{ObjectId, UnpackedObject};
+use trunkline_protocol::{Error, PackedObject, Result};
 
+use crate::CachedContents;
 use crate::bundles::BundledObject;
-use crate::in_flight::Reservation;
+use crate::download::{Download, arrived_damaged, check_size, compute, left_out, reserve, sum};
 use crate::large::{self, LargeFile};
 use crate::limits::{BLOCK_BYTES, REQUEST_BYTES_MAX, REQUESTS_AT_ONCE, SMALL_OBJECT_BYTES_MAX};
-use crate::prewarm::PrewarmPause;
-use crate::segment::{Segment, SegmentBody, Slot, SlotStorage};
+use crate::pending_segment::PendingSegment;
+use crate::segment::{SegmentBody, Slot, SlotStorage};
 use crate::segment_index::{Key, SegmentPlan, Wanted};
-use crate::{CachedContents, NodeCache};
-
-/// What an object costs on the network beside its packed form: its id and two lengths.
-const FRAMING_BYTES: usize = 35;
 
 thread_local! {
     /// Reused, because faulting in fresh memory costs as much as decompressing into it.
@@ -37,35 +32,6 @@ thread_local! {
 pub(crate) enum Sources {
     BundlesAndUpstream,
     UpstreamOnly,
-}
-
-/// A planned segment that its holder must write. Dropping it unwritten fails all who wait for it.
-pub(crate) struct PendingSegment {
-    cache: NodeCache,
-    segment: Arc<Segment>,
-}
-
-impl PendingSegment {
-    /// Whether all who waited for the segment have gone. Nobody can join it after that.
-    pub fn is_abandoned(&self) -> bool {
-        !self.cache.0.segments.lock().contains(&self.segment)
-    }
-
-    pub fn complete(self, body: SegmentBody) {
-        // Under the lock, so that a caller who wakes up finds the chunks of a large file entered.
-        let mut segments = self.cache.0.segments.lock();
-        self.segment.outcome.set(Some(body)).expect("a segment has one writer");
-        segments.complete(&self.segment);
-    }
-}
-
-impl Drop for PendingSegment {
-    fn drop(&mut self) {
-        if !self.segment.outcome.initialized() {
-            self.cache.discard(&self.segment);
-            let _ = self.segment.outcome.set(None);
-        }
-    }
 }
 
 /// A segment whose objects are being collected.
@@ -270,107 +236,4 @@ fn store_last_object(contents: &CachedContents, plain: &mut Vec<u8>, start: usiz
     }
     plain.resize(plain.len().next_multiple_of(BLOCK_BYTES as usize), 0);
     SlotStorage::Offset(start as u64)
-}
-
-/// A job's quota is charged by the sizes that the job states, so a larger object is not unpacked.
-pub(crate) fn check_size(
-    id: ObjectId,
-    size: Option<usize>,
-    expected_size: Option<u64>,
-) -> Result<()> {
-    match (size, expected_size) {
-        (Some(size), Some(expected)) if size as u64 > expected => Err(wrong_size(id, expected)),
-        _ => Ok(()),
-    }
-}
-
-/// Queues CPU-bound work at once, first in, first out. It runs even if nobody waits for it.
-pub(crate) fn compute<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
-    work: W,
-) -> impl Future<Output = T> + use<T, W> {
-    let (sender, outcome) = oneshot::channel();
-    rayon::spawn_fifo(move || drop(sender.send(work())));
-    outcome.map(|it| it.expect("a panic in the pool ends the process"))
-}
-
-/// Runs a few fetches at a time, and adds up their bytes.
-pub(crate) async fn sum(fetches: Vec<BoxFuture<'_, Result<u64>>>, at_once: usize) -> Result<u64> {
-    let (mut running, mut total) = (stream::iter(fetches).buffer_unordered(at_once), 0);
-    while let Some(bytes) = running.try_next().await? {
-        total += bytes;
-    }
-    Ok(total)
-}
-
-/// Waits until the caller may have at least the first of these parts in flight.
-pub(crate) async fn reserve(contents: &CachedContents, part_bytes: Vec<u64>) -> Reservation {
-    contents.cache.0.in_flight_bytes.reserve(&contents.caller, part_bytes).await
-}
-
-/// Whether a download may use other machines' node caches.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Route {
-    PeersFirst,
-    Direct,
-}
-
-/// The objects that upstream sends for one request. They are counted as they arrive.
-pub(crate) struct Download {
-    batches: Stream<Vec<PackedObject>>,
-    pub received_bytes: u64,
-    _pauses_prewarming: Option<PrewarmPause>,
-}
-
-impl Download {
-    pub fn start(contents: &CachedContents, ids: Vec<ObjectId>) -> Self {
-        Self::start_on(contents, ids, Route::Direct)
-    }
-
-    pub fn start_on(contents: &CachedContents, ids: Vec<ObjectId>, route: Route) -> Self {
-        metrics::counter!("trunkline_cache_misses_total").increment(ids.len() as u64);
-        let batches = match route {
-            _ if ids.is_empty() => stream::empty().boxed(),
-            Route::PeersFirst => contents.upstream.objects_from_anywhere(ids),
-            Route::Direct => contents.upstream.objects(ids),
-        };
-        let _pauses_prewarming = Some(contents.cache.0.prewarm_gate.pause());
-        Download { batches, received_bytes: 0, _pauses_prewarming }
-    }
-
-    pub fn for_prewarming(batches: Stream<Vec<PackedObject>>) -> Self {
-        Download { batches, received_bytes: 0, _pauses_prewarming: None }
-    }
-
-    pub async fn next(&mut self) -> Result<Option<Vec<PackedObject>>> {
-        let Some(batch) = self.batches.try_next().await? else { return Ok(None) };
-        self.received_bytes += wire_bytes(&batch);
-        Ok(Some(batch))
-    }
-}
-
-/// Adds a batch that has arrived from this source to the metrics, and gives its bytes.
-pub fn count_download(source: &'static str, batch: &[PackedObject]) -> u64 {
-    let bytes = wire_bytes(batch);
-    metrics::counter!("trunkline_cache_upstream_objects_total", "source" => source)
-        .increment(batch.len() as u64);
-    metrics::counter!("trunkline_cache_upstream_bytes_total", "source" => source).increment(bytes);
-    bytes
-}
-
-fn wire_bytes(batch: &[PackedObject]) -> u64 {
-    batch.iter().map(|object| (object.packed.len() + FRAMING_BYTES) as u64).sum()
-}
-
-pub(crate) fn arrived_damaged(cause: DamagedObject) -> Error {
-    Error::unavailable(format!("the server sent bad bytes: {cause}; try again"))
-}
-
-pub(crate) fn left_out(id: ObjectId) -> Error {
-    Error::unavailable(format!("the server's answer left out object {id}; try again"))
-}
-
-pub(crate) fn wrong_size(id: ObjectId, size: u64) -> Error {
-    Error::invalid(format!(
-        "content {id} is not a file of {size} bytes, as the trunk says; run `trunkline verify`"
-    ))
 }

@@ -13,10 +13,9 @@ use trunkline_model::{
 use trunkline_protocol::{Error, Result};
 
 use crate::CachedContents;
-use crate::fetch::{
-    Download, PendingSegment, arrived_damaged, compute, left_out, reserve, sum, wrong_size,
-};
+use crate::download::{Download, arrived_damaged, compute, left_out, reserve, sum, wrong_size};
 use crate::limits::{BLOCK_BYTES, CHUNKS_IN_REQUEST, LARGE_FILES_AT_ONCE, REQUESTS_AT_ONCE};
+use crate::pending_segment::PendingSegment;
 use crate::segment::{SegmentBody, Slot, SlotStorage};
 
 /// A chunked file that is to be fetched.

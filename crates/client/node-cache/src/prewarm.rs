@@ -9,14 +9,14 @@ use std::time::{Duration, SystemTime};
 
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 use trunkline_model::{Content, FileEntry, ObjectId, PACKED_HEADER_BYTES, RepoPath};
 use trunkline_protocol::{Error, Result, Stream};
 
 use crate::bundles::Verified;
-use crate::fetch::{Download, compute};
+use crate::download::{Download, compute};
 use crate::limits::{
     INODE_BYTES, PAGE_BYTES, PREWARM_CAPACITY_PERCENT, PREWARM_MEMORY_DIVISOR,
     PREWARM_REQUEST_BYTES, PREWARM_REQUESTS_AT_ONCE,
@@ -55,33 +55,6 @@ pub enum PrewarmEnd {
     Bytes,
     /// The time is up.
     Time,
-}
-
-/// Lets one caller prewarm at a time, and only while no job is fetching or unpacking.
-#[derive(Default)]
-pub(crate) struct PrewarmGate {
-    turn: Mutex<()>,
-    pause_count: watch::Sender<usize>,
-}
-
-/// Keeps prewarming from sending its next request, until this is dropped.
-pub(crate) struct PrewarmPause(watch::Sender<usize>);
-
-impl PrewarmGate {
-    pub fn pause(&self) -> PrewarmPause {
-        self.pause_count.send_modify(|count| *count += 1);
-        PrewarmPause(self.pause_count.clone())
-    }
-
-    async fn until_unpaused(&self) {
-        drop(self.pause_count.subscribe().wait_for(|count| *count == 0).await);
-    }
-}
-
-impl Drop for PrewarmPause {
-    fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
-    }
 }
 
 struct Prewarm {

@@ -37,7 +37,7 @@ use self::writer::TreeWriter;
 pub use self::writer::{FileSettings, Listing};
 pub(crate) use self::writes::WriteWatch;
 use crate::deliver::{DeliveryError, Place, Sink};
-use crate::fetch::compute;
+use crate::download::compute;
 use crate::limits::HALF_LIFE_CAPACITIES;
 use crate::memory::{MemoryCharge, MemoryStore};
 use crate::{CachedContents, MemoryFile, NodeCache};

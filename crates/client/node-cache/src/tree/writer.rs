@@ -15,7 +15,7 @@ use trunkline_model::{FileEntry, Mode, RepoPath};
 
 use super::node::{Folder, Node, join, split};
 use crate::MemoryFile;
-use crate::fetch::compute;
+use crate::download::compute;
 use crate::janitor::open_folder;
 use crate::limits::{BATCH_NODES, BATCHES_AT_ONCE};
 use crate::memory::MemoryStore;
