@@ -20,6 +20,7 @@
 //! | `mount` | Starting and stopping a mount, and what commands ask of it |
 //! | `saved_base` | The base that a mount comes back with |
 //! | `bypass` | Build folders that go around FUSE |
+//! | `purged` | Taking purged files out of the kernel's cache |
 //! | `fuse` | The kernel's requests |
 //! | `watch_events`, `mapped_writes`, `loopback` | System calls that this process makes on its own mounts |
 //! | `server` | Running an operation, and fetching what it lacks |
@@ -39,6 +40,7 @@ mod mapped_writes;
 mod migration;
 mod mount;
 mod mount_point;
+mod purged;
 mod saved_base;
 mod server;
 mod source;

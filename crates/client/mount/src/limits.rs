@@ -36,6 +36,8 @@ pub const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 pub const TREE_CACHE_BYTES: u64 = 128 << 20;
 /// Well within the 5 s in which the revocation of a token must stop reads.
 pub const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A purge must stop reads within the same 5 s. This check sends no request.
+pub const PURGE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a mount of a small draft asks whether its version has expired.
 pub const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The answer lists the draft's paths, so a larger draft is asked for less often.

@@ -26,7 +26,7 @@ use crate::source::TrunkSource;
 use crate::tree::{BaseMove, MergedTree, disk_path};
 use crate::upper::UpperLayer;
 use crate::watch_events::Replay;
-use crate::{mapped_writes, saved_base};
+use crate::{mapped_writes, purged, saved_base};
 
 /// A working copy that this process serves. It needs a runtime with several threads.
 pub struct Mount {
@@ -73,6 +73,7 @@ impl Mount {
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable().into());
         std::thread::Builder::new().name("mount".to_owned()).spawn(move || session.run())?;
         tokio::spawn(check_token_periodically(Arc::downgrade(&server)));
+        tokio::spawn(purged::keep_forgetting(Arc::downgrade(&server), notifier.clone()));
         if let Some(draft) = draft {
             tokio::spawn(check_expiry_periodically(Arc::downgrade(&server), draft));
         }

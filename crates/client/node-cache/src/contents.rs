@@ -153,6 +153,7 @@ impl CachedContents {
 
     /// The object, if the cache has an undamaged copy. This never asks upstream.
     pub fn cached(&self, id: ObjectId) -> Option<UnpackedObject> {
+        self.refuse_purged([id].into_iter()).ok()?;
         let found = self.read_from_segment(id).or_else(|| self.read_from_bundle(id));
         found.inspect(|_| metrics::counter!("trunkline_cache_hits_total").increment(1))
     }

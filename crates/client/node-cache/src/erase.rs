@@ -21,6 +21,11 @@ impl NodeCache {
 }
 
 impl CachedContents {
+    /// See [`NodeCache::tombstones`].
+    pub fn tombstones(&self) -> Tombstones {
+        self.cache.tombstones(self.trunk)
+    }
+
     /// A segment that a running job has pinned may still hold a purged content. Chunks are not refused,
     /// because a waiver may be on its way here.
     pub(crate) fn refuse_purged(&self, mut ids: impl Iterator<Item = ObjectId>) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{Cluster, needs};
+use crate::harness::{Cluster, needs, wait_until};
 use crate::review::Person;
 
 /// Land 2 has the purged versions of `conf` and `key`. Land 3 cleans the first and deletes the second.
@@ -130,4 +130,26 @@ fn a_draft_on_a_purged_version_shows_none_of_its_lines_and_conflicts() {
     let diff = cluster.run("draft diff d1").ok();
     assert!(diff.contains("conf") && !diff.contains("hunter2"), "{diff}");
     cluster.expect_failure("cd work; trunkline draft rebase", "does not merge cleanly");
+}
+
+#[test]
+fn a_mount_stops_serving_a_purged_file_that_it_has_read() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    // The running job keeps the node cache's unpacked copies in place.
+    let script = "trunkline checkout work --method plain; cd work; seq 300 | split -l 1
+        echo hunter2 > key; seq 500000 > dump; ln -s hunter3 link; trunkline land -m Leak
+        rm key dump link; trunkline land -m Clean; cd ..
+        trunkline checkout job --at 1; trunkline mount mounted --at 1
+        cat mounted/key mounted/dump > /dev/null; readlink mounted/link";
+    cluster.shell(script).ok();
+    for (read, path) in [("cat", "key"), ("head -c 1", "dump"), ("readlink", "link")] {
+        cluster.purge(path, 1);
+        wait_until("the mount refuses the file", || {
+            cluster.shell(&format!("{read} mounted/{path}")).code() != 0
+        });
+    }
+    assert_eq!(cluster.read("mounted/xaa"), "1\n");
 }

@@ -120,6 +120,14 @@ impl Inodes {
         numbers.filter_map(|number| self.table.get(number))
     }
 
+    /// The files of the base that the kernel knows.
+    pub fn base_files(&self) -> impl Iterator<Item = (INodeNo, FileEntry)> {
+        self.table.iter().filter_map(|(number, inode)| match inode.backing {
+            Backing::BaseFile(file) => Some((*number, file)),
+            _ => None,
+        })
+    }
+
     /// The inode at a path, if the kernel knows it.
     pub fn at(&self, path: &Path) -> Option<INodeNo> {
         path.iter().try_fold(INodeNo::ROOT, |folder, name| self.child(folder, name))
