@@ -109,6 +109,9 @@ fn each_node_logs_who_read_what_but_not_each_file_and_never_a_token() {
     let ada = Person { cluster: &cluster, token };
     ada.land("one", &[("b", "b")]).ok();
     ada.get(&format!("/v1/file/1/{0}?token={0}", ada.token));
+    ada.get(&format!("/v1/file/1/{}", ada.token.replace('.', "%2E")));
+    cluster.get("cache-1", "/v1/file/1/KeyJar/eyJhbGciOiJSUzI1NiJ9.eyJzdWIiOiIxIn0.c2ln");
+    cluster.access_log_with("cache-1", "path", "/v1/file/1/KeyJar/");
     cluster.run("token revoke ada").ok();
     assert_eq!(cluster.read_status("cache-1", &ada.token), 401);
 

@@ -22,6 +22,10 @@ const RECENT_READERS_MAX: usize = 1 << 16;
 /// A caller must not be able to push older lines out with a few long ones.
 const PATH_BYTES_MAX: usize = 256;
 const CHECKOUT_PATHS_MAX: usize = 8;
+/// How a token begins, plain or percent-encoded.
+const TOKEN_STARTS: [&str; 3] = [trunkline_auth::TOKEN_START, "tl1%2EE", "tl1%2eE"];
+/// How a workload's identity token begins, which is `{"` in base64.
+const IDENTITY_TOKEN_START: &str = "eyJ";
 
 tokio::task_local! {
     static FINDINGS: RefCell<Findings>;
@@ -160,7 +164,12 @@ impl Drop for OpenEntry<'_> {
 /// A caller's text, cut short, and before any token that was pasted into it by mistake.
 fn loggable(text: &str) -> &str {
     let text = &text[..text.floor_char_boundary(PATH_BYTES_MAX)];
-    &text[..text.find(trunkline_auth::TOKEN_START).unwrap_or(text.len())]
+    let tokens = TOKEN_STARTS.iter().filter_map(|start| text.find(start));
+    // A name such as `KeyJar.java` must stay whole.
+    let begins_word = |at: &usize| !text[..*at].ends_with(char::is_alphabetic);
+    let identity_token =
+        text.match_indices(IDENTITY_TOKEN_START).map(|(at, _)| at).find(begins_word);
+    &text[..tokens.chain(identity_token).min().unwrap_or(text.len())]
 }
 
 fn note(change: impl FnOnce(&mut Findings)) {
