@@ -71,7 +71,8 @@ enum Action {
     /// Give a name to a person who signs in
     ///
     /// A person gets their name at their first sign-in, unless another person or a token has had it.
-    /// Use this command in that case, or to rename a person. Tokens that have the name already stay valid.
+    /// Use this command in that case, or to rename a person. If that takes a name from a person who
+    /// has signed in with it, the command also revokes that name.
     Bind {
         /// The name that policies and the history know the person by
         name: String,

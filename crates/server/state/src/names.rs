@@ -32,22 +32,37 @@ fn person_key(identity: &Identity) -> Vec<u8> {
     [PERSON_PREFIX, blake3::hash(&encode(identity)).as_bytes()].concat()
 }
 
+/// The name that a person was last given. An administrator may have given it to somebody else since.
+pub fn name_last_given(tables: &dyn Tables, identity: &Identity) -> io::Result<Option<String>> {
+    Ok(read(tables, Table::Metadata, &person_key(identity))?.map(|PersonRow(name)| name))
+}
+
 /// The name that is bound to a person.
 pub fn name_of_person(tables: &dyn Tables, identity: &Identity) -> io::Result<Option<String>> {
-    Ok(read(tables, Table::Metadata, &person_key(identity))?.map(|PersonRow(name)| name))
+    let Some(name) = name_last_given(tables, identity)? else { return Ok(None) };
+    Ok((holder_of(tables, &name)?.as_ref() == Some(identity)).then_some(name))
+}
+
+fn holder_of(tables: &dyn Tables, name: &str) -> io::Result<Option<Identity>> {
+    Ok(read(tables, Table::Metadata, &name_key(name))?.and_then(|Holder(person)| person))
 }
 
 /// Every name that is bound to a person.
 pub fn names_of_people(tables: &dyn Tables) -> io::Result<BTreeSet<String>> {
     let rows = tables.scan(Table::Metadata, &KeyRange::prefix(PERSON_PREFIX));
-    rows.map(|row| decode(&row?.1).map(|PersonRow(name)| name)).collect()
+    let mut names = BTreeSet::new();
+    for row in rows {
+        let PersonRow(name) = decode(&row?.1)?;
+        names.extend(is_name_of_person(tables, &name)?.then_some(name));
+    }
+    Ok(names)
 }
 
 /// Whether exactly this name is bound to a person.
 pub fn is_name_of_person(tables: &dyn Tables, name: &str) -> io::Result<bool> {
-    match read(tables, Table::Metadata, &name_key(name))? {
-        Some(Holder(Some(person))) => Ok(name_of_person(tables, &person)?.as_deref() == Some(name)),
-        _ => Ok(false),
+    match holder_of(tables, name)? {
+        Some(person) => Ok(name_of_person(tables, &person)?.as_deref() == Some(name)),
+        None => Ok(false),
     }
 }
 
@@ -61,7 +76,7 @@ pub(crate) fn forbids(tables: &dyn Tables, entry: &AuditEntry) -> io::Result<boo
     let AuditKind::SignedIn { identity, .. } = &entry.kind else { return Ok(false) };
     Ok(match name_of_person(tables, identity)? {
         Some(own_name) => own_name != entry.by,
-        None => !is_name_free(tables, &entry.by)?,
+        None => name_last_given(tables, identity)?.is_some() || !is_name_free(tables, &entry.by)?,
     })
 }
 
@@ -91,9 +106,7 @@ fn bind(state: &mut Transaction<'_>, name: &str, identity: &Identity) -> io::Res
     if let Some(former_name) = name_of_person(state, identity)? {
         state.put(Table::Metadata, &name_key(&former_name), &Holder(None));
     }
-    if let Some(Holder(Some(former_holder))) = read(state, Table::Metadata, &name_key(name))? {
-        state.set(Table::Metadata, &person_key(&former_holder), None);
-    }
+    // The name's former holder keeps their row, so that they cannot choose a new name themselves.
     state.put(Table::Metadata, &name_key(name), &Holder(Some(identity.clone())));
     state.put(Table::Metadata, &person_key(identity), &PersonRow(name.to_owned()));
     Ok(())

@@ -130,6 +130,27 @@ fn nobody_takes_a_name_or_gets_a_second_one_without_an_administrator_even_after_
 }
 
 #[test]
+fn a_person_who_loses_a_name_cannot_go_on_under_it_or_choose_another() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let (created, _) = cluster.created_token("--name carol --role land");
+    cluster
+        .shell("trunkline token bind carol --subject typo; trunkline token bind carol --subject 4")
+        .ok();
+    for (subject, binding) in [("1", "ADA --subject 3"), ("2", "robert --subject 2")] {
+        run_as(&cluster, subject, "trunkline login").ok();
+        let token = current_token(&cluster, subject);
+        cluster.run(&format!("token bind {binding}")).ok();
+        wait_until("the token is refused", || cluster.read_status("cache-1", &token) == 401);
+    }
+    expect_text(sign_in(&cluster, "1", "alias"), "\"ada\" belongs to another person");
+    assert_eq!(sign_in(&cluster, "2", "bob").ok(), "Signed in as robert.\n");
+    cluster.run("token bind robert --subject 2").ok();
+    for (name, token) in [("robert", current_token(&cluster, "2")), ("carol", created)] {
+        Person { cluster: &cluster, token }.land(name, &[(name, "text")]).ok();
+    }
+}
+
+#[test]
 fn a_name_with_rights_or_a_history_is_not_free_even_if_a_backup_lacks_its_binding() {
     let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
     let policy = "[groups]\nleads = ['olga']";

@@ -12,6 +12,7 @@ use trunkline_sign_in::check_name;
 use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, Outcome, TokenId};
 
 use super::informed_nodes::list_uninformed;
+use super::token_names::names_taken_by_binding;
 use super::{Replica, audit, deployment, log_error, stored_revocations, token_list, unexpected};
 use crate::state::token_id;
 
@@ -54,8 +55,13 @@ pub(super) async fn admin(
         AdminRequest::BindName { name, subject } => {
             let people = replica.sign_in.people.as_ref().ok_or_else(SignInReply::not_offered)?;
             let identity = Identity { issuer: people.issuer_url().to_owned(), subject };
-            audit::propose(replica, caller, AuditKind::NameBound { name, identity }, Command::Noop)
-                .await?;
+            let kind = AuditKind::NameBound { name: name.clone(), identity: identity.clone() };
+            replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
+            audit::propose(replica, caller, kind, Command::Noop).await?;
+            replica.confirm().await?;
+            for taken in names_taken_by_binding(replica, context, name, identity).await? {
+                revoke(replica, caller, taken).await?;
+            }
             Ok(AdminReply::Done)
         }
         AdminRequest::ReadAudit(from) => {

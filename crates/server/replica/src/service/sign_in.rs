@@ -10,7 +10,7 @@ use trunkline_protocol::{
 use trunkline_repo::ReadService;
 use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
 use trunkline_state::{
-    AUDIT_FEATURE_LEVEL, Command, Refusal, TokenId, is_name_free, name_of_person,
+    AUDIT_FEATURE_LEVEL, Command, Refusal, TokenId, is_name_free, name_last_given, name_of_person,
 };
 
 use super::admin::check_subject;
@@ -51,8 +51,11 @@ async fn exchange(replica: &Replica, token: &str) -> Result<Session> {
 async fn finish(replica: &Replica, people: &People, pending: &str, query: &str) -> Result<Session> {
     let Person { subject, name, refresh_token } = people.finish(pending, query).await?;
     let identity = Identity { issuer: people.issuer_url().to_owned(), subject: subject.clone() };
-    let name = match bound_name(replica, identity.clone()).await? {
-        Some(bound) => bound,
+    let person = identity.clone();
+    let given = replica.state.read(move |live| name_last_given(live, &person)).await;
+    let name = match given.map_err(disk_error)? {
+        // The log refuses a name that has gone to somebody else.
+        Some(given) => given,
         None => first_name(replica, name?, &subject).await?,
     };
     let mut session =

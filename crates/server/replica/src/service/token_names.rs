@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 
 use trunkline_policy::{Policies, simplified_name};
-use trunkline_protocol::{Caller, Error, Grant, Result};
+use trunkline_protocol::{AuditEntry, AuditKind, Caller, Error, Grant, Identity, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Tables, disk_error, is_name_of_person, names_of_people};
+use trunkline_state::{Tables, audit_events_after, disk_error, is_name_of_person, names_of_people};
 
 use super::Replica;
 use super::token_list::{self, ListedActor};
@@ -142,4 +142,32 @@ fn refuse_near_miss(
         "the policy {folder}{separator}POLICY spells the name {name:?} as {listed:?}; use that \
          spelling, or correct the policy first"
     )))
+}
+
+/// The names under which somebody may still be signed in, although this binding has taken the name
+/// from them. They are read from the audit stream, so that a repeated request finds them too.
+pub(super) async fn names_taken_by_binding(
+    replica: &Replica,
+    context: &RequestContext,
+    name: String,
+    holder: Identity,
+) -> Result<BTreeSet<String>> {
+    let find = move |_: &Replica, live: &LiveState| {
+        let (lower_case, mut taken) = (name.to_lowercase(), BTreeSet::new());
+        for event in audit_events_after(live, 0) {
+            let AuditEntry { by, kind, .. } = event.map_err(disk_error)?.entry;
+            let is_taken = match kind {
+                AuditKind::SignedIn { identity, .. } if identity == holder => by != name,
+                AuditKind::SignedIn { .. } => by.to_lowercase() == lower_case,
+                AuditKind::NameRevoked { name } => {
+                    taken.remove(&name);
+                    false
+                }
+                _ => false,
+            };
+            taken.extend(is_taken.then_some(by));
+        }
+        Ok(taken)
+    };
+    replica.compute(&context.budget, find).await
 }
