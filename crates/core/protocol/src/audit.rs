@@ -174,6 +174,12 @@ pub enum AuditKind {
         #[n(2)]
         reason: String,
     },
+    /// An administrator let purges delete what another trunk of the blob store may need.
+    #[n(41)]
+    TrunkForgotten {
+        #[n(0)]
+        trunk: String,
+    },
     /// An administrator asked to add a replica. Raft changes its members outside the state machine,
     /// so the request is recorded first, and the change may then fail.
     #[n(30)]

@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use trunkline_drafts::is_one_line;
 use trunkline_model::{ContentId, FileEntry, RepoPath, codec};
 use trunkline_protocol::{
-    AdminReply, Caller, Error, Grant, NewPurge, PurgeRequest, PurgeStatus, Result,
+    AdminReply, AuditKind, Caller, Error, Grant, NewPurge, PurgeRequest, PurgeStatus, Result,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
@@ -16,7 +16,7 @@ use trunkline_state::{
 };
 
 use super::informed_nodes::{REPLICA_PREFIX, list_uninformed, match_members};
-use super::{Replica, stored_revocations};
+use super::{Replica, audit, stored_revocations};
 use crate::state::LiveState;
 
 /// One page of a scan reads about this many changes, in well under a second.
@@ -60,8 +60,9 @@ pub(super) async fn answer(
             "that is this cluster's own trunk; name one that `trunkline purge status` waits for",
         )),
         PurgeRequest::ForgetTrunk(trunk) => {
+            let kind = AuditKind::TrunkForgotten { trunk: trunk.to_string() };
+            audit::propose(replica, context.caller(), kind, Command::Noop).await?;
             stored_revocations::copies(replica).mark_as_gone(trunk).await?;
-            tracing::info!(%trunk, by = context.caller().grant.name, "purges no longer wait for a trunk");
             Ok(AdminReply::Purges(Vec::new()))
         }
     }
