@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
+use trunkline_model::Tombstones;
 use trunkline_state::{StateInfo, restore_receipt};
 use trunkline_store::{self as store, BlobStore, FOUNDERS};
 
@@ -50,6 +51,22 @@ impl BootstrapRecord {
             .await?
             .map(drop)
             .ok_or(ReplicaError::NotRestored)
+    }
+
+    /// Fails if another cluster of the blob store has purged a content since the restore. A purge keeps
+    /// objects only for the trunks that have a record, so a later member need not check.
+    pub(crate) async fn check_no_missed_purge(
+        &self,
+        trunk: &str,
+        restored: &Tombstones,
+    ) -> Result<(), ReplicaError> {
+        let store = &self.stores[0];
+        let purged = patiently(|| store.tombstones_of_all_trunks()).await?;
+        let founded = patiently(|| store.list_named(FOUNDERS)).await?;
+        match restored.includes(&purged) || founded.iter().any(|name| name == trunk) {
+            true => Ok(()),
+            false => Err(ReplicaError::PurgedSinceRestore),
+        }
     }
 
     pub(crate) async fn write(self) -> Result<(), ReplicaError> {

@@ -129,6 +129,12 @@ pub enum ReplicaError {
          `trunkline restore BACKUP --dir scratch --store cluster.toml` to copy the contents again"
     )]
     NotRestored,
+    /// The restored history names a content that has left the blob store since.
+    #[error(
+        "another cluster of the blob store has purged a content since this history was restored; run \
+         `trunkline restore` again, into a new folder"
+    )]
+    PurgedSinceRestore,
     /// The blob store's configuration is wrong, or the store does not answer during a bootstrap.
     #[error(transparent)]
     Store(#[from] trunkline_store::Error),
@@ -170,6 +176,7 @@ pub async fn create_replica(
     state.restore(history).await.map_err(in_folder)?;
     if is_restored {
         record.check_restored(state.info()).await?;
+        record.check_no_missed_purge(&trunk, &state.tombstones()).await?;
     }
     // Late, so that a restore which is cut short can be repeated: without a log the disk is empty.
     record.write().await?;

@@ -195,7 +195,7 @@ impl State {
     }
 
     /// The purged contents after the last batch.
-    pub(crate) fn tombstones(&self) -> trunkline_model::Tombstones {
+    pub fn tombstones(&self) -> trunkline_model::Tombstones {
         self.0.progress.borrow().revocations.1.clone()
     }
 
