@@ -17,9 +17,10 @@ use trunkline_model::{
     BranchNumber, Change, ChangeId, ChangesetId, FileChange, FileEntry, Layer, Object, RefName,
     RepoPath, Revision, RevisionName, Selection, Seq, TrunkId, VersionNumber,
 };
+use trunkline_policy::Suspect;
 use trunkline_protocol::{
-    Draft, ErrorCode, Freshness, LandRequest, LogRequest, Manifest, PackedObject, PathRevision,
-    SaveRequest,
+    Draft, ErrorCode, Freshness, LandRequest, LogRequest, Manifest, NewChangeset, PackedObject,
+    PathRevision, SaveRequest,
 };
 use trunkline_working_copy::{
     ChangedPaths, Error, FileEdit, Layout, Origin, Result, WorkingCopyHost,
@@ -306,6 +307,10 @@ impl WorkingCopyHost for NodeHost<'_> {
 
     fn read_whole(&self, files: Vec<FileEntry>) -> Result<Vec<Bytes>> {
         Ok(self.call(calls::ReadFiles { files })?.files)
+    }
+
+    fn suspects(&self, stack: &[NewChangeset]) -> Result<Vec<Suspect>> {
+        Ok(self.context.block_on(self.client()?.suspects(stack)))
     }
 
     fn stage(

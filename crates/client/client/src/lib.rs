@@ -47,6 +47,7 @@ mod node;
 mod objects;
 mod popularity;
 mod purges;
+mod refused_content;
 mod releases;
 mod request;
 mod retry;

@@ -7,8 +7,9 @@ use trunkline_model::{
     Change, ChangeId, ChangesetId, FileChange, FileEntry, Object, RefName, RepoPath, Revision,
     Selection, Seq, VersionNumber,
 };
+use trunkline_policy::Suspect;
 use trunkline_protocol::{
-    Draft, Freshness, LandRequest, Manifest, PackedObject, PathRevision, SaveRequest,
+    Draft, Freshness, LandRequest, Manifest, NewChangeset, PackedObject, PathRevision, SaveRequest,
 };
 
 use crate::error::Result;
@@ -86,6 +87,9 @@ pub trait WorkingCopyHost: Sync {
 
     /// The verified bytes of each of these small landed files.
     fn read_whole(&self, files: Vec<FileEntry>) -> Result<Vec<Bytes>>;
+
+    /// The files of a stack that must be searched for refused contents before they are uploaded.
+    fn suspects(&self, stack: &[NewChangeset]) -> Result<Vec<Suspect>>;
 
     /// Uploads the objects, or gives them back if they are few enough to be sent with the land.
     fn stage(&self, objects: &mut dyn Iterator<Item = Result<Object>>)

@@ -24,6 +24,7 @@ mod receive_buffer;
 mod region;
 mod release;
 mod request_id;
+mod resends;
 mod search;
 mod sign_in;
 mod version;
@@ -66,6 +67,7 @@ pub use receive_buffer::grow_receive_buffer;
 pub use region::Region;
 pub use release::{ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases};
 pub use request_id::RequestId;
+pub use resends::Resends;
 pub use search::{
     FoundLine, MatchedFile, RevisionPosition, SearchCursor, SearchPage, SearchQuery, SearchRequest,
 };

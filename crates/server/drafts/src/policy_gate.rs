@@ -310,7 +310,7 @@ impl PolicyGate {
             ));
         }
         match &self.refused_content {
-            Some(need) => Err(refused_content::refusal(need.clone())),
+            Some(need) => Err(trunkline_policy::Suspect::refusal(need.clone())),
             None => self.check_needs(policies, drafts),
         }
     }

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
-use trunkline_model::{BLOB_BYTES_MAX, ChangeId, Content, FileEntry, RepoPath, RetryId, codec};
-use trunkline_policy::{ContentPattern, ContentScan, Exemptions, Policies, paths_need};
+use trunkline_model::{BLOB_BYTES_MAX, Content, RetryId, codec};
+use trunkline_policy::{ContentScan, Policies, Suspect};
 use trunkline_protocol::{Error, Need, NeedKind, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
 
 use crate::Host;
 use crate::contents::{read_blobs, read_contents};
-use crate::reviewed::touched_file;
 
 /// Small files are read together, up to about this size and this count.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -35,30 +34,7 @@ struct Position {
     scan: ContentScan,
 }
 
-#[derive(Clone)]
-struct Suspect {
-    change: ChangeId,
-    path: RepoPath,
-    file: FileEntry,
-    patterns: Arc<[ContentPattern]>,
-}
-
-impl Suspect {
-    /// The need names the pattern. The text that matched must reach no log.
-    fn search(&self, scan: &mut ContentScan, piece: &[u8], is_last: bool) -> Option<Need> {
-        let pattern = scan.find(&self.patterns, piece, is_last)?.as_str();
-        let what = format!("to hold nothing that matches `{pattern:.200}`");
-        Some(paths_need(NeedKind::OtherContent, &self.change, [&self.path].into_iter(), &what))
-    }
-}
-
-pub(crate) fn refusal(need: Need) -> Error {
-    let advice = "the policy refuses a content; take it out of every commit that has it, and \
-                  replace it if it is a secret";
-    Error::policy(advice, vec![need])
-}
-
-/// Whether an error comes from [`refusal`]. No approval or check can change that verdict.
+/// Whether an error comes from [`Suspect::refusal`]. No approval or check can change that verdict.
 pub(crate) fn is_refusal(error: &Error) -> bool {
     error.needs.iter().flat_map(|needs| &needs.0).any(|need| need.kind == NeedKind::OtherContent)
 }
@@ -78,7 +54,7 @@ pub(crate) async fn find(
     let (stack, grant) = (stack.to_vec(), context.caller().grant.clone());
     let list = host.compute(&context.budget, move |host, _| {
         host.validate_stack(&stack, &grant)?;
-        let suspects = Vec::from_iter(stack.iter().flat_map(|change| suspects(&policies, change)));
+        let suspects = Vec::from_iter(stack.iter().flat_map(|change| policies.suspects(change)));
         let files =
             Vec::from_iter(suspects.iter().map(|one| (&one.path, one.file, one.patterns.len())));
         Ok((RetryId::of(codec::encode(&(policies.content_rules_digest(), files))).0, suspects))
@@ -110,17 +86,6 @@ pub(crate) async fn find(
         Ok(None)
     })
     .await
-}
-
-fn suspects(policies: &Policies, changeset: &NewChangeset) -> Vec<Suspect> {
-    let changes = &changeset.changes;
-    let files = Vec::from_iter(changes.iter().map(touched_file));
-    let exemptions = Exemptions { policy_files: true, imported_policies: changeset.is_imported() };
-    let suspect = |(path, patterns): (&RepoPath, _)| {
-        let file = changes[changes.binary_search_by(|change| change.path.cmp(path)).ok()?].file?;
-        Some(Suspect { change: changeset.change_id.clone(), path: path.clone(), file, patterns })
-    };
-    policies.govern(&files, exemptions).refused_contents().into_iter().filter_map(suspect).collect()
 }
 
 struct Search<'a> {

@@ -35,6 +35,6 @@ pub use growth::{TooManyPolicies, Writer};
 pub use limits::{NEEDS_MAX, POLICY_BYTES_MAX};
 pub use needs::{DraftReview, Evidence, Standing, paths_need};
 pub use queue::DefaultGuards;
-pub use refused_content::{ContentPattern, ContentScan};
+pub use refused_content::{ContentPattern, ContentScan, Suspect};
 pub use rules::{Exemptions, Governed, TouchedFile};
 pub use set::Policies;

@@ -6,10 +6,11 @@ use std::sync::{Arc, LazyLock};
 use quick_cache::sync::Cache;
 use regex::bytes::{Regex, RegexBuilder};
 use serde::Deserialize;
-use trunkline_model::RepoPath;
+use trunkline_model::{ChangeId, Content, FileEntry, Object, ObjectId, RepoPath};
+use trunkline_protocol::{Error, Need, NeedKind, NewChangeset};
 
-use crate::Governed;
 use crate::limits::{COMPILED_PATTERN_BYTES_MAX, COMPILED_PATTERNS_MAX, MATCH_OVERLAP_BYTES};
+use crate::{Exemptions, Governed, Policies, TouchedFile, paths_need};
 
 static COMPILED: LazyLock<Cache<Arc<str>, Arc<Regex>>> =
     LazyLock::new(|| Cache::new(COMPILED_PATTERNS_MAX));
@@ -64,6 +65,78 @@ impl<'a> Governed<'a> {
             bound.extend(files.map(|file| (&file.path, patterns.clone())));
         }
         bound
+    }
+}
+
+/// A written file, with the patterns that it must not match.
+#[derive(Clone)]
+pub struct Suspect {
+    change: ChangeId,
+    /// Where the file is written.
+    pub path: RepoPath,
+    /// The file.
+    pub file: FileEntry,
+    /// Those of every policy above the file.
+    pub patterns: Arc<[ContentPattern]>,
+}
+
+impl Policies {
+    /// The files of a changeset that must be searched.
+    pub fn suspects(&self, changeset: &NewChangeset) -> Vec<Suspect> {
+        let changes = &changeset.changes;
+        let files = Vec::from_iter(changes.iter().map(|change| {
+            TouchedFile::new(change.path.clone(), change.file.map(|file| file.size))
+        }));
+        let exemptions =
+            Exemptions { policy_files: true, imported_policies: changeset.is_imported() };
+        let suspect = |(path, patterns): (&RepoPath, _)| {
+            let file =
+                changes[changes.binary_search_by(|change| change.path.cmp(path)).ok()?].file?;
+            Some(Suspect {
+                change: changeset.change_id.clone(),
+                path: path.clone(),
+                file,
+                patterns,
+            })
+        };
+        self.govern(&files, exemptions).refused_contents().into_iter().filter_map(suspect).collect()
+    }
+}
+
+impl Suspect {
+    /// Takes the file's next piece. The need names the pattern, because the text that matched must
+    /// reach no log.
+    pub fn search(&self, scan: &mut ContentScan, piece: &[u8], is_last: bool) -> Option<Need> {
+        let pattern = scan.find(&self.patterns, piece, is_last)?.as_str();
+        let what = format!("to hold nothing that matches `{pattern:.200}`");
+        Some(paths_need(NeedKind::OtherContent, &self.change, [&self.path].into_iter(), &what))
+    }
+
+    /// The error for what [`Self::search`] has found.
+    pub fn refusal(need: Need) -> Error {
+        let advice = "the policy refuses a content; take it out of every commit that has it, and \
+                      replace it if it is a secret";
+        Error::policy(advice, vec![need])
+    }
+
+    /// A sender's search of the whole file. `read` gives each of the file's objects.
+    pub fn check<E: From<Error>>(
+        &self,
+        read: impl Fn(ObjectId) -> Result<Object, E>,
+    ) -> Result<(), E> {
+        let check = |scan: &mut ContentScan, piece: &[u8], is_last| {
+            self.search(scan, piece, is_last).map_or(Ok(()), |need| Err(Self::refusal(need).into()))
+        };
+        let named = read(self.file.content.into())?;
+        let mut scan = ContentScan::default();
+        let chunks = match self.file.open(named.unpack()).map_err(Error::from)? {
+            Content::Whole(text) => return check(&mut scan, &text, true),
+            Content::Chunked(list) => list.0,
+        };
+        for (chunk, number) in chunks.iter().zip(1..) {
+            check(&mut scan, &read(chunk.blob)?.unpack().plain, number == chunks.len())?;
+        }
+        Ok(())
     }
 }
 

@@ -103,7 +103,6 @@ fn a_cleaned_copy_lands_after_its_large_file_was_deleted_and_purged() {
         if send == "land" {
             land_while_a_replica_is_away(&cluster, &cleaned);
         } else {
-            cluster.expect_failure("cd work; trunkline draft save", "send that content again");
             cluster.shell("cd work; trunkline draft save; trunkline submit").ok();
         }
         cluster.wait_until_stored(3);
@@ -123,6 +122,30 @@ fn a_cleaned_copy_lands_after_its_large_file_was_deleted_and_purged() {
         cluster.purge("dump", 3);
         cluster.wait_until_erased();
         assert_eq!(cluster.shell("find cluster/blobs -type f -size +20k").ok(), "");
+    }
+}
+
+#[test]
+fn several_cleaned_copies_are_accepted_at_the_first_attempt() {
+    let cluster = Cluster::small();
+    let commit = "git add .; git -c user.name=A -c user.email=a@example.com commit -qm Cleaned";
+    let clone = "git clone -q --depth 1 $(trunkline git-url)";
+    let ways = [
+        ("trunkline checkout --method plain", "trunkline draft save -m Cleaned".to_owned()),
+        (clone, format!("{commit}; git push origin HEAD:refs/for/main")),
+        (clone, format!("{commit}; git push")),
+    ];
+    cluster.land("Rules", &[("POLICY", "refuse_content = ['hunter2']")]);
+    for ((get, send), number) in ways.iter().zip([2, 4, 6]) {
+        let [one, two] = [number, number + 1].map(|seed| text(seed, 2_200_000));
+        cluster.land("Leak", &[("one", &format!("{one}key")), ("two", &format!("{two}key"))]);
+        cluster.land("Clean", &[("one", "none"), ("two", "none")]);
+        ["one", "two"].into_iter().for_each(|path| drop(cluster.purge(path, number)));
+        cluster.wait_until_erased();
+        cluster.write("one", one);
+        cluster.write("two", two);
+        let script = format!("{get} work{number}; cd work{number}; cp ../one ../two .; {send}");
+        cluster.shell(&format!("export no_proxy='*'; {script}")).ok();
     }
 }
 
@@ -176,8 +199,32 @@ fn a_blob_store_keeps_what_another_cluster_may_need() {
     first.shell("trunkline verify; trunkline down --dir cluster").ok();
     assert!(second.run("purge status").ok().contains(&format!("forget-trunk {trunk}")));
     second.run(&format!("purge forget-trunk {trunk}")).ok();
+    assert_eq!(second.audit_events("").pop().unwrap()["trunk"], trunk);
     second.wait_until_erased();
     secrets[1].expect_gone(&first, "cluster/blobs");
+}
+
+#[test]
+fn a_restore_that_has_missed_a_purge_must_be_repeated() {
+    let (first, second) = (Cluster::small(), Cluster::small());
+    first.land("Leak", &[("key", "secret")]);
+    first.land("Clean", &[("key", "none")]);
+    first.run("backup backup").ok();
+    second.write("store.toml", format!("[store]\nfolder = {:?}\n", first.path("cluster/blobs")));
+    let restore = format!(
+        "rm -r cluster; trunkline restore {} --dir cluster --store store.toml",
+        first.path("backup").display()
+    );
+    second.shell(&format!("trunkline down --dir cluster; {restore}")).ok();
+    first.purge("key", 1);
+    first.wait_until_erased();
+    let up = "trunkline up --detach --dir cluster --port 0 --store store.toml";
+    second.expect_failure(up, "run `trunkline restore` again");
+
+    second.shell(&restore).ok();
+    let second = second.start_again("--replicas 1 --caches 1 --store store.toml");
+    second.expect_purged_everywhere("1/key");
+    second.run("verify").ok();
 }
 
 /// The land must wait, because a replica that has not heard of the waiver could delete the new copies.

@@ -50,9 +50,10 @@ fn a_large_file_a_branch_and_a_git_push_are_searched_too() {
         "trunkline branch create one; trunkline checkout one --at one --method plain; cd one
          cp ../key .; trunkline commit -m Key; trunkline land".to_owned(),
         format!(
-            "export no_proxy='*'; git clone -q {gateway}/trunk.git; cd trunk; cp ../key .; git add key
+            "export no_proxy='*'; git clone -q {gateway}/trunk.git; cd trunk; cp ../key ../large/dump .; git add .
              git -c user.name=A -c user.email=a@example.com commit -qm Key; git push"
         ),
+        "cd trunk; no_proxy='*' git push origin HEAD:refs/for/main".to_owned(),
     ];
     for script in scripts {
         let run = cluster.shell(&script);
@@ -61,6 +62,8 @@ fn a_large_file_a_branch_and_a_git_push_are_searched_too() {
             "{run}"
         );
     }
+    // The key follows random bytes, which compression leaves as they are.
+    assert_eq!(cluster.shell("grep -rls hunter2 cluster").stdout(), "");
     cluster
         .shell("cd large; truncate -s 9000010 dump; trunkline commit --amend; trunkline land")
         .ok();

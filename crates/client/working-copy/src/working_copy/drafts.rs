@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{ChangeId, FileChange, Revision, Selection, Seq, VersionNumber};
-use trunkline_protocol::{Draft, NewChangeset, SaveRequest, new_retry_id};
+use trunkline_protocol::{Draft, NewChangeset, Resends, SaveRequest, new_retry_id};
 
 use super::WorkingCopy;
 use crate::disk::folders_above;
@@ -97,31 +97,45 @@ impl WorkingCopy<'_> {
             });
         }
         self.refuse_unconverted_commits()?;
-        let objects = self.with_objects(&self.local_objects(&stack)?, |objects| {
-            self.host.stage_drafts(objects)
-        })?;
-
-        // If the answer is lost, the next command must be able to recognise these versions as its own.
-        for commit in &stack {
-            self.draft_entry(&commit.change_id).unanswered = Some(commit.changes.clone());
-        }
-        self.save()?;
-        let (base, base_id) = (self.state.head.origin.base, Some(self.state.head.origin.base_id));
-        let versions = self.host.save_drafts(SaveRequest {
-            retry_id: new_retry_id(),
-            base,
-            base_id,
-            parent: None,
-            stack: stack.clone(),
-            replaces,
-            objects,
-            spares_other_saves: false,
-            keeps_mode: Vec::new(),
-        })?;
+        let versions = self.upload_and_save(&stack, &replaces)?;
         let drafts = Vec::from_iter(stack.into_iter().zip(versions));
         self.record_versions(&drafts);
         self.save()?;
         Ok(SaveOutcome { drafts, amended_count, left_out_count })
+    }
+
+    fn upload_and_save(
+        &mut self,
+        stack: &[NewChangeset],
+        replaces: &[VersionNumber],
+    ) -> Result<Vec<VersionNumber>> {
+        self.check_contents(stack)?;
+        let (ids, mut resends) = (self.local_objects(stack)?, Resends::default());
+        loop {
+            let objects = self.with_objects(&ids, |objects| self.host.stage_drafts(objects))?;
+            let has_uploaded = objects.len() < ids.len();
+
+            // If the answer is lost, the next command must be able to recognise these versions as its own.
+            for commit in stack {
+                self.draft_entry(&commit.change_id).unanswered = Some(commit.changes.clone());
+            }
+            self.save()?;
+            let saved = self.host.save_drafts(SaveRequest {
+                retry_id: new_retry_id(),
+                base: self.origin().base,
+                base_id: Some(self.origin().base_id),
+                parent: None,
+                stack: stack.to_vec(),
+                replaces: replaces.to_vec(),
+                objects,
+                spares_other_saves: false,
+                keeps_mode: Vec::new(),
+            });
+            match saved {
+                Err(Error::Trunk(refusal)) if has_uploaded && resends.should_follow(&refusal) => {}
+                saved => return saved,
+            }
+        }
     }
 
     /// Saves the stack if a commit has other files than its draft, because the trunk accepts only a

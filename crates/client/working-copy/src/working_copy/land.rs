@@ -8,7 +8,8 @@
 use std::collections::HashSet;
 
 use trunkline_model::{Object, ObjectId, RepoPath, Selection, Seq};
-use trunkline_protocol::{ErrorCode, Freshness, LandRequest, NewChangeset, PackedObject};
+use trunkline_policy::Suspect;
+use trunkline_protocol::{ErrorCode, Freshness, LandRequest, NewChangeset, PackedObject, Resends};
 
 use super::WorkingCopy;
 use super::landed::{Land, outcomes_of};
@@ -120,14 +121,15 @@ impl WorkingCopy<'_> {
         Ok(())
     }
 
-    /// An upload leaves out the contents that the replicas hold from an earlier upload, and those can
-    /// expire before the land arrives. The land is then invalid, and a second upload sends them.
     fn upload_and_send(&mut self, conditions: &LandConditions) -> Result<Seq> {
-        let mut is_first_attempt = true;
+        if conditions.override_reason.is_none() {
+            self.check_contents(&self.state.stack)?;
+        }
+        let mut resends = Resends::default();
         loop {
             let ids = self.local_objects(&self.state.stack)?;
             let inline_objects = self.stage(&ids)?;
-            let may_retry = is_first_attempt && inline_objects.len() < ids.len();
+            let may_retry = inline_objects.len() < ids.len();
             self.state.head.land_status = LandStatus::Unanswered;
             self.state.begin_log(&self.disk.state_folder())?;
             self.state.head.sent = Some(SentLand {
@@ -142,11 +144,10 @@ impl WorkingCopy<'_> {
             match self.send(inline_objects) {
                 Err(Error::Trunk(refusal))
                     if may_retry
-                        && refusal.code == ErrorCode::Invalid
+                        && resends.should_follow(&refusal)
                         && self.state.head.land_status == LandStatus::Idle => {}
                 sent => return sent,
             }
-            is_first_attempt = false;
         }
     }
 
@@ -274,6 +275,16 @@ impl WorkingCopy<'_> {
             }
         }
         Ok(Some(seq))
+    }
+
+    /// Fails if a policy refuses one of the contents that are about to be uploaded.
+    pub(super) fn check_contents(&self, stack: &[NewChangeset]) -> Result<()> {
+        let contents = &self.contents;
+        let check = |suspect: &Suspect| match contents.objects_of(&suspect.file)?.is_empty() {
+            true => Ok(()),
+            false => suspect.check(|id| contents.object(id)),
+        };
+        parallel::map(&self.host.suspects(stack)?, 1, check).map(drop)
     }
 
     /// The objects of the stack's contents that have not landed.

@@ -154,6 +154,13 @@ impl WorkingCopyHost for MemoryTrunk {
         Ok(None)
     }
 
+    fn suspects(
+        &self,
+        _: &[trunkline_protocol::NewChangeset],
+    ) -> Result<Vec<trunkline_policy::Suspect>> {
+        Ok(Vec::new())
+    }
+
     fn stage_drafts(
         &self,
         _: &mut dyn Iterator<Item = Result<Object>>,

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::fmt::Write;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use trunkline_client::Client;
 use trunkline_model::{ChangeId, DraftVersion, Seq, VersionNumber};
 use trunkline_protocol::{Draft, Error, ErrorCode, Result, SaveRequest, new_retry_id};
 
@@ -66,12 +67,14 @@ impl PushInProgress<'_> {
             parent: None,
             stack,
             replaces: targets.iter().filter_map(Target::replaced_version).collect(),
-            objects: self.send_contents(self.payer.client.stage_draft(), commits).await?,
+            objects: Vec::new(),
             spares_other_saves: false,
             keeps_mode: Vec::new(),
         };
         let mut text = String::new();
-        let versions = self.payer.client.save_drafts(request).await?;
+        let save =
+            |objects| self.payer.client.save_drafts(SaveRequest { objects, ..request.clone() });
+        let versions = self.send_with_contents(Client::stage_draft, &request.stack, save).await?;
         for (target, version) in targets.iter().zip(&versions) {
             let _ = writeln!(text, "Saved the draft {} as version {version}.", target.id);
             if let Some(replaced) = target.replaced_version().filter(|old| old != version) {

@@ -1,13 +1,15 @@
 //! Lands the commits of a push, each at most once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use trunkline_client::Staging;
+use trunkline_client::{Client, Staging};
 use trunkline_git_format::GitId;
 use trunkline_model::{BranchNumber, ChangeId, ChangesetId, RepoPath, Seq};
 use trunkline_protocol::{
-    Caller, Error, ErrorCode, LandRequest, LogRequest, PackedObject, Result, Summary, new_retry_id,
+    Caller, Error, ErrorCode, LandRequest, LogRequest, NewChangeset, PackedObject, Resends, Result,
+    Summary, new_retry_id,
 };
 
 use super::commits::{Chain, PushedCommit, forced_push};
@@ -128,21 +130,42 @@ impl PushInProgress<'_> {
         ChangeId::new(id).expect("it has 78 bytes")
     }
 
-    /// Uploads the contents that came in the pack for these commits, or returns them if they are few.
-    pub(super) async fn send_contents(
+    /// Uploads the contents of a stack that came in the pack, and then calls `send`. If the contents
+    /// are few, `send` gets them instead.
+    pub(super) async fn send_with_contents<T, F: Future<Output = Result<T>>>(
         &self,
-        mut staging: Staging,
-        commits: &[PushedCommit],
-    ) -> Result<Vec<PackedObject>> {
-        let files = commits.iter().flat_map(|it| it.changes.iter()).filter_map(|it| it.file);
-        let contents =
-            files.filter_map(|file| Some((file.content, self.chain.contents.get(&file.content)?)));
-        for objects in BTreeMap::from_iter(contents).into_values() {
-            for object in objects {
+        stage: fn(&Client) -> Staging,
+        stack: &[NewChangeset],
+        send: impl Fn(Vec<PackedObject>) -> F,
+    ) -> Result<T> {
+        let files =
+            stack.iter().flat_map(|commit| commit.changes.iter()).filter_map(|change| change.file);
+        let contents = BTreeSet::from_iter(files.map(|file| file.content));
+        let objects =
+            contents.iter().filter_map(|content| self.chain.contents.get(content)).flatten();
+        let objects =
+            Arc::new(BTreeMap::from_iter(objects.map(|object| (object.id(), object.clone()))));
+        let mut suspects = self.payer.client.suspects(stack).await;
+        suspects.retain(|suspect| self.chain.contents.contains_key(&suspect.file.content));
+        if !suspects.is_empty() {
+            let objects = objects.clone();
+            let read = move |id| Ok(objects[&id].clone());
+            let check = move || suspects.iter().try_for_each(|suspect| suspect.check(&read));
+            self.payer.compute(check).await?;
+        }
+        let mut resends = Resends::default();
+        loop {
+            let mut staging = stage(&self.payer.client);
+            for object in objects.values() {
                 staging.add_object(object.clone()).await?;
             }
+            let inline = staging.finish().await?;
+            let has_uploaded = inline.len() < objects.len();
+            match send(inline).await {
+                Err(refusal) if has_uploaded && resends.should_follow(&refusal) => {}
+                verdict => return verdict,
+            }
         }
-        staging.finish().await
     }
 
     /// The land that an earlier push made of this commit, if any.
@@ -186,25 +209,22 @@ impl PushInProgress<'_> {
             self.check_lands_in_between(base, landed, commits).await?;
             (base, base_id) = (last.seq, last.id);
         }
-        let objects = self.send_contents(self.payer.client.stage(), commits).await?;
         let stack = commits.iter().map(|it| it.changeset(self.change_id(it.id))).collect();
-        // Both sends share it, so that a refusal of the second also stops a delayed copy of the first.
+        // All sends share it, so that a refusal of the last also stops a delayed copy of the first.
         let retry_id = Some(new_retry_id());
-        let request = LandRequest {
-            base,
-            base_id: Some(base_id),
-            stack,
-            objects,
-            retry_id,
-            ..Default::default()
-        };
-        match self.payer.client.land(request.clone()).await {
-            Err(refusal) if refusal.needs_contents == Some(true) => {
-                self.send_reused_contents(commits).await.map_err(|_| refusal)?;
-                self.payer.client.land(request).await
+        let request =
+            &LandRequest { base, base_id: Some(base_id), stack, retry_id, ..Default::default() };
+        let land = |objects| async move {
+            let request = LandRequest { objects, ..request.clone() };
+            match self.payer.client.land(request.clone()).await {
+                Err(refusal) if refusal.needs_contents == Some(true) => {
+                    self.send_reused_contents(commits).await.map_err(|_| refusal)?;
+                    self.payer.client.land(request).await
+                }
+                verdict => verdict,
             }
-            verdict => verdict,
-        }
+        };
+        self.send_with_contents(Client::stage, &request.stack, land).await
     }
 
     /// Uploads the contents that did not come in the pack, such as that of a renamed file.

@@ -296,10 +296,10 @@ impl Contents {
                 missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
                 return Err(match self.lost.contains(&(*content).into()) {
                     true => Error::lost_content(*content),
-                    false if self.waived.contains(&(*content).into()) => Error::invalid(
-                        "a file shares chunks with a purged file, which the servers have only now \
-                         agreed to store; send the change again",
-                    ),
+                    false if self.waived.contains(&(*content).into()) => Error::invalid(format!(
+                        "a file shares the chunk {content} with a purged file, and the servers have \
+                         only now agreed to store it; send the change again"
+                    )),
                     false => Error::invalid(format!(
                         "the content {content} was not sent with the change, and was not uploaded \
                          in the last few hours; send it again"
