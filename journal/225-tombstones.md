@@ -52,6 +52,6 @@ S3 cannot fence a deletion. So the chunk is stored only after every node has rep
 
 ## For the next engineer
 
-- A command streams chunks before their list, so its first upload is dropped, and it must send the change again. `land` does that by itself, but `draft save` and the Git gateway do not.
+- A command streams chunks before their list, so its first upload is dropped, and it must send the change again. `land`, `draft save` and the Git gateway do that by themselves, but `import git` does not.
 - A replica that is paused in a deletion, removed, and resumed after a waiver could delete a returned chunk. So could a deletion that the store carries out very late, or another trunk's. Only the ten minutes of retention cover those.
 - A writer can have chunks waived by naming them, and can land the secret in a changed file. Both were always so for small files.

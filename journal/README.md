@@ -95,6 +95,7 @@ section "What holds today", and leave the rest.
 | 241 | [The order in which checkouts get memory](241-the-order-of-turns.md) |
 | 242 | [A job on an empty machine](242-a-job-on-an-empty-machine.md) |
 | 255 | [Checking the release](255-checking-the-release.md) |
+| 265 | [Two names of one person](265-two-names-of-one-person.md) |
 | 192 | [The merge queue](192-the-merge-queue.md) |
 | 193 | [Driving a long queue](193-driving-a-long-queue.md) |
 | 196 | [Release branches and tags](196-branches-and-tags.md) |

@@ -18,6 +18,7 @@ Bugs with one cause share a file.
 - [A first sign-in took a name that already meant somebody](sign-in-review.md)
 - [`verify --record` forgot damage, and vouched for a backup that it had never read](verify-record-vouched-for-too-much.md)
 - [A purge harmed others, or left a copy](purge-review.md)
+- [A name, a token or a secret outlived its removal](sign-in-and-purge-second-review.md)
 - [A checkout in memory did not know which files it had got](checkout-in-memory-lacked-its-state.md)
 - [A bind mount on a container's host followed a folder to the next job](host-bind-mount-follows-a-folder.md)
 - [The error about a damaged lock named no file](damaged-lock-is-not-named.md)

@@ -19,4 +19,4 @@ Tier 2. These were found with a provider on loopback, before any release had sig
 ## What stays open
 
 Nothing links a person to a name that is not bound to them. So the holder of a token, or a person whose binding a restore has lost, can sign in under a new name.
-That name owns nothing, but it can approve where a policy has `approvals` and no owners. Only refusing every first sign-in would stop that.
+That name owns nothing, but it can approve where a policy has `approvals` and no owners. [No rule can stop that](../265-two-names-of-one-person.md) without refusing honest people too.
