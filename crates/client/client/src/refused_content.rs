@@ -54,8 +54,7 @@ impl Client {
             let selection = Selection::from(paths.to_vec());
             for item in self.manifest(head, Seq::ZERO, &selection).await?.items {
                 let file = item.file.filter(|file| {
-                    file.size <= POLICY_BYTES_MAX as u64
-                        && matches!(file.mode, Mode::File | Mode::Exec)
+                    file.size <= POLICY_BYTES_MAX && matches!(file.mode, Mode::File | Mode::Exec)
                 });
                 files.extend(policy_folder(&item.path).zip(file));
             }
