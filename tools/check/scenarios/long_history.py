@@ -94,6 +94,8 @@ class History(Workload):
         # Some paths of another revision are missing here, are folders, or lie beneath a file.
         paths = self.rng.sample(sorted(self.some_revision()[1]), self.rng.choice([1020, 1024, 1500, 2500]))
         paths += [paths[0], f"{self.rng.choice(FOLDERS)}/d3", self.rng.choice([*FOLDERS, *["missing"] * 10])]
+        # From 8,192 paths on, the node cache lists the files itself.
+        paths += [f"{self.rng.choice(FOLDERS)}/missing{number}" for number in range(self.rng.choice([0, 8192]))]
         (listing := root.with_suffix(".list")).write_text("".join(f"{self.folder}/{path}\n" for path in paths))
         method = self.rng.choice(["plain", "overlay", "memory", "memory"])
         event = machine.cli("checkout", root, "--paths-from", listing, "--at", revision, "--method", method)[0]

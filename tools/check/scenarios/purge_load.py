@@ -65,11 +65,11 @@ class PurgeLoad(Workload):
         self.races: list[dict] = []
         self.commits: set[str] = set()
 
-    def write(self, files: dict[str, bytes | None], as_draft: bool = False) -> tuple[str, str]:
+    def write(self, files: dict[str, bytes | None], as_draft: bool = False, may_wait: bool = False) -> tuple[str, str]:
         """Returns the answer and the revision."""
         answer, got = self.try_save(self.mark(), files) if as_draft else self.try_put(files)
         # The caller judges a wait for erased chunks, and must go on to record its secret.
-        need(answer in ("ok", "purged") or "shares chunks" in got.get("message", ""), f"a write got {answer}: {got}")
+        need(answer in ("ok", "purged") or may_wait, f"a write got {answer}: {got}")
         revision = "" if answer != "ok" else got["version"] if as_draft else str(self.saw(got["seq"]))
         self.files += [(revision, f"{self.folder}/{path}", data) for path, data in files.items() if revision and data]
         return answer, revision
@@ -126,7 +126,7 @@ class PurgeLoad(Workload):
             self.write_erased_chunks(f"{name}/late", cleaned + relative)
 
     def write_erased_chunks(self, path: str, data: bytes) -> None:
-        answer = self.write({path: data}, as_draft=self.chance(0.3))[0]
+        answer = self.write({path: data}, as_draft=self.chance(0.3), may_wait=True)[0]
         self.observe("P8 P283", "the answer to a file that has the other chunks of a purged one", answer, "ok", path)
 
     def note_read(self, file: tuple[str, str, bytes], node: str, t0: float, answer: str) -> None:

@@ -134,8 +134,15 @@ def no_reader_shows_a_purged_text(actor: Actor) -> None:
         routes += [f"/v1/file/{revision}/{path}", f"/v1/grep/{revision}?pattern={secret[:9]}"]
         commands += [["cat", path, "--at", revision], ["grep", secret[:9], "--at", revision]]
 
+    def whole_answer(route: str, node: dict) -> object:
+        """A page whose time is up may be empty, so a search is repeated until it fits one page."""
+        deadline = now() + 60
+        while (answer := actor.call(route, node=node)) and "/grep/" in route and answer[1].get("next"):
+            need(now() < deadline, f"{route} never fitted one page")
+        return answer
+
     def readers() -> list[str]:
-        answers = {f"{node['name']} {route}": actor.call(route, node=node) for node in rig.nodes for route in routes}
+        answers = {f"{node['name']} {route}": whole_answer(route, node) for node in rig.nodes for route in routes}
         answers |= {str(words): actor.command(rig.program, *map(str, words)) for words in commands}
         for method in "plain", "overlay", "memory", "mount":
             flags = ["mount"] if method == "mount" else ["checkout", "--paths-from", listing, "--method", method]
