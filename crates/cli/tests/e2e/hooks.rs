@@ -209,6 +209,31 @@ fn a_hook_gets_only_its_kinds_and_paths_and_only_while_it_runs() {
 }
 
 #[test]
+fn a_folders_hook_gets_every_run_of_the_folders_check() {
+    let cluster = Cluster::small();
+    let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
+    cluster.land("Policy", &[("src/app/POLICY", "queue = true\n[check.test]\nby = \"ci\"\n")]);
+    let receiver = Receiver::start(200);
+    for path in ["src/app/**", ":/src/app", "src/app\r"] {
+        let add = format!("trunkline hook add --json {} --on run --path '{path}'", receiver.url);
+        cluster.shell(&format!("({add} 2>&1 || true) | grep 'would get no events'")).ok();
+    }
+    receiver.add_to(&cluster, "--on run --path src/app");
+    let beside = Receiver::start(200);
+    beside.add_to(&cluster, "--on run --path lib");
+
+    let lower = ada.save("lower", &[("src/app/a", "1")]);
+    ada.save_on(&lower, "top", &[("docs/a", "1")]);
+    ci.check("lower", "test", &lower, true).ok();
+    ada.act("top", "submit", json!({"wait": true}));
+    receiver.expect(&["run d1", "run c1"]);
+    ada.save("middle", &[("src/POLICY", "max_file_bytes = 1000")]);
+    ada.save("root", &[("POLICY", "max_file_bytes = 1000")]);
+    receiver.expect(&["run d1", "run c1", "run d3", "run d4"]);
+    beside.expect(&["run d4"]);
+}
+
+#[test]
 fn a_loss_of_data_pauses_the_hooks_and_a_reused_number_is_a_new_event() {
     let mut cluster = Cluster::start();
     let receiver = Receiver::start(200);

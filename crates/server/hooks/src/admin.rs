@@ -77,8 +77,19 @@ fn check_settings(HookSettings { id, kinds, paths, .. }: &HookSettings) -> Resul
         )
     } else if !(1..=PATHS_MAX).contains(&paths.paths().len()) {
         format!("a hook may have 1 to {PATHS_MAX} paths; name the folders that hold them instead")
+    } else if let Some(path) =
+        paths.paths().iter().find(|path| path.as_str().is_some_and(is_mistyped))
+    {
+        format!(
+            "the hook would get no events for {path:?}; name a file or folder from the root, with no `*`, `:/` or outer spaces"
+        )
     } else {
         return Ok(());
     };
     Err(Error::invalid(problem))
+}
+
+/// A hook's path need not exist yet, so nothing else would tell that it never matches.
+fn is_mistyped(path: &str) -> bool {
+    path.contains('*') || path.starts_with(":/") || path.trim() != path
 }

@@ -5,13 +5,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 use trunkline_model::{
-    Change, DraftEventKind, Layer, RefName, ReleaseEvent, RepoPath, Revision, Seq, Timestamp,
-    TrunkId,
+    Change, DraftEventKind, DraftVersion, Layer, Name, RefName, ReleaseEvent, RepoPath, Revision,
+    Selection, Seq, Timestamp, TrunkId, VersionNumber,
 };
 use trunkline_protocol::{FeedPosition, HookSettings};
 use trunkline_state::{
-    LandRecord, Tables, branch_name, first_version_changes_under, next_position, read_draft_event,
-    read_release_event, read_version,
+    LandRecord, Tables, branch_name, first_version_changes_under, next_position, read_candidate,
+    read_draft_event, read_release_event, read_version,
 };
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_CHANGES_MAX, BATCH_EVENTS_MAX, LISTED_PATHS_MAX};
@@ -132,12 +132,17 @@ impl EventReader<'_> {
         if matches!(event.kind, DraftEventKind::Landed { .. }) || !self.hook.wants_any(&[&kind]) {
             return Ok(None);
         }
-        let lost = || io::Error::other(format!("the version {} is lost", event.version));
-        let version = read_version(tables, event.version)?.ok_or_else(lost)?;
+        let version = self.version(event.version)?;
         let paths = self.changed_paths(version.change_count, |path| {
             first_version_changes_under(tables, &version, path)
         })?;
-        let Some(paths) = paths else { return Ok(None) };
+        let paths = match (paths, &event.kind) {
+            (Some(paths), _) => paths,
+            (None, DraftEventKind::Run { at, .. }) if self.may_need_run(&version, *at)? => {
+                Vec::new()
+            }
+            (None, _) => return Ok(None),
+        };
         let layer = match &event.kind {
             DraftEventKind::Run { at, .. } => at.layer(),
             DraftEventKind::Checked(result) => result.at.layer(),
@@ -152,6 +157,48 @@ impl EventReader<'_> {
         let data =
             with_revision(data, layer.into(), branch_name(tables, version.base.branch())?.as_ref());
         Ok(Some(Event { kind, time: event.time, data }))
+    }
+
+    fn version(&self, number: VersionNumber) -> io::Result<DraftVersion> {
+        let lost = || io::Error::other(format!("the version {number} is lost"));
+        read_version(self.tables, number)?.ok_or_else(lost)
+    }
+
+    /// Whether a run can be for a check of the hook's paths, although `top` touches none of them.
+    /// A lower draft may need that check, and so does a change of a policy above those paths.
+    fn may_need_run(&mut self, top: &DraftVersion, at: Revision) -> io::Result<bool> {
+        let paths = self.hook.paths.paths();
+        let policy = Name::new("POLICY").expect("the name is valid");
+        let folders = paths.iter().flat_map(RepoPath::parents).chain([RepoPath::root()]);
+        let policies = folders.filter_map(|folder| folder.join(&policy).ok());
+        let wanted = Selection::from_iter(policies.chain(paths.iter().cloned()));
+        for version in self.tested_versions(top, at)? {
+            for path in wanted.paths() {
+                self.change_count += version.change_count;
+                if !first_version_changes_under(self.tables, &version, path)?.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The versions whose checks a run answers. On a candidate, that is the stack without its landed drafts.
+    fn tested_versions(&self, top: &DraftVersion, at: Revision) -> io::Result<Vec<DraftVersion>> {
+        let (mut tested, mut parent) = (vec![top.clone()], top.parent);
+        let (Revision::Candidate(number), Some(_)) = (at, parent) else { return Ok(tested) };
+        let lost = || io::Error::other(format!("the candidate {number} is lost"));
+        let versions = read_candidate(self.tables, number)?.ok_or_else(lost)?.versions;
+        let drafts = versions.into_iter().map(|number| Ok(self.version(number)?.draft));
+        let open_drafts = drafts.collect::<io::Result<Vec<_>>>()?;
+        while let Some(number) = parent {
+            let lower = self.version(number)?;
+            parent = lower.parent;
+            if open_drafts.contains(&lower.draft) {
+                tested.push(lower);
+            }
+        }
+        Ok(tested)
     }
 
     /// The first changed paths that the hook's paths cover, or `None` if the change does not concern the hook.
