@@ -79,7 +79,10 @@ pub(crate) async fn keep_storing(replica: Replica) {
             Err(cause) = try_join5(
                 store_backlog(&replica),
                 store_uploads(&replica),
-                read_back::keep_releasing(&replica),
+                async {
+                    seals::until_sealed(&replica).await;
+                    read_back::keep_releasing(&replica).await
+                },
                 seals::keep_sealing(&replica).map(Ok),
                 mirror::keep_matching(&replica).boxed().map(Ok),
             ) => {

@@ -107,17 +107,17 @@ impl BlobStore {
         }
     }
 
-    /// Durably adds a seal to every folder, each of which must hold the seal before it. A folder that
+    /// Durably adds a seal to every folder, each of which must hold the `previous` seal. A folder that
     /// was left out would count as an older copy from then on, unless it is excused.
-    pub async fn put_seal(&self, trunk: TrunkId, number: u64) -> Result<(), Error> {
-        self.require_seal(trunk, number.saturating_sub(1));
+    pub async fn put_seal(&self, trunk: TrunkId, previous: u64, number: u64) -> Result<(), Error> {
+        self.require_seal(trunk, previous);
         for store in self.each().into_iter().filter(BlobStore::is_folder) {
             store
                 .put_named(&format!("{FOUNDERS}/{}", seal_name(trunk, number)), Bytes::new())
                 .await?;
             for name in store.list_named(FOUNDERS).await? {
                 // Other replicas still require the previous seal, and find it without a listing.
-                if seal_number(trunk, &name).is_some_and(|older| older < number.saturating_sub(1)) {
+                if seal_number(trunk, &name).is_some_and(|older| older < previous) {
                     store.delete_named(&format!("{FOUNDERS}/{name}")).await?;
                 }
             }

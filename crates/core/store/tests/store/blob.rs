@@ -165,7 +165,7 @@ async fn a_folder_that_lacks_the_newest_seal_is_unavailable_until_an_operator_ac
     fs::create_dir(&founders).unwrap();
     let store = BlobStore::open_for_node(&Config::Folder(root.path().into()), None).unwrap();
     for number in 1..=4 {
-        store.put_seal(trunk, number).await.unwrap();
+        store.put_seal(trunk, number - 1, number).await.unwrap();
     }
     assert_eq!(fs::read_dir(&founders).unwrap().count(), 2);
     store.require_seal(trunk, 1);
@@ -176,14 +176,14 @@ async fn a_folder_that_lacks_the_newest_seal_is_unavailable_until_an_operator_ac
         assert!(store.put_all(vec![object(2)]).await.is_err());
         assert!(store.stage_all(1, vec![object(2)]).await.is_err());
         assert!(store.get(object(2).id()).await.is_err());
-        assert!(store.put_seal(trunk, number + 1).await.is_err());
+        assert!(store.put_seal(trunk, number, number + 1).await.is_err());
         fs::write(founders.join(format!("seal-{trunk}-{number}")), "").unwrap();
         assert!(store.get(object(2).id()).await.unwrap().is_none());
     }
 
     fs::remove_dir_all(&founders).unwrap();
     fs::create_dir(&founders).unwrap();
-    store.put_seal(trunk, 9).await.expect("an empty subfolder replaces a lost store");
+    store.put_seal(trunk, 8, 9).await.expect("an empty subfolder replaces a lost store");
 }
 
 #[tokio::test]

@@ -132,3 +132,23 @@ async fn an_old_copy_beneath_the_mount_point_takes_nothing_however_long_the_volu
     assert!(!copy.join("staging").exists());
     assert_eq!(settled(async || cat(&cluster.client, 2, "b").await).await.unwrap(), "second");
 }
+
+#[tokio::test]
+async fn a_new_leader_does_not_reuse_a_seal_that_was_written_but_never_recorded() {
+    let mut cluster = Cluster::create(3, &[]).await;
+    start_retaining(&mut cluster).await;
+    let folder = cluster.store_folder();
+    let (founders, prefix) = (folder.join("founders"), format!("seal-{}-", cluster.client.trunk()));
+    let newest_seal = || {
+        let names = fs::read_dir(&founders).unwrap().flatten().map(|entry| entry.file_name());
+        names.filter_map(|name| name.to_str()?.strip_prefix(&prefix)?.parse::<u64>().ok()).max()
+    };
+    until(async || newest_seal()).await;
+    cluster.stop_all().await;
+    let unrecorded = newest_seal().unwrap() + 1;
+    fs::write(founders.join(format!("{prefix}{unrecorded}")), "").unwrap();
+
+    // A copy that is made now holds that seal, and passes until there is a later one.
+    cluster.start_all().await;
+    until(async || newest_seal().filter(|number| *number > unrecorded)).await;
+}

@@ -184,17 +184,18 @@ async fn a_folder_is_sealed_while_the_other_is_down_and_the_other_can_return() {
     let [away, volume] = ["away", "volume"].map(|name| first.with_extension(name));
     fs::rename(&first, &away).unwrap();
     let copy = copy_folder(&second);
-    let newest_seal = |store: &Path| {
+    let seals = |store: &Path| -> std::collections::BTreeSet<u64> {
         let names = fs::read_dir(store.join("founders")).unwrap().flatten();
         let number = |name: &str| name.strip_prefix("seal-")?.rsplit('-').next()?.parse().ok();
-        names.filter_map(|entry| number(entry.file_name().to_str()?)).max().unwrap_or(0_u64)
+        names.filter_map(|entry| number(entry.file_name().to_str()?)).collect()
     };
-    // Each new leader seals at once. The second new seal shows that the first is in the log.
-    while newest_seal(&second) < newest_seal(&copy) + 2 {
-        let leader = cluster.leader().await;
+    // Each new leader seals at once. A seal is deleted only once a later one is in the log.
+    let oldest = until(async || seals(&second).first().max(seals(&copy).last()).copied()).await;
+    while seals(&second).contains(&oldest) {
+        let (leader, before) = (cluster.leader().await, seals(&second));
         cluster.stop(leader).await;
         cluster.start_all().await;
-        until(async || (newest_seal(&second) > newest_seal(&copy)).then_some(())).await;
+        until(async || (seals(&second).last() > before.last()).then_some(())).await;
     }
 
     fs::rename(&second, &volume).unwrap();
