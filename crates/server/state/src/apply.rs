@@ -31,6 +31,25 @@ pub struct Applied {
     pub announced_lands: Vec<Bytes>,
 }
 
+impl Applied {
+    pub(crate) fn of(mut state: Transaction<'_>, replies: Vec<Reply>) -> Self {
+        let policy_edits = std::mem::take(&mut state.policy_edits);
+        let queued_batches = std::mem::take(&mut state.queued_batches);
+        let upload_events = std::mem::take(&mut state.upload_events);
+        let announced_lands = std::mem::take(&mut state.announced_lands);
+        let (writes, info) = state.finish();
+        Applied {
+            writes,
+            replies,
+            info,
+            policy_edits,
+            queued_batches,
+            upload_events,
+            announced_lands,
+        }
+    }
+}
+
 /// Applies log entries in order.
 ///
 /// The result depends only on the entries and `tables`, and not on how the log is cut into batches.
@@ -69,20 +88,7 @@ pub fn apply_preloaded(
         state.end_command();
         replies.push(reply);
     }
-    let policy_edits = std::mem::take(&mut state.policy_edits);
-    let queued_batches = std::mem::take(&mut state.queued_batches);
-    let upload_events = std::mem::take(&mut state.upload_events);
-    let announced_lands = std::mem::take(&mut state.announced_lands);
-    let (writes, info) = state.finish();
-    Ok(Applied {
-        writes,
-        replies,
-        info,
-        policy_edits,
-        queued_batches,
-        upload_events,
-        announced_lands,
-    })
+    Ok(Applied::of(state, replies))
 }
 
 /// Decides from an entry's header alone whether its command is applied.

@@ -17,7 +17,8 @@ use minicbor::{Decode, Encode};
 use trunkline_model::{RepoPath, Seq};
 
 use crate::history::{changes_in_page, stored_path};
-use crate::tables::{BlankWrites, damaged, encode, read};
+use crate::limits::REPLAYED_ROWS_PER_WRITE;
+use crate::tables::{BlankWrites, Writes, damaged, encode, read};
 use crate::transaction::Transaction;
 use crate::{
     LandRecord, Misfit, PathConflict, PathKey, PathWalk, PreparedLand, Refusal, Table, Tables,
@@ -99,6 +100,7 @@ struct Node {
 }
 
 /// The rows that one land needs, as they are before it.
+#[derive(Default)]
 pub(crate) struct LoadedRows {
     update: IndexUpdate,
     /// The position of each key in [`IndexUpdate::rows`].
@@ -109,8 +111,14 @@ pub(crate) struct LoadedRows {
 impl LoadedRows {
     /// Reads each row that the land needs once, and lists the nodes of each changeset.
     pub(crate) fn load(tables: &dyn Tables, land: &PreparedLand) -> io::Result<Self> {
-        let mut update = IndexUpdate { rows: Vec::new(), blank_writes: None };
-        let (mut positions, mut changesets) = (HashMap::default(), Vec::new());
+        let mut rows = LoadedRows::default();
+        rows.load_next(tables, land).map(|()| rows)
+    }
+
+    /// Turns to another land. The rows that are loaded already stay as they are.
+    pub(crate) fn load_next(&mut self, tables: &dyn Tables, land: &PreparedLand) -> io::Result<()> {
+        let LoadedRows { update, positions, changesets } = self;
+        changesets.clear();
         for changeset in &land.stack {
             let (mut walk, mut nodes) = (PathWalk::on(land.base.branch()), Vec::<Node>::new());
             // The positions of the nodes on the way to the current path, from the top.
@@ -136,7 +144,7 @@ impl LoadedRows {
             }
             changesets.push(nodes);
         }
-        Ok(LoadedRows { update, positions, changesets })
+        Ok(())
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -168,34 +176,53 @@ impl LoadedRows {
     /// Checks the land against the index, and computes the rows after it. The land's first changeset
     /// would take the number after `head`.
     pub(crate) fn judge(
-        self,
+        mut self,
         land: &PreparedLand,
         head: Seq,
     ) -> io::Result<Result<IndexUpdate, Refusal>> {
-        let LoadedRows { mut update, changesets, .. } = self;
-        let conflicts = update.conflicts(&changesets, land.base)?;
+        let conflicts = self.update.conflicts(&self.changesets, land.base)?;
         if !conflicts.is_empty() {
             return Ok(Err(Refusal::Conflict(conflicts)));
         }
         if let Some(message) = &land.misfit_at_base {
             return Ok(Err(Refusal::MisfitAtBase(message.clone())));
         }
+        Ok(self.make_changes(head)?.map_or(Ok(self.update), Err))
+    }
+
+    /// Brings the rows to their state after the land, or stops at its first change that does not fit.
+    pub(crate) fn make_changes(&mut self, head: Seq) -> io::Result<Option<Refusal>> {
+        let LoadedRows { update, changesets, .. } = self;
         for (nodes, seq) in changesets.iter().zip(head.0 + 1..) {
             // Deletions go first, because they make room for a file or a folder of the same name.
             for action in [Action::Delete, Action::Write] {
                 if !head.is_on_branch()
                     && let Some(refusal) = update.first_misfit(nodes, action)?
                 {
-                    return Ok(Err(refusal));
+                    return Ok(Some(refusal));
                 }
                 update.record(nodes, action, Seq(seq))?;
             }
         }
-        Ok(Ok(update))
+        Ok(None)
+    }
+
+    /// The rows in parts of bounded size. They are sorted, which spares the database most of its compaction.
+    pub(crate) fn into_writes(self) -> impl Iterator<Item = Writes> {
+        let mut rows = self.update.rows;
+        rows.sort_unstable_by(|(left, _), (right, _)| left.as_bytes().cmp(right.as_bytes()));
+        (0..rows.len()).step_by(REPLAYED_ROWS_PER_WRITE).map(move |start| {
+            let mut writes = Writes::default();
+            for (key, row) in rows[start..].iter().take(REPLAYED_ROWS_PER_WRITE) {
+                writes.set(Table::Paths, key.as_bytes(), Some(encode(row)));
+            }
+            writes
+        })
     }
 }
 
 /// The rows that one land writes, held in memory until the land is accepted.
+#[derive(Default)]
 pub(crate) struct IndexUpdate {
     rows: Vec<(PathKey, PathRow)>,
     blank_writes: Option<Box<BlankWrites>>,

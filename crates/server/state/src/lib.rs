@@ -56,6 +56,7 @@ mod proposal;
 mod purges;
 mod quotas;
 mod releases;
+mod replay;
 mod reply;
 mod restore;
 mod retained;
@@ -110,6 +111,7 @@ pub use releases::{
     find_name, has_release_receipt, read_branch, read_release_event, release_events_after,
     tags_after,
 };
+pub use replay::{IndexedStack, ReplayedIndex};
 pub use reply::{
     DraftReceipt, Misfit, Outcome, PathConflict, Refusal, Reply, decode_reply, encode_reply,
 };

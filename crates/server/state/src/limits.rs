@@ -27,6 +27,9 @@ pub(crate) const BYTES_PER_WEIGHT: u64 = 256;
 /// The memory that a buffered write takes beside its key and value.
 pub(crate) const WRITE_OVERHEAD_BYTES: usize = 128;
 
+/// A restore stores the path index in parts of this many rows, which take about 24 MiB.
+pub(crate) const REPLAYED_ROWS_PER_WRITE: usize = 1 << 17;
+
 /// The memory that is allowed for dropping stored objects. The command does not say how many
 /// objects it drops, and the leader lets one command cover up to about 130,000.
 pub(crate) const DROP_CONTENTS_MEMORY_BYTES: u64 = 16 << 20;

@@ -8,10 +8,9 @@ use std::io;
 
 use bytes::Bytes;
 use trunkline_model::{
-    ChangeId, Changes, Changeset, Extensions, Header, LandCost, LandTooLarge, RepoPath, Seq, codec,
+    ChangeId, Changes, Extensions, Header, LandCost, LandTooLarge, RepoPath, Seq, codec,
 };
 
-use crate::command::PreparedChangeset;
 use crate::limits::{ENTRY_BYTES, HEADER_BYTES_MAX, MESSAGE_BYTES_MAX};
 use crate::rule::{self, Verdict};
 use crate::{
@@ -84,18 +83,8 @@ impl Proposal {
     /// No limit applies. The changeset has landed before, perhaps under other limits, and the entry
     /// is applied directly and never enters the log.
     pub fn restore_entry(head: Seq, header: Header, changes: &Changes) -> Bytes {
-        Self::restore_prepared(head, vec![history::prepare(header, changes)])
-    }
-
-    /// Like [`Self::restore_entry`], for one or more consecutive changesets.
-    pub fn restore_stack_entry(head: Seq, stack: Vec<Changeset>) -> Bytes {
-        let prepare = |changeset: Changeset| history::prepare(changeset.header, &changeset.changes);
-        Self::restore_prepared(head, stack.into_iter().map(prepare).collect())
-    }
-
-    fn restore_prepared(head: Seq, stack: Vec<PreparedChangeset>) -> Bytes {
-        let token = TokenId::new(stack[0].header.landed_by.clone(), 0);
-        let land = PreparedLand::new(token, head, stack);
+        let token = TokenId::new(header.landed_by.clone(), 0);
+        let land = PreparedLand::new(token, head, vec![history::prepare(header, changes)]);
         Command::Land { land, objects: Vec::new() }.encode()
     }
 

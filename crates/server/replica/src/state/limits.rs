@@ -20,6 +20,9 @@ pub(super) const UNFLUSHED_BYTES_MAX: usize = (256 << 20) + UPLOAD_BUFFER_BYTES;
 /// bytes.
 pub(super) const CACHED_TABLES: [(Table, u64); 2] =
     [(Table::Metadata, 8 << 20), (Table::Paths, 96 << 20)];
+/// A restore keeps this many rows of the path index in memory, which take up to about 600 MiB. That holds
+/// 3 million files and their folders.
+pub(super) const REPLAYED_INDEX_ROWS_MAX: usize = 4_000_000;
 /// How many announced lands have their rows loaded at once. The largest takes about 100 MiB.
 pub(super) const PRELOADS_MAX: usize = 4;
 /// A verdict follows its announcement within seconds, unless its writer has gone.

@@ -360,12 +360,22 @@ impl State {
     }
 
     fn apply_batch(&self, entries: &[Bytes], meta: Option<Bytes>) -> io::Result<Vec<Reply>> {
+        self.apply_with(meta, |live| {
+            let preloads = live.preloads.take(live, entries);
+            counter!("trunkline_preloaded_lands_total").increment(preloads.len() as u64);
+            trunkline_state::apply_preloaded(&ApplyingTables(live), entries, preloads)
+        })
+    }
+
+    /// Makes the writes that `apply` computes, and announces their effects.
+    fn apply_with(
+        &self,
+        meta: Option<Bytes>,
+        apply: impl FnOnce(&LiveState) -> io::Result<trunkline_state::Applied>,
+    ) -> io::Result<Vec<Reply>> {
         let (live, start) = (self.live()?, Instant::now());
         live.check()?;
-        let preloads = live.preloads.take(&*live, entries);
-        counter!("trunkline_preloaded_lands_total").increment(preloads.len() as u64);
-        let applied = trunkline_state::apply_preloaded(&ApplyingTables(&live), entries, preloads);
-        let mut applied = applied.map_err(|cause| live.fail(cause))?;
+        let mut applied = apply(&live).map_err(|cause| live.fail(cause))?;
         applied.writes.set(Table::Metadata, META_KEY, meta);
         let waiting_bytes = live.write(applied.writes);
         for entry in applied.announced_lands {

@@ -15,7 +15,7 @@ use trunkline_state::{
 use super::State;
 
 impl State {
-    /// Lands each changeset by the ordinary rule, so the state is the one that a log would give.
+    /// Replays the history, so that the state has the rows that a log would give.
     pub async fn restore(
         &self,
         history: impl IntoIterator<Item = io::Result<HistoryItem>>,

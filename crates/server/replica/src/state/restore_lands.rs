@@ -1,49 +1,29 @@
-//! Replays a backup's lands. One thread reads and hashes them, one applies them, and one flushes.
+//! Replays a backup's lands. One thread reads them, one indexes their paths, one appends them, and one flushes.
 
 use std::io;
 use std::iter::{self, Peekable};
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use bytes::Bytes;
-use trunkline_model::{Changeset, ChangesetId, Extensions, Seq};
-use trunkline_state::{Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem, Proposal};
+use trunkline_model::Changeset;
+use trunkline_state::{Command, HistoryItem, IndexedStack, ReplayedIndex};
 
-use super::State;
-use super::limits::FLUSH_EARLY_BYTES;
+use super::limits::{FLUSH_EARLY_BYTES, REPLAYED_INDEX_ROWS_MAX};
+use super::live::ApplyingTables;
+use super::{LiveState, State};
 
-/// A batch lands as one stack, which reads and writes the index row of each folder only once. It ends at
-/// this weight. Each land and each path weighs 1, and so does each 100 bytes of a header.
+/// A stack ends at this weight. Each land and each path weighs 1, and so does each 100 bytes of a header.
 /// The state's digest depends on this limit, and all first replicas must have the same digest.
-const BATCH_WEIGHT: usize = 16_384;
+const STACK_WEIGHT: usize = 16_384;
 
-/// Consecutive lands, of which only the last may change a policy.
-struct LandBatch {
-    parent: ChangesetId,
-    last: Seq,
-    entry: Bytes,
-    changes_a_policy: bool,
-}
-
-impl LandBatch {
-    fn next(lands: &mut impl Iterator<Item = Changeset>, head: &mut Seq) -> Option<Self> {
-        let (mut stack, mut weight, mut changes_a_policy) = (Vec::new(), 0, false);
-        while !changes_a_policy
-            && weight < BATCH_WEIGHT
-            && let Some(land) = lands.next()
-        {
-            changes_a_policy = land.header.extensions.get(Extensions::POLICY_EDITS).is_some();
-            weight += 1 + land.changes.len() + land.header.variable_bytes() / 100;
-            stack.push(land);
-        }
-        let (parent, base) = (stack.first()?.parent, *head);
-        head.0 += stack.len() as u64;
-        Some(LandBatch {
-            parent,
-            last: *head,
-            entry: Proposal::restore_stack_entry(base, stack),
-            changes_a_policy,
-        })
+fn next_stack(lands: &mut impl Iterator<Item = Changeset>) -> Option<Vec<Changeset>> {
+    let (mut stack, mut weight) = (Vec::new(), 0);
+    while weight < STACK_WEIGHT
+        && let Some(land) = lands.next()
+    {
+        weight += 1 + land.changes.len() + land.header.variable_bytes() / 100;
+        stack.push(land);
     }
+    (!stack.is_empty()).then_some(stack)
 }
 
 impl State {
@@ -58,47 +38,57 @@ impl State {
             _ => None,
         };
         let mut lands = iter::once(first).chain(iter::from_fn(next_land));
-        let mut head = self.info().head;
-        let ((batch_sender, batches), (flush_sender, flushes)) = (sync_channel(0), sync_channel(0));
-        let live = &self.live()?;
+        let (stack_sender, stacks) = sync_channel(1);
+        let (indexed_sender, indexed_stacks) = sync_channel(1);
+        let (flush_sender, flushes) = sync_channel(0);
+        let (live, index) = (&self.live()?, ReplayedIndex::after(self.info().head));
         std::thread::scope(|scope| {
-            // The state remembers a failed flush, and the next batch reports it.
+            // The state remembers a failed flush, and the next stack reports it.
             scope.spawn(move || flushes.iter().try_for_each(|()| live.flush()));
-            let applying = scope.spawn(move || {
-                for batch in batches {
-                    self.restore_batch(batch)?;
+            let indexing = scope.spawn(move || index_paths(live, index, stacks, indexed_sender));
+            let appending = scope.spawn(move || {
+                for stack in indexed_stacks {
+                    self.append_stack(stack)?;
                     if live.unflushed_bytes() > FLUSH_EARLY_BYTES {
                         let _ = flush_sender.try_send(());
                     }
                 }
                 Ok(())
             });
-            // Sending fails only if applying has failed.
-            let _ = iter::from_fn(|| LandBatch::next(&mut lands, &mut head))
-                .try_for_each(move |batch| batch_sender.send(batch));
-            applying.join().expect("applying does not panic")
+            // Sending fails only if a later step has failed.
+            let _ = iter::from_fn(|| next_stack(&mut lands))
+                .try_for_each(move |stack| stack_sender.send(stack));
+            [indexing, appending]
+                .into_iter()
+                .try_for_each(|step| step.join().expect("replaying does not panic"))
         })
     }
 
-    fn restore_batch(&self, batch: LandBatch) -> io::Result<()> {
-        let before = self.info();
-        let (first, last) = (before.head.next(), batch.last);
-        let refused =
-            |why: &str| io::Error::other(format!("changesets {first} to {last} are wrong: {why}"));
-        if batch.parent != before.head_id {
-            return Err(refused("they do not follow the one before"));
+    fn append_stack(&self, stack: IndexedStack) -> io::Result<()> {
+        if self.info().feature_level < stack.feature_level() {
+            self.apply_batch(&[Command::RaiseFeatureLevel(stack.feature_level()).encode()], None)?;
         }
-        if before.feature_level < DRAFTS_FEATURE_LEVEL && batch.changes_a_policy {
-            self.apply_batch(&[Command::RaiseFeatureLevel(DRAFTS_FEATURE_LEVEL).encode()], None)?;
-        }
-        // Each changeset met the policies when it first landed.
-        let entry = EntryHeader::judged_by(&batch.entry, before.policy_version)?;
-        if let Some(Err(refusal)) = self.apply_batch(&[entry], None)?.pop() {
-            return Err(refused(&refusal.to_string()));
-        }
-        if self.info().head != last {
-            return Err(refused("a change id is used twice"));
-        }
-        Ok(())
+        self.apply_with(None, |live| stack.apply(&ApplyingTables(live))).map(drop)
     }
+}
+
+fn index_paths(
+    live: &LiveState,
+    mut index: ReplayedIndex,
+    stacks: Receiver<Vec<Changeset>>,
+    next_step: SyncSender<IndexedStack>,
+) -> io::Result<()> {
+    let store = |writes| {
+        live.write(writes);
+        live.flush()
+    };
+    for stack in stacks {
+        if next_step.send(index.add(live, stack)?).is_err() {
+            return Ok(());
+        }
+        if index.row_count() > REPLAYED_INDEX_ROWS_MAX {
+            index.take_writes().try_for_each(store)?;
+        }
+    }
+    index.take_writes().try_for_each(store)
 }

@@ -8,11 +8,12 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use trunkline_model::{Change, Changes, Changeset, ChangesetId, RepoPath, Seq};
 use trunkline_state::{
-    Command, LandRecord, MemoryTables, Preload, Proposal, Refusal, apply_preloaded, find_change,
+    Command, KeyRange, LandRecord, MemoryTables, Preload, Proposal, Refusal, ReplayedIndex, Table,
+    Tables, apply_preloaded, find_change,
 };
 
 use crate::naive::{Naive, Stack, Verdict};
-use crate::support::{Trunk, file, header, path, token};
+use crate::support::{Trunk, changes, file, header, path, token};
 
 /// What to do to a path. It is turned into changes once the files at the head are known, since
 /// blind changes would nearly all be invalid.
@@ -163,7 +164,8 @@ impl Run {
         }
     }
 
-    fn check_history(&self) {
+    fn check_history(&self) -> Vec<Changeset> {
+        let mut history = Vec::new();
         let (state, mut parent) = (&self.trunk.0, ChangesetId::ROOT);
         for ((id, changes), seq) in self.naive.history.iter().zip((1..).map(Seq)) {
             let expected = Changeset { parent, header: header(id), changes: changes.clone() };
@@ -172,8 +174,32 @@ impl Run {
             assert_eq!(record.pages(state).flat_map(Result::unwrap).collect::<Vec<_>>(), **changes);
             assert_eq!(find_change(state, None, &expected.header.change_id).unwrap(), Some(seq));
             parent = expected.id();
+            history.push(expected);
         }
         assert_eq!(self.trunk.info().head_id, parent);
+        history
+    }
+
+    /// A restore must write the rows that the log has written, however often it stores its index.
+    fn check_replay(&self, history: &[Changeset], stack_len: usize, rows_max: usize) {
+        let (mut replayed, mut index) = (Trunk::default(), ReplayedIndex::after(Seq::ZERO));
+        for stack in history.chunks(stack_len) {
+            let stack = index.add(&replayed.0, stack.to_vec()).unwrap();
+            if index.row_count() > rows_max {
+                index.take_writes().for_each(|writes| replayed.0.write(&writes));
+            }
+            replayed.0.write(&stack.apply(&replayed.0).unwrap().writes);
+        }
+        index.take_writes().for_each(|writes| replayed.0.write(&writes));
+        for table in [Table::Paths, Table::ChangeIds, Table::History] {
+            let rows = |trunk: &Trunk| {
+                Vec::from_iter(trunk.0.scan(table, &KeyRange::prefix(b"")).map(Result::unwrap))
+            };
+            assert_eq!(rows(&replayed), rows(&self.trunk), "{table:?}");
+        }
+        let [restored, logged] = [replayed.info(), self.trunk.info()]
+            .map(|info| (info.head, info.head_id, info.total_weight));
+        assert_eq!(restored, logged);
     }
 }
 
@@ -192,15 +218,36 @@ fn verdict(reply: Result<u64, Refusal>) -> Verdict {
     }
 }
 
+#[test]
+fn a_replay_refuses_lands_that_cannot_have_landed() {
+    let land = |parent, id, list| Changeset { parent, header: header(id), changes: changes(list) };
+    let first = land(ChangesetId::ROOT, "one", "a");
+    for (second, reason) in [
+        (land(first.id(), "one", "b"), "used twice"),
+        (land(first.id(), "two", "a/b"), "a/b"),
+        (land(ChangesetId::ROOT, "two", "b"), "do not follow"),
+    ] {
+        let (mut tables, mut index) = (MemoryTables::default(), ReplayedIndex::after(Seq::ZERO));
+        let mut replay = |land| {
+            let applied = index.add(&tables, vec![land]).and_then(|stack| stack.apply(&tables));
+            applied.map(|applied| tables.write(&applied.writes))
+        };
+        replay(first.clone()).unwrap();
+        let error = replay(second).unwrap_err().to_string();
+        assert!(error.contains(reason), "{error}");
+    }
+}
+
 proptest! {
     #[test]
     fn every_verdict_is_the_naive_one_however_the_log_is_batched(
         steps in vec(step(), 1..60),
         batch_len in 2..20usize,
+        rows_max in 0..40usize,
     ) {
         let mut run = Run::default();
         steps.iter().for_each(|step| run.take(step));
-        run.check_history();
+        run.check_replay(&run.check_history(), batch_len / 2, rows_max);
 
         let mut batched = MemoryTables::default();
         let mut preloaded = MemoryTables::default();
