@@ -50,6 +50,9 @@ pub(crate) const BATCH_BYTES_MAX: usize = 4 << 20;
 /// A tree node is stored as at most this many differences in a row. Each costs a read one more
 /// lookup, and each node that ends a chain is stored whole. Stored rows do not depend on this limit.
 pub(crate) const NODE_DELTAS_MAX: u8 = 15;
+/// The memory for the stored rows of nodes. Two versions of a node share most of their chain, so comparing two
+/// trees would otherwise read those rows twice.
+pub(crate) const RECENT_ROWS_BYTES: u64 = 32 << 20;
 /// No tree node has more plain bytes. A node ends once its entries weigh 6 KiB, and an entry's
 /// encoding is at most a sixth larger than its weight.
 pub(crate) const NODE_BYTES_MAX: usize = 8 << 10;

@@ -70,12 +70,12 @@ pub(crate) fn read_with_depth(
 
 /// The node that has taken the key for this start of an id.
 fn read_short(rows: &KeySpace, id: ShortId) -> io::Result<Option<(Object, Depth)>> {
-    let Some(row) = rows.get::<NodeRow>(&short_key(id))? else { return Ok(None) };
+    let Some(row) = rows.get_unchanging::<NodeRow>(&short_key(id))? else { return Ok(None) };
     let damage = || rows.store.mark_corrupt(damaged("a stored tree node is damaged"));
     let mut chain = vec![row];
     while let Some(&NodeRow { base: Some(base), depth, .. }) = chain.last() {
         // The depth must fall, so damaged rows cannot lead in a circle.
-        let row = rows.get::<NodeRow>(&short_key(base))?.filter(|row| row.depth < depth);
+        let row = rows.get_unchanging::<NodeRow>(&short_key(base))?.filter(|row| row.depth < depth);
         chain.push(row.ok_or_else(damage)?);
     }
     let (mut plain, mut buffer) = (Vec::new(), vec![0; NODE_BYTES_MAX]);

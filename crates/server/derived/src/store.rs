@@ -10,11 +10,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 use trunkline_database::{Database, Durability, Folder, Keys, Rows, damaged};
 use trunkline_model::codec;
 
 use crate::cursor::{Cursor, Kind};
-use crate::limits::BATCH_BYTES_MAX;
+use crate::limits::{BATCH_BYTES_MAX, RECENT_ROWS_BYTES};
 
 /// All rows are in one table.
 const TABLE: usize = 0;
@@ -27,12 +29,31 @@ const ROW_OVERHEAD_BYTES: usize = 128;
 pub(crate) struct DerivedStore {
     pub(crate) database: Database,
     is_corrupt: AtomicBool,
+    /// The rows that [`KeySpace::get_unchanging`] has read lately, by their full keys.
+    recent_rows: Cache<Vec<u8>, Bytes, RowWeight>,
+}
+
+#[derive(Clone)]
+struct RowWeight;
+
+impl Weighter<Vec<u8>, Bytes> for RowWeight {
+    fn weight(&self, key: &Vec<u8>, value: &Bytes) -> u64 {
+        (ROW_OVERHEAD_BYTES + key.len() + value.len()) as u64
+    }
 }
 
 impl DerivedStore {
     pub(crate) fn open(folder: &Arc<dyn Folder>, generation: u64) -> io::Result<Arc<Self>> {
         let database = Database::open(folder, generation)?;
-        Ok(Arc::new(DerivedStore { database, is_corrupt: AtomicBool::new(false) }))
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(RECENT_ROWS_BYTES as usize / 256)
+            .weight_capacity(RECENT_ROWS_BYTES)
+            // Most rows are read twice in quick succession, and then never again.
+            .hot_allocation(0.25)
+            .build()
+            .expect("the cache's options are valid");
+        let recent_rows = Cache::with_options(options, RowWeight, <_>::default(), <_>::default());
+        Ok(Arc::new(DerivedStore { database, is_corrupt: AtomicBool::new(false), recent_rows }))
     }
 
     /// Has everything derived again, and returns `cause`.
@@ -88,6 +109,20 @@ impl KeySpace {
 
     pub(crate) fn get<T: for<'b> Decode<'b, ()>>(&self, key: &[u8]) -> io::Result<Option<T>> {
         self.get_bytes(key)?.map(|value| self.store.decode(&value)).transpose()
+    }
+
+    /// Like [`Self::get`], for a row that never changes once it is written. It may come from memory.
+    pub(crate) fn get_unchanging<T: for<'b> Decode<'b, ()>>(
+        &self,
+        key: &[u8],
+    ) -> io::Result<Option<T>> {
+        let (store, key) = (&self.store, self.full_key(key));
+        store.check_usable()?;
+        let value = match store.recent_rows.get(&key) {
+            None => store.get(&key)?.inspect(|value| store.recent_rows.insert(key, value.clone())),
+            recent => recent,
+        };
+        value.map(|value| store.decode(&value)).transpose()
     }
 
     /// The values from the key `last` down to the key `first`, both included.
@@ -171,6 +206,7 @@ impl Batch {
         rows.dedup_by(|later, kept| later.0 == kept.0);
         let mut writes = rows.iter().map(|(key, value)| (TABLE, &key[..], value.as_deref()));
         let committed = store.database.commit(&mut writes, Durability::Unsynced);
+        rows.iter().for_each(|(key, _)| drop(store.recent_rows.remove(key)));
         committed.map_err(|cause| store.mark_corrupt(cause))
     }
 
