@@ -94,6 +94,7 @@ section "What holds today", and leave the rest.
 | 240 | [Bind mounts that the node cache cannot see](240-unseen-bind-mounts.md) |
 | 241 | [The order in which checkouts get memory](241-the-order-of-turns.md) |
 | 242 | [A job on an empty machine](242-a-job-on-an-empty-machine.md) |
+| 253 | [The release against its predecessor](253-the-release-against-its-predecessor.md) |
 | 255 | [Checking the release](255-checking-the-release.md) |
 | 265 | [Two names of one person](265-two-names-of-one-person.md) |
 | 192 | [The merge queue](192-the-merge-queue.md) |
