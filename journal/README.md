@@ -80,6 +80,7 @@ section "What holds today", and leave the rest.
 | 212 | [Overload: a window at the caches, which was not kept](212-overload-once-more.md) |
 | 213 | [A storm of clients that are themselves slow](213-a-storm-of-slow-clients.md) |
 | 217 | [Long histories, measured again](217-long-histories-measured-again.md) |
+| 250 | [A year of history](250-a-year-of-history.md) |
 | 220 | [Sign-in, and revoking one token](220-sign-in.md) |
 | 221 | [The audit stream and the access log](221-audit-stream-and-access-log.md) |
 | 222 | [Offline tokens for a region that is cut off](222-offline-tokens.md) |
