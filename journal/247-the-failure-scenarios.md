@@ -5,24 +5,27 @@ No run that reached that comparison found a wrong answer.
 
 ## The runs
 
-All runs have the changes of f8f7bf5b, unless the table says "before". The busy machine had 32 cores and a load average of 50 to 270.
+All runs have the changes of f8f7bf5b, unless the table says "before". The busy machine had 32 cores and a load average of 50 to 640.
+The other machine ran nothing else, but its twelve runs of (b) overlapped on eleven cores, and those that ended last passed. Only their last lines were kept, so the causes of its failures are not known.
+
+The simulation passed the 20,000 seeds from 9100000 with `--regions`, in a release build with those changes.
 
 | Scenario | On the busy machine | On a quiet machine |
 |---|---|---|
 | (a) The leader's region is lost, with the only blob store | Passed once. Twice the script could not move the leader, and ended before the fault | |
 | (a) The same with two stores | Passed three times, with pauses of 1.00, 1.16 and 1.38 s | |
-| (b) A starved cache | Before: passed once in four. Now: once in three | |
-| (b) A slow follower | | |
-| (b) A slow or starved leader | Before: passed once in one | |
-| (b) A slow blob store | Before: passed once in one | |
+| (b) A starved cache | Before: passed one of four. Now: one of six | Passed one of three. Checkouts had a p99 of 0.22 to 0.58 s |
+| (b) A slow follower | Passed two of three | Passed one of three. Checkouts had a p99 of 0.5 to 0.6 s |
+| (b) A slow or starved leader | Before: passed once in one. Now: two of three | Passed one of three. Lands had a p99 of 1.1, 1.7 and 0.5 s |
+| (b) A slow blob store | Before: passed once in one | Passed three of three |
 | (c) All replicas lose power while the store is down | Failed once in one. The rolling restart before it paused lands for 0.17 s | |
 | (d) A far region is cut off for 90 s | Failed once in one, after 56 s | |
 | (d) The same with offline tokens | Passed three times | |
 | (e) A restart and a crash beside a dead replica | Failed once in one | |
-| (f) 16,000 writers reconnect | Failed twice in two. 3,568 had not landed after 60 s, and in the second run the last took 49 s | |
-| (h) A rolling restart in a burst | Failed once in one. The script could not keep up with its own jobs, and lands had a p99 of 2.8 s | |
-| `trunkline-faults failover` | Passed once in one, with a pause of 748 ms | |
-| `trunkline-faults overload` | | |
+| (f) 16,000 writers reconnect | Failed twice in two. 3,568 had not landed after 60 s, and in the second run the last took 49 s | Passed one of three. All writers landed in each, half of them within 20 to 24 s |
+| (h) A rolling restart in a burst | Failed once in one. The script could not keep up with its own jobs, and lands had a p99 of 2.8 s | Passed three of three |
+| `trunkline-faults failover` | Passed once in one, with a pause of 748 ms | Passed three of three, with 490, 492 and 496 ms |
+| `trunkline-faults overload` | Not run | Not run. [The last runs](212-overload-once-more.md) are older |
 | `trunkline-faults lost-region` | Passed once in one, with a pause of 504 ms | |
 
 In (a), one Python process carries all packets between the regions. In one run that ended early, the news of an election took 1.7 s to cross a link of 20 ms. In the first run with two stores, most lands failed during the warm-up, which the script does not judge.
