@@ -36,8 +36,15 @@ The same person wrote and judged this correction.
 
 The search for lost work also learned that a line which is typed into a conflicted file, after a killed pull, waits outside the folder. It now aborts that pull, and requires the line.
 
+## What it found
+
+- [A landed content went into an old copy of the blob store](bugs/log-seal-that-was-never-recorded.md), once, on a busy machine. The logs showed a stop just after an election. Adding the next seal's file by hand then repeated the loss in every run.
+- Unfinished multipart uploads in a bucket kept a purged content. A killed node had probably left them. Only a search of the bucket's own memory could see them, since no listing of objects shows them.
+
 ## Wrong guesses
 
+- Run 7109 seemed to purge two files that nobody had purged. The scenario had stopped at a retryable error, before it recorded its own purges. It now records that error as a violation, and goes on.
+- In that run one search lacked a text before its purge. The answer was not recorded. It was probably an empty page with a cursor, so the scenario now asks again in that case.
 - Run 7102 seemed to lose contents with a replaced bucket. The scenario had stopped waiting for the second copies after 90 s, and then took the first bucket away.
   It still records that delay as a violation, but now waits before it goes on.
 - `purge` seemed to fail beside a frozen bucket. It takes effect, and exits with 75 because a loss of data could still undo it.
