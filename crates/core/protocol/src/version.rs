@@ -19,8 +19,8 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// This program's range. Release 0.1.0 has version 5, and release 0.2.0 has version 6.
-    pub const SUPPORTED: VersionRange = VersionRange { oldest: 5, newest: 6 };
+    /// This program's range. Release 0.2.0 has version 6, and release 0.3.0 has version 7.
+    pub const SUPPORTED: VersionRange = VersionRange { oldest: 6, newest: 7 };
 
     /// Refuses a caller whose [`VERSION_HEADER`](crate::wire::VERSION_HEADER) does not overlap this
     /// range, and says which side to upgrade.
