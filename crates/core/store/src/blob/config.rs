@@ -13,6 +13,7 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 use super::Error;
+use super::checked_http::CheckingConnector;
 use super::folder::{self, Folder};
 
 /// In TOML, `[store]` with `folder = "..."`, or a table `[store.s3]`.
@@ -189,6 +190,7 @@ impl S3Config {
         let mut builder = self
             .credentials_from(std::env::vars_os())
             .with_client_options(client)
+            .with_http_connector(CheckingConnector)
             .with_endpoint(endpoint)
             .with_bucket_name(&self.bucket)
             .with_region(&self.region)

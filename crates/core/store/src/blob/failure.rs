@@ -3,7 +3,9 @@
 use std::error::Error as StdError;
 use std::time::{Duration, Instant};
 
-use object_store::RetryError;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{GetResult, ObjectStore, ObjectStoreExt, RetryError};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 
@@ -23,7 +25,37 @@ fn response(error: &object_store::Error) -> Option<(StatusCode, &str)> {
 /// bucket, or from a proxy, and then says nothing about the key.
 pub(super) fn is_absence(error: &object_store::Error) -> bool {
     matches!(error, object_store::Error::NotFound { .. })
-        && response(error).is_none_or(|(_, body)| body.is_empty() || body.contains("NoSuchKey"))
+        && response(error).is_none_or(|(_, body)| body.contains("NoSuchKey"))
+}
+
+/// Starts to read a key, or gives `None` if the store lacks it.
+pub(super) async fn get_if_present(
+    store: &dyn ObjectStore,
+    key: &Path,
+) -> object_store::Result<Option<GetResult>> {
+    let cause = match store.get(key).await {
+        Ok(found) => return Ok(Some(found)),
+        Err(cause) => cause,
+    };
+    // Some stores give no reason for a 404, and neither does a proxy that has lost its route.
+    let is_bare = response(&cause) == Some((StatusCode::NOT_FOUND, ""));
+    match is_absence(&cause) || is_bare && !is_listed(store, key).await? {
+        true => Ok(None),
+        false => Err(cause),
+    }
+}
+
+async fn is_listed(store: &dyn ObjectStore, key: &Path) -> object_store::Result<bool> {
+    let mut just_before = key.to_string();
+    just_before.pop();
+    let folder = key.as_ref().rsplit_once('/').map(|(folder, _)| Path::from(folder));
+    let mut listing = store.list_with_offset(folder.as_ref(), &just_before.into());
+    while let Some(listed) = listing.try_next().await? {
+        if listed.location >= *key {
+            return Ok(listed.location == *key);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether the store works, and only asks for fewer requests.

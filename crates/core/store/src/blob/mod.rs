@@ -8,6 +8,7 @@
 //!
 //! So no read misses an acknowledged write, whichever store was down at that time.
 
+mod checked_http;
 mod circuit_breaker;
 mod config;
 mod endpoints;

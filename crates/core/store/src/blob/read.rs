@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use metrics::counter;
+use object_store::ObjectStore;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_model::{OBJECT_BYTES_MAX, Object, ObjectId};
 
@@ -102,12 +102,11 @@ impl SingleStore {
         let key = &Path::from(area.key(id));
         let read = |store: Arc<dyn ObjectStore>| async move {
             counter!("trunkline_store_reads_total").increment(1);
-            match store.get(key).await {
-                Ok(found) if found.meta.size > OBJECT_BYTES_MAX as u64 => Ok(Some(oversized())),
+            match failure::get_if_present(&*store, key).await? {
+                Some(found) if found.meta.size > OBJECT_BYTES_MAX as u64 => Ok(Some(oversized())),
                 // A short body is a slice of the connection's much larger buffer, so copy it.
-                Ok(found) => found.bytes().await.map(|body| Some(Bytes::copy_from_slice(&body))),
-                Err(cause) if failure::is_absence(&cause) => Ok(None),
-                Err(cause) => Err(cause),
+                Some(found) => found.bytes().await.map(|body| Some(Bytes::copy_from_slice(&body))),
+                None => Ok(None),
             }
         };
         self.reads.call(read).await

@@ -119,9 +119,9 @@ impl SingleStore {
     async fn get_through(&self, pool: &RequestPool, name: &str) -> Result<Option<Bytes>, Error> {
         let key = &Path::from(name);
         let read = |store: Arc<dyn ObjectStore>| async move {
-            match store.get(key).await {
-                Err(cause) if failure::is_absence(&cause) => Ok(None),
-                found => found?.bytes().await.map(Some),
+            match failure::get_if_present(&*store, key).await? {
+                None => Ok(None),
+                Some(found) => found.bytes().await.map(Some),
             }
         };
         self.while_mounted(pool.call(read)).await

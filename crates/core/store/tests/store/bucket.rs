@@ -7,14 +7,21 @@ use trunkline_store::{BlobStore, Config, Error};
 
 /// An endpoint that gives these statuses and error codes in turn, and then repeats the last.
 fn endpoint(answers: Vec<(u16, &'static str)>) -> String {
+    serve(move |number, _| {
+        let (status, code) = answers[number.min(answers.len() - 1)];
+        (status, format!("<Error><Code>{code}</Code></Error>"))
+    })
+}
+
+/// An endpoint whose statuses and bodies follow from each request's number and first line.
+fn serve(answer: impl Fn(usize, &str) -> (u16, String) + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for (number, mut link) in listener.incoming().flatten().enumerate() {
             let head = BufReader::new(&link).lines().map_while(Result::ok);
-            head.take_while(|line| !line.is_empty()).for_each(drop);
-            let (status, code) = answers[number.min(answers.len() - 1)];
-            let body = format!("<Error><Code>{code}</Code></Error>");
+            let head = Vec::from_iter(head.take_while(|line| !line.is_empty()));
+            let (status, body) = answer(number, head.first().map_or("", String::as_str));
             let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
             write!(link, "HTTP/1.1 {status} Refused\r\n{headers}\r\n\r\n{body}").ok();
         }
@@ -45,4 +52,37 @@ async fn an_endpoint_without_the_bucket_says_nothing_about_a_key() {
 async fn a_request_outlasts_more_throttling_than_it_has_attempts() {
     let answers = [vec![(503, "SlowDown"); 3], vec![(429, ""), (404, "NoSuchKey")]].concat();
     assert_eq!(bucket(&[endpoint(answers)]).get_named("name").await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_listing_that_fails_with_the_status_200_is_not_an_empty_listing() {
+    let list = async |body: &'static str| {
+        bucket(&[serve(move |_, _| (200, body.into()))]).list_named("folder").await
+    };
+    for body in [
+        "<Error><Code>InternalError</Code></Error>",
+        "<html><body>Sign in</body></html>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+    ] {
+        assert!(matches!(list(body).await, Err(Error::Unavailable(_))), "{body}");
+    }
+    let empty =
+        "<?xml version='1.0'?>\n<ListBucketResult xmlns='s3'><Name>b</Name></ListBucketResult>";
+    assert!(list(empty).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_404_without_a_reason_counts_only_if_a_listing_lacks_the_key_too() {
+    let listing = "<ListBucketResult><Contents><Key>notes/present</Key><Size>1</Size>\
+                   <LastModified>2026-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
+    let store = bucket(&[serve(move |_, request| match request.contains("list-type") {
+        true => (200, listing.into()),
+        false => (404, String::new()),
+    })]);
+    assert!(store.get_named("notes/present").await.is_err());
+    assert_eq!(store.get_named("notes/absent").await.unwrap(), None);
+
+    let without_route = bucket(&[serve(|_, _| (404, String::new()))]);
+    assert!(without_route.get_named("notes/absent").await.is_err());
+    assert!(without_route.delete_named("notes/present").await.is_err());
 }
