@@ -4,7 +4,11 @@ This is the one list of the bugs that tests, reviews and users have found, with 
 what fixed it. The newest come first. A bug that forced a design decision has one line here, and its
 story is in that decision.
 
-## Found in release 0.1.0 and since
+## Found in release 0.2.0 and since
+
+- [Programs of release 0.1.0 escaped the later rules](first-release-escapes-later-rules.md)
+
+## Found in release 0.1.0
 
 Bugs with one cause share a file.
 

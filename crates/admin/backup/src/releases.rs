@@ -42,7 +42,7 @@ pub(crate) struct ClusterReleases {
 
 impl ClusterReleases {
     pub(crate) async fn read(client: &Client) -> Result<Self, BackupError> {
-        let (events, head) = client.all_release_events().await?;
+        let (events, head) = client.release_events(0).await?;
         let (mut needs, mut trunk, mut branch) = (HashMap::new(), Seq::ZERO, BranchNumber(0));
         for (event, count) in events.iter().zip(1..) {
             match event {

@@ -31,9 +31,9 @@ pub fn run(context: &Context, Args { bytes, timeout }: Args) -> Result {
     drop(spinner);
     match end.as_str() {
         "timeout" => context.ui.note(format_args!("note: prewarming stopped after {timeout}")),
-        "unsupported" => context.ui.note(format_args!(
-            "warning: prewarming needs regional caches of release 0.2.0 or later in TRUNKLINE_URL"
-        )),
+        "unsupported" => context
+            .ui
+            .note(format_args!("warning: prewarming needs a regional cache in TRUNKLINE_URL")),
         _ => {}
     }
     context.ui.result(

@@ -6,9 +6,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
 use trunkline_model::RepoPath;
-use trunkline_protocol::{
-    AdminReply, AdminRequest, ErrorCode, Grant, Revocations, Role, TokenInfo,
-};
+use trunkline_protocol::{AdminReply, AdminRequest, Grant, Revocations, Role, TokenInfo};
 
 use super::cluster::note_running;
 use crate::context::Context;
@@ -170,12 +168,7 @@ async fn revoke(context: &Context, client: &Client, name: &str, no_wait: bool) -
         listed => listed.unwrap_or_default(),
     };
     note_running(context, client, None).await;
-    let reply = match client.admin(AdminRequest::RevokeTokenAndWait { name: name.into() }).await {
-        Err(error) if error.code == ErrorCode::Unsupported => {
-            client.admin(AdminRequest::RevokeToken { name: name.into() }).await?
-        }
-        reply => reply?,
-    };
+    let reply = client.admin(AdminRequest::RevokeTokenAndWait { name: name.into() }).await?;
     wait_for_nodes(context, client, reply, no_wait).await;
     let names = || listed.iter().filter(|it| !it.is_revoked).map(|it| it.grant.name.as_str());
     let simplified = |name: &str| name.trim().to_lowercase();

@@ -126,10 +126,6 @@ impl<'a> NodeHost<'a> {
         let call =
             |resources| calls::StartMount { root: root.clone(), at, may_create, resources, draft };
         let mounted = self.ask_daemon(|daemon| daemon.call_with_resources(call));
-        if mounted.is_err() && trunkline_working_copy::has_signpost(&root) {
-            // A node cache of release 0.1.0 says only that the folder holds no working copy.
-            self.call(calls::CheckMountLayout {})?;
-        }
         if let Ok(calls::Mounted { stray_names: Some(names), .. }) = &mounted {
             self.stray_names.get_or_init(|| names.clone());
         }

@@ -98,11 +98,8 @@ impl Client {
         // Fewer paths take under 100 KB as they are.
         const COMPRESSED_PATHS_MIN: usize = 1024;
         if request.selection.paths().len() >= COMPRESSED_PATHS_MIN {
-            match self.call_in_bulk(CompressedManifestCall::new(&request)?).await {
-                // A node of 0.1.0 lacks this call.
-                Err(error) if error.code == trunkline_protocol::ErrorCode::Unsupported => {}
-                answer => return self.note_seen(request.at.trunk_seq(), answer),
-            }
+            let answer = self.call_in_bulk(CompressedManifestCall::new(&request)?).await;
+            return self.note_seen(request.at.trunk_seq(), answer);
         }
         self.note_seen(request.at.trunk_seq(), self.call(request).await)
     }

@@ -3,11 +3,11 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
     ChangeId, DraftChange, DraftEvent, DraftVersion, EventNumber, Layer, Overlay, Page, RepoPath,
-    Revision, Seq, VersionNumber,
+    Seq, VersionNumber,
 };
 use trunkline_protocol::wire::{
-    DraftBaseCall, DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall,
-    DraftVersionCall, LayerBaseCall, OverlayCall, VoidedEventsCall,
+    DraftCall, DraftChangesCall, DraftEventsCall, DraftVersionCall, LayerBaseCall, OverlayCall,
+    VoidedEventsCall,
 };
 use trunkline_protocol::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness,
@@ -76,24 +76,17 @@ impl Client {
 
     /// One version of any draft, without its files.
     pub async fn draft_version(&self, number: VersionNumber) -> Result<DraftVersion> {
-        self.call(DraftVersionCall { number, keeps_merged_authors: Some(true) }).await
+        self.call(DraftVersionCall { number }).await
     }
 
     /// The trunk number on which a layer was written. Fails if its contents have expired.
     pub async fn layer_base(&self, layer: Layer) -> Result<Seq> {
-        match Revision::from(layer).version() {
-            // Nodes of 0.1.0 know only the calls for drafts.
-            Some(number) => self.call(DraftBaseCall(number)).await,
-            None => self.call(LayerBaseCall(layer)).await,
-        }
+        self.call(LayerBaseCall(layer)).await
     }
 
     /// What a layer does to a tree. Fails if its contents have expired.
     pub async fn overlay(&self, layer: Layer) -> Result<Overlay> {
-        match Revision::from(layer).version() {
-            Some(number) => self.call_in_bulk(DraftOverlayCall(number)).await,
-            None => self.call_in_bulk(OverlayCall(layer)).await,
-        }
+        self.call_in_bulk(OverlayCall(layer)).await
     }
 
     /// The changes of one version whose paths sort after `after` (the root, for the first page).

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use trunkline_model::{ContentId, Tombstones};
+use trunkline_protocol::Result;
 use trunkline_protocol::wire::{ReportErasedCall, TombstonesCall};
-use trunkline_protocol::{ErrorCode, Result};
 
 use crate::Client;
 
@@ -12,12 +12,9 @@ use crate::Client;
 pub(crate) type TombstoneListener = Arc<dyn Fn(&str, usize) + Send + Sync>;
 
 impl Client {
-    /// The tombstones that a node knows. A cluster of release 0.1.0 has none.
+    /// The tombstones that a node knows.
     pub async fn tombstones(&self) -> Result<Tombstones> {
-        match self.call(TombstonesCall).await {
-            Err(error) if error.code == ErrorCode::Unsupported => Ok(Tombstones::default()),
-            answer => answer,
-        }
+        self.call(TombstonesCall).await
     }
 
     /// See [`ReportErasedCall`].

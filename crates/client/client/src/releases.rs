@@ -67,16 +67,6 @@ impl Client {
         Ok((events, land.unwrap_or_default()))
     }
 
-    /// All events, also of a cluster of release 0.1.0, which has none.
-    pub async fn all_release_events(&self) -> Result<(Vec<ReleaseEvent>, Seq)> {
-        match self.release_events(0).await {
-            Err(error) if error.code == ErrorCode::Unsupported => {
-                Ok((Vec::new(), self.head(Freshness::Confirmed).await?))
-            }
-            answer => answer,
-        }
-    }
-
     /// The revision that a name stands for. It covers every land that was acknowledged before the call.
     pub async fn resolve(&self, name: RevisionName) -> Result<Revision> {
         let find = |name, number| async move {

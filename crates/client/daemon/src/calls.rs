@@ -167,7 +167,7 @@ messages! {
         #[n(9)] umask: Option<u32>,
         /// The modification time for the files of an overlay. The default is the present.
         #[n(10)] modified: Option<SystemTime>,
-        /// Whether to try a checkout in memory before `method`. A daemon of 0.1.0 ignores it.
+        /// Whether to try a checkout in memory before `method`.
         #[n(11)] prefers_memory: Option<bool>,
     }
     /// What a command learns of a working copy that the daemon has made in its memory.

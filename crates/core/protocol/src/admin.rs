@@ -250,7 +250,7 @@ impl Revocations {
     }
 
     /// The name under which one token is revoked. No token has such a name, so the revocation travels
-    /// and is stored like any other. `holder` is the token's name if a node of 0.1.0 accepts the token.
+    /// and is stored like any other. `holder` is the token's name, if the token is listed.
     pub fn name_of_serial(serial: u64, holder: &str) -> String {
         format!("\r{serial} {holder}")
     }
@@ -265,19 +265,6 @@ impl Revocations {
         let prefix = Self::name_of_serial(serial, "");
         let mut from = self.0.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
         from.next().is_some_and(|(name, _)| name.starts_with(&prefix))
-    }
-
-    /// The list for a node of 0.1.0, which cannot revoke one token. That node is told to refuse the
-    /// older tokens of the same name too, because it must not accept what other nodes refuse.
-    #[must_use]
-    pub fn widened_to_names(&self) -> Revocations {
-        let mut widened = self.clone();
-        let serials = self.0.keys().filter_map(|name| Self::serial_in(name));
-        for (serial, holder) in serials.filter(|(_, holder)| !holder.is_empty()) {
-            let through = widened.0.entry(holder.to_owned()).or_default();
-            *through = serial.max(*through);
-        }
-        widened
     }
 
     /// Whether a token has been revoked: by its name, by its own serial, or through its issuer.
@@ -435,7 +422,7 @@ pub struct TokenInfo {
     /// Whether it has been revoked, by its own name or through its issuer.
     #[n(5)]
     pub is_revoked: bool,
-    /// Its serial number. A replica of 0.1.0 does not tell it.
+    /// Its serial number.
     #[n(6)]
     pub serial: Option<u64>,
     /// Set if caches serve it while they are cut off.

@@ -141,7 +141,7 @@ pub struct ManifestRequest {
     #[n(3)]
     pub after: RepoPath,
     /// Also lists the files with this name in the folders above the selected paths, if `since` is
-    /// empty. A node of 0.1.0 ignores it.
+    /// empty.
     #[n(9)]
     pub outer_name: Option<trunkline_model::Name>,
 }

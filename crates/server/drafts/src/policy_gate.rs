@@ -8,11 +8,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use metrics::counter;
-use tokio::time::timeout;
 use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_model::{
     Actor, BranchNumber, ChangeId, Extensions, FileEntry, Header, Mode, RepoPath, RetryId, Seq,
@@ -26,8 +24,8 @@ use trunkline_protocol::{
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, DraftRecord, EntryHeader, PolicyEdit, Proposal, QUEUE_FEATURE_LEVEL,
-    REFUSED_ATTEMPTS_FEATURE_LEVEL, Tables, disk_error, find_change, refusal_error,
+    Command, DraftRecord, EntryHeader, PolicyEdit, Proposal, Tables, disk_error, find_change,
+    refusal_error,
 };
 
 use crate::conditions::validate_conditions;
@@ -47,8 +45,6 @@ const CHANGESET_POLICY_BYTES_MAX: usize = 768 << 10;
 const STACK_POLICY_BYTES_MAX: u64 = 16 << 20;
 /// What a refusal counts against the caller's quota, since it is kept for good.
 const REFUSAL_BYTES: u64 = 1024;
-/// A new cluster reaches its feature level about a second after it starts.
-const FEATURE_LEVEL_WAIT: Duration = Duration::from_secs(3);
 
 /// One changeset of the land.
 enum Subject {
@@ -433,10 +429,6 @@ pub(crate) fn attempt_of(caller: &Caller, retry_id: RetryId) -> RetryId {
 /// Keeps every later copy of an attempt from taking effect. Afterwards this replica's state shows
 /// whether an earlier copy has.
 pub async fn refuse_for_good(host: &dyn Host, budget: &Budget, attempt: RetryId) -> Result<()> {
-    // During an upgrade from 0.1.0, a refusal must still be given.
-    if host.info().feature_level < REFUSED_ATTEMPTS_FEATURE_LEVEL {
-        return Ok(());
-    }
     host.charge(budget, QuotaPurpose::Land, REFUSAL_BYTES)?;
     let command = Command::RefuseAttempt(attempt).encode();
     host.propose_entry(budget, command).await?.map_err(refusal_error)?;
@@ -528,22 +520,7 @@ pub(crate) async fn read_edits(
         policy_mistakes::refuse_misspelt_names(host, live, policies)?;
         Ok(edits)
     };
-    let edits = host.compute(&context.budget, parse_all).await?;
-    if edits.iter().flat_map(|parsed| &parsed.policy).any(Policy::has_queue_keys) {
-        reach_queue_level(host).await?;
-    }
-    Ok(edits)
-}
-
-/// A replica of 0.1.0 would take a policy with the queue's keys for a malformed one, and lock its folder.
-async fn reach_queue_level(host: &dyn Host) -> Result<()> {
-    let reached = host.reach(|info| info.feature_level >= QUEUE_FEATURE_LEVEL);
-    timeout(FEATURE_LEVEL_WAIT, reached).await.map(drop).map_err(|_| {
-        Error::unsupported(
-            "a POLICY file may use `queue`, `inputs`, `merge`, `deadline_seconds` and \
-             `refuse_content` only once every replica runs release 0.2.0; finish the upgrade first",
-        )
-    })
+    host.compute(&context.budget, parse_all).await
 }
 
 fn malformed(folder: &RepoPath, cause: &impl std::fmt::Display) -> Error {

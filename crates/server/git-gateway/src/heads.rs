@@ -223,7 +223,7 @@ impl GitGateway {
 
     async fn send_offer(&self, repository: &Repository, seq: Seq) -> Result<Option<Seq>> {
         match self.client.offer_git_head(GitHeadOffer { repository: repository.key, seq }).await {
-            // During an upgrade from 0.1.0 there is no record, so every fetch waits for the head.
+            // Below feature level 5 there is no record, so every fetch waits for the head.
             Err(error) if error.code == ErrorCode::Unsupported => Ok(None),
             // Git would take this for a refusal of the user's token, and forget that token.
             Err(error) if error.code == ErrorCode::Unauthenticated => {

@@ -4,8 +4,7 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
-use trunkline_protocol::wire::VERSION_HEADER;
-use trunkline_protocol::{Error, ErrorBody, ErrorCode, VersionRange};
+use trunkline_protocol::{Error, ErrorBody, ErrorCode};
 
 /// What a handler returns.
 pub type ApiResult<T = Response> = Result<T, ApiError>;
@@ -26,11 +25,7 @@ impl IntoResponse for ApiError {
         let status =
             StatusCode::from_u16(error.code.http_status()).expect("each code has a status");
         let mut response = (status, Json(ErrorBody::from(&error))).into_response();
-        if error.code == ErrorCode::NotFound {
-            // Without this header, a client of 0.1.0 takes the answer for that of an outdated server.
-            let versions = VersionRange::SUPPORTED.to_string().try_into();
-            response.headers_mut().insert(VERSION_HEADER, versions.expect("digits fit a header"));
-        } else if error.is_retryable() {
+        if error.is_retryable() {
             response.headers_mut().insert(RETRY_AFTER, error.retry_after_s.unwrap_or(1).into());
         } else if error.code == ErrorCode::Unauthenticated {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

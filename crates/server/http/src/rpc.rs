@@ -20,10 +20,10 @@ use trunkline_protocol::wire::{
     ViewCall, VoidedEventsCall, Wire, encode_objects,
 };
 use trunkline_protocol::{
-    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, Error, FeedEvent,
-    FindPeersCall, GitHeadOffer, GitIndexRequest, LandRequest, LandsByRequest, LogRequest,
-    ManifestRequest, PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery,
-    ReleaseUpdate, Result, SaveRequest, Stream, SubmitRequest,
+    AdminRequest, BlameRequest, CountedJobsCall, DraftQuery, DraftUpdate, FindPeersCall,
+    GitHeadOffer, GitIndexRequest, LandRequest, LandsByRequest, LogRequest, ManifestRequest,
+    PackedObject, PopularFilesRequest, QueueQuery, ReadReport, ReleaseQuery, ReleaseUpdate, Result,
+    SaveRequest, Stream, SubmitRequest,
 };
 use trunkline_repo::{Repo, RequestContext, Service};
 
@@ -160,10 +160,6 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             node.draft_changes(&context, number, after).await
         })
         .write(RoutePolicy::WATCH, |node, context, call: DraftEventsCall| async move {
-            if call.knows_voided_and_renewed != Some(true) {
-                // After `unsupported`, that program would take a backup without the drafts.
-                return Err(Error::invalid("this program is older than 0.1.0; upgrade trunkline"));
-            }
             node.draft_events(&context, call.from).await
         })
         .write(RoutePolicy::HISTORY, |node, context, VoidedEventsCall(after)| async move {
@@ -213,13 +209,8 @@ async fn objects(repo: Repo, ObjectsCall(mut ids, asker): ObjectsCall) -> Result
     Ok(framed(repo.objects(ids, asker).and_then(encode).try_flatten().boxed()))
 }
 
-async fn feed(repo: Repo, FeedCall(from, knows_serials): FeedCall) -> Result<Body> {
-    let events = repo.feed(from.max(Seq(1))).map_ok(move |event| match event {
-        FeedEvent::Revocations(list) if knows_serials.is_none() => {
-            FeedEvent::Revocations(Arc::new(list.widened_to_names()))
-        }
-        other => other,
-    });
+async fn feed(repo: Repo, FeedCall(from, _): FeedCall) -> Result<Body> {
+    let events = repo.feed(from.max(Seq(1)));
     let frames = events.map(|event| event.map_or_else(Frame::Failed, Frame::Event).encode());
     Ok(framed(charge_events(repo.context().budget.clone(), frames)))
 }

@@ -108,16 +108,6 @@ impl Policy {
         names.map(String::as_str).filter(|name| !name.starts_with('@'))
     }
 
-    /// Whether the file has one of the merge queue's keys, which release 0.1.0 cannot parse.
-    pub fn has_queue_keys(&self) -> bool {
-        self.queue.is_some()
-            || self.inputs.is_some()
-            || self.merge.is_some()
-            || self.pattern.is_some()
-            || self.refuse_content.is_some()
-            || self.check.values().any(|check| check.deadline_seconds.is_some())
-    }
-
     /// Stands in for a stored file that does not parse. Only an administrator can get past it.
     pub(crate) fn locked() -> Policy {
         Policy { owners: vec!["@".into()], inherit: Some(false), ..Policy::default() }

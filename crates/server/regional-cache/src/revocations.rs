@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use tokio::time::{sleep, timeout};
 use trunkline_client::Client;
-use trunkline_protocol::{ErrorCode, FeedEvent, Revocations};
+use trunkline_protocol::{ErrorCode, Revocations};
 use trunkline_store::StoredRevocations;
 
 use crate::limits::{CONFIRMATION_INTERVAL, REVOCATIONS_WAIT};
@@ -33,7 +32,7 @@ pub(crate) async fn keep_current(
         let mut news = timeout(REVOCATIONS_WAIT, from_store).await.ok().flatten();
         for upstream in &upstreams {
             if news.is_none() {
-                news = timeout(REVOCATIONS_WAIT, ask(upstream, &trunk)).await.ok().flatten();
+                news = timeout(REVOCATIONS_WAIT, ask(upstream)).await.ok().flatten();
             }
         }
         if let Some((news, age)) = news
@@ -45,20 +44,9 @@ pub(crate) async fn keep_current(
     }
 }
 
-async fn ask(upstream: &Client, trunk: &TrunkState) -> Option<(Arc<Revocations>, Duration)> {
-    match upstream.revocation_news().await {
-        Ok(news) => Some((news.revocations, Duration::from_millis(news.age_ms))),
-        // A node of 0.1.0 tells no age. Its feed begins with the revocations.
-        Err(error) if error.code == ErrorCode::Unsupported => {
-            match upstream.feed(trunk.newest().next()).try_next().await {
-                Ok(Some(FeedEvent::Revocations(revocations))) => {
-                    Some((revocations, Duration::ZERO))
-                }
-                _ => None,
-            }
-        }
-        Err(_) => None,
-    }
+async fn ask(upstream: &Client) -> Option<(Arc<Revocations>, Duration)> {
+    let news = upstream.revocation_news().await.ok()?;
+    Some((news.revocations, Duration::from_millis(news.age_ms)))
 }
 
 /// Tells the replicas of each list that this cache has received, because `token revoke` waits for that.
@@ -72,7 +60,7 @@ pub(crate) async fn keep_confirming(trunk: Arc<TrunkState>, replicas: Client) {
         }
         let is_current = match replicas.confirm_revocations(known.clone()).await {
             Ok(is_current) => is_current,
-            // Until the replicas are upgraded, `token revoke` waits for no node, and says so.
+            // Until a new cluster has reached its feature level, `token revoke` waits for no node, and says so.
             Err(error) if error.code == ErrorCode::Unsupported => false,
             Err(_) => continue,
         };

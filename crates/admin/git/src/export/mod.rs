@@ -38,7 +38,7 @@ pub async fn export(
     out: &mut impl Write,
     on_progress: OnProgress<'_>,
 ) -> Result<ExportReport, GitError> {
-    let (events, head) = client.all_release_events().await?;
+    let (events, head) = client.release_events(0).await?;
     out.write_all(format::START).map_err(GitError::Output)?;
     let progress = TransferProgress { commits: head.0, ..TransferProgress::default() };
     let (commands, skipped) = (Vec::new(), BTreeSet::new());

@@ -1,7 +1,6 @@
 //! An approval or a check result must not outlive the change that it was given for.
 
 use serde_json::{Value, json};
-use trunkline_protocol::wire::{DraftEventsCall, Wire};
 
 use super::{NONE, Person, needs};
 use crate::backups::{destroy_and_restore, first_object, object_file};
@@ -320,17 +319,6 @@ fn an_interrupted_backup_does_not_end_between_a_voided_approval_and_the_next_vot
     };
     interrupt(&cluster, "first");
     interrupt(&destroy_and_restore(cluster, "first"), "second");
-}
-
-/// Such a program would revive voided votes in its backup.
-#[test]
-fn a_program_from_before_the_first_release_is_refused_the_feed_of_drafts() {
-    let cluster = Cluster::small();
-    cluster.write("call", DraftEventsCall { from: None, knows_voided_and_renewed: None }.encode());
-    let body = format!("@{}", cluster.path("call").display());
-    let refusal = cluster.curl("cache-1", "/rpc/draft-events", &["--data-binary", &body]).json();
-    assert_eq!(refusal["error"], "invalid");
-    assert!(refusal["message"].as_str().unwrap().ends_with("upgrade trunkline"), "{refusal}");
 }
 
 #[test]

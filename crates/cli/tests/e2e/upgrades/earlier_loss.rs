@@ -8,20 +8,27 @@ use crate::operations::wait_for_voters;
 
 #[test]
 fn it_is_upgraded_with_equal_states_and_then_refuses_the_tokens_from_before_the_loss() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let (Some(old), new) = (Version::first_release(), Version::newest()) else { return };
     let cluster = old.start_cluster("--caches 1 --git-gateways 0");
     let create =
         |name| old.shell(&cluster, &format!("trunkline token create --role land --name {name}"));
     let before = create("before");
-    cluster.stop_the_survivor_at(cluster.land("Kept", &[("a", "kept")]));
+    old.shell(
+        &cluster,
+        "trunkline checkout work; cd work; printf kept > a; trunkline land -m Kept",
+    );
+    old.shell(&cluster, "trunkline daemon stop");
+    cluster.stop_the_survivor_at(1);
     // This replica will replay the loss's entry under the new version.
     cluster.stop("replica-3", Signal::KILL);
     cluster.stop("replica-2", Signal::KILL);
-    let _survivors = ["replica-1", "replica-2"].map(|name| old.start_alone(&cluster, name));
+    let survivors = ["replica-1", "replica-2"].map(|name| old.start_alone(&cluster, name));
     let url = cluster.node("replica-1").url;
     old.shell(&cluster, &format!("trunkline cluster accept-data-loss --yes --url {url}"));
-    wait_until("it serves", || cluster.run("head").code() == 0);
+    wait_until("it serves", || old.shell(&cluster, "trunkline head || true") == "1\n");
     let after = create("after");
+    drop(survivors);
+    old.shell(&cluster, "trunkline down --dir cluster");
     new.start_node(&cluster, "replica-3");
     wait_for_voters(&cluster, &["replica-1", "replica-2", "replica-3"]);
     let metric = |name| {
@@ -33,8 +40,6 @@ fn it_is_upgraded_with_equal_states_and_then_refuses_the_tokens_from_before_the_
     assert_eq!(metric("trunkline_replica_rebuilds_total"), 0.0);
     assert_eq!(metric("trunkline_snapshots_installed_total"), 0.0);
 
-    cluster.run("down --dir cluster").ok();
-    cluster.restart();
     assert_eq!(cluster.land("After the upgrade", &[]), 2);
     let read_with = |token: &str| cluster.run(&format!("cat a --token {token}"));
     assert!(read_with(&before).to_string().contains("before a loss of data"));

@@ -16,11 +16,18 @@ const SHOW: &str = "export LC_ALL=C; trunkline status; grep -r . * | sort
 
 /// A cluster with a running mount of the old version in `work`, and what that mount shows.
 fn old_mount() -> Option<(Version, Cluster, String)> {
-    let old = needs::fuse().then(Version::oldest)??;
-    let cluster = Cluster::small();
-    cluster.land("Start", &["a", "b", "c", "d/file", "e"].map(|path| (path, "old\n")));
+    let old = needs::fuse().then(Version::first_release)??;
+    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
+    let start = "trunkline checkout start; cd start; mkdir d; echo old | tee a b c d/file e
+        trunkline land -m Start; cd ..; trunkline release start";
+    old.shell(&cluster, start);
     let shown = old.shell(&cluster, &format!("{{ {WORK}; }} >&2; {SHOW}"));
     Some((old, cluster, shown))
+}
+
+fn upgrade_servers(old: &Version, cluster: &Cluster) {
+    old.shell(cluster, "trunkline down --dir cluster");
+    cluster.restart();
 }
 
 #[test]
@@ -29,6 +36,7 @@ fn an_old_mount_opens_whole_wherever_its_migration_is_killed() {
         return;
     };
     old.shell(&cluster, "trunkline daemon stop; mv work original");
+    upgrade_servers(&old, &cluster);
     cluster.run("mount keeps-the-node-cache-running").ok();
     let mut kills = 0;
     for calls in ["/^rename", "/^(rmdir|unlink)", "/^(fsync|fchmod)$"] {
@@ -57,6 +65,7 @@ fn an_old_mount_opens_whole_wherever_its_migration_is_killed() {
 fn a_shell_in_an_old_mounts_folder_cannot_write_to_the_migrated_work() {
     let Some((old, cluster, shown)) = old_mount() else { return };
     old.shell(&cluster, "trunkline daemon stop");
+    upgrade_servers(&old, &cluster);
     let script = format!(
         "top=$PWD; cd work/moved; trunkline mount $top/work >&2
         if touch late; then exit 1; fi; cd $top/work; {SHOW}"
@@ -71,24 +80,21 @@ fn a_shell_in_an_old_mounts_folder_cannot_write_to_the_migrated_work() {
 fn versions_refuse_a_mount_that_they_cannot_share() {
     let Some((old, cluster, shown)) = needs::root().then(old_mount).flatten() else { return };
     let show = || cluster.shell(&format!("cd work; {SHOW}")).ok();
-    assert_eq!(show(), shown, "new commands work with the old node cache");
+    upgrade_servers(&old, &cluster);
     let in_another_container = "umount -l work; export TRUNKLINE_CACHE_DIR=$PWD/cache2
         trunkline mount work 2>&1 | head -1; trunkline daemon stop >&2";
     let mut unshare = cluster.command("unshare");
     let mut said = cluster.finish(unshare.args(["--mount", "sh", "-c", in_another_container])).ok();
 
     cluster.shell("trunkline daemon stop; trunkline mount work; trunkline daemon stop").ok();
-    let commands = "trunkline mount other >&2; cd work
-        for command in status pull 'release .' 'mount .'; do trunkline $command 2>&1 | head -1; done";
+    let commands = "cd work
+        for command in status pull 'release .'; do trunkline $command 2>&1 | head -1; done";
     said += &old.shell(&cluster, &format!("set +o pipefail; {commands}"));
-    said += cluster.run("mount work").to_string().lines().nth(1).unwrap();
     assert_snapshot!(said.replace(cluster.path("work").to_str().unwrap(), "work"), @r#"
     Error: work is mounted by another node cache
     Error: work/.trunkline/state was written by a newer version of trunkline
     Error: work/.trunkline/state was written by a newer version of trunkline
     Error: work/.trunkline/state was written by a newer version of trunkline
-    Error: work exists and is not an empty folder
-    Error: the running node cache is too old for this command
     "#);
     cluster.shell("trunkline daemon stop; trunkline mount work").ok();
     assert_eq!(show(), shown);

@@ -135,37 +135,27 @@ fn a_git_gateway_is_added_to_an_old_cluster() {
 }
 
 #[test]
-fn up_adds_a_search_node_once_every_node_is_upgraded() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+fn up_adds_a_search_node_to_a_cluster_of_the_first_release() {
+    let (Some(old), new) = (Version::first_release(), Version::newest()) else { return };
     let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0 --tls");
-    cluster.land("First", &[("a", "one\n")]);
-    cluster.stop("cache-1", Signal::TERM);
+    old.shell(&cluster, "trunkline checkout work; cd work; echo one > a; trunkline land -m First");
+    old.shell(&cluster, "trunkline daemon stop; trunkline down --dir cluster");
     cluster.configure("cache-1", "memory_bytes", 123_456_789);
     new.start_node(&cluster, "cache-1");
-    assert_eq!(cluster.manifest().search_nodes, []);
-    let cache = cluster.node("cache-1");
-    cluster.stop("replica-1", Signal::TERM);
-    new.start_node(&cluster, "replica-1");
     assert_eq!(cluster.run("grep one").ok(), "a:one\n");
-    assert_eq!(cluster.node("cache-1"), cache);
     assert!(cluster.read("cluster/cache-1/node.toml").contains("123456789"));
 }
 
+/// Its lands have no retry id, so a refusal could not stop a late copy of one.
 #[test]
-fn a_policy_may_use_the_queue_only_once_every_replica_can_read_it() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--caches 1");
-    let upgrade = |name| {
-        cluster.stop(name, Signal::TERM);
-        new.start_node(&cluster, name);
-    };
-    let changes = crate::review::changes(&[("POLICY", "queue = true")]);
-    let land = serde_json::json!({"change_id": "queue", "base": 0, "changes": changes});
-    let answer = || cluster.post("replica-1", "/v1/land", &land).json();
-    upgrade("replica-1");
-    wait_until("the policy is refused", || answer()["error"] == "unsupported");
-    ["replica-2", "replica-3"].into_iter().for_each(upgrade);
-    wait_until("the policy lands", || answer()["seq"] == 1);
+fn a_command_of_the_first_release_is_told_to_upgrade() {
+    let Some(old) = Version::first_release() else { return };
+    let cluster = Cluster::small();
+    for command in ["head", "checkout work", "log"] {
+        let said = old.shell(&cluster, &format!("! trunkline {command} 2>&1"));
+        assert!(said.contains("upgrade trunkline on the client"), "{command}: {said}");
+    }
+    old.shell(&cluster, "! trunkline backup safe");
 }
 
 #[test]
@@ -173,12 +163,9 @@ fn an_old_cache_refuses_a_token_that_is_revoked_by_its_serial() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
     let cluster = old.start_cluster("--replicas 1 --caches 1");
     let [revoked, newer] = [(); 2].map(|()| cluster.created_token("--name ada --role read"));
-    let revoke =
-        format!("token revoke --serial {} --url {}", revoked.1, cluster.node("replica-1").url);
-    assert!(cluster.run(&revoke).to_string().contains("upgrade"));
     cluster.stop("replica-1", Signal::TERM);
     new.start_node(&cluster, "replica-1");
-    cluster.run(&revoke).ok();
+    cluster.run(&format!("token revoke --serial {}", revoked.1)).ok();
     for node in ["replica-1", "cache-1", "git-1"] {
         wait_until("the node refuses the token", || cluster.read_status(node, &revoked.0) == 401);
         assert_eq!(cluster.read_status(node, &newer.0), 200);

@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use super::version::Version;
 use crate::backups::{destroy_and_restore, everything};
-use crate::harness::{Cluster, needs, repository, wait_until};
+use crate::harness::{Cluster, needs, wait_until};
 
 /// Lands a text, a script, a symlink and a chunked file, and then a rename and a deletion.
 const HISTORY: &str = "trunkline checkout first; cd first
@@ -48,14 +48,8 @@ fn assert_the_approved_draft_lands(cluster: &Cluster) {
     assert_eq!(cluster.run("cat lib/b").ok(), "reviewed\n");
 }
 
-fn version_of(short_commit: &str) -> Option<Version> {
-    let list = repository().join("crates/cli/tests/e2e/upgrades/stored-formats");
-    let commits = std::fs::read_to_string(list).unwrap();
-    Version::of_commit(commits.lines().find(|line| line.starts_with(short_commit)).unwrap())
-}
-
 fn data_opens(short_commit: &str, feature_level: u64) {
-    let Some(old) = version_of(short_commit) else { return };
+    let Some(old) = Version::of_commit(short_commit) else { return };
     let has_drafts = feature_level >= 2;
 
     let cluster = old.start_cluster("--caches 1");
@@ -126,8 +120,13 @@ fn the_data_of_the_first_release_opens() {
 }
 
 #[test]
+fn the_data_of_the_second_release_opens() {
+    data_opens("128a5779", 5);
+}
+
+#[test]
 fn a_pull_that_the_first_release_has_stopped_can_be_undone_or_finished() {
-    let Some(old) = version_of("b393457") else { return };
+    let Some(old) = Version::first_release() else { return };
     let cluster = old.start_cluster("--caches 1");
     let kinds = &["checkout", "mount"][..if needs::fuse() { 2 } else { 1 }];
     old.shell(&cluster, "trunkline checkout theirs; cd theirs; seq 9 > a; trunkline land -m First");
@@ -158,8 +157,12 @@ fn a_pull_that_the_first_release_has_stopped_can_be_undone_or_finished() {
 }
 
 fn a_pull_that_the_first_release_was_killed_in_is_finished(kind: &str) {
-    let Some(old) = version_of("b393457").filter(|_| needs::programs(&["strace"])) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
+    let Some(old) = Version::first_release().filter(|_| needs::programs(&["strace"])) else {
+        return;
+    };
+    // Only servers of the release in between serve both commands.
+    let Some(servers) = Version::oldest() else { return };
+    let cluster = servers.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
     let history =
         "trunkline checkout theirs; cd theirs; seq 9 | tee a b c > gone; trunkline land -m First
         sed -i s/1/uno/ a b c; rm gone; trunkline land -m Theirs";

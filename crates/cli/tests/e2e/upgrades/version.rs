@@ -18,9 +18,15 @@ impl Version {
         Self::build(&[])
     }
 
-    /// `None` if the test must be skipped.
-    pub(super) fn of_commit(commit: &str) -> Option<Self> {
-        Self::build(&[commit])
+    /// A commit from the file `stored-formats`, or `None` if the test must be skipped.
+    pub(super) fn of_commit(short_commit: &str) -> Option<Self> {
+        let mut commits = include_str!("stored-formats").lines();
+        Self::build(&[commits.find(|line| line.starts_with(short_commit)).unwrap()])
+    }
+
+    /// Release 0.1.0, whose data must open although its programs are refused.
+    pub(super) fn first_release() -> Option<Self> {
+        Self::of_commit("b393457")
     }
 
     fn build(arguments: &[&str]) -> Option<Self> {

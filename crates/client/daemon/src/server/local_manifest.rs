@@ -30,8 +30,8 @@ pub(super) async fn manifest_page(
     if is_first_page && request.selection.paths().len() >= PATHS_MIN {
         let nodes = HeldNodes { client, trees, by_id: Default::default(), bytes: 0 };
         match first_page(nodes, &request).await {
-            // A node of 0.1.0 sends no tree nodes. Any node lists a tree that is too large to walk here.
-            Err(Error { code: ErrorCode::Unsupported | ErrorCode::TooLarge, .. }) => {}
+            // The server lists a tree that is too large to walk here.
+            Err(Error { code: ErrorCode::TooLarge, .. }) => {}
             outcome => return outcome,
         }
     }

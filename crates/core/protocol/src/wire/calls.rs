@@ -99,8 +99,8 @@ pub struct TombstonesCall;
 #[derive(Debug, Encode, Decode)]
 pub struct ReportErasedCall(#[n(0)] pub Vec<ContentId>);
 
-/// Asks for every land from this number on, without end. A caller that understands the revocation of
-/// one token sets the flag, which release 0.1.0 does not.
+/// Asks for every land from this number on, without end. The flag is always set, because a node of
+/// 0.2.0 otherwise widens the revocation of one token to all older tokens of its name.
 #[derive(Debug, Encode, Decode)]
 pub struct FeedCall(#[n(0)] pub Seq, #[n(1)] pub Option<bool>);
 
@@ -118,9 +118,7 @@ pub struct DraftVersionCall {
     /// The version.
     #[n(0)]
     pub number: VersionNumber,
-    /// Always set, because nodes of 0.1.0 refuse some versions without it.
-    #[n(1)]
-    pub keeps_merged_authors: Option<bool>,
+    // Field 1 was used by release 0.1.0.
 }
 
 /// Asks for the changes of one version whose paths sort after this path.
@@ -149,7 +147,7 @@ pub struct DraftEventsCall {
     /// The number of the first event.
     #[n(0)]
     pub from: Option<EventNumber>,
-    /// Always set. A caller that leaves it out would make a wrong backup, and is refused.
+    /// Always set, because a node of 0.2.0 refuses the call without it.
     #[n(1)]
     pub knows_voided_and_renewed: Option<bool>,
 }
@@ -222,14 +220,6 @@ impl Wire for ReadReport {
     }
 }
 
-/// A node of 0.1.0 would drop a result's guard, which may be wider than the default.
-fn version_of_update(update: &DraftUpdate) -> u32 {
-    match &update.action {
-        crate::DraftAction::Check(result) if result.guard.is_some() => 6,
-        _ => crate::VersionRange::SUPPORTED.oldest,
-    }
-}
-
 macro_rules! calls {
     ($($route:literal: $call:ty => $reply:ty $(, up to $bytes_max:expr)? $(, version $version:path)?;)*) => {$(
         impl Call for $call {
@@ -257,7 +247,7 @@ calls! {
     "draft-overlay": DraftOverlayCall => Overlay;
     "draft-save": SaveRequest => Vec<VersionNumber>, up to 256 << 20;
     "draft-submit": SubmitRequest => Submitted;
-    "draft-update": DraftUpdate => Draft, up to 256 << 10, version version_of_update;
+    "draft-update": DraftUpdate => Draft, up to 256 << 10;
     "draft-version": DraftVersionCall => DraftVersion;
     "feed": FeedCall => Frame;
     "find-change": FindChangeCall => Option<Seq>;

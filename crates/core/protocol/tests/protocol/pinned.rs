@@ -475,11 +475,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         message("DraftUpdate::Check", update(DraftAction::Check(result()))),
         message("DraftUpdate::Rebase", update(DraftAction::Rebase)),
         message("DraftUpdate::Review", update(DraftAction::Review(review))),
-        message("DraftVersionCall", DraftVersionCall { number, keeps_merged_authors: None }),
-        message(
-            "DraftVersionCall with authors",
-            DraftVersionCall { number, keeps_merged_authors: Some(true) },
-        ),
+        message("DraftVersionCall", DraftVersionCall { number }),
         frame("Frame::Failed by policy", Frame::Failed(Error::policy("no", needs()))),
         message(
             "LandRequest with conditions",

@@ -45,7 +45,7 @@ impl GitGateway {
         Ok(Repository::new(RepositoryName::Trunk, store.clone(), tip, old))
     }
 
-    /// The result is `None` during an upgrade from 0.1.0.
+    /// The result is `None` until a new cluster has reached its feature level.
     async fn indexed_tips(&self) -> Result<Option<IndexedTips>> {
         let reply = match self.client.git_index(GitIndexRequest::Tips).await {
             Err(error) if error.code == ErrorCode::Unsupported => return Ok(None),

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use trunkline_model::{BranchNumber, RefName, ReleaseEvent, Seq};
-use trunkline_protocol::{ErrorCode, Result};
+use trunkline_protocol::Result;
 
 pub(crate) use self::refs::{ReleaseRef, ReleaseRefs};
 use crate::limits::REF_LISTS_BYTES;
@@ -103,11 +103,7 @@ impl GitGateway {
     /// The branches and tags, with all that was acknowledged before this call.
     pub(crate) async fn catalog(&self, payer: &Payer) -> Result<Arc<Catalog>> {
         let known = self.releases.catalog.lock().events.len();
-        let events = match payer.client.release_events(known as u64).await {
-            // During an upgrade from 0.1.0 there are none.
-            Err(error) if error.code == ErrorCode::Unsupported && known == 0 => Vec::new(),
-            answer => answer?.0,
-        };
+        let (events, _) = payer.client.release_events(known as u64).await?;
         let mut catalog = self.releases.catalog.lock();
         let added_meanwhile = catalog.events.len() - known;
         for event in events.into_iter().skip(added_meanwhile) {

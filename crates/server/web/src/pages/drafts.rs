@@ -52,13 +52,11 @@ pub(crate) async fn drafts(Extension(repo): Extension<Repo>, uri: Uri) -> ApiRes
 async fn inbox(repo: &Repo) -> Result<Markup> {
     let me = &repo.context().caller().grant.name;
     let reviewer = DraftQuery { reviewer: Some(me.clone()), ..DraftQuery::default() };
-    let (mut waiting, mut reviewed, mine) = futures::try_join!(
+    let (waiting, mut reviewed, mine) = futures::try_join!(
         read(repo, DraftQuery { only_awaiting: Some(true), ..reviewer.clone() }),
         read(repo, reviewer),
         read(repo, DraftQuery { author: Some(me.clone()), ..DraftQuery::default() }),
     )?;
-    // A replica of 0.1.0 ignores `only_awaiting`.
-    waiting.drafts.retain(|draft| draft.awaits_reviewer);
     reviewed.drafts.retain(|draft| !draft.awaits_reviewer);
     let none_waiting = match waiting.next {
         Some(_) => "None of the newest drafts waits for you.",

@@ -89,11 +89,7 @@ pub(crate) async fn review(
 
     let stack = versions_beneath(&repo, &review.version).await?;
     let above = DraftQuery { on_top_of: Some(review.draft.id.clone()), ..DraftQuery::default() };
-    let mut above = repo.drafts().list_drafts(repo.context(), above).await?.drafts;
-    // A replica of 0.1.0 ignores `on_top_of`.
-    above.retain(|upper| {
-        review.draft.versions.iter().any(|own| Some(own.number) == upper.newest.parent)
-    });
+    let above = repo.drafts().list_drafts(repo.context(), above).await?.drafts;
     let (is_one_file, after) = (!path.is_root(), query(&uri, "after"));
     let compare = async {
         // The file lists are kept for good, so reading them does not tell of expiry.
