@@ -11,8 +11,8 @@ fn cluster_with_regions<const N: usize>() -> Result<(World, [usize; N]), Violati
 
 #[test]
 fn the_promises_hold_while_regions_are_lost() {
-    let summary = sweep_with_regions(0..20, 2);
-    assert!(summary.violations.is_empty() && summary.files_read > 20 * 50, "{summary}");
+    let summary = sweep_with_regions(0..30, 2);
+    assert!(summary.violations.is_empty() && summary.files_read > 30 * 50, "{summary}");
 }
 
 #[test]
