@@ -41,7 +41,7 @@ pub fn run(context: &Context, Args { folder, undo }: Args) -> Result {
                 CommandError::failed(format!("{shown} is not ignored, or holds tracked files"));
             return Err(refusal.hint("name it in a `.gitignore` first"));
         }
-        std::fs::create_dir_all(current.on_disk(path))?;
+        working_copy.make_folders(path)?;
     }
     current.host.bypass(path, !undo)?;
     let text = format!("{shown} now goes {} FUSE.", if undo { "through" } else { "around" });

@@ -73,6 +73,18 @@ fn a_forced_release_of_a_checkout_waits_for_a_land() {
 }
 
 #[test]
+fn a_bypass_does_not_bring_back_a_mount_that_is_released_meanwhile() {
+    if !(needs::programs(&["strace"]) && needs::fuse()) {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("echo build/ > .gitignore");
+    let bypass = Paused::at(&cluster, "mkdir,mkdirat", 1, "work", "bypass build/a/b").unwrap();
+    cluster.run("release --force work").ok();
+    assert!(!bypass.finish().status.success());
+    assert!(!cluster.path("work").exists());
+}
+
+#[test]
 fn a_release_never_destroys_a_commit_that_comes_between_its_steps() {
     if !needs::programs(&["strace"]) {
         return;

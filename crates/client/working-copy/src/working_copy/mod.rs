@@ -385,6 +385,20 @@ impl<'a> WorkingCopy<'a> {
         Ok(paths.filter(|path| selection.overlaps(path)).collect())
     }
 
+    /// Makes the folder at `path` and the missing folders above it.
+    ///
+    /// A forced release of a mount does not wait for the lock. This works through the open root, so it
+    /// then fails, where a call with a whole path would make the released folder again.
+    pub fn make_folders(&self, path: &RepoPath) -> Result<()> {
+        let upward = Vec::from_iter(std::iter::successors(Some(path.clone()), RepoPath::parent));
+        for folder in upward.iter().rev() {
+            if self.disk.folder(folder)?.is_none() {
+                self.disk.make_folder(folder)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Releases the lock early. This is for a command that only reads from now on, and may wait for
     /// a pager.
     pub fn unlock(&self) -> Result<()> {
