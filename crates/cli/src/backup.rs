@@ -31,9 +31,9 @@ impl From<BackupError> for CommandError {
     }
 }
 
-/// Tells the user which files of drafts the backup lacks.
+/// Tells the user which files the backup lacks.
 pub fn note_lost_files(ui: &Ui, backup: &trunkline_backup::Backup) {
-    for file in backup.lost_draft_files() {
+    for file in backup.lost_files() {
         ui.note(format_args!("The backup lacks {file}, because the cluster had lost its content."));
     }
 }

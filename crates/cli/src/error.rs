@@ -92,6 +92,15 @@ impl CommandError {
         CommandError { kind: Kind::Detailed(lines, fields), ..self }
     }
 
+    /// Marks a failure [with details](Self::with_details) as an outage: exit code 75.
+    #[must_use]
+    pub fn retryable(mut self) -> Self {
+        if let Kind::Detailed(_, fields) = &mut self.kind {
+            (fields["error"], fields["retryable"]) = (json!(ErrorCode::Unavailable), json!(true));
+        }
+        self.with_failure_code(75)
+    }
+
     /// Suggests a next step.
     #[must_use]
     pub fn hint(mut self, hint: impl Display) -> Self {

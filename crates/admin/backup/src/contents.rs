@@ -1,25 +1,30 @@
-//! Reading, copying and checking the contents that changesets and drafts name.
+//! Reads objects from a cluster or a blob store, and tells a lost object from an outage.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
 use trunkline_client::Client;
-use trunkline_model::{Changeset, Content, DamagedObject, FileEntry, Object, ObjectId};
+use trunkline_model::{Content, DamagedObject, FileEntry, Object, ObjectId};
 use trunkline_protocol::{self as protocol, ErrorCode, ObjectRequester, PackedObject};
 use trunkline_state::Week;
 use trunkline_store::{self as store, BlobStore};
 
 use crate::BackupError;
-use crate::listing::Listing;
 
 /// How many objects are read or written at once. Each has at most 1 MiB.
-const OBJECTS_IN_FLIGHT: usize = 128;
+pub(crate) const OBJECTS_IN_FLIGHT: usize = 128;
+/// The time for a request that only repeats one whose retries have all failed.
+const ASK_AGAIN_FOR: Duration = Duration::from_secs(3);
 
 /// Where objects are read.
 #[derive(Clone, Copy)]
 pub(crate) enum ObjectSource<'a> {
-    Cluster(&'a Client, ObjectRequester),
+    /// Any copy that a cluster has.
+    Cluster(&'a Client),
+    /// Every copy that a replica's blob stores should have, for good or until this week expires.
+    StoresOfReplica(&'a Client, Option<Week>),
     Store(StoreArea<'a>),
 }
 
@@ -48,7 +53,7 @@ impl<'a> StoreArea<'a> {
         }
     }
 
-    async fn put(self, object: Object) -> Result<(), store::Error> {
+    pub(crate) async fn put(self, object: Object) -> Result<(), store::Error> {
         match self.week {
             Some(week) => self.store.stage_all(week, vec![object]).await,
             None => self.store.put(&object).await,
@@ -56,14 +61,23 @@ impl<'a> StoreArea<'a> {
     }
 }
 
-/// A verified object, or why there is none.
+/// A verified object, or why there is none. Only [`BackupError::Damaged`] says that it is lost.
 type FetchedObject = (ObjectId, Result<Object, BackupError>);
 
 impl<'a> ObjectSource<'a> {
     /// One answer for each of these distinct ids, in any order.
     pub(crate) fn fetch(self, ids: Vec<ObjectId>) -> BoxStream<'a, FetchedObject> {
         match self {
-            ObjectSource::Cluster(client, requester) => from_cluster(client, requester, ids),
+            ObjectSource::Cluster(client) => {
+                let answers = from_cluster(client.clone(), ObjectRequester::Client, ids);
+                let judged = answers.map(move |answer| judge_unreadable(client, answer));
+                judged.buffer_unordered(OBJECTS_IN_FLIGHT).boxed()
+            }
+            ObjectSource::StoresOfReplica(client, week) => {
+                let requester =
+                    week.map_or(ObjectRequester::Verifier, ObjectRequester::VerifierOfWeek);
+                from_cluster(client.clone(), requester, ids)
+            }
             ObjectSource::Store(area) => {
                 let read = move |id| async move { (id, area.get(id).await) };
                 stream::iter(ids).map(read).buffer_unordered(OBJECTS_IN_FLIGHT).boxed()
@@ -72,47 +86,80 @@ impl<'a> ObjectSource<'a> {
     }
 }
 
-/// A node sends every object that it can before it fails, so its error concerns the objects that
-/// are still missing. The error names only one of them. If few are missing, each is requested again
-/// by itself, to get its own error.
+/// A node's error concerns only one of the objects that are still missing. So each is requested again
+/// by itself, to get its own error, unless there are many and the node does not serve.
 fn from_cluster(
-    client: &Client,
+    client: Client,
     requester: ObjectRequester,
     ids: Vec<ObjectId>,
-) -> BoxStream<'_, FetchedObject> {
+) -> BoxStream<'static, FetchedObject> {
     let mut awaited: HashSet<_> = ids.iter().copied().collect();
-    let sort = move |batch: protocol::Result<Vec<PackedObject>>| match batch {
-        Ok(mut batch) => {
-            batch.retain(|object| awaited.remove(&object.id));
-            let damaged = |damage: DamagedObject| BackupError::Damaged(damage.to_string());
-            stream::iter(batch).map(move |it| (it.id, it.verify().map_err(damaged))).boxed()
+    let batches = client.objects(ids, requester);
+    let sort = move |batch: protocol::Result<Vec<PackedObject>>| {
+        let error = match batch {
+            Ok(mut batch) => {
+                batch.retain(|object| awaited.remove(&object.id));
+                let damaged = |damage: DamagedObject| BackupError::Damaged(damage.to_string());
+                return stream::iter(batch)
+                    .map(move |it| (it.id, it.verify().map_err(damaged)))
+                    .boxed();
+            }
+            Err(error) => error,
+        };
+        let ids = Vec::from_iter(awaited.drain());
+        if error.code == ErrorCode::Unsupported
+            && matches!(requester, ObjectRequester::VerifierOfWeek(_))
+        {
+            // Release 0.2.0 reads only one copy of a draft's content.
+            return from_cluster(client.clone(), ObjectRequester::Client, ids);
         }
-        Err(_) if (2..=OBJECTS_IN_FLIGHT).contains(&awaited.len()) => {
-            stream::select_all(awaited.drain().map(|id| from_cluster(client, requester, vec![id])))
-                .boxed()
+        let is_about_one = !error.is_retryable() || store::Error::reports_damage(&error);
+        if ids.len() > 1 && (is_about_one || ids.len() <= OBJECTS_IN_FLIGHT) {
+            let client = client.with_deadline(ASK_AGAIN_FOR);
+            let alone = move |id| from_cluster(client.clone(), requester, vec![id]);
+            return stream::iter(ids).flat_map_unordered(OBJECTS_IN_FLIGHT, alone).boxed();
         }
-        Err(error) => {
-            let failed = move |id| match error.code {
-                ErrorCode::NotFound => (id, Err(lost(id))),
-                _ => (id, Err(error.clone().into())),
-            };
-            stream::iter(std::mem::take(&mut awaited)).map(failed).boxed()
-        }
+        let failure = move |id| match error.code {
+            ErrorCode::NotFound => lost(id),
+            _ if store::Error::reports_damage(&error) => BackupError::Damaged(error.to_string()),
+            _ => error.clone().into(),
+        };
+        stream::iter(ids).map(move |id| (id, Err(failure(id)))).boxed()
     };
-    client.objects(ids, requester).flat_map(sort).boxed()
+    batches.flat_map(sort).boxed()
+}
+
+/// A bad sector fails every read of one object, with the same error as an outage. The object counts as
+/// lost if it fails once more between two answers of the blob store about another id.
+async fn judge_unreadable(client: &Client, (id, answer): FetchedObject) -> FetchedObject {
+    let blames_store = |answer: &Result<Object, BackupError>| match answer {
+        Err(BackupError::Cluster(error)) => store::Error::reports_refusal(error, id),
+        _ => false,
+    };
+    if !blames_store(&answer) {
+        return (id, answer);
+    }
+    let client = client.with_deadline(ASK_AGAIN_FOR);
+    let ask = |id| {
+        let mut answers = from_cluster(client.clone(), ObjectRequester::Client, vec![id]);
+        async move { answers.next().await.map(|(_, answer)| answer) }
+    };
+    // No object has this id, and its key lies beside that of the object.
+    let mut absent = id;
+    absent.0[16..].fill(0);
+    let is_denied = |answer| matches!(answer, Some(Err(BackupError::Damaged(_))));
+    if !is_denied(ask(absent).await) {
+        return (id, answer);
+    }
+    let answer = ask(id).await.unwrap_or(answer);
+    match blames_store(&answer) && is_denied(ask(absent).await) {
+        true => (id, answer.map_err(|error| BackupError::Damaged(error.to_string()))),
+        false => (id, answer),
+    }
 }
 
 fn lost(id: ObjectId) -> BackupError {
     BackupError::Damaged(format!("object {id} is missing"))
-}
-
-/// Files by the ids of their contents.
-pub(crate) type Files = HashMap<ObjectId, FileEntry>;
-
-/// The distinct files that these changesets write.
-pub(crate) fn files_of(run: &[Changeset]) -> Files {
-    let files = run.iter().flat_map(|changeset| changeset.changes.iter()).filter_map(|c| c.file);
-    files.map(|file| (file.content.into(), file)).collect()
 }
 
 /// The distinct chunks of a file, after checking the object against the file's size. A small file
@@ -128,62 +175,4 @@ pub(crate) fn chunks_of(file: &FileEntry, object: &Object) -> Result<Vec<ObjectI
             Ok(distinct.into_iter().collect())
         }
     }
-}
-
-/// Makes the contents of these files durable in `target`, and reports each object that it copies.
-pub(crate) async fn copy(
-    files: &Files,
-    source: ObjectSource<'_>,
-    target: StoreArea<'_>,
-    on_object: &(dyn Fn() + Sync),
-) -> Result<(), BackupError> {
-    copy_unlisted(files, &Listing::default(), source, target, on_object).await
-}
-
-/// Like [`copy`], but takes the objects in `target`'s listing to be sound.
-pub(crate) async fn copy_unlisted(
-    files: &Files,
-    listing: &Listing,
-    source: ObjectSource<'_>,
-    target: StoreArea<'_>,
-    on_object: &(dyn Fn() + Sync),
-) -> Result<(), BackupError> {
-    let purged = target.store.erased().await;
-    let is_unlisted = |id: &ObjectId| !listing.has(id) && !purged.covers(*id);
-    copy_objects(files.keys().copied().filter(is_unlisted).collect(), source, target, on_object)
-        .await?;
-    for (id, file) in files.iter().filter(|(id, file)| file.is_chunked() && !purged.covers(**id)) {
-        let mut chunks = chunks_of(file, &target.get(*id).await?)?;
-        // A draft may have expired before the purge, but a purge spares the chunks of its own trunk's lands.
-        if target.week.is_none() && chunks.iter().any(|chunk| purged.covers(*chunk)) {
-            return Err(BackupError::PurgedByOtherTrunk);
-        }
-        chunks.retain(is_unlisted);
-        copy_objects(chunks, source, target, on_object).await?;
-    }
-    Ok(())
-}
-
-/// Copies the objects that `target` lacks. The objects that it has are read and verified, so that a
-/// damaged copy is replaced.
-async fn copy_objects(
-    ids: Vec<ObjectId>,
-    source: ObjectSource<'_>,
-    target: StoreArea<'_>,
-    on_object: &(dyn Fn() + Sync),
-) -> Result<(), BackupError> {
-    let (mut present, mut lacking) = (ObjectSource::Store(target).fetch(ids), Vec::new());
-    while let Some((id, found)) = present.next().await {
-        match found {
-            Ok(_) => {}
-            Err(BackupError::Damaged(_)) => lacking.push(id),
-            Err(other) => return Err(other),
-        }
-    }
-    let put = |object| async move { Ok(target.put(object).await.map(|()| on_object())?) };
-    source
-        .fetch(lacking)
-        .map(|(_, object)| object)
-        .try_for_each_concurrent(OBJECTS_IN_FLIGHT, put)
-        .await
 }

@@ -240,6 +240,7 @@ mod tests {
             version: None,
             changes: Vec::new(),
             is_void: None,
+            standing: None,
         };
         let two_drafts = Some(DraftsEnd { last_event: 2, week: 9 });
         for (release_count, drafts) in [(0, None), (0, two_drafts), (1, None), (3, two_drafts)] {

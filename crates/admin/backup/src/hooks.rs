@@ -1,10 +1,11 @@
 //! The hooks, with their secrets and their places. Only an administrator's token can read them.
 //!
-//! A file is named `hooks/VERSION-PROGRESS-CHECKSUM`, holds all hooks, and never changes. The greatest counts.
+//! The index holds them. Before format 6 they were in a file named `hooks/VERSION-PROGRESS-CHECKSUM`, of
+//! which the greatest counts.
 
-use trunkline_client::Client;
+use serde::{Deserialize, Serialize};
 use trunkline_model::{ContentId, codec};
-use trunkline_protocol::{Hook, HookList};
+use trunkline_protocol::Hook;
 use trunkline_store::BlobStore;
 
 use crate::BackupError;
@@ -15,24 +16,50 @@ const FOLDER: &str = "hooks";
 /// The version of the settings, the sum of the hooks' places, and the checksum.
 type HookFile = (u64, u64, ContentId);
 
-pub(crate) async fn update(store: &BlobStore, client: &Client) -> Result<(), BackupError> {
-    let HookList { hooks, version: Some(version), .. } = client.hooks(None).await? else {
-        return Ok(());
-    };
-    let (progress, bytes) =
-        (hooks.iter().map(|hook| hook.progress.position.total()).sum(), codec::encode(&hooks));
-    let new = (version, progress, hash_of(&bytes));
-    store.put_named(&path_of(new), bytes.into()).await?;
-    for old in list(store).await?.into_iter().filter(|file| *file < new) {
-        // A bucket may forbid deletions, and an old file does no harm.
-        let _ = store.delete_named(&path_of(old)).await;
-    }
-    Ok(())
+/// All hooks at one moment.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum HooksCopy {
+    /// Their encoding, in hexadecimal digits.
+    Encoded(String),
+    File(HookFile),
 }
 
-pub(crate) async fn read(store: &BlobStore) -> Result<Option<Vec<Hook>>, BackupError> {
-    let Some(file @ (.., checksum)) = list(store).await?.into_iter().max() else { return Ok(None) };
-    read_checked(store, &path_of(file), checksum).await.map(Some)
+impl HooksCopy {
+    pub(crate) fn of(hooks: &[Hook]) -> Self {
+        HooksCopy::Encoded(hex::encode(codec::encode(&hooks)))
+    }
+
+    pub(crate) async fn newest_file(store: &BlobStore) -> Result<Option<Self>, BackupError> {
+        Ok(list(store).await?.into_iter().max().map(HooksCopy::File))
+    }
+
+    /// Writes the file from which release 0.2.0 restores the hooks.
+    pub(crate) async fn write_file(
+        store: &BlobStore,
+        hooks: &[Hook],
+        version: u64,
+    ) -> Result<(), BackupError> {
+        let progress = hooks.iter().map(|hook| hook.progress.position.total()).sum();
+        let bytes = codec::encode(&hooks);
+        let new = (version, progress, hash_of(&bytes));
+        store.put_named(&path_of(new), bytes.into()).await?;
+        for old in list(store).await?.into_iter().filter(|file| *file < new) {
+            // A bucket may forbid deletions, and an old file does no harm.
+            let _ = store.delete_named(&path_of(old)).await;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn read(&self, store: &BlobStore) -> Result<Vec<Hook>, BackupError> {
+        let hooks = match self {
+            HooksCopy::Encoded(digits) => {
+                hex::decode(digits).ok().and_then(|it| codec::decode(&it).ok())
+            }
+            HooksCopy::File(file) => read_checked(store, &path_of(*file), file.2).await?,
+        };
+        hooks.ok_or_else(|| BackupError::Damaged("the hooks are missing or malformed".into()))
+    }
 }
 
 fn path_of((version, progress, checksum): HookFile) -> String {

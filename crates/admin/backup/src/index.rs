@@ -1,12 +1,13 @@
 //! The index of a backup, which names its segments, and the two files that hold it.
 //!
 //! A write to a bucket can arrive long after it was given up, and two backups can run at once. So
-//! no index is ever overwritten. Each is stored as `index/LAND-EVENT-WEEK-CHECKSUM`, the furthest
+//! no index is ever overwritten. Each is stored as `index/POSITION-CHECKSUM`, the furthest
 //! one counts, and an index is deleted only after a further one is durable.
 //!
 //! `backup.json` holds a second copy, which counts if the first is damaged. The earliest backups have
 //! only that file.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::UNIX_EPOCH;
 
@@ -15,45 +16,45 @@ use trunkline_model::{ContentId, EventNumber, Seq};
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
+use crate::admin_part::AdminPart;
 use crate::chain::ChainEnd;
 use crate::drafts::{DraftIndex, hash_of};
+use crate::lost_files::{LostFile, LostFiles};
 use crate::releases::ReleaseSegment;
 use crate::segments::Segment;
 use crate::{Backup, BackupError};
 
 /// The newest format that this program writes. It also reads every earlier one. Format 2 numbered the fields
 /// of changesets, 3 added drafts, 4 added renewals of versions and voided votes, and 5 added branches and tags.
+/// In format 6, the index names every part of the backup, and the landed files that it lacks.
 ///
 /// Unknown fields in the index and in changesets are skipped, so only a change that older programs
 /// must not ignore needs a new number.
-pub(crate) const FORMAT: u32 = 5;
-/// A backup keeps this format until it has a branch or a tag, so that 0.1.0 can restore it.
-pub(crate) const FORMAT_WITHOUT_RELEASES: u32 = 4;
+pub(crate) const FORMAT: u32 = 6;
+/// Below this feature level a cluster can go back to release 0.2.0, which must then be able to restore
+/// its backup. So the backup keeps the earlier format, unless it lacks a landed file.
+pub(crate) const FORMAT_FEATURE_LEVEL: u32 = 6;
+const EARLIER_FORMAT: u32 = 5;
 
 /// The checksum is the first field of the JSON text, and covers all the bytes after that field.
 const CHECKSUM_OPENING: &str = r#"{"checksum":""#;
 /// Each attempt but the last finds that a running backup has just deleted the listed index.
 const LOAD_ATTEMPTS_MAX: usize = 8;
 
-/// A running backup saves its index whenever that has grown by one part in this many.
-const GROWTH_PARTS: usize = 32;
-
-/// Whether a running backup should save an index of `segments`, if the stored one has `saved`.
-///
-/// Each save writes the whole index. Saving in ever longer steps keeps the sum of those writes in
-/// proportion to the history, and an interrupted run still repeats only a small part of its work.
-pub(crate) fn is_save_due(saved: usize, segments: usize) -> bool {
-    segments >= saved + saved.div_ceil(GROWTH_PARTS)
-}
-
 /// An index is saved only after everything that it names is durable, so an interrupted run leaves
-/// a complete backup of an earlier number.
+/// the backup as it was.
 pub(crate) struct Index {
+    pub(crate) format: u32,
+    /// Rises with each save from format 6 on.
+    generation: u64,
     /// Tells this backup from an earlier one in the same place. Release 0.1.0 leaves it out.
     pub(crate) created_at_us: Option<u64>,
     pub(crate) segments: Vec<Segment>,
     pub(crate) drafts: DraftIndex,
     pub(crate) releases: Vec<ReleaseSegment>,
+    pub(crate) lost: LostFiles,
+    pub(crate) admin: AdminPart,
+    pub(crate) voided_lists: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,20 +68,31 @@ struct IndexFields {
     releases: Vec<ReleaseSegment>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     created_at_us: Option<u64>,
+    #[serde(default)]
+    generation: u64,
+    /// The landed files that the backup lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lost: Vec<LostFile>,
+    #[serde(default)]
+    admin: AdminPart,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    voided_lists: BTreeSet<String>,
 }
 
-/// How far an index has come. Lands count first, because an index that holds a land also holds
-/// every event of drafts from before that land.
+/// How far an index has come. No number of a feed falls while the log grows, so the later of two
+/// moments has the greater position.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Position {
     land: Seq,
     event: EventNumber,
-    week: Week,
-    /// A name has this number after the week, unless it is 0.
     release_event: u64,
+    week: Week,
+    audit_event: u64,
+    /// Lets the later run count if only a revocation, a repair or a hook's progress lies between two.
+    generation: u64,
 }
 
-/// The name of a file in the folder `index`.
+/// The name of a file in the folder `index`. It leaves out the zeros with which a position ends after the week.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct IndexName {
     position: Position,
@@ -89,19 +101,18 @@ struct IndexName {
 
 impl IndexName {
     fn parse(name: &str) -> Option<Self> {
-        let (land, event, week, release_event, checksum) = match Vec::from_iter(name.split('-'))[..]
-        {
-            [land, event, week, checksum] => (land, event, week, 0, checksum),
-            [land, event, week, release, checksum] => {
-                (land, event, week, release.parse().ok()?, checksum)
-            }
-            _ => return None,
+        let (numbers, checksum) = name.rsplit_once('-')?;
+        let mut numbers: Vec<u64> =
+            numbers.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        if (3..6).contains(&numbers.len()) {
+            numbers.resize(6, 0);
+        }
+        let [land, event, week, release_event, audit_event, generation] = numbers[..] else {
+            return None;
         };
-        let (land, event, week) = (land.parse().ok()?, event.parse().ok()?, week.parse().ok()?);
-        Some(IndexName {
-            position: Position { land, event, week, release_event },
-            checksum: checksum.parse().ok()?,
-        })
+        let position =
+            Position { land: Seq(land), event, week, release_event, audit_event, generation };
+        Some(IndexName { position, checksum: checksum.parse().ok()? })
     }
 
     async fn list(store: &BlobStore) -> Result<Vec<Self>, BackupError> {
@@ -112,9 +123,10 @@ impl IndexName {
 
 impl fmt::Display for IndexName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Position { land, event, week, release_event } = self.position;
-        let release = if release_event == 0 { String::new() } else { format!("-{release_event}") };
-        write!(f, "{}/{land}-{event}-{week}{release}-{}", Backup::INDEX_FOLDER, self.checksum)
+        let Position { land, event, week, release_event, audit_event, generation } = self.position;
+        let rest = format!("-{release_event}-{audit_event}-{generation}");
+        let rest = rest.trim_end_matches("-0");
+        write!(f, "{}/{land}-{event}-{week}{rest}-{}", Backup::INDEX_FOLDER, self.checksum)
     }
 }
 
@@ -136,15 +148,35 @@ impl IndexCopy {
         if !(1..=FORMAT).contains(&format) {
             return Err(BackupError::Format(format));
         }
-        let IndexFields { segments, drafts, releases, created_at_us, .. } =
-            IndexFields::deserialize(value).map_err(malformed)?;
+        let IndexFields {
+            format,
+            segments,
+            drafts,
+            releases,
+            created_at_us,
+            generation,
+            mut lost,
+            admin,
+            voided_lists,
+        } = IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
         }
-        Ok(IndexCopy {
-            index: Index { created_at_us, segments, drafts: drafts.unwrap_or_default(), releases },
-            checksum,
-        })
+        let mut drafts = drafts.unwrap_or_default();
+        lost.append(&mut drafts.lost);
+        let lost = LostFiles(lost);
+        let index = Index {
+            format,
+            generation,
+            created_at_us,
+            segments,
+            drafts,
+            releases,
+            lost,
+            admin,
+            voided_lists,
+        };
+        Ok(IndexCopy { index, checksum })
     }
 
     fn name(&self) -> Option<IndexName> {
@@ -174,6 +206,11 @@ impl Index {
             segments: Vec::new(),
             drafts: DraftIndex::default(),
             releases: Vec::new(),
+            format: EARLIER_FORMAT,
+            generation: 0,
+            lost: LostFiles::default(),
+            admin: AdminPart::default(),
+            voided_lists: BTreeSet::new(),
         }
     }
 
@@ -185,11 +222,6 @@ impl Index {
         self.releases.last().map_or(0, |segment| segment.through)
     }
 
-    /// The segments of lands and of drafts together.
-    pub(crate) fn segment_count(&self) -> usize {
-        self.segments.len() + self.drafts.segments.len()
-    }
-
     fn position(&self) -> Position {
         // An index without drafts is stored without its week.
         let week = if self.drafts.segments.is_empty() { 0 } else { self.drafts.week };
@@ -198,13 +230,32 @@ impl Index {
             event: self.drafts.last_event(),
             week,
             release_event: self.release_event_count(),
+            audit_event: if self.format < FORMAT { 0 } else { self.admin.last_audit_event() },
+            generation: self.generation,
         }
     }
 
     /// Reads the furthest index. If only one of its two copies is sound, it also says what is wrong
     /// with the other.
     pub(crate) async fn load(store: &BlobStore) -> Result<(Index, Option<String>), BackupError> {
-        let furthest = read_furthest(store).await?;
+        let (mut index, mut damage) = Self::load_either_copy(store).await?;
+        if index.format < FORMAT {
+            index.admin = AdminPart::from_listings(store).await?;
+        }
+        // A run with a `read` token may have overtaken an administrator's run without knowing of it.
+        let held = index.admin.last_audit_event();
+        let is_newer = |name: &IndexName| name.position.audit_event > held;
+        match read_best(store, |name| is_newer(name).then_some(name.position.audit_event)).await? {
+            Some((_, Ok(other))) => (index.admin, index.format) = (other.admin, other.format),
+            Some((_, Err(BackupError::Damaged(why)))) => damage = Some(why),
+            Some((_, Err(error))) => return Err(error),
+            None => {}
+        }
+        Ok((index, damage))
+    }
+
+    async fn load_either_copy(store: &BlobStore) -> Result<(Index, Option<String>), BackupError> {
+        let furthest = read_best(store, |name| Some(*name)).await?;
         let second = store.get_named(Backup::INDEX).await?;
         let second = second.map(|text| IndexCopy::parse(Backup::INDEX, &text)).transpose();
         let Some((name, first)) = furthest else {
@@ -227,20 +278,24 @@ impl Index {
     }
 
     /// Stores both copies durably, and deletes the indexes that are not as far.
-    pub(crate) async fn save(&self, store: &BlobStore) -> Result<(), BackupError> {
+    pub(crate) async fn save(&mut self, store: &BlobStore) -> Result<(), BackupError> {
+        let (lost_of_drafts, lost): (_, Vec<_>) =
+            self.lost.0.iter().cloned().partition(|it| it.week.is_some());
+        let is_newest_format = self.format == FORMAT || !lost.is_empty();
+        self.format = if is_newest_format { FORMAT } else { EARLIER_FORMAT };
+        self.generation = self.generation.saturating_add(is_newest_format.into());
         // A week without drafts would be compared with that of another cluster, and mean nothing.
-        let drafts = DraftIndex { week: self.position().week, ..self.drafts.clone() };
-        let segments = self.segments.clone();
+        let (week, segments) = (self.position().week, self.drafts.segments.clone());
         let fields = IndexFields {
-            format: if self.releases.is_empty() && !drafts.has_queue_events {
-                FORMAT_WITHOUT_RELEASES
-            } else {
-                FORMAT
-            },
-            segments,
-            drafts: Some(drafts),
+            format: self.format,
+            segments: self.segments.clone(),
+            drafts: Some(DraftIndex { week, segments, lost: lost_of_drafts }),
             releases: self.releases.clone(),
             created_at_us: self.created_at_us,
+            generation: self.generation,
+            lost,
+            admin: if is_newest_format { self.admin.clone() } else { AdminPart::default() },
+            voided_lists: self.voided_lists.clone(),
         };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");
@@ -249,7 +304,10 @@ impl Index {
         // This copy comes first, because it marks a new folder as a backup.
         store.put_named(Backup::INDEX, text.clone().into()).await?;
         store.put_named(&name.to_string(), text.into()).await?;
-        for other in IndexName::list(store).await?.into_iter().filter(|other| *other < name) {
+        let is_outdone = |other: &IndexName| {
+            *other < name && other.position.audit_event <= name.position.audit_event
+        };
+        for other in IndexName::list(store).await?.into_iter().filter(is_outdone) {
             // A bucket may forbid deletions. An index that stays only takes space.
             if store.delete_named(&other.to_string()).await.is_err() {
                 break;
@@ -259,12 +317,17 @@ impl Index {
     }
 }
 
-/// The furthest name in the folder `index`, with its index or the reason why that cannot be used.
-async fn read_furthest(
+/// The name of the highest rank in the folder `index`, with its index or the reason why that cannot be
+/// used. A name without a rank is passed over.
+async fn read_best<R: Ord>(
     store: &BlobStore,
+    rank: impl Fn(&IndexName) -> Option<R>,
 ) -> Result<Option<(IndexName, Result<Index, BackupError>)>, BackupError> {
     for _ in 0..LOAD_ATTEMPTS_MAX {
-        let Some(name) = IndexName::list(store).await?.into_iter().max() else { return Ok(None) };
+        let names = IndexName::list(store).await?.into_iter();
+        let Some((_, name)) = names.filter_map(|name| Some((rank(&name)?, name))).max() else {
+            return Ok(None);
+        };
         let key = name.to_string();
         let Some(text) = store.get_named(&key).await? else { continue };
         let index = IndexCopy::parse(&key, &text).and_then(|copy| {
@@ -274,21 +337,4 @@ async fn read_furthest(
     }
     let reason = "it lists an index of the backup that it then does not have";
     Err(trunkline_store::Error::Unavailable(reason.into()).into())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_saves_of_a_long_run_grow_with_the_history_and_leave_little_to_repeat() {
-        let (mut saved, mut written) = (0, 0);
-        for segments in 1..=75_000 {
-            if is_save_due(saved, segments) {
-                (saved, written) = (segments, written + segments);
-            }
-            assert!(written <= 33 * segments, "{written} entries were written for {segments}");
-            assert!(segments - saved <= segments / 32, "only {saved} of {segments} are saved");
-        }
-    }
 }

@@ -5,7 +5,7 @@
 //! It also holds the events of all branches, tags and drafts, in segments of their own, and the contents of the drafts
 //! that have not expired. It holds no trees, tokens or keys: trees are derived again, and a restored cluster is a new trunk.
 //!
-//! - [`Backup::update`] adds what has landed since the last time, through an ordinary client.
+//! - [`Backup::update`] brings it up to one position of the cluster's log, through an ordinary client.
 //! - [`Backup::restore`] fills a new cluster's blob store, and writes the history with which its
 //!   first replicas are bootstrapped. [`read_history`] reads that history.
 //! - [`Backup::verify`] and [`verify_cluster`] name whatever is damaged. With a [`VerifyRecord`], they
@@ -15,18 +15,27 @@ mod admin_part;
 mod archive;
 mod chain;
 mod contents;
-mod draft_copier;
+mod copy;
 mod drafts;
 mod format_1;
 mod history_file;
 mod hooks;
 mod index;
 mod listing;
+mod lost_files;
+mod moment;
+mod named_files;
 mod progress;
+mod purged_heads;
 mod releases;
+mod restore;
 mod segments;
+mod standings;
 mod tombstones;
+mod update;
 mod verify;
+mod verify_backup;
+mod verify_cluster;
 mod verify_record;
 mod verify_trees;
 mod voided;
@@ -37,9 +46,11 @@ pub use archive::Backup;
 pub use history_file::{empty_history, read_history};
 use progress::ProgressCounter;
 pub use progress::{BackupProgress, OnProgress};
+pub use restore::Restored;
 use trunkline_model::{Seq, VersionNumber};
 pub use trunkline_state::HistoryItem;
-pub use verify::{VerifyReport, verify_cluster};
+pub use verify::VerifyReport;
+pub use verify_cluster::verify_cluster;
 pub use verify_record::VerifyRecord;
 
 /// Why a backup, a restore or a check stopped.

@@ -1,10 +1,10 @@
-//! Reads a backup's segments of lands.
+//! Reads and writes a backup's segments.
 
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use serde::{Deserialize, Serialize};
-use trunkline_model::{Changeset, Content, FileEntry, codec};
+use trunkline_model::{Changeset, Content, FileEntry, Mode, Seq, codec, pack_content};
 use trunkline_store::BlobStore;
 
 use crate::chain::ChainEnd;
@@ -13,19 +13,22 @@ use crate::{Backup, BackupError, format_1};
 
 /// Each takes one core to decode and hash, and a few MiB unless it is one huge land.
 const SEGMENTS_AT_ONCE: usize = 8;
+/// The encoding of changesets has not changed since this format.
+pub(crate) const SEGMENT_FORMAT: u32 = 4;
 
 impl Backup {
-    /// Reads and digests several segments at a time, and gives the results in order.
+    /// Reads and digests several segments at a time, and gives the results in order. `digest` gets the
+    /// number before a segment, and its changesets.
     pub(crate) fn map_segments<T: Send + 'static>(
         &self,
-        digest: impl Fn(&Segment, Vec<Changeset>) -> T + Send + Sync + 'static,
+        digest: impl Fn(Seq, Vec<Changeset>) -> T + Send + Sync + 'static,
     ) -> BoxStream<'static, Result<T, BackupError>> {
         let (shared, mut tip) = (Arc::new((self.store.clone(), digest)), ChainEnd::ROOT);
         let start = move |segment: Segment| {
             let (shared, after) = (shared.clone(), std::mem::replace(&mut tip, segment.through));
             tokio::spawn(async move {
                 let (store, digest) = &*shared;
-                Ok(digest(&segment, read_segment(store, after, &segment).await?))
+                Ok(digest(after.seq, read_segment(store, after, &segment).await?))
             })
         };
         let tasks = stream::iter(self.index.segments.clone()).map(start).buffered(SEGMENTS_AT_ONCE);
@@ -61,6 +64,16 @@ pub(crate) async fn read_segment(
         )),
         other => other,
     })
+}
+
+/// Stores a segment's items like a file's content.
+pub(crate) async fn write_file<T: minicbor::Encode<()>>(
+    store: &BlobStore,
+    items: &[T],
+) -> Result<FileEntry, BackupError> {
+    let (file, objects) = pack_content(&codec::encode(&items), Mode::File);
+    store.put_all(objects).await?;
+    Ok(file)
 }
 
 pub(crate) async fn read_file(store: &BlobStore, file: FileEntry) -> Result<Vec<u8>, BackupError> {

@@ -4,50 +4,33 @@
 //! begins with a line that holds their size and hash. They follow, and then the usual file does.
 
 use std::io::{self, BufRead, Read, Write};
+use std::time::Duration;
 
 use trunkline_client::Client;
 use trunkline_model::{Tombstones, codec};
-use trunkline_protocol::ErrorCode;
+use trunkline_protocol::Error;
 use trunkline_store::BlobStore;
 
 use crate::drafts::hash_of;
-use crate::{Backup, BackupError, OnProgress};
+use crate::{Backup, BackupError};
 
 const FOLDER: &str = "tombstones";
 const LABEL: &str = "trunkline-tombstones";
+const LAG_PAUSE: Duration = Duration::from_millis(200);
+const LAG_PAUSES_MAX: usize = 100;
 
 impl Backup {
-    /// Adds every land and every event of a draft that was acknowledged before the call, erases the
-    /// purged contents, and says how many objects it copied. The caller must then report [`Self::lost_draft_files`].
-    ///
-    /// Histories are compared by hash and not by trunk id, so a cluster that was restored from this
-    /// backup can go on with it.
-    pub async fn update(
-        &mut self,
-        client: &Client,
-        on_progress: OnProgress<'_>,
-    ) -> Result<u64, BackupError> {
-        loop {
-            match self.update_once(client, on_progress).await {
-                // A content was purged while it was being copied.
-                Err(BackupError::Cluster(error))
-                    if error.code == ErrorCode::Purged
-                        && !self.store.erased().await.includes(&client.tombstones().await?) =>
-                {
-                    *self = Backup::open(self.store.clone()).await?
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
     pub(crate) async fn tombstones(&self) -> Result<Tombstones, BackupError> {
         Ok(self.store.tombstones_in(FOLDER).await?)
     }
 
     /// Call this only once the backup is known to hold this cluster's history. Another history may need the objects.
-    pub(crate) async fn erase_purged(&self, client: &Client) -> Result<(), BackupError> {
-        let (own, current) = (self.tombstones().await?, client.tombstones().await?);
+    pub(crate) async fn record_purges(
+        &self,
+        client: &Client,
+        count: u64,
+    ) -> Result<(), BackupError> {
+        let (own, current) = (self.tombstones().await?, tombstones_of(client, count).await?);
         if !current.includes(&own) {
             return Err(BackupError::OtherPurges);
         }
@@ -55,6 +38,12 @@ impl Backup {
         let purges = current.iter().filter(|record| record.waives.is_none()).cloned().collect();
         self.store.erase(FOLDER, &own.union(&purges)).await?;
         self.store.erase(FOLDER, &current).await?;
+        Ok(())
+    }
+
+    /// Deletes the contents of expired drafts.
+    pub async fn delete_unwanted(&self) -> Result<(), BackupError> {
+        self.store.delete_staged_before(self.first_needed_week).await?;
         Ok(())
     }
 
@@ -73,6 +62,18 @@ impl Backup {
         }
         Ok(())
     }
+}
+
+/// At least `count` of the cluster's tombstones. A cache hears of a purge or a waiver a little later.
+async fn tombstones_of(client: &Client, count: u64) -> Result<Tombstones, Error> {
+    for _ in 0..LAG_PAUSES_MAX {
+        let known = client.tombstones().await?;
+        if known.len() as u64 >= count {
+            return Ok(known);
+        }
+        tokio::time::sleep(LAG_PAUSE).await;
+    }
+    Err(Error::unavailable("the node has not heard of the newest purge; try again"))
 }
 
 /// The tombstones that follow this first line of a history file, if it announces any.

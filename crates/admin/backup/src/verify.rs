@@ -1,33 +1,27 @@
-//! Checking a cluster or a backup: the hash chain, every content, the drafts, and each replica's trees.
+//! What the checks of a cluster and of a backup share: reading contents, and sorting the findings.
+//!
+//! Each thing is sound, damaged or unchecked. It is damaged only if an answer has shown that. What gave no
+//! answer is unchecked, and is never reported as either of the others.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::fmt::Display;
 use std::io;
-use std::pin::pin;
 
-use futures::future::{join, join_all, try_join};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::StreamExt;
 use serde::Serialize;
-use tokio::sync::mpsc;
-use trunkline_client::Client;
-use trunkline_model::{
-    Changeset, ContentId, EventNumber, ObjectId, RefName, ReleaseEvent, Revision, Seq, Tombstones,
-};
-use trunkline_protocol::{ErrorCode, ObjectRequester};
-use trunkline_state::{DraftHistoryEntry, PolicyEdit, ReleaseHistoryEntry, Week, oldest_live_week};
+use trunkline_model::{Changeset, Object, ObjectId, Seq, Tombstones};
+use trunkline_protocol::ErrorCode;
+use trunkline_state::{PolicyEdit, Week};
 
-use crate::chain::{ChainEnd, next_batch};
-use crate::contents::{self, ObjectSource, StoreArea, chunks_of, files_of};
-use crate::drafts::{self, DraftSegment, DraftsEnd};
-use crate::releases::{self, ClusterReleases};
-use crate::segments::read_segment;
+use crate::contents::{ObjectSource, chunks_of};
+use crate::named_files::{self, BranchNames, Files, NamedFile};
 use crate::verify_record::{Span, VerifyRecord};
-use crate::verify_trees::compare_trees;
-use crate::{Backup, BackupError, OnProgress, ProgressCounter};
+use crate::{BackupError, OnProgress, ProgressCounter};
 
-/// With more damaged files than this, the whole store is probably lost or down, so the check stops.
-const DAMAGE_MAX: usize = 1000;
-/// Reading old trees takes most of a check's time, and each comparison busies one thread of a replica.
-const TREE_COMPARISONS_AT_ONCE: usize = 4;
+/// With more findings than this, the whole store is probably lost, so no further contents are read.
+const FINDINGS_MAX: usize = 1000;
+/// After this many reads in a row without an answer, the store is down. Each further read would only wait.
+const UNANSWERED_READS_MAX: usize = 16;
 
 /// What a check found.
 #[derive(Debug, Default, Serialize)]
@@ -38,401 +32,187 @@ pub struct VerifyReport {
     pub lands: u64,
     /// How many objects were read.
     pub objects: u64,
-    /// One line of text for each thing that is damaged or could not be read.
+    /// One line of text for each thing that is damaged.
     pub damage: Vec<String>,
+    /// One line of text for each thing that could not be read, and may be sound or damaged.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unchecked: Vec<String>,
     /// The files named `POLICY` at that number that are not in force.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub policies_without_effect: Vec<String>,
 }
 
-impl Backup {
-    /// Reads and checks the backup, as far as `record` calls for that. Only saving the record can fail.
-    pub async fn verify(
-        &self,
-        mut record: VerifyRecord,
-        on_progress: OnProgress<'_>,
-    ) -> io::Result<VerifyReport> {
-        let lands = record.lands.plan(self.seq().0);
-        let mut check = Verification::new(record, &lands, on_progress);
-        check.damage.extend(self.index_damage.clone());
-        match self.tombstones().await {
-            Ok(tombstones) => check.tombstones = tombstones,
-            Err(error) => check.damage.push(error.to_string()),
-        }
-        // Segments are found by their ends, which the earliest indexes hold without a checksum.
-        let land_ends = self.index.segments.iter().map(|segment| segment.through.seq.0);
-        let event_ends = self.index.drafts.segments.iter().map(|segment| segment.through);
-        if !([0].into_iter().chain(land_ends).is_sorted_by(u64::lt)
-            && [0].into_iter().chain(event_ends).is_sorted_by(u64::lt))
-        {
-            check.damage.push("the index lists its segments out of order".into());
-        }
-        for span in lands {
-            let mut tip = ChainEnd::ROOT;
-            for segment in &self.index.segments {
-                if span.contains(segment.through.seq.0) {
-                    match read_segment(&self.store, tip, segment).await {
-                        Ok(run) => {
-                            let source = ObjectSource::Store(StoreArea::permanent(&self.store));
-                            check.contents(tip.seq, &run, source).await
-                        }
-                        Err(error) => check.damage.push(error.to_string()),
-                    }
-                }
-                tip = segment.through;
-            }
-            check.save_if_sound(|record| record.lands.advance(span))?;
-        }
-        let mut branch_names = Vec::new();
-        for segment in &self.index.releases {
-            let source = ObjectSource::Store(StoreArea::permanent(&self.store));
-            match self.read_release_segment(segment).await {
-                Ok(entries) => check.release_contents(&entries, &mut branch_names, source).await,
-                Err(error) => check.damage.push(error.to_string()),
-            }
-        }
-        for span in check.record.draft_events.plan(self.draft_event_count()) {
-            let mut after = 0;
-            for segment in &self.index.drafts.segments {
-                if span.contains(segment.through) {
-                    self.verify_draft_segment(&mut check, after, segment).await;
-                }
-                after = segment.through;
-            }
-            check.save_if_sound(|record| record.draft_events.advance(span))?;
-        }
-        check.damage.extend(crate::voided::read(&self.store).await.err().map(|it| it.to_string()));
-        let admin_part = crate::admin_part::read(&self.store).await;
-        check.damage.extend(admin_part.err().map(|error| error.to_string()));
-        Ok(check.finish(self.seq()))
-    }
+/// Why something has not been found sound.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Finding {
+    Damaged(String),
+    Unchecked(String),
+}
 
-    async fn verify_draft_segment(
-        &self,
-        check: &mut Verification<'_>,
-        after: EventNumber,
-        segment: &DraftSegment,
-    ) {
-        match self.read_draft_segment(after, segment).await {
-            Ok(entries) => {
-                let source =
-                    |week| ObjectSource::Store(StoreArea { store: &self.store, week: Some(week) });
-                let files = self.index.drafts.held_files(&entries);
-                let damage = check.draft_contents(&entries, files, source).await;
-                check.damage.extend(damage.into_iter().map(|(_, line)| line));
+impl From<BackupError> for Finding {
+    fn from(error: BackupError) -> Self {
+        match &error {
+            BackupError::Damaged(_) => Finding::Damaged(error.to_string()),
+            // The replica denies something that its own history names.
+            BackupError::Cluster(it) if it.code == ErrorCode::NotFound => {
+                Finding::Damaged(error.to_string())
             }
-            Err(error) => check.damage.push(error.to_string()),
+            _ => Finding::Unchecked(error.to_string()),
         }
     }
 }
 
-/// Checks each replica's history and trees up to `head`, and the contents through the first that
-/// answers, as far as `record` calls for that. Only saving the record can fail.
-///
-/// Each client must ask one replica alone: a cache would hide damage behind its copy.
-pub async fn verify_cluster(
-    mut replicas: Vec<(String, Client)>,
-    head: Seq,
-    mut record: VerifyRecord,
-    on_progress: OnProgress<'_>,
-) -> io::Result<VerifyReport> {
-    let lands = record.lands.plan(head.0);
-    let mut check = Verification::new(record, &lands, on_progress);
-    for known in join_all(replicas.iter().map(|(_, client)| client.tombstones())).await {
-        check.tombstones = check.tombstones.union(&known.unwrap_or_default());
-    }
-    for span in lands {
-        check
-            .on_each(&mut replicas, async |client, check| read_lands(client, span, check).await)
-            .await;
-        check.save_if_sound(|record| record.lands.advance(span))?;
-    }
-    let (mut end, mut release_count) = (DraftsEnd::default(), 0);
-    while let Some((name, client)) = replicas.first() {
-        match try_join(DraftsEnd::of_cluster(client), ClusterReleases::read(client)).await {
-            Ok((drafts, releases)) => {
-                (end, release_count) = (drafts, releases.events.len());
-                break;
-            }
-            Err(error) => check.damage.push(format!("{name}: {error}")),
-        }
-        replicas.remove(0);
-    }
-    check
-        .on_each(&mut replicas, async |client, check| {
-            read_releases(client, release_count, check).await
-        })
-        .await;
-    for span in check.record.draft_events.plan(end.last_event) {
-        check
-            .on_each(&mut replicas, async |client, check| {
-                read_drafts(client, span, end, check).await
-            })
-            .await;
-        check.save_if_sound(|record| record.draft_events.advance(span))?;
-    }
-    Ok(check.finish(head))
-}
-
-/// Reads these lands and their trees from one replica. With `check`, it reads their contents too.
-async fn read_lands(
-    client: &Client,
-    span: Span,
-    mut check: Option<&mut Verification<'_>>,
-) -> Result<ChainEnd, BackupError> {
-    let mut tip = ChainEnd::of_cluster(client, Seq(span.after)).await?;
-    let batches = stream::try_unfold(tip, async |mut tip| {
-        if tip.seq.0 == span.through {
-            return Ok(None);
-        }
-        let before = tip.seq;
-        let run = next_batch(client, &mut tip, Seq(span.through)).await?;
-        let compare =
-            async move { compare_trees(client, before, &run).await.map(|()| (before, run, tip)) };
-        Ok(Some((compare, tip)))
-    });
-    let mut compared = pin!(batches.try_buffered(TREE_COMPARISONS_AT_ONCE));
-    // The comparisons must go on while contents are read, or the replica would wait half of the time.
-    let (sender, mut runs) = mpsc::channel(TREE_COMPARISONS_AT_ONCE);
-    let compare_all = async move {
-        while let Some((before, run, end)) = compared.try_next().await? {
-            sender.send((before, run)).await.expect("the receiver outlives the sender");
-            tip = end;
-        }
-        Ok(tip)
-    };
-    let read_contents = async {
-        while let Some((before, run)) = runs.recv().await {
-            if let Some(check) = &mut check {
-                check
-                    .contents(
-                        before,
-                        &run,
-                        ObjectSource::Cluster(client, ObjectRequester::Verifier),
-                    )
-                    .await;
-            }
-        }
-    };
-    join(compare_all, read_contents).await.0
-}
-
-/// Reads the first `count` events of branches and tags from one replica. With `check`, it reads their
-/// contents too.
-async fn read_releases(
-    client: &Client,
-    count: usize,
-    mut check: Option<&mut Verification<'_>>,
-) -> Result<Vec<ReleaseEvent>, BackupError> {
-    let mut events = ClusterReleases::read(client).await?.events;
-    events.truncate(count);
-    let (mut unread, mut branch_names) = (&events[..], Vec::new());
-    while !unread.is_empty() {
-        let entries = releases::next_batch(client, unread).await?;
-        unread = &unread[entries.len()..];
-        if let Some(check) = &mut check {
-            let source = ObjectSource::Cluster(client, ObjectRequester::Verifier);
-            check.release_contents(&entries, &mut branch_names, source).await;
-        }
-    }
-    Ok(events)
-}
-
-/// Reads these events of drafts from one replica, and returns a hash of them and their versions. With
-/// `check`, it reads their contents too.
-async fn read_drafts(
-    client: &Client,
-    Span { mut after, through }: Span,
-    end: DraftsEnd,
-    mut check: Option<&mut Verification<'_>>,
-) -> Result<ContentId, BackupError> {
-    let (end, mut hash) = (DraftsEnd { last_event: through, ..end }, drafts::hash_of(&[]));
-    while after < end.last_event {
-        let mut entries = drafts::next_batch(client, after, end, &|_| true).await?;
-        after += entries.len() as u64;
-        if let Some(check) = &mut check {
-            let source = |_| ObjectSource::Cluster(client, ObjectRequester::Client);
-            let files = drafts::live_files(&entries, end.week);
-            let damage = check.draft_contents(&entries, files, source).await;
-            // A version may have expired while it was being read.
-            let now = if damage.is_empty() { end } else { DraftsEnd::of_cluster(client).await? };
-            let live = damage.into_iter().filter(|(week, _)| *week >= oldest_live_week(now.week));
-            check.damage.extend(live.map(|(_, line)| line));
-        }
-        // A renewal may raise a version's week between the readings of two replicas.
-        entries.iter_mut().flat_map(|it| &mut it.version).for_each(|version| version.week = 0);
-        hash = drafts::hash_of(&[&hash.0[..], &trunkline_model::codec::encode(&entries)].concat());
-    }
-    Ok(hash)
-}
-
-struct Verification<'a> {
+pub(crate) struct Verification<'a> {
     progress: ProgressCounter<'a>,
     lands: u64,
-    damage: Vec<String>,
-    record: VerifyRecord,
+    pub(crate) damage: Vec<String>,
+    unchecked: Vec<String>,
+    /// How many of the last reads got no answer.
+    unanswered_reads: usize,
+    pub(crate) record: VerifyRecord,
     /// A purged content is not expected to exist.
-    tombstones: Tombstones,
+    pub(crate) tombstones: Tombstones,
     /// The last land that the record's list of policies reflects.
     policies_through: u64,
 }
 
 impl<'a> Verification<'a> {
-    fn new(record: VerifyRecord, lands: &[Span], on_progress: OnProgress<'a>) -> Self {
+    pub(crate) fn new(record: VerifyRecord, lands: &[Span], on_progress: OnProgress<'a>) -> Self {
         let lands = lands.iter().map(Span::len).sum();
         Verification {
             progress: ProgressCounter::new(lands, on_progress),
             lands,
             damage: Vec::new(),
+            unchecked: Vec::new(),
+            unanswered_reads: 0,
             tombstones: Tombstones::default(),
             policies_through: record.lands.checked_through,
             record,
         }
     }
 
-    /// Reads the same thing from all replicas at once, and compares their answers. Only the first
-    /// replica's `read` gets this check. A replica that fails or differs is reported and removed.
-    async fn on_each<T: PartialEq>(
-        &mut self,
-        replicas: &mut Vec<(String, Client)>,
-        read: impl AsyncFn(&Client, Option<&mut Self>) -> Result<T, BackupError>,
-    ) {
-        while let [(first_name, first), others @ ..] = &std::mem::take(replicas)[..] {
-            let answers = join_all(others.iter().map(|(_, client)| read(client, None)));
-            let (agreed, answers) = join(read(first, Some(self)), answers).await;
-            let agreed = match agreed {
-                Ok(agreed) => agreed,
-                Err(error) => {
-                    self.damage.push(format!("{first_name}: {error}"));
-                    replicas.extend_from_slice(others);
-                    continue;
-                }
-            };
-            replicas.push((first_name.clone(), first.clone()));
-            for ((name, client), answer) in others.iter().zip(answers) {
-                match answer {
-                    Ok(answer) if answer == agreed => replicas.push((name.clone(), client.clone())),
-                    Ok(_) => self
-                        .damage
-                        .push(format!("{name}: its history differs from that of {first_name}")),
-                    Err(error) => self.damage.push(format!("{name}: {error}")),
-                }
-            }
-            return;
+    pub(crate) fn note(&mut self, subject: impl Display, finding: impl Into<Finding>) {
+        match finding.into() {
+            Finding::Damaged(why) => self.damage.push(format!("{subject}: {why}")),
+            Finding::Unchecked(why) => self.unchecked.push(format!("{subject}: {why}")),
         }
     }
 
-    /// The record stops before the first damage, so that every run names it until it is repaired.
-    fn save_if_sound(&mut self, advance: impl FnOnce(&mut VerifyRecord)) -> io::Result<()> {
-        if !self.damage.is_empty() {
+    pub(crate) fn note_files(
+        &mut self,
+        failures: Vec<(NamedFile<'_>, Finding)>,
+        branches: &BranchNames,
+    ) {
+        failures.into_iter().for_each(|(file, finding)| self.note(file.name(branches), finding));
+    }
+
+    fn has_given_up(&self) -> bool {
+        self.unanswered_reads >= UNANSWERED_READS_MAX
+            || self.damage.len() + self.unchecked.len() >= FINDINGS_MAX
+    }
+
+    /// The record stops before the first finding, so that every run looks there again.
+    pub(crate) fn save_if_sound(
+        &mut self,
+        advance: impl FnOnce(&mut VerifyRecord),
+    ) -> io::Result<()> {
+        if !self.damage.is_empty() || !self.unchecked.is_empty() || self.has_given_up() {
             return Ok(());
         }
         advance(&mut self.record);
         self.record.save()
     }
 
-    /// Reads the contents of the lands on branches. `branch_names` collects the names from one call to the next.
-    async fn release_contents(
-        &mut self,
-        entries: &[ReleaseHistoryEntry],
-        branch_names: &mut Vec<RefName>,
-        source: ObjectSource<'_>,
-    ) {
-        let failures = self.read_files(&releases::files_in(entries), source).await;
-        for ReleaseHistoryEntry { event, changeset } in entries {
-            match (event, changeset) {
-                (ReleaseEvent::BranchCreated(name, _), _) => branch_names.push(name.clone()),
-                (ReleaseEvent::Landed(seq, _), Some(changeset)) => {
-                    let branch = seq
-                        .branch()
-                        .and_then(|branch| branch_names.get((branch.0 as usize).checked_sub(1)?));
-                    self.name_failures(&failures, changeset, Revision::from(*seq).text_on(branch));
-                }
-                _ => {}
-            }
+    /// Counts a read, and sorts its failure.
+    fn judge<T>(&mut self, outcome: Result<T, BackupError>) -> Result<T, Finding> {
+        let outcome = outcome.map_err(Finding::from);
+        match outcome {
+            Err(Finding::Unchecked(_)) => self.unanswered_reads += 1,
+            _ if self.has_given_up() => {}
+            _ => self.unanswered_reads = 0,
         }
+        outcome
     }
 
-    fn name_failures(
+    /// Reads a part of a backup whose damage names itself.
+    pub(crate) async fn read<T>(
         &mut self,
-        failures: &HashMap<ObjectId, BackupError>,
-        changeset: &Changeset,
-        land: impl std::fmt::Display,
-    ) {
-        for change in changeset.changes.iter() {
-            let id = change.file.map(|file| ObjectId::from(file.content));
-            if let Some(error) = id.and_then(|id| failures.get(&id)) {
-                self.damage.push(format!("{:?} of land {land}: {error}", change.path));
-            }
+        part: impl Future<Output = Result<T, BackupError>>,
+    ) -> Option<T> {
+        if self.has_given_up() {
+            return None;
         }
+        match self.judge(part.await) {
+            Ok(part) => return Some(part),
+            Err(Finding::Damaged(line)) => self.damage.push(line),
+            Err(unchecked) => self.note("a part of the history", unchecked),
+        }
+        None
     }
 
-    /// Reads these files of the entries. Returns the damage, each line with its version's week.
-    async fn draft_contents<'s>(
+    /// Reads the contents of these files, and gives each file that was not found sound.
+    pub(crate) async fn read_contents<'f, 's>(
         &mut self,
-        entries: &[DraftHistoryEntry],
-        files_by_week: BTreeMap<Week, contents::Files>,
-        source_of_week: impl Fn(Week) -> ObjectSource<'s>,
-    ) -> Vec<(Week, String)> {
-        let mut damage = Vec::new();
-        for (week, files) in files_by_week {
-            let failures = self.read_files(&files, source_of_week(week)).await;
-            for DraftHistoryEntry { version, changes, .. } in entries {
-                let Some(version) = version.as_ref().filter(|it| it.week == week) else { continue };
-                for change in changes.iter().map(|it| &it.change) {
-                    if let Some(error) =
-                        change.file.and_then(|file| failures.get(&file.content.into()))
-                    {
-                        damage.push((
-                            week,
-                            format!("{:?} of {}: {error}", change.path, version.number),
-                        ));
-                    }
-                }
-            }
+        named: &[NamedFile<'f>],
+        source_of_week: impl Fn(Option<Week>) -> ObjectSource<'s>,
+    ) -> Vec<(NamedFile<'f>, Finding)> {
+        let mut failures = HashMap::new();
+        for (week, files) in named_files::by_week(named) {
+            failures.insert(week, self.read_files(&files, source_of_week(week)).await);
         }
-        damage
+        named
+            .iter()
+            .filter_map(|it| Some((*it, failures[&it.week].get(&it.id())?.clone())))
+            .collect()
     }
 
     /// Reads files with their chunks, and returns the failures by the ids of the files' contents.
     async fn read_files(
         &mut self,
-        files: &contents::Files,
+        files: &Files,
         source: ObjectSource<'_>,
-    ) -> HashMap<ObjectId, BackupError> {
-        let (mut large, mut failures) = (Vec::new(), HashMap::new());
-        if self.damage.len() >= DAMAGE_MAX {
-            return failures;
-        }
-        let mut arrivals =
-            source.fetch(files.keys().copied().filter(|id| !self.tombstones.covers(*id)).collect());
-        while let Some((id, object)) = arrivals.next().await {
-            self.progress.add_object();
-            match object.and_then(|object| chunks_of(&files[&id], &object)) {
-                Ok(chunks) => large.extend((!chunks.is_empty()).then_some((id, chunks))),
-                Err(error) => drop(failures.insert(id, error)),
-            }
-        }
+    ) -> HashMap<ObjectId, Finding> {
+        let ids = files.keys().copied().filter(|id| !self.tombstones.covers(*id)).collect();
+        let mut large = Vec::new();
+        let open = |id, object: Object| {
+            let chunks = chunks_of(&files[&id], &object)?;
+            large.extend((!chunks.is_empty()).then_some((id, chunks)));
+            Ok(())
+        };
+        let mut failures = self.read_objects(ids, source, open).await;
         for (id, chunks) in large {
-            let mut arrivals = source.fetch(chunks);
-            while let Some((_, chunk)) = arrivals.next().await {
-                self.progress.add_object();
-                failures.extend(chunk.err().map(|error| (id, error)));
-            }
+            let failed_chunks = self.read_objects(chunks, source, |_, _| Ok(())).await;
+            // One damaged chunk makes the file damaged, even if others are unchecked.
+            failures.extend(failed_chunks.into_values().min().map(|finding| (id, finding)));
         }
-        // A content may have been purged since the check began.
-        failures.retain(|_, error| !matches!(error, BackupError::Cluster(error) if error.code == ErrorCode::Purged));
         failures
     }
 
-    /// Reads the contents of the lands that follow `before`.
-    async fn contents(&mut self, before: Seq, run: &[Changeset], source: ObjectSource<'_>) {
-        self.policies(before, run);
-        let failures = self.read_files(&files_of(run), source).await;
-        self.progress.add_lands(run.len());
-        for (changeset, seq) in run.iter().zip(before.0 + 1..) {
-            self.name_failures(&failures, changeset, seq);
+    async fn read_objects(
+        &mut self,
+        ids: Vec<ObjectId>,
+        source: ObjectSource<'_>,
+        mut inspect: impl FnMut(ObjectId, Object) -> Result<(), BackupError>,
+    ) -> HashMap<ObjectId, Finding> {
+        let (mut arrivals, mut failures) = (source.fetch(ids), HashMap::new());
+        while !self.has_given_up()
+            && let Some((id, object)) = arrivals.next().await
+        {
+            self.progress.add_object();
+            // A content may have been purged since the check began.
+            if !matches!(&object, Err(BackupError::Cluster(it)) if it.code == ErrorCode::Purged)
+                && let Err(finding) = self.judge(object.and_then(|object| inspect(id, object)))
+            {
+                failures.insert(id, finding);
+            }
         }
+        failures
+    }
+
+    /// Takes note of the lands that follow `before`, once their contents have been read.
+    pub(crate) fn count_lands(&mut self, before: Seq, run: &[Changeset]) {
+        self.policies(before, run);
+        self.progress.add_lands(run.len());
     }
 
     /// Follows the `POLICY` files through these lands. One is in force only if the header of its last
@@ -454,15 +234,22 @@ impl<'a> Verification<'a> {
         }
     }
 
-    fn finish(mut self, seq: Seq) -> VerifyReport {
-        if self.damage.len() >= DAMAGE_MAX {
-            self.damage.truncate(DAMAGE_MAX);
-            self.damage.push("and perhaps more: not all contents were read".into());
+    pub(crate) fn finish(mut self, seq: Seq) -> VerifyReport {
+        let has_given_up = self.has_given_up();
+        for lines in [&mut self.damage, &mut self.unchecked] {
+            // If a replica fails, the next one reads the same contents again.
+            let mut seen = HashSet::new();
+            lines.retain(|line| seen.insert(line.clone()));
+            lines.truncate(FINDINGS_MAX);
+        }
+        if has_given_up {
+            self.unchecked.push("the remaining contents: too many reads had failed".into());
         }
         VerifyReport {
             seq,
             objects: self.progress.objects_done(),
             damage: self.damage,
+            unchecked: self.unchecked,
             lands: self.lands,
             policies_without_effect: Vec::from_iter(self.record.policies_without_effect),
         }

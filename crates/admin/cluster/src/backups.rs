@@ -4,8 +4,7 @@ use std::fs;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
-use trunkline_backup::{Backup, BackupError, OnProgress};
-use trunkline_model::Seq;
+use trunkline_backup::{Backup, BackupError, OnProgress, Restored};
 use trunkline_store::{BlobStore, Config};
 
 use crate::error::{ClusterError, Result};
@@ -77,14 +76,14 @@ async fn check_is_no_backup(target: &BlobStore) -> Result {
 /// Copies a backup's contents into a new cluster's blob store, and its history into `dir`.
 ///
 /// The cluster that is then written to `dir` starts with that history. Without `store`, the blob
-/// store is a folder inside `dir`. [`Backup::restore`] explains `lands_to_read` and the result.
+/// store is a folder inside `dir`. [`Backup::restore`] explains `lands_to_read`.
 pub async fn restore(
     backup: &Backup,
     dir: &Path,
     store: Option<Config>,
     lands_to_read: u64,
     on_progress: OnProgress<'_>,
-) -> Result<Seq> {
+) -> Result<Restored> {
     let store = store.unwrap_or_else(local_store);
     fs::create_dir_all(dir)?;
     let _lock = FolderLock::acquire(dir)?;
@@ -103,15 +102,15 @@ pub async fn restore(
     let restored = RestoredHistory::in_folder(dir);
     let history = restored.begin(store)?;
     let mut writer = BufWriter::new(history.as_file());
-    let unread_through = backup.restore(&target, lands_to_read, &mut writer, on_progress).await?;
+    let outcome = backup.restore(&target, lands_to_read, &mut writer, on_progress).await?;
     writer.flush()?;
     drop(writer);
     restored.finish(history)?;
-    Ok(unread_through)
+    Ok(outcome)
 }
 
 fn connect(config: &Config) -> Result<BlobStore> {
-    BlobStore::open(config).map_err(|cause| anyhow::anyhow!("{cause}").into())
+    BlobStore::open_for_transfer(config).map_err(|cause| anyhow::anyhow!("{cause}").into())
 }
 
 fn locate(location: &Path) -> Result<Config> {

@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
+use trunkline_backup::Restored;
 use trunkline_cluster::{is_of_a_cluster, open_backup, read_mounted_store, restore};
 
 use crate::backup::{note_lost_files, progress_bar};
@@ -35,7 +36,7 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
     let store = store.as_deref().map(read_mounted_store).transpose()?;
     let backup = open_backup(&src).await?;
     let lands_to_read = if is_repair { u64::MAX } else { RECENT_LANDS };
-    let unread_through =
+    let Restored { unread_through, purged_at_heads } =
         restore(&backup, &dir, store, lands_to_read, &progress_bar(&context.ui, "Restoring"))
             .await?;
     if is_repair {
@@ -51,6 +52,18 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
         ));
     }
     note_lost_files(&context.ui, &backup);
+    if !is_repair {
+        context.ui.note(
+            "The backup knows no purge that came after its last run. Before you hand out tokens, check \
+             with `trunkline purge status` that each such purge is there, and repeat it if not.",
+        );
+    }
+    for file in &purged_at_heads {
+        context.ui.note(format_args!(
+            "The content of {file} was purged after the backup's last land. Delete or replace that file \
+             in the restored cluster; until then checkouts leave it out, and Git cannot clone."
+        ));
+    }
     if let Some(damage) = backup.index_damage() {
         context.ui.note(format_args!(
             "The file {damage}. The other copy of the index was used, and it may be older."
@@ -64,7 +77,11 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
         ),
         false => format!("Start it with: trunkline up --detach --dir {dir}"),
     };
-    context
-        .ui
-        .result(&json!({"seq": seq}), format_args!("Restored everything up to {seq}. {next_step}"))
+    let mut result = json!({"seq": seq});
+    for (name, files) in [("lost", backup.lost_files()), ("purged", purged_at_heads)] {
+        if !files.is_empty() {
+            result[name] = json!(files);
+        }
+    }
+    context.ui.result(&result, format_args!("Restored everything up to {seq}. {next_step}"))
 }

@@ -18,8 +18,9 @@ const RETRY_FOR: Duration = Duration::from_secs(3);
 /// Check a cluster or a backup for damage
 ///
 /// The command checks the history's hash chain, every file content, the drafts, and each replica's derived
-/// trees. It asks each replica directly, never a cache. Exit code 1 means that it found damage, or
-/// could not check a replica.
+/// trees. It asks each replica directly, never a cache. Exit code 1 means that it found damage.
+/// Exit code 75 means that it found none, but could not check everything. If one of two blob stores
+/// lacks an intact copy of a content, the command copies it from the other.
 #[derive(clap::Args)]
 pub struct Args {
     /// Check this backup, rather than the cluster
@@ -56,10 +57,16 @@ pub async fn run(context: &Context, args: Args) -> Result {
         None => cluster(context, &args, &bar).await?,
     };
     drop(bar);
-    let VerifyReport { seq, lands, objects, damage, policies_without_effect } = &report;
+    let VerifyReport { seq, lands, objects, damage, unchecked, policies_without_effect } = &report;
     for path in policies_without_effect {
         let advice = "if it is meant as a policy, edit it and land it again";
         context.ui.note(format!("{path} has no effect; {advice}."));
+    }
+    if damage.is_empty() && !unchecked.is_empty() {
+        let message = "these could not be checked; run the command again once they answer";
+        return Err(CommandError::failed(message)
+            .with_details(unchecked.clone(), json!(report))
+            .retryable());
     }
     if damage.is_empty() {
         let part = if *lands < seq.0 { format!("{lands} of ") } else { String::new() };
@@ -67,8 +74,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
         let text = format!("Verified {part}{lands} and {objects}: nothing is damaged.");
         return context.ui.result(&report, text);
     }
+    let unchecked = unchecked.iter().map(|line| format!("Not checked: {line}"));
     Err(CommandError::failed("there is damage")
-        .with_details(damage.clone(), json!(report))
+        .with_details(damage.iter().cloned().chain(unchecked).collect(), json!(report))
         .hint("docs/guides/backups.md says how to repair each kind"))
 }
 
@@ -80,7 +88,10 @@ async fn cluster(
     let (client, config) = (context.client()?, context.settings()?.client_config()?);
     let head = client.head(Freshness::Confirmed).await?;
     let mut replicas = Vec::new();
-    for node in survey(&client, &config.urls).await.into_iter().filter(|node| node.is_replica) {
+    let nodes = survey(&client, &config.urls).await;
+    // Unless a node has named all replicas, each silent node may be one.
+    let are_named = nodes.iter().flat_map(|node| &node.status).any(|it| !it.replicas.is_empty());
+    for node in nodes.into_iter().filter(|it| it.is_replica || it.status.is_err() && !are_named) {
         let alone = Client::new(Config { urls: vec![node.url.clone()], ..config.clone() })?;
         let name = node.status.map_or(node.url, |status| status.name);
         replicas.push((name, alone.with_deadline(RETRY_FOR)));

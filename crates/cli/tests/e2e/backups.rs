@@ -189,7 +189,7 @@ fn a_damaged_backup_is_named_and_never_restored() {
     cluster.write("safe/backup.json", r#"{"format": 900}"#);
     assert_snapshot!(cluster.run("restore safe --dir new"), @"
     [stderr]
-    Error: the backup has format 900, and this program reads formats 1 to 5; upgrade trunkline
+    Error: the backup has format 900, and this program reads formats 1 to 6; upgrade trunkline
     [exit 1]
     ");
     assert_snapshot!(cluster.run("restore nowhere --dir other"), @"
@@ -534,7 +534,10 @@ fn a_restore_that_only_lists_old_contents_still_fills_an_older_copy_of_the_store
             |name| BlobStore::open(&trunkline_store::Config::Folder(cluster.path(name))).unwrap();
         let (backup, store) =
             (trunkline_backup::Backup::open(open("safe")).await.unwrap(), open("older-copy"));
-        assert_eq!(backup.restore(&store, 1, &mut Vec::new(), &|_| ()).await.unwrap().0, 6);
+        assert_eq!(
+            backup.restore(&store, 1, &mut Vec::new(), &|_| ()).await.unwrap().unread_through.0,
+            6
+        );
         for id in ["one", "later", &large_text()].map(first_object) {
             assert!(store.get(id).await.unwrap().is_some());
         }

@@ -186,6 +186,28 @@ fn a_deposed_leader_no_longer_reports_two_copies() {
 }
 
 #[test]
+fn verify_passes_only_once_both_stores_hold_each_content_of_lands_and_drafts() {
+    let cluster = cluster_with_two_stores(1);
+    crate::review::Person::admin(&cluster).save("work", &[("b", "two")]);
+    let [landed, saved] = ["one", "two"].map(crate::backups::first_object);
+    let keys = [BlobStore::key(landed), format!("staging/0/{saved}")];
+    let copies = ["cluster/blobs", "second"]
+        .map(|store| keys.clone().map(|key| cluster.path(store).join(key)));
+    wait_until("both stores have both", || copies.iter().flatten().all(|copy| copy.exists()));
+    cluster.wait_until_only_stored(1);
+    for in_one_store in &copies {
+        in_one_store.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+        cluster.run("verify").ok();
+        assert!(in_one_store.iter().all(|copy| copy.exists()));
+    }
+    cluster.shell("mv second away").ok();
+    assert_eq!(
+        cluster.run("verify --json").error_json(75)["unchecked"].as_array().unwrap().len(),
+        2
+    );
+}
+
+#[test]
 fn each_of_two_stores_is_repaired_from_the_other() {
     let cluster = cluster_with_two_stores(1);
     let object = pack_content(b"one", Mode::File).1.remove(0);

@@ -265,7 +265,9 @@ fn only_an_administrators_backup_holds_the_hooks_and_they_come_back_paused() {
         .shell("trunkline backup plain --token $(trunkline token create --name job --role read)")
         .ok();
     cluster.run("backup saved").ok();
-    assert_eq!(cluster.shell("find plain saved -path '*/hooks/*' | cut -d/ -f1").ok(), "saved\n");
+    // An index holds the URL's "key=private" in hexadecimal digits.
+    let holders = "grep -rlE 'key=private|6b65793d70726976617465' plain saved | cut -d/ -f1 | uniq";
+    assert_eq!(cluster.shell(holders).ok(), "saved\n");
 
     let cluster = crate::backups::destroy_and_restore(cluster, "saved");
     receiver.answer_with(200);

@@ -5,6 +5,8 @@ mod purge;
 
 mod access;
 mod audit;
+mod backup_faults;
+mod backup_moments;
 mod backups;
 mod clocks;
 mod cluster_folder;

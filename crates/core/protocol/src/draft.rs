@@ -549,4 +549,33 @@ pub struct VoidedEvents {
     /// The cursor for the next page, or `None` on the last page.
     #[n(2)]
     pub next: Option<ChangeId>,
+    /// Where the log stood after the page was read. Release 0.2.0 leaves it out.
+    #[n(3)]
+    pub position: Option<LogPosition>,
+}
+
+/// The counters of the replicated state after one entry of the log. A backup ends at such a position.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+pub struct LogPosition {
+    /// The ends of the trunk, of the branches and tags, and of the drafts.
+    #[n(0)]
+    pub feeds: crate::FeedPosition,
+    /// The week, which says which versions of drafts have expired.
+    #[n(1)]
+    pub week: u64,
+    /// The end of the audit stream.
+    #[n(2)]
+    pub last_audit_event: u64,
+    /// See [`VoidedEvents::revocations_version`].
+    #[n(3)]
+    pub revocations_version: u64,
+    /// See [`HookList::version`](crate::HookList::version).
+    #[n(4)]
+    pub hooks_version: Option<u64>,
+    /// How many tombstones and waivers there are.
+    #[n(5)]
+    pub tombstone_count: u64,
+    /// The cluster's feature level.
+    #[n(6)]
+    pub feature_level: u32,
 }

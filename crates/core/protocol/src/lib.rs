@@ -36,8 +36,8 @@ pub use admin::{
 };
 pub use audit::{AuditEntry, AuditEvent, AuditKind, Identity};
 pub use draft::{
-    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, Need,
-    NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,
+    Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, LogPosition,
+    Need, NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,
     VoidedEvents, merged_amendment, new_retry_id,
 };
 pub use error::{Error, ErrorCode, Needs, Result};

@@ -226,6 +226,9 @@ pub enum ObjectRequester {
     /// A client that is prewarming. It is served like [`Self::Client`], but only while no job waits.
     #[n(10)]
     Prewarm,
+    /// A check of the contents that were staged in this week. A replica reads them from each blob store.
+    #[n(11)]
+    VerifierOfWeek(#[n(0)] u64),
 }
 
 /// An object as it is sent. Its bytes have not been verified against its id.

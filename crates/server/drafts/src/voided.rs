@@ -1,10 +1,10 @@
 //! Lists the votes and check results that revocations have voided. A revocation makes no event, so a
-//! backup must ask for them.
+//! backup must ask for them. Each page also tells the position of the log at which the backup may end.
 
 use trunkline_model::{ChangeId, codec};
-use trunkline_protocol::{Result, VoidedEvents};
+use trunkline_protocol::{LogPosition, Result, VoidedEvents};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Tables, disk_error, records_after};
+use trunkline_state::{StateInfo, Tables, disk_error, records_after};
 
 use crate::Host;
 
@@ -24,7 +24,7 @@ pub async fn voided_events(
     let revocations_version = info.revocations_version;
     let mut page = VoidedEvents { revocations_version, ..Default::default() };
     if revocations_version == 0 && info.was_restored.is_none() {
-        return Ok(page);
+        return Ok(VoidedEvents { position: Some(position_of(&info)), ..page });
     }
     let read = move |_: &dyn Host, live: &dyn Tables| {
         let mut read_bytes = 0;
@@ -44,7 +44,20 @@ pub async fn voided_events(
                 break;
             }
         }
+        page.position = Some(position_of(&StateInfo::read(live).map_err(disk_error)?));
         Ok(page)
     };
     host.compute(&context.budget, read).await
+}
+
+fn position_of(info: &StateInfo) -> LogPosition {
+    LogPosition {
+        feeds: info.feeds_end(),
+        week: info.week(),
+        last_audit_event: info.last_audit_event.unwrap_or(0),
+        revocations_version: info.revocations_version,
+        hooks_version: info.hooks_version,
+        tombstone_count: info.tombstone_count().unwrap_or(0),
+        feature_level: info.feature_level,
+    }
 }

@@ -127,9 +127,10 @@ impl ReadService for RegionalCache {
         let is_search_node = context.caller().grant.name.starts_with(Grant::SEARCH_NODE_PREFIX);
         let purpose = match requester {
             _ if is_prewarm && is_search_node => Purpose::Indexing,
-            ObjectRequester::Client | ObjectRequester::Verifier | ObjectRequester::Prewarm => {
-                Purpose::Client
-            }
+            ObjectRequester::Client
+            | ObjectRequester::Verifier
+            | ObjectRequester::VerifierOfWeek(_)
+            | ObjectRequester::Prewarm => Purpose::Client,
             ObjectRequester::Peer => Purpose::Peer,
             ObjectRequester::LocalOnly => Purpose::LocalOnly,
             ObjectRequester::OwnerOffering => {

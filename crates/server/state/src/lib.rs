@@ -82,9 +82,9 @@ pub use command::{
 pub use convert::{disk_error, proposal_error, refusal_error, summary, token_id, unexpected};
 pub use drafts::queue::{EntryPlan, QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, QueueTotals};
 pub use drafts::{
-    DRAFT_KEY_PREFIX, DataLoss, DraftRecord, DraftRoom, KeptNumbers, drafts_in_state,
-    first_version_changes_under, read_candidate, read_draft_event, read_version, records_after,
-    version_changes, version_landed_as, waiting_drafts,
+    DRAFT_KEY_PREFIX, DataLoss, DraftRecord, DraftRoom, DraftStanding, KeptNumbers,
+    drafts_in_state, first_version_changes_under, read_candidate, read_draft_event, read_version,
+    records_after, version_changes, version_landed_as, waiting_drafts,
 };
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, find_change};

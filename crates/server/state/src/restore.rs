@@ -66,6 +66,9 @@ pub struct DraftHistoryEntry {
     /// Set for a vote or a check result that a revocation has voided since.
     #[n(3)]
     pub is_void: Option<bool>,
+    /// What the event leaves open. Backups by release 0.2.0 lack it.
+    #[n(4)]
+    pub standing: Option<crate::DraftStanding>,
 }
 
 /// An event of a branch or a tag, with everything that is needed to repeat it.

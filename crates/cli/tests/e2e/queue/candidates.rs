@@ -75,6 +75,16 @@ fn a_restore_keeps_the_candidates_and_gives_out_none_of_their_numbers_again() {
 }
 
 #[test]
+fn verify_names_a_damaged_file_of_a_candidate_in_a_backup() {
+    let cluster = Cluster::small();
+    with_candidate(&cluster);
+    cluster.run("backup saved").ok();
+    cluster.write(&format!("saved/staging/0/{}", crate::backups::first_object(MERGED)), "rot");
+    let report = cluster.run("verify --backup saved --json").error_json(1);
+    assert!(report["damage"][0].as_str().unwrap().starts_with("\"lock\" of c1: "), "{report}");
+}
+
+#[test]
 fn a_regional_cache_has_the_contents_of_drafts_and_candidates_before_anybody_asks() {
     let cluster = Cluster::small();
     with_candidate(&cluster);

@@ -441,7 +441,27 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 revocations_version: 2,
                 events: Vec::new(),
                 next: Some(ChangeId::new("a").unwrap()),
+                position: None,
             },
+        ),
+        message(
+            "VoidedEvents with a position",
+            VoidedEvents {
+                position: Some(trunkline_protocol::LogPosition {
+                    feeds: FeedPosition { trunk: 1, releases: 2, drafts: 3 },
+                    week: 4,
+                    last_audit_event: 5,
+                    revocations_version: 6,
+                    hooks_version: Some(7),
+                    tombstone_count: 8,
+                    feature_level: 9,
+                }),
+                ..Default::default()
+            },
+        ),
+        message(
+            "ObjectsCall to verify a week",
+            ObjectsCall(Vec::new(), ObjectRequester::VerifierOfWeek(3)),
         ),
         message(
             "DraftEventsCall",

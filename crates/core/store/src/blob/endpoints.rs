@@ -126,6 +126,16 @@ impl EndpointPool {
             .unwrap_or(first % count)
     }
 
+    /// Whether a slow attempt would be hedged now.
+    pub(super) fn hedges(&self) -> bool {
+        self.hedge_delay() < TIMEOUT
+    }
+
+    /// Stops the hedging until quick answers have lowered the mean latency again.
+    pub(super) fn note_timeout(&self) {
+        self.mean_latency.iter().for_each(|mean_latency| *mean_latency.lock() = TIMEOUT);
+    }
+
     fn hedge_delay(&self) -> Duration {
         let hedge_after = |mean_latency: &Mutex<Duration>| *mean_latency.lock() * HEDGE_FACTOR;
         self.mean_latency

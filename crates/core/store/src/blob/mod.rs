@@ -21,9 +21,11 @@ mod mark;
 mod pair;
 mod partners;
 mod read;
+mod repair;
 mod revocations;
 mod single;
 mod staging;
+mod transfer;
 mod window;
 
 use std::sync::Arc;
@@ -58,6 +60,20 @@ pub enum Error {
     /// The store holds bytes that do not match this id.
     #[error("in the blob store, {0}; land a copy of the file with `--upload-all` to repair it")]
     Damaged(DamagedObject),
+}
+
+impl Error {
+    /// Whether a node's answer comes from [`Self::Damaged`]. Release 0.2.0 tells that only by its words.
+    pub fn reports_damage(answer: &trunkline_protocol::Error) -> bool {
+        answer.message.contains("in the blob store, object ")
+    }
+
+    /// Whether a node's answer says that a disk has failed to read this object, or that a bucket has
+    /// denied it. A timeout or a request to slow down is neither.
+    pub fn reports_refusal(answer: &trunkline_protocol::Error, id: ObjectId) -> bool {
+        let says = |words: &str| answer.message.contains(words);
+        says(&id.to_string()) && (says("unavailable (cannot read ") || says("403 Forbidden"))
+    }
 }
 
 impl From<Error> for trunkline_protocol::Error {

@@ -1,15 +1,10 @@
 //! Sends a request to one store or to both, and combines their answers.
 
-use std::collections::BTreeMap;
-
-use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
-use metrics::counter;
-use trunkline_model::ObjectId;
 
 use super::health::{self, Health};
 use super::single::SingleStore;
-use super::{BlobStore, Error, ReadResult};
+use super::{BlobStore, Error};
 
 #[derive(Clone)]
 pub(super) struct Member {
@@ -55,33 +50,6 @@ impl BlobStore {
     /// A connection to each store by itself.
     pub fn each(&self) -> Vec<BlobStore> {
         self.members.iter().map(|member| BlobStore { members: [member.clone()].into() }).collect()
-    }
-
-    /// Reads permanent objects from every store, and replaces each damaged copy with an intact one.
-    pub async fn get_all_repairing(&self, ids: Vec<ObjectId>) -> Vec<ReadResult> {
-        let stores = self.each();
-        let reads = stores.iter().map(|store| store.get_all(ids.clone()).concat());
-        let answers = join_all(Vec::from_iter(reads)).await;
-        let mut best = BTreeMap::new();
-        for (id, answer) in answers.iter().flatten().cloned() {
-            let answer = match best.remove(&id) {
-                None => answer,
-                Some(Ok(Some(object))) => Ok(Some(object)),
-                Some(miss) => combine(miss.err(), answer),
-            };
-            best.insert(id, answer);
-        }
-        for (store, answers) in stores.iter().zip(answers) {
-            for (id, answer) in answers {
-                if let (Err(Error::Damaged(_)), Ok(Some(intact))) = (answer, &best[&id]) {
-                    match store.put(intact).await {
-                        Ok(()) => counter!("trunkline_store_copied_total").increment(1),
-                        Err(cause) => _ = best.insert(id, Err(cause)),
-                    }
-                }
-            }
-        }
-        best.into_iter().collect()
     }
 
     pub(super) async fn write<'a, T, F>(

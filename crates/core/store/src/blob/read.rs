@@ -70,13 +70,12 @@ impl SingleStore {
     async fn read_batch(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
         let Some(folder) = self.folder.clone() else {
             let read = |id| async move {
-                (
-                    id,
-                    verify(
-                        id,
-                        self.circuit_breaker.guard(self.clone().read_remote(area, id)).await,
-                    ),
-                )
+                let read = self.clone().read_remote(area, id);
+                let found = match &self.circuit_breaker {
+                    Some(circuit_breaker) => circuit_breaker.guard(read).await,
+                    None => read.await,
+                };
+                (id, verify(id, found))
             };
             return stream::iter(ids).then(read).collect().await;
         };

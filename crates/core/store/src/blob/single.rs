@@ -13,6 +13,7 @@ use super::circuit_breaker::CircuitBreaker;
 use super::config::Backend;
 use super::endpoints::EndpointPool;
 use super::folder::Folder;
+use super::transfer::{FIRST_WINDOW, Transfer};
 use super::window::Window;
 use super::{Area, Error, S3Config, failure};
 
@@ -30,7 +31,7 @@ pub(super) struct SingleStore {
     urgent_multipart_writes: Arc<RequestPool>,
     /// A probe must not queue behind other requests, or a busy store would look silent.
     probes: Arc<RequestPool>,
-    pub(super) circuit_breaker: Arc<CircuitBreaker>,
+    pub(super) circuit_breaker: Option<Arc<CircuitBreaker>>,
     pub(super) folder: Option<Arc<Folder>>,
     /// The objects that must not be put any more. Each batch holds the lock while it is under way.
     pub(super) erased: Arc<tokio::sync::RwLock<trunkline_model::Tombstones>>,
@@ -42,6 +43,7 @@ pub(super) struct SingleStore {
 pub(super) struct RequestPool {
     endpoints: EndpointPool,
     pub(super) window: Window,
+    transfer: Option<Transfer>,
 }
 
 impl RequestPool {
@@ -52,6 +54,9 @@ impl RequestPool {
     where
         F: Future<Output = object_store::Result<T>>,
     {
+        if let Some(transfer) = &self.transfer {
+            return transfer.call(&self.window, &self.endpoints, request).await;
+        }
         let mut place = self.window.enter().await;
         let answer = self.endpoints.call(request).await;
         place.has_succeeded = answer.is_ok();
@@ -74,10 +79,22 @@ impl SingleStore {
     }
 
     pub(super) fn new(backend: Backend) -> Self {
+        Self::with_pools(backend, false)
+    }
+
+    pub(super) fn with_pools(backend: Backend, is_transfer: bool) -> Self {
         let pool = |size_min, size_max| {
             // Hedging helps on a network, but on a local disk the second request would only queue.
             let endpoints = EndpointPool::new(&backend.endpoints, backend.folder.is_none());
-            Arc::new(RequestPool { endpoints, window: Window::new(size_min, size_max) })
+            let window = match is_transfer {
+                true => Window::starting_at(FIRST_WINDOW, size_max),
+                false => Window::new(size_min, size_max),
+            };
+            Arc::new(RequestPool {
+                endpoints,
+                window,
+                transfer: is_transfer.then(Transfer::default),
+            })
         };
         let (reads_max, writes_max) = (backend.reads_max, backend.writes_max);
         SingleStore {
@@ -89,7 +106,7 @@ impl SingleStore {
             urgent_writes: pool(writes_max, writes_max),
             urgent_multipart_writes: pool(writes_max, writes_max),
             probes: pool(1, 1),
-            circuit_breaker: Arc::new(CircuitBreaker::new()),
+            circuit_breaker: (!is_transfer).then(|| Arc::new(CircuitBreaker::new())),
             folder: backend.folder.map(Arc::new),
             erased: Arc::default(),
             plain_put_bytes_max: backend.plain_put_bytes_max,

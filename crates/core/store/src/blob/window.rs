@@ -36,6 +36,16 @@ impl Window {
         Window { places: Semaphore::new(size_max), size: Mutex::new(size_max), size_min, size_max }
     }
 
+    /// Starts at `size`, or at `size_max` if that is smaller, and may shrink to one place.
+    pub(super) fn starting_at(size: usize, size_max: usize) -> Self {
+        Window { size_max, ..Window::new(1, size.min(size_max)) }
+    }
+
+    /// How many requests are under way.
+    pub(super) fn places_taken(&self) -> usize {
+        self.size.lock().saturating_sub(self.places.available_permits())
+    }
+
     /// Waits in order for a place.
     pub(super) async fn enter(&self) -> Place<'_> {
         let permit = self.places.acquire().await.expect("the semaphore is never closed");

@@ -23,7 +23,7 @@ use trunkline_model::{Object, ObjectId};
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Result, Stream};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Tables, Upload, backlog_object, is_retained};
-use trunkline_store::ReadResult;
+use trunkline_store::{Area, ReadResult};
 
 use super::views::still_deriving;
 use super::{READ_WAIT_MAX, Replica, disk_error};
@@ -51,6 +51,7 @@ struct Search {
     open_count: u64,
     is_local_only: bool,
     includes_expiring: bool,
+    requester: ObjectRequester,
     /// The memory reserved for the batch that was returned last.
     batch_memory: Option<Permit>,
     /// The ids still to look for on this replica.
@@ -77,6 +78,7 @@ pub(super) fn objects(
         context,
         is_local_only: requester == ObjectRequester::LocalOnly,
         includes_expiring: requester != ObjectRequester::Verifier,
+        requester,
         batch_memory: None,
         unseen: ids.into(),
         not_here: Vec::new(),
@@ -171,12 +173,14 @@ impl Search {
 
     async fn ask_store(&mut self) -> Result<Vec<Object>> {
         let (ids, permit) = fetch_batch(&self.context.budget, &mut self.not_here).await;
-        let answers = if self.includes_expiring {
+        let answers = if let ObjectRequester::VerifierOfWeek(week) = self.requester {
+            self.verify_staged(week, ids).await
+        } else if self.includes_expiring {
             let mut answers = self.replica.store.get_all(ids).concat().await;
             self.add_staged(&mut answers).await;
             answers
         } else {
-            self.replica.store.get_all_repairing(ids).await
+            self.replica.store.get_all_repairing(Area::Permanent, ids).await
         };
         // A regional cache has already charged its own caller for missing objects. Do not charge
         // the cache again for those of all its callers.
@@ -188,6 +192,22 @@ impl Search {
         let bytes = found.iter().map(|object| object.packed().len()).sum();
         self.batch_memory = Some(self.context.budget.try_reserve(bytes)?);
         Ok(found)
+    }
+
+    /// A version's content is in its own week, unless it had landed before or was staged in a later week.
+    async fn verify_staged(&mut self, week: u64, mut ids: Vec<ObjectId>) -> Vec<ReadResult> {
+        let other_weeks = self.replica.state.info().open_weeks().filter(|other| *other != week);
+        let mut areas = vec![Area::Staging(week), Area::Permanent];
+        areas.extend(other_weeks.map(Area::Staging));
+        let mut answers = BTreeMap::from_iter(ids.iter().map(|id| (*id, Ok(None))));
+        for area in areas {
+            let found = self.replica.store.get_all_repairing(area, ids.clone()).await;
+            answers.extend(found.into_iter().filter(|(_, answer)| !matches!(answer, Ok(None))));
+            ids.retain(|id| {
+                matches!(answers[id], Ok(None) | Err(trunkline_store::Error::Damaged(_)))
+            });
+        }
+        answers.into_iter().collect()
     }
 
     /// Looks in staging for the objects that have no permanent key, such as the contents of drafts.

@@ -16,6 +16,7 @@ mod queue_steps;
 mod restore;
 mod room;
 mod rows;
+mod standing;
 
 pub(crate) use apply::{apply, blocks_were_judged, drafts_of_land, mark_landed};
 pub(crate) use earlier_losses::follow_loss;
@@ -28,3 +29,4 @@ pub use rows::{
     read_draft_event, read_version, records_after, version_changes, version_landed_as,
     waiting_drafts,
 };
+pub use standing::DraftStanding;

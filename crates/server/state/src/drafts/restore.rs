@@ -28,7 +28,7 @@ fn restored_token(actor: &Actor) -> TokenId {
 ///
 /// A waiting submit is not restored, because a restored cluster accepts none of the old tokens.
 pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> io::Result<()> {
-    let DraftHistoryEntry { mut event, version: new_version, changes, is_void } = entry;
+    let DraftHistoryEntry { mut event, version: new_version, changes, is_void, standing } = entry;
     let existing = DraftRecord::read(state, &event.draft)?;
     // An older program records a renewal as another save of the newest version.
     if let (DraftEventKind::Saved, Some(record), Some(saved)) =
@@ -49,8 +49,23 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
     {
         return Err(wrong());
     }
-    let record = existing.unwrap_or_else(|| new_record(draft));
+    let mut record = existing.unwrap_or_else(|| new_record(draft));
+    let traces = standing.as_ref().map(|standing| {
+        let token = is_void.is_none().then(|| restored_token(&actor));
+        standing.traces_after(
+            &event,
+            token,
+            (record.candidate_reports.take(), record.ejection.take()),
+        )
+    });
+    let set_traces = |record: &mut DraftRecord| {
+        if let Some(traces) = traces {
+            (record.candidate_reports, record.ejection) = traces;
+        }
+    };
     if let (DraftEventKind::Landed { .. }, None) = (&kind, &new_version) {
+        standing.inspect(|standing| standing.settle_landed(&mut record));
+        set_traces(&mut record);
         mark_landed(state, record)?;
     } else {
         let token = Some(restored_token(&actor));
@@ -111,11 +126,12 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         }
         match (&event.kind, is_void) {
             (DraftEventKind::Voted { .. }, Some(true)) => edit.record.void(&event.actor.name, None),
-            (DraftEventKind::Checked(result), Some(true)) => {
+            (DraftEventKind::Checked(result), Some(true)) if result.at.version().is_some() => {
                 edit.record.void(&event.actor.name, Some(&result.name));
             }
             _ => {}
         }
+        set_traces(&mut edit.record);
         edit.finish();
     }
     // Comments and versions are known by their numbers, so each must get the number that it had.

@@ -17,6 +17,9 @@ use crate::{DraftReceipt, KeyRange, Table, Tables, TokenId, WaitingSubmit, token
 /// The first byte of the key of every row about drafts.
 pub const DRAFT_KEY_PREFIX: u8 = b'd';
 
+/// A restore by release 0.2.0 would take a voided result on a candidate for one on the draft.
+const VOIDED_CANDIDATE_RESULTS_FEATURE_LEVEL: u32 = 6;
+
 // The second byte of a key.
 const RECORD: u8 = b'd';
 const VERSION: u8 = b'v';
@@ -234,7 +237,15 @@ impl DraftRecord {
     /// The votes and results that would count if the draft's events were repeated, but that a
     /// revocation has voided, here or in the cluster that this one was restored from.
     pub fn voided_events(&self, tables: &dyn Tables) -> io::Result<Vec<DraftEvent>> {
-        let is_void = |event: &DraftEvent| event.is_void(&self.reviews, &self.checks);
+        let on_candidates = Vec::from_iter(self.candidate_checks().cloned());
+        let lists_candidates =
+            crate::StateInfo::read(tables)?.feature_level >= VOIDED_CANDIDATE_RESULTS_FEATURE_LEVEL;
+        let is_void = |event: &DraftEvent| match &event.kind {
+            DraftEventKind::Checked(result) if result.at.version().is_none() => {
+                lists_candidates && event.is_void(&[], &on_candidates)
+            }
+            _ => event.is_void(&self.reviews, &self.checks),
+        };
         let events = self.events.iter().map(|number| read_draft_event(tables, *number));
         events.filter(|event| event.as_ref().map_or(true, is_void)).collect()
     }

@@ -470,6 +470,7 @@ fn a_renewal_that_an_older_backup_records_as_a_save_is_restored_as_a_renewal() {
             version: Some(DraftVersion { week, ..version.clone() }),
             changes: changes.clone(),
             is_void: None,
+            standing: None,
         };
         restored.command(Command::RestoreDraftEvent(Box::new(entry))).unwrap();
     }

@@ -1,0 +1,225 @@
+//! Brings a backup up to one position of the cluster's log.
+//!
+//! The index is saved once, when every feed has been copied up to that position. Nothing tells where the
+//! feeds stood at any earlier position, so an index that was saved on the way would mix two moments.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use trunkline_client::Client;
+use trunkline_model::{DraftEvent, DraftEventKind, ReleaseEvent, Seq};
+use trunkline_protocol::ErrorCode;
+use trunkline_state::oldest_live_week;
+
+use crate::chain::{self, ChainEnd};
+use crate::contents::{ObjectSource, StoreArea};
+use crate::copy::copy;
+use crate::drafts::{self, DraftSegment, DraftsEnd};
+use crate::lost_files::LostFile;
+use crate::moment::Moment;
+use crate::named_files::{self, BranchNames, NamedFile, is_live};
+use crate::releases::{self, ReleaseSegment};
+use crate::segments::{SEGMENT_FORMAT, Segment, write_file};
+use crate::{Backup, BackupError, OnProgress, ProgressCounter, index, standings};
+
+/// How long an update asks for a content that an earlier one has found to be lost.
+const RETRY_LOST_FOR: Duration = Duration::from_secs(3);
+
+/// What the steps of one update share.
+struct Run<'a> {
+    client: &'a Client,
+    branches: BranchNames,
+    progress: ProgressCounter<'a>,
+}
+
+impl Backup {
+    /// Adds everything that was acknowledged before the call, and says how many objects it copied. The
+    /// caller must then call [`Self::delete_unwanted`], and report [`Self::lost_files`].
+    ///
+    /// Histories are compared by hash and not by trunk id, so a cluster that was restored from this
+    /// backup can go on with it.
+    pub async fn update(
+        &mut self,
+        client: &Client,
+        on_progress: OnProgress<'_>,
+    ) -> Result<u64, BackupError> {
+        loop {
+            match self.update_once(client, on_progress).await {
+                // A content was purged while it was being copied.
+                Err(BackupError::Cluster(error))
+                    if error.code == ErrorCode::Purged
+                        && !self.store.erased().await.includes(&client.tombstones().await?) =>
+                {
+                    *self = Backup::open(self.store.clone()).await?
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn update_once(
+        &mut self,
+        client: &Client,
+        on_progress: OnProgress<'_>,
+    ) -> Result<u64, BackupError> {
+        let Moment { position, voided_list, hooks } =
+            Moment::read(client, &self.store, self.index.admin.last_audit_event()).await?;
+        let (head, start) = (Seq(position.feeds.trunk), self.index.tip());
+        if start.seq > head || ChainEnd::of_cluster(client, start.seq).await? != start {
+            return Err(BackupError::OtherHistory(start.seq));
+        }
+        let release_events = releases::first_events(client, position.feeds.releases).await?;
+        self.check_same_releases(&release_events)?;
+        let drafts_end = DraftsEnd { last_event: position.feeds.drafts, week: position.week };
+        self.check_same_drafts(client, drafts_end).await?;
+        self.record_purges(client, position.tombstone_count).await?;
+
+        if position.feature_level >= index::FORMAT_FEATURE_LEVEL {
+            self.index.format = index::FORMAT;
+        }
+        self.index.drafts.week = position.week;
+        self.index.voided_lists.extend(voided_list);
+        let progress = ProgressCounter::new(head.0 - start.seq.0, on_progress);
+        let mut run = Run { client, branches: BranchNames::default(), progress };
+        run.branches.follow(&release_events);
+        self.retry_lost(&run).await?;
+        // The drafts come first, because their contents expire.
+        self.add_drafts(&run, drafts_end).await?;
+        self.add_lands(&run, head).await?;
+        self.add_releases(&run, &release_events).await?;
+        if let Some(hooks) = hooks {
+            self.index.admin.add_audit(&self.store, client, position.last_audit_event).await?;
+            self.index.admin.set_hooks(&self.store, hooks, self.index.format).await?;
+        }
+        self.index.save(&self.store).await?;
+        // An index that is further has a week at least as late, so none needs what had expired by this one.
+        self.first_needed_week = oldest_live_week(position.week);
+        Ok(run.progress.objects_done())
+    }
+
+    async fn retry_lost(&mut self, run: &Run<'_>) -> Result<(), BackupError> {
+        let client = run.client.with_deadline(RETRY_LOST_FOR);
+        let (source, week) = (ObjectSource::Cluster(&client), self.index.drafts.week);
+        let on_object = || run.progress.add_object();
+        match self.index.lost.recover(&self.store, week, Some(source), &on_object).await {
+            // The files stay on the list, and must not hold up the rest.
+            Err(BackupError::Cluster(error)) if error.is_retryable() => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn add_lands(&mut self, run: &Run<'_>, head: Seq) -> Result<(), BackupError> {
+        let mut tip = self.index.tip();
+        while tip.seq < head {
+            let before = tip.seq;
+            let lands = chain::next_batch(run.client, &mut tip, head).await?;
+            self.add_contents(run, &named_files::of_lands(before, &lands)).await?;
+            let changesets = write_file(&self.store, &lands).await?;
+            self.index.segments.push(Segment { through: tip, changesets, format: SEGMENT_FORMAT });
+            run.progress.add_lands(lands.len());
+        }
+        Ok(())
+    }
+
+    async fn add_releases(
+        &mut self,
+        run: &Run<'_>,
+        events: &[ReleaseEvent],
+    ) -> Result<(), BackupError> {
+        let mut held = self.index.release_event_count() as usize;
+        while held < events.len() {
+            let entries = releases::next_batch(run.client, &events[held..]).await?;
+            self.add_contents(run, &named_files::of_releases(&entries)).await?;
+            held += entries.len();
+            let file = write_file(&self.store, &entries).await?;
+            self.index.releases.push(ReleaseSegment::new(&events[..held], file));
+        }
+        Ok(())
+    }
+
+    async fn add_drafts(&mut self, run: &Run<'_>, end: DraftsEnd) -> Result<(), BackupError> {
+        loop {
+            let mut entries = drafts::next_batch(run.client, self.draft_event_count(), end).await?;
+            standings::add(run.client, &mut entries).await?;
+            let Some(last) = entries.last() else { return Ok(()) };
+            self.add_contents(run, &named_files::of_drafts(&entries, self.index.drafts.week))
+                .await?;
+            self.index.drafts.segments.push(DraftSegment {
+                through: last.event.number,
+                last_event: drafts::event_hash(&last.event),
+                entries: write_file(&self.store, &entries).await?,
+            });
+        }
+    }
+
+    /// Copies the contents of these files, and lists those that the cluster has lost.
+    async fn add_contents(
+        &mut self,
+        run: &Run<'_>,
+        named: &[NamedFile<'_>],
+    ) -> Result<(), BackupError> {
+        for (week, files) in named_files::by_week(named) {
+            let (source, target) =
+                (ObjectSource::Cluster(run.client), StoreArea { store: &self.store, week });
+            let losses = copy(&files, source, target, &|| run.progress.add_object()).await;
+            let now = &mut self.index.drafts.week;
+            if week.is_some() && !losses.as_ref().is_ok_and(|losses| losses.is_empty()) {
+                // The versions of that week may have expired while they were being copied.
+                *now = DraftsEnd::of_cluster(run.client).await?.week.max(*now);
+            }
+            if is_live(week, *now) {
+                let mut unnamed = HashSet::<_>::from_iter(losses?.into_keys());
+                let lost = named.iter().filter(|it| it.week == week && unnamed.remove(&it.id()));
+                let describe =
+                    |it: &NamedFile| LostFile { week, file: it.file, name: it.name(&run.branches) };
+                self.index.lost.0.extend(lost.map(describe));
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_same_drafts(&self, client: &Client, end: DraftsEnd) -> Result<(), BackupError> {
+        let Some(last) = self.index.drafts.segments.last() else { return Ok(()) };
+        let is_same = last.through <= end.last_event && {
+            let found = client.draft_feed(Some(last.through)).try_next().await?;
+            found.is_some_and(|event| drafts::event_hash(&event) == last.last_event)
+        };
+        if !is_same {
+            return Err(BackupError::OtherDrafts(last.through));
+        }
+        // After a loss of data, another version may precede an event that is the same.
+        if let Some(save) = self.newest_save().await?
+            && client
+                .draft_feed(Some(save.number))
+                .try_next()
+                .await?
+                .is_none_or(|it| drafts::event_hash(&it) != drafts::event_hash(&save))
+        {
+            return Err(BackupError::OtherVersion(save.version));
+        }
+        if self.index.drafts.week > end.week {
+            return Err(BackupError::LaterWeek {
+                backup: self.index.drafts.week,
+                cluster: end.week,
+            });
+        }
+        Ok(())
+    }
+
+    /// The last event that made a version.
+    async fn newest_save(&self) -> Result<Option<DraftEvent>, BackupError> {
+        let mut segments = &self.index.drafts.segments[..];
+        while let [earlier @ .., segment] = segments {
+            let after = earlier.last().map_or(0, |it| it.through);
+            let entries = self.read_draft_segment(after, segment).await?;
+            let is_save =
+                |kind: &_| matches!(kind, DraftEventKind::Saved | DraftEventKind::Rebased);
+            if let Some(entry) = entries.into_iter().rfind(|it| is_save(&it.event.kind)) {
+                return Ok(Some(entry.event));
+            }
+            segments = earlier;
+        }
+        Ok(None)
+    }
+}
