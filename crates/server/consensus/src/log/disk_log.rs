@@ -208,19 +208,7 @@ impl LogStore for DiskLog {
     }
 
     async fn discard(&self) -> io::Result<()> {
-        self.reopen(|folder| {
-            // Half a log must never be found under the real name.
-            let doomed = folder.with_extension("discarded");
-            if doomed.exists() {
-                delete_log(&doomed, folder)?;
-            }
-            if folder.exists() {
-                fs::rename(folder, &doomed)?;
-                delete_log(&doomed, folder)?;
-            }
-            Ok(())
-        })
-        .await
+        self.reopen(discard_files).await
     }
 
     async fn close(&self) {
@@ -306,19 +294,47 @@ fn open_engine(folder: &Path, adjust: fn(&mut raft_engine::Config)) -> io::Resul
     replay_panic::guard(folder, || Engine::open(config).map_err(to_io_error))
 }
 
-/// Deletes a discarded log. Any other file that somebody kept beside it goes back to `log_folder`.
-fn delete_log(discarded: &Path, log_folder: &Path) -> io::Result<()> {
+/// Deletes the log inside its folder, which may be a mount point or a symbolic link.
+fn discard_files(folder: &Path) -> io::Result<()> {
+    let renamed = folder.with_extension("discarded");
+    if renamed.exists() {
+        delete_renamed_log(&renamed, folder)?;
+    }
+    if !folder.exists() {
+        return Ok(());
+    }
+    // Half a log must never pass for a whole one, so it counts as damaged until all of it has gone.
+    let (mark, handle) = (folder.join(replay_panic::MARK_NAME), fs::File::open(folder)?);
+    fs::File::create(&mark)?;
+    handle.sync_all()?;
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if DiskLog::is_own_file(&path) && path != mark {
+            remove_entry(&path)?;
+        }
+    }
+    handle.sync_all()?;
+    fs::remove_file(mark)?;
+    handle.sync_all()
+}
+
+fn remove_entry(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).or_else(|_| fs::remove_dir(path))
+}
+
+/// Deletes a log that release 0.2.0 began to discard. Any other file that somebody kept beside it goes back to `log_folder`.
+fn delete_renamed_log(discarded: &Path, log_folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(discarded)? {
         let entry = entry?;
         if DiskLog::is_own_file(&entry.path()) {
-            fs::remove_file(entry.path()).or_else(|_| fs::remove_dir(entry.path()))?;
+            remove_entry(&entry.path())?;
         } else {
             fs::create_dir_all(log_folder)?;
             fs::rename(entry.path(), log_folder.join(entry.file_name()))?;
         }
     }
     // An operator may have made the folder a symbolic link.
-    fs::remove_file(discarded).or_else(|_| fs::remove_dir(discarded))
+    remove_entry(discarded)
 }
 
 /// No checksum covers a file's alignment, and `raft-engine` allocates by it. It always writes 0.

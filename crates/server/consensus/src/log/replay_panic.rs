@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::types::damaged;
 
-const MARK_NAME: &str = "damaged";
+pub(super) const MARK_NAME: &str = "damaged";
 
 /// The mark of the log that is being opened. The engine replays on threads of its own.
 static CURRENT_MARK: Mutex<Option<PathBuf>> = Mutex::new(None);

@@ -204,3 +204,17 @@ async fn erasing_leaves_only_the_live_entries_in_the_files() {
     assert!(!is_on_disk("later"));
     assert_eq!(log.open().await.unwrap().unwrap().header, "header");
 }
+
+/// A mount point cannot be renamed or replaced.
+#[tokio::test]
+async fn a_log_is_discarded_inside_its_folder() {
+    use std::os::unix::fs::MetadataExt;
+
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("log");
+    write_history(&folder).await;
+    let before = fs::File::open(&folder).unwrap();
+    DiskLog::new(&folder).discard().await.unwrap();
+    assert_eq!(folder.metadata().unwrap().ino(), before.metadata().unwrap().ino());
+    assert_eq!(read_back(&folder).await.unwrap(), 0);
+}
