@@ -246,6 +246,10 @@ impl Host {
         self.0.parse::<IpAddr>().is_ok() || !self.0.is_empty() && self.0.chars().all(is_name_part)
     }
 
+    pub(crate) fn is_same_machine(&self, other: &Host) -> bool {
+        self.0.eq_ignore_ascii_case(&other.0) || self.is_loopback() && other.is_loopback()
+    }
+
     pub(crate) fn is_loopback(&self) -> bool {
         self.listen_address(0).ip().is_loopback()
     }
@@ -315,6 +319,19 @@ impl ClusterDescription {
             );
         }
         Ok(())
+    }
+
+    pub(crate) fn stores(&self) -> impl Iterator<Item = &store::Config> {
+        std::iter::once(&self.store).chain(&self.second_store)
+    }
+
+    /// The data folders that are not left at their default.
+    pub(crate) fn data_dirs_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let replicas = self.replicas.iter_mut().map(|node| &mut node.data_dir);
+        let caches = self.caches.iter_mut().map(|node| &mut node.data_dir);
+        let gateways = self.git_gateways.iter_mut().map(|node| &mut node.data_dir);
+        let searchers = self.search_nodes.iter_mut().flatten().map(|node| &mut node.data_dir);
+        replicas.chain(caches).chain(gateways).chain(searchers).flatten()
     }
 
     /// The other region that a cache fills from, if any.

@@ -17,10 +17,12 @@ mod bootstrap;
 mod change;
 mod data_loss;
 mod description;
+mod disks;
 mod error;
 mod files;
 mod folder;
 pub mod local;
+mod readiness;
 mod rollout;
 mod sign_in_file;
 mod status;
@@ -30,7 +32,7 @@ mod survey;
 pub use backups::{open_backup, open_or_create_backup, restore};
 pub use bootstrap::{bootstrap, needs_bootstrap};
 pub use change::{ClusterChange, NewNode};
-pub use data_loss::DataLossPlan;
+pub use data_loss::{DataLossPlan, GivenUpReplica};
 pub use description::{
     CacheDescription, ClusterDescription, GitGatewayDescription, Host, ReplicaDescription,
     SearchNodeDescription,

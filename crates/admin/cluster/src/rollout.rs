@@ -5,28 +5,24 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fmt, fs};
 
-use futures::future::join_all;
-use tokio::time::sleep;
 use trunkline_auth::NodeKind;
-use trunkline_protocol::{AdminRequest, Grant};
+use trunkline_protocol::{AdminReply, AdminRequest};
 
 use crate::change::ClusterChange;
 use crate::error::{ClusterError, Result};
 use crate::folder::bootstrap_files::remove_bootstrap_files;
 use crate::folder::{ClusterFolder, NodeFolder};
 use crate::local;
+use crate::readiness::{Replacement, plan_replacement, ready_replicas, require_all_ready};
 
-/// One probe can fail on a healthy replica, if its machine is busy or an election is under way.
-const READY_WAIT: Duration = Duration::from_secs(10);
-const REVOKE_WAIT: Duration = Duration::from_secs(3);
-const PROBE_PAUSE: Duration = Duration::from_millis(100);
+const MEMBERS_WAIT: Duration = Duration::from_secs(10);
 
 enum Step {
     Start(NodeFolder),
-    StartEmpty(NodeFolder),
+    StartEmpty(NodeFolder, Replacement),
     Restart(NodeFolder),
     Stop(NodeFolder),
     /// The node reads its list of search nodes for each search, so it needs no restart.
@@ -42,7 +38,7 @@ pub struct Rollout {
 
 /// What the operator must know after a change.
 pub struct RolloutReport {
-    /// The steps that the operator must carry out, in order. A local cluster has none.
+    /// The steps that the operator must carry out, in order. A local cluster with a leader has none.
     pub steps_left: Vec<String>,
     /// The folders that now hold the data of removed or replaced nodes.
     pub old_data: Vec<PathBuf>,
@@ -54,6 +50,7 @@ impl Rollout {
     pub async fn prepare(old: ClusterFolder, change: ClusterChange) -> Result<Self> {
         let unfinished = local::before_unfinished_change(&old)?;
         let old_data = local::retire_removed_nodes(&old)?;
+        local::resume_restart(&old).await?;
         if unfinished.as_ref().is_some_and(|before| is_repeated(&change, before, &old)) {
             let added = change.added_name().map(|name| named(&old, name));
             let is_stale = |node: &NodeFolder| {
@@ -63,7 +60,20 @@ impl Rollout {
             let steps = added.map(Step::Start).into_iter().chain(restarts).collect();
             return Ok(Rollout { cluster: old, steps, old_data });
         }
+        if let ClusterChange::RemoveReplica(name) = &change
+            && is_undescribed_member(&old, name).await?
+        {
+            old.check_writable()?;
+            old.client()?.admin(AdminRequest::RemoveReplica { name: name.clone() }).await?;
+            let cluster = ClusterFolder::write(&old.dir, old.description)?;
+            let stale = cluster.nodes().into_iter().filter(|_| unfinished.is_some());
+            let stale = stale.filter(|node| must_restart(&cluster, node, &change));
+            return Ok(Rollout { steps: stale.map(Step::Restart).collect(), cluster, old_data });
+        }
         let new = ClusterFolder { dir: old.dir.clone(), description: change.apply_to(&old)? };
+        if !matches!(change, ClusterChange::RestartAll) {
+            new.check_writable()?;
+        }
         let mut steps = match &change {
             ClusterChange::AddReplica { node, .. }
             | ClusterChange::AddCache { node, .. }
@@ -72,8 +82,7 @@ impl Rollout {
                 vec![add(&old, &new, named(&new, &node.name)).await?]
             }
             ClusterChange::ReplaceReplica { name, .. } => {
-                require_ready_replicas(&old, Some(name)).await?;
-                vec![Step::StartEmpty(named(&new, name))]
+                vec![replace(&old, named(&new, name)).await?]
             }
             ClusterChange::RemoveReplica(name) => {
                 old.client()?.admin(AdminRequest::RemoveReplica { name: name.clone() }).await?;
@@ -84,13 +93,13 @@ impl Rollout {
                 vec![Step::Stop(named(&old, name))]
             }
             ClusterChange::RestartAll => {
-                require_ready_replicas(&old, None).await?;
+                require_all_ready(&old).await?;
                 let steps = old.nodes().into_iter().map(Step::Restart).collect();
                 return Ok(Rollout { cluster: old, steps, old_data });
             }
         };
         // Until the cluster has started, these files are the only copy of a restored history.
-        let is_running = change.needs_running_replicas() || is_any_replica_ready(&old).await?;
+        let is_running = change.needs_running_replicas() || !ready_replicas(&old).await?.is_empty();
         if is_running {
             remove_bootstrap_files(&old)?;
         }
@@ -109,7 +118,7 @@ impl Rollout {
             old.renew_revoked_token(&named(&new, name)).await?;
         }
         if local::is_local(&old) {
-            local::begin_change(&old)?;
+            local::begin_change(&old, change.removed_name())?;
         }
         let cluster = ClusterFolder::write(&new.dir, new.description)?;
         let after = configs(&cluster);
@@ -142,34 +151,25 @@ impl Rollout {
             outcome?;
         }
         local::publish(&cluster)?;
+        let unrevoked = local::revoke_removed_nodes(&cluster).await?;
         local::end_change(&cluster)?;
-        Ok(RolloutReport { steps_left: Vec::new(), old_data })
+        let steps_left =
+            unrevoked.iter().map(|name| format!("Run `trunkline token revoke {name}`."));
+        Ok(RolloutReport { steps_left: steps_left.collect(), old_data })
     }
 }
 
 impl Step {
     async fn carry_out(&self, cluster: &ClusterFolder, old_data: &mut Vec<PathBuf>) -> Result {
-        if let Step::StartEmpty(node) | Step::Stop(node) = self {
-            old_data.extend(local::retire(node)?);
+        if let Step::StartEmpty(node, _) | Step::Stop(node) = self {
+            old_data.extend(local::retire(cluster, node)?);
         }
         match self {
-            Step::Start(node) | Step::StartEmpty(node) | Step::Restart(node) => {
-                local::restart(cluster, node).await
-            }
-            Step::Stop(node) if node.kind == NodeKind::Cache => {
-                let revoke = AdminRequest::RevokeToken { name: cache_token_name(node) };
-                // The cache is gone either way, and `token revoke` names it if this has failed.
-                cluster.client()?.with_deadline(REVOKE_WAIT).admin(revoke).await.ok();
-                Ok(())
-            }
+            Step::Start(node) | Step::StartEmpty(node, _) => local::restart(cluster, node).await,
+            Step::Restart(node) => local::restart_resumably(cluster, node).await,
             Step::Stop(_) | Step::CopySearchList(_) => Ok(()),
         }
     }
-}
-
-/// Every revocation waits for a cache that is silent, until the cache's own token is revoked.
-fn cache_token_name(cache: &NodeFolder) -> String {
-    format!("{}{}", Grant::CACHE_PREFIX, cache.name)
 }
 
 /// Whether `change` is the one that has turned the description `before` into the description `now`.
@@ -187,31 +187,30 @@ fn must_restart(cluster: &ClusterFolder, node: &NodeFolder, change: &ClusterChan
         || cluster.description.caches.is_empty() && !change.needs_running_replicas()
 }
 
-async fn is_any_replica_ready(cluster: &ClusterFolder) -> Result<bool> {
-    let (client, nodes) = (cluster.client()?, cluster.nodes());
-    let replicas = nodes.iter().filter(|node| node.kind == NodeKind::Replica);
-    Ok(join_all(replicas.map(|node| local::is_ready(&client, node))).await.contains(&true))
-}
-
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (node, action) = match self {
-            Step::Stop(node) if node.kind == NodeKind::Cache => {
-                let revoke = format!("trunkline token revoke {}", cache_token_name(node));
-                return write!(
-                    f,
-                    "On {}: stop {} for good. Then run `{revoke}`.",
-                    node.host.0, node.name
-                );
-            }
             Step::Stop(node) => {
-                return write!(f, "On {}: stop {} for good.", node.host.0, node.name);
+                write!(f, "On {}: stop {} for good.", node.host.0, node.name)?;
+                let revoke = |name| write!(f, " Then run `trunkline token revoke {name}`.");
+                return node.token_name().map_or(Ok(()), revoke);
             }
             Step::CopySearchList(node) => {
                 return write!(f, "On {}: copy in {}.", node.host.0, node.search_list().display());
             }
             Step::Start(node) => (node, "start it"),
-            Step::StartEmpty(node) => {
+            Step::StartEmpty(node, Replacement::StopOldLast) => (
+                node,
+                "start it on an empty data folder. Keep the old replica running until the new one \
+                 is ready, and then stop it for good",
+            ),
+            Step::StartEmpty(node, Replacement::OfLostDisks(_)) => (
+                node,
+                "start it on an empty data folder. That gives up the old replica's disk, so first make \
+                 sure that its machine is switched off for good. No replica gets ready until every \
+                 lost one is replaced",
+            ),
+            Step::StartEmpty(node, Replacement::StopOldFirst) => {
                 (node, "start it on an empty data folder, after stopping the old replica")
             }
             Step::Restart(node) => (node, "restart it"),
@@ -231,26 +230,38 @@ async fn add(old: &ClusterFolder, new: &ClusterFolder, node: NodeFolder) -> Resu
     Ok(Step::Start(node))
 }
 
-/// Fails unless enough replicas are ready. To replace a replica, a majority must be ready without
-/// it. To restart every node, all replicas must be ready.
-async fn require_ready_replicas(cluster: &ClusterFolder, replaced: Option<&str>) -> Result {
-    let (client, mut asked) = (cluster.client()?, cluster.nodes());
-    asked.retain(|node| node.kind == NodeKind::Replica && Some(&*node.name) != replaced);
-    let count = cluster.description.replicas.len();
-    // With fewer than three replicas a restart is a short outage, which the operator has accepted.
-    let needed = if replaced.is_none() { count } else { count / 2 + 1 };
-    let deadline = Instant::now() + READY_WAIT;
-    let ready_count = loop {
-        let answers = join_all(asked.iter().map(|node| local::is_ready(&client, node))).await;
-        match answers.into_iter().filter(|is_ready| *is_ready).count() {
-            enough if enough >= needed => return Ok(()),
-            too_few if Instant::now() > deadline => break too_few,
-            _ => sleep(PROBE_PAUSE).await,
+async fn replace(old: &ClusterFolder, node: NodeFolder) -> Result<Step> {
+    if local::is_local(old) {
+        if !node.host.is_loopback() {
+            return Err(ClusterError::RemoteNode(node.name));
         }
-    };
-    let reason =
-        format!("this needs {needed} other replicas that are ready, and there are {ready_count}");
-    Err(ClusterError::NotReady { reason, dir: cluster.dir.clone() })
+        if let Some(sharer) = old.sharer_of_data(&node) {
+            return Err(ClusterError::InvalidRequest(format!(
+                "the data folder of {} cannot be emptied, because it also holds {sharer}; give each \
+                 a folder of its own",
+                node.name
+            )));
+        }
+    }
+    let replacement = plan_replacement(old, &node).await?;
+    node.set_lost_disks(match &replacement {
+        Replacement::OfLostDisks(ids) => ids,
+        Replacement::StopOldFirst | Replacement::StopOldLast => &[],
+    })?;
+    Ok(Step::StartEmpty(node, replacement))
+}
+
+/// Whether the replicas have a member of this name that the description lacks, as after an
+/// `add-replica` that was interrupted.
+async fn is_undescribed_member(cluster: &ClusterFolder, name: &str) -> Result<bool> {
+    if cluster.node(name).is_some() {
+        return Ok(false);
+    }
+    let reply =
+        cluster.client()?.with_deadline(MEMBERS_WAIT).admin(AdminRequest::ListMembers).await;
+    Ok(
+        matches!(reply, Ok(AdminReply::Members(members)) if members.iter().any(|it| it.name == name)),
+    )
 }
 
 fn named(cluster: &ClusterFolder, name: &str) -> NodeFolder {

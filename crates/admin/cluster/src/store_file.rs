@@ -1,6 +1,6 @@
 //! The `[store]` table of a TOML file, which describes a blob store.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -51,11 +51,7 @@ pub fn read_mounted_store(path: &Path) -> Result<store::Config> {
 /// Makes the store's paths absolute, starting from the folder of the file `named_in`. Also checks
 /// a bucket's settings, without sending a request.
 pub fn resolve_store_paths(store: &mut store::Config, named_in: &Path) -> Result<()> {
-    let path = match store {
-        store::Config::Folder(folder) => Some(folder),
-        store::Config::S3(s3) => s3.secret_key_file.as_mut(),
-    };
-    if let Some(path) = path {
+    if let Some(path) = store_path(store) {
         *path = std::path::absolute(named_in.with_file_name(&path))?;
     }
     if let store::Config::S3(_) = store {
@@ -63,4 +59,19 @@ pub fn resolve_store_paths(store: &mut store::Config, named_in: &Path) -> Result
             .with_context(|| format!("cannot use {}", named_in.display()))?;
     }
     Ok(())
+}
+
+/// The one path among a store's settings: its folder, or the file with its secret.
+pub(crate) fn store_path(store: &mut store::Config) -> Option<&mut PathBuf> {
+    match store {
+        store::Config::Folder(folder) => Some(folder),
+        store::Config::S3(s3) => s3.secret_key_file.as_mut(),
+    }
+}
+
+/// Whether two stores have the same settings, if relative paths start at `dir`.
+pub(crate) fn is_same_store(dir: &Path, first: &store::Config, second: &store::Config) -> bool {
+    let mut stores = [first.clone(), second.clone()];
+    stores.iter_mut().filter_map(store_path).for_each(|path| *path = dir.join(&path));
+    stores[0] == stores[1]
 }

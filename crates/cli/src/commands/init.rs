@@ -13,7 +13,8 @@ use crate::error::Result;
 /// admin token, and one folder to copy to each node's machine. It starts no node.
 ///
 /// If you run it again on the same folder with a changed description, it keeps the trunk and its
-/// keys and rewrites the nodes' folders. Keep the folder secret, because its keys give full access.
+/// keys and rewrites the nodes' folders. It refuses a description that lacks one of the cluster's
+/// replicas. Keep the folder secret, because its keys give full access.
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster's description, in TOML
@@ -25,7 +26,12 @@ pub struct Args {
 }
 
 pub fn run(context: &Context, args: Args) -> Result {
-    let cluster = ClusterFolder::init(&args.dir, &args.description)?;
+    let (cluster, dropped) = ClusterFolder::init(&args.dir, &args.description)?;
+    for part in dropped {
+        context
+            .ui
+            .note(format_args!("The cluster no longer has {part}, which the description lacks."));
+    }
     let mut text = "Copy each node's folder to its machine, and run this in it:\n".to_owned();
     for node in cluster.nodes() {
         let _ = writeln!(text, "\n{} on {}", node.folder.display(), node.host.0);

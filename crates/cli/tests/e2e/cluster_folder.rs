@@ -76,9 +76,9 @@ fn the_keys_of_an_earlier_cluster_start_no_second_history() {
     let refusal = cluster.run("restore backup --dir cluster --json").error_json(1);
     assert!(refusal["message"].as_str().unwrap().contains("earlier cluster"), "{refusal}");
 
-    cluster.write("new.toml", one_replica(&cluster, "new-blobs"));
+    cluster.write("new.toml", one_replica(&cluster, "new-blobs").replace("'r'", "'replica-1'"));
     cluster.run("init new.toml --dir cluster").ok();
-    assert_eq!(cluster.run("cluster bootstrap --config cluster/r/node.toml").code(), 1);
+    assert_eq!(cluster.run("cluster bootstrap --config cluster/replica-1/node.toml").code(), 1);
 }
 
 #[test]
@@ -299,4 +299,37 @@ fn a_folder_that_has_been_used_with_its_running_cluster_cannot_start_another() {
         let second = sandbox.run("cluster bootstrap --config second/node.toml");
         assert_eq!(second.code(), 1, "after `{command}`");
     }
+}
+
+#[test]
+fn the_token_of_every_removed_node_is_revoked_also_after_an_interruption() {
+    let cluster = Cluster::with("--replicas 1 --caches 3");
+    let expect_revoked = |node: &str| {
+        let (token, url) =
+            (cluster.read(&format!("cluster/{node}/token")), cluster.node("replica-1").url);
+        assert_eq!(cluster.run(&format!("head --url {url} --token {token}")).code(), 1, "{node}");
+    };
+    let drain = "cluster drain-cache cache-1 --dir cluster";
+    interrupt(&cluster, drain);
+    cluster.run(drain).ok();
+    expect_revoked("cache-1");
+
+    interrupt(&cluster, "cluster drain-cache cache-2 --dir cluster");
+    cluster.run("down --dir cluster").ok();
+    cluster.restart();
+    expect_revoked("cache-2");
+
+    for (kind, node) in [("search-node", "search-1"), ("git-gateway", "git-1")] {
+        cluster.run(&format!("cluster remove-{kind} {node} --dir cluster")).ok();
+        expect_revoked(node);
+    }
+}
+
+#[test]
+fn a_restart_that_ended_between_a_stop_and_a_start_can_be_run_again() {
+    let cluster = Cluster::with("--caches 0 --git-gateways 0 --search-nodes 0");
+    // The replica cannot be started while its log file cannot be opened.
+    cluster.shell("cd cluster/replica-1; rm node.log; mkdir node.log").ok();
+    assert_eq!(cluster.run("cluster restart --dir cluster").code(), 1);
+    cluster.shell("rmdir cluster/replica-1/node.log; trunkline cluster restart --dir cluster").ok();
 }

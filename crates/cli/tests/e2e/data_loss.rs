@@ -2,13 +2,24 @@
 
 use rustix::process::Signal;
 
+use crate::folder_checks::{edit_description, expect_refusal};
 use crate::harness::{Cluster, Running, wait_until};
+use crate::new_machines::ONLY_REPLICAS;
 use crate::operations::wait_for_voters;
 
 const ACCEPT: &str = "cluster accept-data-loss --dir cluster";
 
 fn trunk_id(cluster: &Cluster) -> String {
     cluster.run("cluster status --json").json()["trunk"].to_string()
+}
+
+fn stopped_with_replica_3_behind() -> Cluster {
+    let cluster = Cluster::with("--caches 0 --git-gateways 0");
+    cluster.land("First", &[("a", "1")]);
+    cluster.stop("replica-3", Signal::TERM);
+    cluster.land("Second", &[("a", "2")]);
+    ["replica-1", "replica-2"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    cluster
 }
 
 #[test]
@@ -50,11 +61,7 @@ fn a_loss_founds_a_new_trunk_that_caches_and_returning_replicas_follow() {
 
 #[test]
 fn the_best_disk_is_chosen_and_nothing_changes_without_a_confirmation() {
-    let mut cluster = Cluster::with("--caches 0 --git-gateways 0");
-    cluster.land("First", &[("a", "1")]);
-    cluster.stop("replica-3", Signal::TERM);
-    cluster.land("Second", &[("a", "2")]);
-    ["replica-1", "replica-2"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let mut cluster = stopped_with_replica_3_behind();
     let _running = ["replica-1", "replica-3"].map(|name| cluster.start_alone(name));
     let key = cluster.read("cluster/keys/signing.key");
     let plan = cluster.run(ACCEPT);
@@ -67,11 +74,7 @@ fn the_best_disk_is_chosen_and_nothing_changes_without_a_confirmation() {
 
 #[test]
 fn a_confirmation_gives_up_no_replica_that_answered_when_the_plan_was_shown() {
-    let mut cluster = Cluster::with("--caches 0 --git-gateways 0");
-    cluster.land("First", &[("a", "1")]);
-    cluster.stop("replica-3", Signal::TERM);
-    cluster.land("Second", &[("a", "2")]);
-    ["replica-1", "replica-2"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let mut cluster = stopped_with_replica_3_behind();
     let [best, _lagging] = ["replica-1", "replica-3"].map(|name| cluster.start_alone(name));
     assert_eq!(cluster.run(ACCEPT).code(), 2);
     drop(best);
@@ -150,4 +153,53 @@ fn a_lost_record_is_rewritten_without_a_new_trunk() {
     wait_until("all answer", || cluster.run("cluster rewrite-record").code() == 0);
     wait_until("there is a leader", || cluster.run("head").code() == 0);
     assert_eq!(cluster.land("Second", &[("a", "2")]), 2);
+}
+
+#[test]
+fn a_running_replica_that_the_folder_has_forgotten_is_not_passed_over() {
+    let cluster = stopped_with_replica_3_behind();
+    let [best, _lagging] = ["replica-1", "replica-3"].map(|name| cluster.start_alone(name));
+    edit_description(&cluster, |it| _ = it["replicas"].as_array_mut().unwrap().remove(0));
+    expect_refusal(&cluster, &format!("{ACCEPT} --yes"), "replica-1 runs at");
+    drop(best);
+    let plan = cluster.run(ACCEPT).to_string();
+    assert!(plan.contains("replica-1 does not answer, so its data is given up"), "{plan}");
+}
+
+#[test]
+fn a_sound_state_beside_a_damaged_or_lost_log_can_be_the_survivor() {
+    let garble = "for file in log/*.raftlog; do printf %0512d 7 | dd of=$file conv=notrunc; done";
+    for damage in [garble, "rm -r log"] {
+        let mut cluster = Cluster::with(ONLY_REPLICAS);
+        cluster.stop("replica-3", Signal::TERM);
+        cluster.stop_the_survivor_at(cluster.land("First", &[("a", "1")]));
+        cluster.wipe("replica-2");
+        cluster.shell(&format!("cd cluster/replica-1/data; {damage}")).ok();
+        let _running =
+            ["replica-1", "replica-2", "replica-3"].map(|name| cluster.start_alone(name));
+        wait_until("the plan names the empty replica", || {
+            cluster.run(ACCEPT).to_string().contains("replica-2 has an empty or damaged state")
+        });
+        cluster.accept_data_loss();
+        assert_eq!(cluster.run("cat a").ok(), "1");
+    }
+}
+
+#[test]
+fn nothing_is_given_up_while_the_new_trunk_would_wait_for_a_blob_store() {
+    let mut cluster = Cluster::with(ONLY_REPLICAS);
+    cluster.stop_the_survivor_at(cluster.land("First", &[("a", "1")]));
+    let add_lost_store = "trunkline down --dir cluster; cd cluster; cp cluster.toml one-store.toml
+        printf '[second_store]\\nfolder = \"lost\"\\n' >> cluster.toml; trunkline init cluster.toml --dir .";
+    cluster.shell(add_lost_store).ok();
+    let (survivor, key) =
+        (cluster.start_alone("replica-1"), cluster.read("cluster/keys/signing.key"));
+    expect_refusal(&cluster, &format!("{ACCEPT} --yes"), "needs every blob store");
+    assert_eq!(cluster.read("cluster/keys/signing.key"), key);
+
+    drop(survivor);
+    cluster.run("init cluster/one-store.toml --dir cluster").ok();
+    let _survivor = cluster.start_alone("replica-1");
+    cluster.accept_data_loss();
+    assert_eq!(cluster.land("Second", &[]), 2);
 }

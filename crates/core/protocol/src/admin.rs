@@ -448,15 +448,49 @@ pub struct MemberInfo {
 }
 
 /// What a replica could continue from, if the other replicas were lost.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub struct DiskInfo {
     /// Whether the replica knows of a leader, so that nothing has to be given up.
     #[n(0)]
     pub has_leader: bool,
     /// The count of earlier trunks, the term and the index of the disk's last entry. The greatest is the
-    /// most complete disk. It is `None` for a disk that is empty or damaged.
+    /// most complete disk. It is `None` for a disk whose state is empty or damaged.
     #[n(1)]
     pub position: Option<(u64, u64, u64)>,
+    /// Release 0.2.0 gives none.
+    #[n(2)]
+    pub details: Option<DiskDetails>,
+}
+
+/// What an operator's command must check before it gives up a disk.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct DiskDetails {
+    /// The newest land in the replica's state. Its log may hold later ones.
+    #[n(0)]
+    pub head: trunkline_model::Seq,
+    /// The members that the replica's log names.
+    #[n(1)]
+    pub members: Vec<MemberDisk>,
+    /// The name and the peer address of each other replica that answers this one.
+    #[n(2)]
+    pub running_peers: Vec<(String, String)>,
+    /// Why the replica's blob stores would not let it found a new trunk.
+    #[n(3)]
+    pub store_problem: Option<String>,
+}
+
+/// The disk on which a member of the cluster runs.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct MemberDisk {
+    /// The replica's name.
+    #[n(0)]
+    pub name: String,
+    /// The disk's id. A replica that starts on an empty disk takes a new one.
+    #[n(1)]
+    pub id: u64,
+    /// False until the replica has caught up for the first time.
+    #[n(2)]
+    pub is_voter: bool,
 }
 
 /// The answer to an [`AdminRequest`].

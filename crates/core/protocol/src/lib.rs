@@ -31,8 +31,8 @@ mod version;
 pub mod wire;
 
 pub use admin::{
-    AdminReply, AdminRequest, Caller, DiskInfo, Grant, Issuer, MemberInfo, Revocations, Role,
-    TokenCursor, TokenInfo,
+    AdminReply, AdminRequest, Caller, DiskDetails, DiskInfo, Grant, Issuer, MemberDisk, MemberInfo,
+    Revocations, Role, TokenCursor, TokenInfo,
 };
 pub use audit::{AuditEntry, AuditEvent, AuditKind, Identity};
 pub use draft::{

@@ -44,6 +44,9 @@ pub struct Config {
     pub me: Member,
     /// Addresses of peers, for a replica whose disk does not name them. May include its own.
     pub seeds: Vec<String>,
+    /// The ids of this member's earlier disks that the operator has declared lost for good. This replica
+    /// answers surveys for them, as it would if it had their address.
+    pub lost_disks: Vec<u64>,
     /// What this replica tells peers that ask for its version.
     pub software: Software,
     /// A leader that is not preferred hands over to a replica that is, once that one is well.
@@ -90,6 +93,7 @@ impl Config {
             takeover: None,
             me,
             seeds,
+            lost_disks: Vec::new(),
             software: Software::default(),
             is_preferred_leader: false,
             is_starved: watch::channel(false).1,

@@ -217,10 +217,15 @@ impl Consensus {
         }
     }
 
-    /// How far this replica's disk is, unless it is empty or damaged. The operator compares the
+    /// How far this replica's disk is, unless its state is empty or damaged. The operator compares the
     /// replicas' answers in order to choose the survivor of a loss.
     pub fn disk_position(&self) -> Result<Option<DiskPosition>, Error> {
         guard::report(&self.node).map(|_| succession::disk_position(&self.node))
+    }
+
+    /// The other replicas that answer this one now, whether or not they are members.
+    pub async fn running_peers(&self) -> Vec<Member> {
+        guard::running_peers(&self.node).await
     }
 
     /// Replaces the witness's record if it is damaged or missing. Every voter must answer, so nothing

@@ -1,6 +1,6 @@
 //! What all of a replica's tasks share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -96,6 +96,10 @@ pub(crate) struct Node {
     stage: RwLock<Stage>,
     /// Addresses of members that neither the seeds nor the disk may name.
     hearsay: Mutex<BTreeSet<String>>,
+    /// The addresses in the witness's newest record, as of the last time that it was read.
+    pub recorded_addresses: Mutex<Vec<String>>,
+    /// The address of each member whose new machine has introduced itself, by name.
+    pub introduced: Mutex<BTreeMap<String, String>>,
     random: Mutex<StdRng>,
 }
 
@@ -127,6 +131,8 @@ impl Node {
             has_stopped,
             stage: RwLock::new(Stage::Closed),
             hearsay: Mutex::default(),
+            recorded_addresses: Mutex::default(),
+            introduced: Mutex::default(),
             random: Mutex::new(StdRng::seed_from_u64(config.entropy)),
             config,
         }
@@ -163,6 +169,8 @@ impl Node {
         let mut addresses = self.hearsay.lock().clone();
         addresses.extend(members.nodes().map(|(_, member)| member.address.clone()));
         addresses.extend(self.config.seeds.iter().cloned());
+        addresses.extend(self.recorded_addresses.lock().iter().cloned());
+        addresses.extend(self.introduced.lock().values().cloned());
         addresses.remove(&self.config.me.address);
         addresses
     }

@@ -118,6 +118,7 @@ impl Node {
             Request::Raft { to, request } => self.session()?.answer(to, request).await,
             Request::Leader(request) => self.lead(request).await,
             Request::Report => guard::report(self).map(Response::Report),
+            Request::Introduce(member) => Ok(guard::note_introduction(self, member)),
             Request::HoldTicket { holder, number, epoch } => {
                 guard::hold_ticket(self, holder, number, epoch)
             }

@@ -88,16 +88,39 @@ fn unless_damaged<T>(opened: io::Result<Option<T>>) -> io::Result<Option<T>> {
     }
 }
 
-/// Notes what an earlier cluster has left on the disk, in case the operator needs another survivor.
+/// Notes what a disk that this replica cannot run on still holds, in case the operator needs a survivor.
 pub(crate) async fn note_earlier_disk(node: &Node) -> io::Result<()> {
-    if !node.config.earlier_cluster_ids.is_empty() {
-        let position = EarlierDisk::open(node).await?.map(|disk| disk.position());
-        *node.earlier_disk.lock() = position;
+    let position = match EarlierDisk::open(node).await? {
+        Some(disk) => Some(disk.position()),
+        None => state_without_log(node).await?,
+    };
+    *node.earlier_disk.lock() = position;
+    Ok(())
+}
+
+/// How far this cluster's state is, if its log is damaged or gone. Beside a log that opens, it is the
+/// state that has been found damaged.
+async fn state_without_log(node: &Node) -> io::Result<Option<DiskPosition>> {
+    let meta = unless_damaged(read_meta(&*node.machine).await)?;
+    let meta = meta.filter(|meta| meta.cluster_id == node.config.cluster_id);
+    let Some(applied) = meta.and_then(|meta| meta.applied) else { return Ok(None) };
+    let has_log = match Disk::open(&node.config, &node.store, &*node.machine).await {
+        Err(error) if error.kind() == ErrorKind::InvalidData => false,
+        opened => opened?.is_some() || node.store.open().await?.is_some(),
+    };
+    let generation = node.config.earlier_cluster_ids.len();
+    Ok((!has_log).then(|| DiskPosition { generation, last_entry: position_of(applied) }))
+}
+
+/// Notes that an earlier cluster's log has just gone, so that only its state is left.
+pub(crate) async fn note_discarded_log(node: &Node) -> io::Result<()> {
+    if let Some(disk) = EarlierDisk::open(node).await? {
+        *node.earlier_disk.lock() = Some(disk.position());
     }
     Ok(())
 }
 
-/// How far this replica's disk is, unless it is empty or damaged.
+/// How far this replica's disk is, unless its state is empty or damaged.
 pub(crate) fn disk_position(node: &Node) -> Option<DiskPosition> {
     let own = node.disk().and_then(|disk| disk.last_log_id()).map(|last| DiskPosition {
         generation: node.config.earlier_cluster_ids.len(),

@@ -64,8 +64,7 @@ async fn start_afresh(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floo
     node.wait_as(Role::Rebuilding, format!("a leader to copy from, because {cause}"));
     let floor = guard::floor_from_marker(node).await;
     let disk = Disk::start_afresh(&node.config, &node.store, node.new_replica_id()).await?;
-    // An earlier cluster's log has just gone, and only its state is left.
-    succession::note_earlier_disk(node).await?;
+    succession::note_discarded_log(node).await?;
     Ok((disk, Some(floor)))
 }
 

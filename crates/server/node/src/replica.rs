@@ -71,6 +71,9 @@ pub struct ReplicaConfig {
     /// The replica whose disk of an earlier trunk founds this trunk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub survivor: Option<String>,
+    /// The ids of its earlier disks that `cluster replace-replica` has given up without a leader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_disks: Vec<u64>,
     /// Where it hears from clients and caches.
     pub server: ListenConfig,
     /// The blob store.
@@ -396,6 +399,7 @@ impl LogRuntime {
         let settings = consensus::Config {
             earlier_cluster_ids: config.earlier_trunks.iter().map(TrunkId::to_string).collect(),
             takeover: is_survivor.then(|| Arc::new(takeover) as _),
+            lost_disks: config.lost_disks.clone(),
             software: trunkline_replica::software(),
             is_preferred_leader: config.preferred_leader,
             is_starved: trunkline_admission::starvation().clone(),

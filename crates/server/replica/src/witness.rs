@@ -3,12 +3,16 @@
 //! Each record has a name of its own, because a put that arrives late could otherwise replace a
 //! newer record. A commit is an empty value, whose name has a suffix that older versions skip.
 //! So is a ticket, and the note that voids it. Those two are rare, and are never deleted.
+//!
+//! A listing cannot show that its newest entry is missing. So two *pointers* with fixed names repeat the
+//! positions of the newest record and of the newest commit. A late put can set a pointer back, so a
+//! pointer only ever adds to the listing.
 
 use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{join_all, try_join};
+use futures::future::{join_all, try_join, try_join_all, try_join3};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -19,6 +23,8 @@ use trunkline_store::BlobStore;
 /// A listing that runs beside a put and a deletion still finds a record.
 const RECORDS_KEPT: usize = 3;
 const COMMIT_SUFFIX: &str = ".commit";
+const RECORD_POINTER: &str = "newest-record";
+const COMMIT_POINTER: &str = "newest-commit";
 const VOID_SUFFIX: &str = ".void";
 /// Commits are added one at a time, so this many deletions at once keep up with them.
 const DELETIONS_AT_ONCE: usize = 8;
@@ -58,6 +64,13 @@ impl StoreWitness {
         }
     }
 
+    /// Fails unless the folder can be listed and written, as founding a new trunk requires.
+    pub(crate) async fn probe(&self) -> io::Result<()> {
+        self.list_with_pointers().await?;
+        let name = format!("{}/probe", self.folder);
+        self.store.put_named(&name, Bytes::new()).await.map_err(io::Error::other)
+    }
+
     fn name(&self, Position { term, index }: Position) -> String {
         format!("{}/{term}-{index}", self.folder)
     }
@@ -65,10 +78,7 @@ impl StoreWitness {
     async fn list(&self) -> io::Result<Listing> {
         let names = self.store.list_named(&self.folder).await.map_err(io::Error::other)?;
         let with_suffix = |suffix: &str| {
-            let parse = |name: &String| {
-                let (term, index) = name.strip_suffix(suffix)?.split_once('-')?;
-                Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
-            };
+            let parse = |name: &String| parse_position(name.strip_suffix(suffix)?);
             let mut positions = Vec::from_iter(names.iter().filter_map(parse));
             positions.sort_by(|a, b| b.cmp(a));
             positions
@@ -76,8 +86,55 @@ impl StoreWitness {
         Ok(Listing { records: with_suffix(""), commits: with_suffix(COMMIT_SUFFIX) })
     }
 
+    /// The listing, with whatever the pointers of any store show that it lacks at its top.
+    async fn list_with_pointers(&self) -> io::Result<Listing> {
+        let each = self.each();
+        let pointers = each.iter().map(|witness| {
+            try_join(witness.read_pointer(RECORD_POINTER), witness.read_pointer(COMMIT_POINTER))
+        });
+        let pointers = try_join_all(Vec::from_iter(pointers));
+        let (pointers, mut listing) = try_join(pointers, self.list()).await?;
+        for (record, commit) in pointers {
+            for (pointer, listed) in
+                [(record, &mut listing.records), (commit, &mut listing.commits)]
+            {
+                if let Some(position) = pointer.filter(|it| Some(it) > listed.first()) {
+                    listed.insert(0, position);
+                }
+            }
+        }
+        Ok(listing)
+    }
+
+    /// A pointer holds its position twice, so that damage cannot turn it into another position.
+    async fn write_pointer(
+        &self,
+        pointer: &str,
+        Position { term, index }: Position,
+    ) -> io::Result<()> {
+        let (name, text) = (format!("{}/{pointer}", self.folder), format!("{term}-{index}\n"));
+        self.store.put_named(&name, text.repeat(2).into()).await.map_err(io::Error::other)
+    }
+
+    async fn read_pointer(&self, pointer: &str) -> io::Result<Option<Position>> {
+        let name = format!("{}/{pointer}", self.folder);
+        let bytes =
+            self.store.get_named(&name).await.map_err(io::Error::other)?.unwrap_or_default();
+        Ok(match Vec::from_iter(String::from_utf8_lossy(&bytes).lines())[..] {
+            [first, second] if first == second => parse_position(first),
+            _ => None,
+        })
+    }
+
+    async fn put_commit(self, position: Position) -> io::Result<()> {
+        let name = self.name(position) + COMMIT_SUFFIX;
+        let note = self.store.put_named(&name, Bytes::new()).map_err(io::Error::other);
+        try_join(note, self.write_pointer(COMMIT_POINTER, position)).await.map(drop)
+    }
+
     async fn put(self, position: Position, record: Bytes) -> io::Result<()> {
         self.store.put_named(&self.name(position), record).await.map_err(io::Error::other)?;
+        self.write_pointer(RECORD_POINTER, position).await?;
         let each = self.each().into_iter();
         join_all(Vec::from_iter(each.map(|witness| witness.delete_before(position)))).await;
         Ok(())
@@ -118,14 +175,18 @@ impl StoreWitness {
     async fn check_ticket(self, number: u64, term: u64) -> io::Result<bool> {
         let mut verdict = Ok(false);
         for witness in self.each() {
-            let tickets = witness.store.list_named(&self.tickets_folder).map_err(io::Error::other);
-            match try_join(tickets, witness.list()).await {
-                Ok((names, positions)) => {
+            let names =
+                ["", VOID_SUFFIX].map(|end| format!("{}/{number}{end}", self.tickets_folder));
+            let [ticket, void] = names
+                .each_ref()
+                .map(|name| witness.store.get_named(name).map_err(io::Error::other));
+            match try_join3(ticket, void, witness.list_with_pointers()).await {
+                Ok((ticket, void, positions)) => {
                     let is_outdated =
                         positions.highest().is_some_and(|position| position.term > term);
-                    if is_outdated || names.contains(&format!("{number}{VOID_SUFFIX}")) {
+                    if is_outdated || void.is_some() {
                         return Ok(false);
-                    } else if names.contains(&number.to_string()) {
+                    } else if ticket.is_some() {
                         verdict = Ok(true);
                     }
                 }
@@ -137,18 +198,23 @@ impl StoreWitness {
     }
 
     async fn get_newest(self) -> io::Result<Option<(Position, Option<Bytes>)>> {
-        let listing = self.list().await?;
+        let listing = self.list_with_pointers().await?;
         let Some(highest) = listing.highest() else { return Ok(None) };
         let Some(&position) = listing.records.first() else { return Ok(Some((highest, None))) };
         let record = self.store.get_named(&self.name(position)).await.map_err(io::Error::other)?;
         match record {
             Some(record) => Ok(Some((highest, Some(record)))),
-            None if self.list().await?.records.first() == Some(&position) => {
-                Err(io::Error::new(io::ErrorKind::InvalidData, "a listed record is missing"))
+            None if self.list_with_pointers().await?.records.first() == Some(&position) => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, "the newest record is missing"))
             }
             None => Err(io::Error::other("a newer record has just come")),
         }
     }
+}
+
+fn parse_position(text: &str) -> Option<Position> {
+    let (term, index) = text.split_once('-')?;
+    Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
 }
 
 #[async_trait]
@@ -158,9 +224,7 @@ impl Witness for StoreWitness {
     }
 
     async fn add_commit(&self, position: Position) -> io::Result<()> {
-        let (store, name) = (self.store.clone(), self.name(position) + COMMIT_SUFFIX);
-        let put = async move { store.put_named(&name, Bytes::new()).await };
-        AbortOnDropHandle::new(self.runtime.spawn(put)).await?.map_err(io::Error::other)
+        AbortOnDropHandle::new(self.runtime.spawn(self.clone().put_commit(position))).await?
     }
 
     async fn newest(&self) -> io::Result<Option<(Position, Option<Bytes>)>> {
@@ -169,7 +233,7 @@ impl Witness for StoreWitness {
 
     async fn newest_position(&self) -> io::Result<Option<Position>> {
         let this = self.clone();
-        let list = async move { Ok(this.list().await?.highest()) };
+        let list = async move { Ok(this.list_with_pointers().await?.highest()) };
         AbortOnDropHandle::new(self.runtime.spawn(list)).await?
     }
 
@@ -193,5 +257,45 @@ impl Witness for StoreWitness {
 
     async fn is_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool> {
         AbortOnDropHandle::new(self.runtime.spawn(self.clone().check_ticket(number, term))).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_store::Config;
+
+    use super::*;
+
+    fn witness_in(folder: &tempfile::TempDir) -> StoreWitness {
+        let store = BlobStore::open(&Config::Folder(folder.path().into())).unwrap();
+        StoreWitness::new(store, TrunkId([0; 16]))
+    }
+
+    #[tokio::test]
+    async fn the_loss_of_the_newest_record_or_commit_does_not_lower_the_position() {
+        let folder = tempfile::tempdir().unwrap();
+        let witness = witness_in(&folder);
+        let [old, new, commit] = [1, 2, 3].map(|index| Position { term: 1, index });
+        witness.add(old, "old".into()).await.unwrap();
+        witness.add(new, "new".into()).await.unwrap();
+        witness.store.delete_named(&witness.name(new)).await.unwrap();
+        assert_eq!(witness.newest().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert_eq!(witness.newest_position().await.unwrap(), Some(new));
+
+        witness.add_commit(commit).await.unwrap();
+        witness.store.delete_named(&(witness.name(commit) + COMMIT_SUFFIX)).await.unwrap();
+        assert_eq!(witness.newest_position().await.unwrap(), Some(commit));
+    }
+
+    #[tokio::test]
+    async fn a_pointer_that_is_late_or_damaged_changes_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let (witness, position) = (witness_in(&folder), Position { term: 1, index: 2 });
+        witness.add(position, "record".into()).await.unwrap();
+        for text in ["1-1\n1-1\n", "9-2\n1-2\n", ""] {
+            let name = format!("{}/{RECORD_POINTER}", witness.folder);
+            witness.store.put_named(&name, text.into()).await.unwrap();
+            assert_eq!(witness.newest().await.unwrap(), Some((position, Some("record".into()))));
+        }
     }
 }

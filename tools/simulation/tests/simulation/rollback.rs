@@ -397,7 +397,7 @@ fn a_damaged_record_is_rewritten_and_nothing_is_lost() -> Outcome {
     world.finish()
 }
 
-/// Returns how many there were.
+/// Deletes the records and the pointers to them. Returns how many records there were.
 fn delete_records(world: &mut World, host: usize) -> usize {
     let count = world.send(host, |_, _, store| async move {
         let folder = format!("positions/{}", TrunkId([0; 16]));
@@ -405,7 +405,7 @@ fn delete_records(world: &mut World, host: usize) -> usize {
         for name in &names {
             store.delete_named(&format!("{folder}/{name}")).await.unwrap();
         }
-        names.len()
+        names.iter().filter(|name| !name.starts_with("newest-")).count()
     });
     world.wait_for(count)
 }

@@ -11,8 +11,10 @@
 //! After `init`, an operator copies the node folders to their machines. `up` runs them in place.
 
 pub(crate) mod bootstrap_files;
+mod checks;
 mod keys;
 mod nodes;
+mod paths;
 mod restored;
 mod succession;
 
@@ -36,6 +38,7 @@ use self::bootstrap_files::{has_bootstrap_file, remove_bootstrap_files, write_bo
 use crate::description::{ClusterDescription, SearchNodeDescription};
 use crate::error::ClusterError;
 use crate::files::{ignore_not_found, replace_file};
+use crate::local;
 use crate::store_file::resolve_store_paths;
 
 const DESCRIPTION: &str = "cluster.toml";
@@ -75,14 +78,31 @@ struct AdminSettings {
 }
 
 impl ClusterFolder {
-    /// Writes the cluster that a description file describes. See [`Self::write`].
-    pub fn init(dir: &Path, description_file: &Path) -> Result<Self> {
+    /// Writes the cluster that a description file describes. See [`Self::write`]. Also names the nodes
+    /// and blob stores that the folder had, and that the description lacks.
+    pub fn init(dir: &Path, description_file: &Path) -> Result<(Self, Vec<String>)> {
+        // A change that is under way may be about to rewrite the description.
+        let _lock = dir.is_dir().then(|| FolderLock::acquire(dir)).transpose()?;
         let mut description = ClusterDescription::read(description_file)?;
         for store in std::iter::once(&mut description.store).chain(&mut description.second_store) {
             resolve_store_paths(store, description_file)?;
         }
         crate::sign_in_file::resolve_secret_path(&mut description.sign_in, description_file)?;
-        Self::write(dir, description)
+        let mut cluster = Self::in_folder(dir, description)?;
+        let typed = [std::path::absolute(dir)?, std::path::absolute(description_file)?];
+        let mut aliases =
+            Vec::from_iter(typed.iter().flat_map(|it| it.ancestors()).map(PathBuf::from));
+        aliases.retain(|path| path.canonicalize().is_ok_and(|path| path == cluster.dir));
+        cluster.make_paths_relative(local::is_local(&cluster), &aliases);
+        cluster.check_signing_key()?;
+        cluster.check_keeps_replicas()?;
+        let dropped = cluster.dropped_parts();
+        Ok((Self::write(dir, cluster.description)?, dropped))
+    }
+
+    fn in_folder(dir: &Path, description: ClusterDescription) -> Result<Self> {
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        Ok(ClusterFolder { dir: dir.canonicalize()?, description })
     }
 
     /// Opens the cluster in `dir` in order to change it.
@@ -91,7 +111,20 @@ impl ClusterFolder {
             return Err(ClusterError::NoCluster(dir.to_owned()));
         }
         let lock = FolderLock::acquire(dir)?;
-        Ok((Self::open_existing(dir)?.finish_creation()?, lock))
+        let cluster = Self::open_existing(dir)?.finish_creation()?;
+        Ok((if local::is_local(&cluster) { cluster.run_in_place()? } else { cluster }, lock))
+    }
+
+    /// Lets a folder whose nodes run inside it be copied or moved as a whole. Needs the folder's lock.
+    pub(crate) fn run_in_place(mut self) -> Result<Self> {
+        match self.is_on_loopback() && self.make_paths_relative(true, &[]) {
+            true => Self::write(&self.dir, self.description),
+            false => Ok(self),
+        }
+    }
+
+    pub(crate) fn is_on_loopback(&self) -> bool {
+        self.nodes().iter().all(|node| node.host.is_loopback())
     }
 
     /// Finishes an `init` or `up` that was interrupted after it had written the description. Its mark
@@ -118,18 +151,19 @@ impl ClusterFolder {
             return Ok(None);
         }
         let description = ClusterDescription::read(&dir.join(DESCRIPTION))?;
-        ensure!(
-            dir.join(KEYS).exists(),
-            "{dir:?} has a description and no keys; run `trunkline init`"
-        );
-        Ok(Some(ClusterFolder { dir: dir.canonicalize()?, description }))
+        let cluster = ClusterFolder { dir: dir.canonicalize()?, description };
+        if !dir.join(KEYS).exists() {
+            cluster.check_signing_key()?;
+            bail!("{dir:?} has a description and no keys; run `trunkline init`");
+        }
+        Ok(Some(cluster))
     }
 
     /// Creates a new trunk in `dir`. If the folder holds a trunk already, the trunk and its keys
     /// are kept, and only the node folders are rewritten.
     pub fn write(dir: &Path, description: ClusterDescription) -> Result<ClusterFolder> {
-        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let mut cluster = ClusterFolder { dir: dir.canonicalize()?, description };
+        let mut cluster = Self::in_folder(dir, description)?;
+        cluster.check_writable()?;
         // A description without keys is not a cluster yet: an operator may keep the file here.
         let new_keys_mark = cluster.dir.join(NEW_KEYS_MARK);
         let is_complete = cluster.dir.join(DESCRIPTION).exists() && cluster.dir.join(KEYS).exists();
@@ -141,7 +175,7 @@ impl ClusterFolder {
             cluster.description.search_nodes.get_or_insert_default();
         }
         let restored = RestoredHistory::in_folder(&cluster.dir);
-        restored.check_store(&cluster.description.store)?;
+        restored.check_store(&cluster.dir, &cluster.description.store)?;
         ensure!(
             is_new || is_complete || !restored.history().exists(),
             "{dir:?} holds the keys of an earlier cluster; restore into a new folder"
@@ -187,6 +221,8 @@ impl ClusterFolder {
         let keys = self.keys()?;
         let earlier_trunks = [&keys.succession.earlier_trunks[..], &[keys.trunk()]].concat();
         remove_bootstrap_files(self)?;
+        // The new trunk gives out the ids of disks afresh.
+        self.nodes().iter().try_for_each(|node| node.set_lost_disks(&[]))?;
         Succession { earlier_trunks, survivor: Some(survivor.into()) }
             .write(&self.dir.join(KEYS))?;
         Ok(Self::write(&self.dir, self.description.clone())?.keys()?.trunk())
@@ -232,13 +268,8 @@ impl ClusterFolder {
 
     /// The keys or a node's folder that an earlier cluster has left in `dir`, if there are any.
     pub(crate) fn find_leftover(dir: &Path) -> Result<Option<PathBuf>> {
-        for entry in fs::read_dir(dir)? {
-            let path = entry?.path();
-            if path.ends_with(KEYS) || path.join(nodes::CONFIG).exists() {
-                return Ok(Some(path));
-            }
-        }
-        Ok(None)
+        let keys = Some(dir.join(KEYS)).filter(|keys| keys.exists());
+        Ok(keys.or(checks::node_folders(dir)?.pop()))
     }
 
     /// The node with this name.
@@ -248,7 +279,7 @@ impl ClusterFolder {
 
     /// Gives a node that is about to be added a token from the cluster, if its name has been revoked.
     pub(crate) async fn renew_revoked_token(&self, node: &NodeFolder) -> Result<()> {
-        let Some(name) = nodes::token_name(node.kind, &node.name) else { return Ok(()) };
+        let Some(name) = node.token_name() else { return Ok(()) };
         let keys = self.keys()?;
         let file = node.folder.join(keys.install_token(&node.folder, &name)?);
         let token = fs::read_to_string(&file)?;

@@ -18,6 +18,8 @@ use crate::description::{
 use crate::files::{ignore_not_found, replace_file};
 
 pub(super) const CONFIG: &str = "node.toml";
+/// This is not in the description, where release 0.2.0 would refuse it.
+const LOST_DISKS: &str = "lost-disks.json";
 const SIGN_IN_KEY: &str = "sign-in.key";
 const STORE_KEY: &str = "store.key";
 const SECOND_STORE_KEY: &str = "second-store.key";
@@ -59,6 +61,30 @@ impl NodeFolder {
     /// The file that tells the node where to forward searches.
     pub(crate) fn search_list(&self) -> PathBuf {
         self.folder.join(SEARCH_NODES_FILE)
+    }
+
+    /// The name of the node's own token. A replica has none.
+    pub(crate) fn token_name(&self) -> Option<String> {
+        match self.kind {
+            NodeKind::Replica => None,
+            NodeKind::Cache => Some(cache_token_name(&self.name)),
+            NodeKind::GitGateway => Some(gateway_token_name(&self.name)),
+            NodeKind::Search => Some(search_token_name(&self.name)),
+        }
+    }
+
+    /// Sets `lost_disks` for each later writing of a replica's configuration.
+    pub(crate) fn set_lost_disks(&self, ids: &[u64]) -> Result<()> {
+        let file = self.folder.join(LOST_DISKS);
+        match ids {
+            [] => Ok(ignore_not_found(fs::remove_file(file))?),
+            ids => replace_file(&file, serde_json::to_string(ids)?),
+        }
+    }
+
+    fn lost_disks(&self) -> Vec<u64> {
+        let text = fs::read(self.folder.join(LOST_DISKS)).unwrap_or_default();
+        serde_json::from_slice(&text).unwrap_or_default()
     }
 
     /// The node's log file in a local cluster.
@@ -140,6 +166,7 @@ fn write_replica(
         preferred_leader: replica.preferred_leader,
         earlier_trunks: keys.succession.earlier_trunks.clone(),
         survivor: keys.succession.survivor.clone(),
+        lost_disks: cluster.node(name).map_or_else(Vec::new, |node| node.lost_disks()),
         server: trunkline_auth::ListenConfig {
             listen: host.listen_address(replica.port),
             tls: keys.install_certificate(&folder, name, NodeKind::Replica, host)?,
@@ -253,16 +280,6 @@ fn remove_secrets(folder: &Path) -> Result<()> {
         ignore_not_found(fs::remove_file(folder.join(secret)))?;
     }
     Ok(())
-}
-
-/// The name of a node's own token. A replica has none.
-pub(super) fn token_name(kind: NodeKind, node: &str) -> Option<String> {
-    match kind {
-        NodeKind::Replica => None,
-        NodeKind::Cache => Some(cache_token_name(node)),
-        NodeKind::GitGateway => Some(gateway_token_name(node)),
-        NodeKind::Search => Some(search_token_name(node)),
-    }
 }
 
 fn cache_token_name(cache: &str) -> String {

@@ -8,7 +8,7 @@ use tempfile::NamedTempFile;
 use trunkline_store as store;
 
 use crate::files::{ignore_not_found, read_toml, replace_file};
-use crate::store_file::StoreFile;
+use crate::store_file::{StoreFile, is_same_store};
 
 /// Tells the blob store's file from one of the same name that an operator has written.
 const HEADING: &str =
@@ -69,9 +69,9 @@ impl RestoredHistory {
     }
 
     /// Fails if the backup was restored into a blob store other than `described`.
-    pub(super) fn check_store(&self, described: &store::Config) -> Result<()> {
+    pub(super) fn check_store(&self, dir: &Path, described: &store::Config) -> Result<()> {
         ensure!(
-            self.store()?.is_none_or(|restored| restored == *described),
+            self.store()?.is_none_or(|restored| is_same_store(dir, &restored, described)),
             "the backup was restored into another blob store; give `restore` this one with `--store`"
         );
         Ok(())

@@ -11,7 +11,7 @@ use crate::description::{
 };
 use crate::error::{ClusterError, Result};
 use crate::folder::RestoredHistory;
-use crate::store_file::local_store;
+use crate::store_file::{is_same_store, local_store};
 
 /// What a local cluster should look like. A value that is left out takes its default in a new
 /// cluster, and matches any existing cluster.
@@ -105,7 +105,9 @@ impl LocalLayout {
     }
 
     /// Fails if a value that was given differs from the existing cluster.
-    pub(super) fn check_against(&self, cluster: &ClusterDescription) -> Result {
+    pub(super) fn check_against(&self, dir: &Path, cluster: &ClusterDescription) -> Result {
+        let mut sign_in = cluster.sign_in.clone();
+        sign_in.client_secret_file = sign_in.client_secret_file.map(|file| dir.join(file));
         let differs = |given: Option<u16>, actual| given.is_some_and(|n| usize::from(n) != actual);
         let regions = cluster.regions();
         let search_count = cluster.search_nodes.as_ref().map(Vec::len);
@@ -118,8 +120,11 @@ impl LocalLayout {
             ("port", self.port.is_some_and(|port| port != 0 && port != cluster.replicas[0].port)),
             ("tls", self.tls && !cluster.tls),
             ("warm", self.warm && cluster.caches.iter().any(|cache| !cache.warm)),
-            ("sign-in", self.sign_in.as_ref().is_some_and(|given| *given != cluster.sign_in)),
-            ("store", self.store.clone().is_some_and(|store| store != cluster.store)),
+            ("sign-in", self.sign_in.as_ref().is_some_and(|given| *given != sign_in)),
+            (
+                "store",
+                self.store.as_ref().is_some_and(|it| !is_same_store(dir, it, &cluster.store)),
+            ),
         ];
         match checks.iter().find(|(_, differs)| *differs) {
             Some((setting, _)) => Err(ClusterError::LayoutDiffers(setting)),

@@ -8,7 +8,7 @@ mod start;
 mod unfinished;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 pub use first_search_node::add_first_search_nodes;
@@ -17,10 +17,11 @@ pub(crate) use ports::pick as pick_ports;
 pub use process::claim;
 use serde_json::{Value, json};
 pub use start::{StartedNodes, start};
-pub(crate) use start::{check_startable, is_ready, launch, restart};
+pub(crate) use start::{check_startable, is_ready, launch, restart, status_of};
 use trunkline_auth::NodeKind;
 pub(crate) use unfinished::{
-    before_unfinished_change, begin_change, end_change, retire, retire_removed_nodes,
+    before_unfinished_change, begin_change, end_change, restart_resumably, resume_restart, retire,
+    retire_removed_nodes, revoke_removed_nodes,
 };
 
 use crate::error::ClusterError;
@@ -39,14 +40,16 @@ pub fn open_or_create(
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let lock = FolderLock::acquire(dir)?;
     if let Some(cluster) = ClusterFolder::open(dir)? {
-        layout.check_against(&cluster.description)?;
-        return Ok((cluster.finish_creation()?, lock));
+        layout.check_against(&cluster.dir, &cluster.description)?;
+        return Ok((cluster.finish_creation()?.run_in_place()?, lock));
     }
     let description = layout.describe(dir);
     if description.is_err() && is_new_folder {
         let _ = fs::remove_dir(dir);
     }
-    Ok((ClusterFolder::write(dir, description?)?, lock))
+    let planned = ClusterFolder { dir: dir.canonicalize()?, description: description? };
+    planned.check_keeps_replicas()?;
+    Ok((ClusterFolder::write(dir, planned.description)?.run_in_place()?, lock))
 }
 
 /// Rewrites `cluster.json`, and returns its content. A node that is not running has no pid.
@@ -78,7 +81,15 @@ pub fn publish(cluster: &ClusterFolder) -> Result<Value> {
 
 /// Whether `up` runs this cluster, rather than service managers on other machines.
 pub fn is_local(cluster: &ClusterFolder) -> bool {
-    cluster.dir.join(MANIFEST).exists()
+    cluster.dir.join(MANIFEST).exists() && cluster.is_on_loopback()
+}
+
+/// Where the cluster's folder was when its nodes were last started or stopped.
+pub(crate) fn last_dir(cluster: &ClusterFolder) -> Option<PathBuf> {
+    let manifest: Value =
+        serde_json::from_slice(&fs::read(cluster.dir.join(MANIFEST)).ok()?).ok()?;
+    let config = manifest["nodes"][0]["command"].as_array()?.last()?.as_str()?;
+    Some(Path::new(config).parent()?.parent()?.to_owned())
 }
 
 /// Whether a process runs the node now.
@@ -96,6 +107,9 @@ pub fn stop(cluster: &ClusterFolder) -> Result<usize> {
         stopped_count += process::stop(&Vec::from_iter(nodes.iter().filter(|n| n.kind == kind)))?;
     }
     end_change(cluster)?;
-    publish(cluster)?;
+    // The file would make later commands start the nodes of a cluster from `init` in this folder.
+    if is_local(cluster) {
+        publish(cluster)?;
+    }
     Ok(stopped_count)
 }

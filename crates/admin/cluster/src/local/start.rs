@@ -63,6 +63,7 @@ pub async fn start(cluster: &ClusterFolder, on_progress: &dyn Fn(String)) -> Res
         };
         if not_ready.is_empty() || began.elapsed() > EVERY_NODE_WAIT && entry_is_ready() {
             remove_bootstrap_files(cluster)?;
+            super::revoke_removed_nodes(cluster).await?;
             return Ok(StartedNodes {
                 processes: children.into_iter().flatten().collect(),
                 not_ready,
@@ -109,7 +110,7 @@ impl Patience {
     }
 }
 
-pub(super) async fn status_of(client: &Client, node: &NodeFolder) -> Option<Status> {
+pub async fn status_of(client: &Client, node: &NodeFolder) -> Option<Status> {
     timeout(PROBE_TIMEOUT, async { client.only(&node.url)?.status().await }).await.ok()?.ok()
 }
 

@@ -1,5 +1,5 @@
 use serde_json::json;
-use trunkline_cluster::{DataLossPlan, local};
+use trunkline_cluster::{DataLossPlan, GivenUpReplica, local};
 
 use crate::cluster::ClusterDir;
 use crate::context::Context;
@@ -9,7 +9,8 @@ use crate::error::{CommandError, Result};
 ///
 /// Changes that only the missing replicas hold are lost, even if they were acknowledged. First start
 /// every replica that is left, and make sure that the others are switched off. The command is refused
-/// while the cluster has a leader. Without `--yes` it only says which replica it would continue from.
+/// while the cluster has a leader, or while a blob store is down. Without `--yes` it only says which
+/// replica it would continue from, and whose data it would give up.
 ///
 /// The cluster gets a new trunk id and new keys, as after a restore. It refuses every old token, and
 /// working copies need `pull --reattach`.
@@ -29,8 +30,19 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let (cluster, _lock) = args.dir.open()?;
     let plan = DataLossPlan::prepare(&cluster).await?;
     let survivor = &plan.survivor;
-    for (name, reason) in &plan.silent {
-        context.ui.note(format_args!("{name} does not answer, so its data is given up: {reason}"));
+    for (name, head) in &plan.heads {
+        context.ui.note(match head {
+            Some(head) => format!("{name} has applied the lands up to {head}."),
+            None => format!(
+                "{name} runs an older version, which checks neither its peers nor its blob store."
+            ),
+        });
+    }
+    for GivenUpReplica { name, silence } in &plan.given_up {
+        context.ui.note(match silence {
+            Some(reason) => format!("{name} does not answer, so its data is given up: {reason}"),
+            None => format!("{name} has an empty or damaged state, so its data is given up."),
+        });
     }
     if !args.yes {
         plan.note_shown(&cluster)?;

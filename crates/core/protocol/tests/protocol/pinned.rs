@@ -128,7 +128,11 @@ pub fn samples() -> Vec<Sample> {
         message("AdminRequest::RewriteRecord", AdminRequest::RewriteRecord),
         message(
             "AdminReply::Disk",
-            AdminReply::Disk(DiskInfo { has_leader: false, position: Some((1, 2, 3)) }),
+            AdminReply::Disk(DiskInfo {
+                has_leader: false,
+                position: Some((1, 2, 3)),
+                details: None,
+            }),
         ),
         message("AdminRequest::AddReplica", AdminRequest::AddReplica { name: name(), address }),
         message("AdminRequest::CreateToken", AdminRequest::CreateToken { grant, lifetime_s: 7 }),

@@ -38,21 +38,24 @@ use std::time::Duration;
 
 pub(crate) use commits::CommitRecorder;
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 pub(crate) use record::Record;
 pub(crate) use repair::rewrite_record;
-pub(crate) use survey::{floor_from_survey, report};
+pub(crate) use survey::{floor_from_survey, note_introduction, report};
 pub(crate) use ticket::{confirm_ticket, hold_ticket, leave_ticket};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::Role;
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::peer::{Floor, Lane, LeaderRequest, Request, Response};
 use crate::types::term_of;
+use crate::{Member, Role};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const STEP_PATIENCE: Duration = Duration::from_secs(10);
+/// A replica whose peers are where it expects them finds a leader sooner than this.
+const RECORD_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 const TICKETS: &str = "the blob store, whose folder `tickets/` it must list and write";
 
 pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
@@ -145,9 +148,37 @@ pub(crate) async fn floor_from_marker(node: &Node) -> Floor {
 
 /// The leader may be a member that a replica has not heard of, if its disk is old or empty.
 pub(crate) async fn look_for_members(node: Arc<Node>) {
-    loop {
+    let until_unready = async || {
         node.status.subscribe().wait_for(|status| !status.role.is_ready()).await.ok();
-        survey::gather(&node).await;
-        sleep(RETRY_PAUSE * 5).await;
+    };
+    let among_peers = async {
+        loop {
+            until_unready().await;
+            join(survey::gather(&node), survey::introduce(&node)).await;
+            sleep(RETRY_PAUSE * 5).await;
+        }
+    };
+    // Every peer that this replica knows of may have moved.
+    let with_witness = async {
+        loop {
+            until_unready().await;
+            sleep(RECORD_LOOKUP_INTERVAL).await;
+            if !node.route.borrow().has_leader() {
+                read_recorded_addresses(&node).await;
+            }
+        }
+    };
+    join(among_peers, with_witness).await;
+}
+
+async fn read_recorded_addresses(node: &Node) {
+    if let Ok(Some((_, record))) = Record::newest(node, false).await {
+        *node.recorded_addresses.lock() = record.addresses;
     }
+}
+
+/// The other replicas that answer, wherever this replica or the witness has heard of one.
+pub(crate) async fn running_peers(node: &Node) -> Vec<Member> {
+    timeout(RECORD_LOOKUP_INTERVAL, read_recorded_addresses(node)).await.ok();
+    survey::gather(node).await.into_iter().map(|report| report.member).collect()
 }

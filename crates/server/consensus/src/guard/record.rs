@@ -33,8 +33,10 @@ impl Record {
 
     /// Whether the witness answers, and has neither this record at `marker` nor a later one.
     pub async fn is_lost(&self, node: &Node, marker: LogId) -> bool {
-        let Ok(Ok(newest)) = timeout(WITNESS_TIMEOUT, node.witness.newest()).await else {
-            return false;
+        let newest = match timeout(WITNESS_TIMEOUT, node.witness.newest()).await {
+            Ok(Ok(newest)) => newest,
+            Ok(Err(cause)) => return cause.kind() == io::ErrorKind::InvalidData,
+            Err(_) => return false,
         };
         let Some((at, Some(record))) = newest else { return true };
         let at = log_id(at.term, at.index);

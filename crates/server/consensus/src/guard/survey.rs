@@ -3,7 +3,7 @@
 //! Each forgotten promise was made to someone: an acknowledgement to a leader that holds the
 //! entry, a vote to a candidate that holds the term. That may be any one replica, so a majority of
 //! answers is not enough, and all must answer. A member's new disk answers for its old disk, but
-//! only at that member's address.
+//! only at that member's address, or if the operator has declared that very disk lost.
 //!
 //! The list of voters may itself be old. So the replica also reads the witness's newest record. The
 //! best log must reach that record, and the record's newcomers must answer. No other machine can have
@@ -55,10 +55,15 @@ const NEW_FOLDER: &str = "its new configuration, because `trunkline cluster acce
 pub(crate) fn report(node: &Node) -> Result<Report, Error> {
     match node.stage() {
         Stage::Closed => Err(Error::unavailable("its disk cannot be read")),
-        Stage::Empty => Ok(Report { member: node.config.me.clone(), ..Report::default() }),
+        Stage::Empty => Ok(empty_report(node)),
         Stage::Guarded(disk) => Ok(report_on(node, &disk)),
         Stage::Running(session) => Ok(report_on(node, &session.disk)),
     }
+}
+
+fn empty_report(node: &Node) -> Report {
+    let lost_disks = Some(node.config.lost_disks.clone()).filter(|ids| !ids.is_empty());
+    Report { member: node.config.me.clone(), lost_disks, ..Report::default() }
 }
 
 fn report_on(node: &Node, disk: &Disk) -> Report {
@@ -66,13 +71,13 @@ fn report_on(node: &Node, disk: &Disk) -> Report {
     let may_lead =
         is_voter(&membership, disk.id) || is_voter(disk.applied_membership().membership(), disk.id);
     Report {
-        member: node.config.me.clone(),
         id: Some(disk.id),
         term: disk.log.term_and_committed().0,
         log: disk.last_log_id().filter(|_| may_lead),
         membership,
         has_leader: node.route.borrow().has_leader(),
         has_recorded: disk.log.header().has_recorded,
+        ..empty_report(node)
     }
 }
 
@@ -211,4 +216,24 @@ pub(super) async fn gather(node: &Node) -> Vec<Report> {
     let members = reports.iter().flat_map(|report| report.membership.nodes());
     node.hear_of(members.map(|(_, member)| member.address.clone()).collect());
     reports
+}
+
+/// Tells the peers where the successor of a lost disk is. Without a leader, nothing else would.
+pub(super) async fn introduce(node: &Node) {
+    if !node.config.lost_disks.is_empty() {
+        let request = Request::Introduce(node.config.me.clone());
+        let tell = |address: &String| {
+            timeout(ANSWER_TIMEOUT, node.peers.call(address, Lane::Control, &request))
+        };
+        join_all(node.peer_addresses().iter().map(tell)).await;
+    }
+}
+
+/// Only a member's name is noted, which bounds the list.
+pub(crate) fn note_introduction(node: &Node, Member { name, address }: Member) -> Response {
+    let membership = node.disk().map(|disk| disk.membership()).unwrap_or_default();
+    if membership.nodes().any(|(_, member)| member.name == name) {
+        node.introduced.lock().insert(name, address);
+    }
+    Response::Done
 }

@@ -42,13 +42,20 @@ pub(crate) struct Report {
     /// Set if the disk has stored a record with the witness.
     #[n(7)]
     pub has_recorded: Option<bool>,
+    /// See [`Config::lost_disks`](crate::Config::lost_disks).
+    #[n(8)]
+    pub lost_disks: Option<Vec<ReplicaId>>,
 }
 
 impl Report {
     /// Only the member's own disk, or a disk that has taken its place at its address, answers for it. A
     /// disk of its name elsewhere, even an empty one, does not show that the member's disk is gone.
+    /// That takes the operator's word.
     pub fn answers_for(&self, id: ReplicaId, member: &Member) -> bool {
-        self.id == Some(id) || self.member == *member
+        let is_declared_lost = self.lost_disks.as_ref().is_some_and(|ids| ids.contains(&id));
+        self.id == Some(id)
+            || self.member == *member
+            || self.member.name == member.name && is_declared_lost
     }
 }
 

@@ -123,6 +123,9 @@ pub(crate) enum Request {
         #[cbor(n(0), with = "mirror")]
         after: LogId,
     },
+    /// From the successor of a lost disk, which no leader has made known yet.
+    #[n(20)]
+    Introduce(#[n(0)] Member),
     /// For whatever runs on top of the log. It is answered with [`Response::Reply`].
     #[n(100)]
     Question(#[cbor(n(0), with = "codec::foreign")] Bytes),
@@ -324,6 +327,7 @@ mod tests {
             membership,
             has_leader: true,
             has_recorded: None,
+            lost_disks: None,
         };
         let software = Software { version: "1".into(), feature_level: 1 };
         let actual = [

@@ -73,6 +73,7 @@ impl Cluster {
                 preferred_leader: false,
                 earlier_trunks: Vec::new(),
                 survivor: None,
+                lost_disks: Vec::new(),
                 git_gateways: Vec::new(),
                 name: name.clone(),
                 data_dir: folder.path().join(name),

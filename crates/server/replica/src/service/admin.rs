@@ -1,11 +1,11 @@
 //! Administrators' requests.
 
 use trunkline_auth::TokenTerms;
-use trunkline_consensus::{DiskPosition, Member, MemberStatus};
+use trunkline_consensus::{Member, MemberStatus};
 use trunkline_drafts::is_one_line;
 use trunkline_protocol::{
-    AdminReply, AdminRequest, AuditKind, Caller, DiskInfo, Error, Grant, Identity, MemberInfo,
-    Result, Revocations, Role, SignInReply,
+    AdminReply, AdminRequest, AuditKind, Caller, Error, Grant, Identity, MemberInfo, Result,
+    Revocations, Role, SignInReply,
 };
 use trunkline_repo::{ReadService, RequestContext};
 use trunkline_sign_in::check_name;
@@ -109,11 +109,7 @@ pub(super) async fn admin(
             done(replica.log.remove_member(&name).await)
         }
         AdminRequest::DescribeDisk => {
-            let position = replica.log.disk_position().map_err(log_error)?;
-            let position = position.map(|DiskPosition { generation, last_entry }| {
-                (generation as u64, last_entry.term, last_entry.index)
-            });
-            Ok(AdminReply::Disk(DiskInfo { has_leader: replica.knows_leader(), position }))
+            super::disk_info::describe(replica).await.map(AdminReply::Disk)
         }
         AdminRequest::RewriteRecord => done(replica.log.rewrite_record().await),
     }

@@ -6,6 +6,7 @@ mod branches;
 mod check_batches;
 mod contents;
 mod deployment;
+mod disk_info;
 mod drafts;
 mod erasing;
 mod feed;

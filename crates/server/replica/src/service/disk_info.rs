@@ -1,0 +1,38 @@
+//! Tells an operator's command what this replica holds and whom it reaches. This needs no quorum.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use trunkline_consensus::{DiskPosition, MemberStatus};
+use trunkline_protocol::{DiskDetails, DiskInfo, MemberDisk, Result};
+
+use super::{Replica, log_error};
+use crate::StoreWitness;
+
+/// As long as the search for peers can take.
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
+    let witness = StoreWitness::new(replica.store.clone(), replica.key.trunk());
+    let (peers, probe) =
+        tokio::join!(replica.log.running_peers(), timeout(STORE_TIMEOUT, witness.probe()));
+    let position = replica.log.disk_position().map_err(log_error)?;
+    let position = position.map(|DiskPosition { generation, last_entry }| {
+        (generation as u64, last_entry.term, last_entry.index)
+    });
+    let member_disk = |MemberStatus { member, replica_id, is_voter, .. }| MemberDisk {
+        name: member.name,
+        id: replica_id,
+        is_voter,
+    };
+    let details = DiskDetails {
+        head: replica.state.info().head,
+        members: replica.log.members().into_iter().map(member_disk).collect(),
+        running_peers: peers.into_iter().map(|peer| (peer.name, peer.address)).collect(),
+        store_problem: match probe {
+            Ok(outcome) => outcome.err().map(|cause| cause.to_string()),
+            Err(_) => Some(format!("there was no answer within {STORE_TIMEOUT:?}")),
+        },
+    };
+    Ok(DiskInfo { has_leader: replica.knows_leader(), position, details: Some(details) })
+}
