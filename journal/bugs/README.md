@@ -14,6 +14,7 @@ Bugs with one cause share a file.
 
 - [A copy of the blob store passed for the volume, with a seal that was never recorded](log-seal-that-was-never-recorded.md)
 - [A running majority elected nobody, because the newest entries were on a replica that waited for the blob store (open for very long lags)](log-only-holder-waits-behind-the-guard.md)
+- [The queue ignored the result of a check that only a lower draft required](queue-ignores-a-lower-drafts-check.md)
 - [A hook with a path missed runs of its folder's check](hook-with-a-path-misses-runs.md)
 - [A starved cache became an owner again whenever it missed a probe](read-starved-cache-became-an-owner-again.md)
 - [A blob store passed for another, or for a whole pair](a-store-passed-for-another.md)

@@ -227,6 +227,9 @@ fn a_folders_hook_gets_every_run_of_the_folders_check() {
     ci.check("lower", "test", &lower, true).ok();
     ada.act("top", "submit", json!({"wait": true}));
     receiver.expect(&["run d1", "run c1"]);
+    ada.check("top", "test", "c1", true).refused(403, "forbidden");
+    ci.check("top", "test", "c1", true).ok();
+    wait_until("the stack lands", || ada.draft("top")["state"] == "landed");
     ada.save("middle", &[("src/POLICY", "max_file_bytes = 1000")]);
     ada.save("root", &[("POLICY", "max_file_bytes = 1000")]);
     receiver.expect(&["run d1", "run c1", "run d3", "run d4"]);

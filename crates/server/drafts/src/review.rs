@@ -252,13 +252,21 @@ async fn report(
             "a check must name a version of the draft, such as `d7` or `41+d7`, or its candidate",
         ));
     }
-    let info = host.info();
+    let (info, budget) = (host.info(), context.budget.clone());
     update(host, context, id, retry_id, move |live, caller, draft, policies| {
         check_tested_number(live, &info, &draft.record, at)?;
         let (version, reporter) = (tested_version(live, &draft.record, at)?, caller.actor().name);
-        let required = policies.govern(&draft.files, Exemptions::default()).checks();
-        let reporters = required.iter().filter(|(name, _)| *name == run.name).map(|(_, by)| *by);
-        let reporters = Vec::from_iter(reporters);
+        // The top draft takes the results on a candidate for every check of its stack.
+        let entry = draft.record.entry.iter().filter(|_| matches!(at, Revision::Candidate(_)));
+        let lower = entry
+            .flat_map(|entry| &entry.lower_drafts)
+            .map(|id| LoadedVersion::newest(live, &budget, id))
+            .collect::<Result<Vec<_>>>()?;
+        let files = lower.iter().map(|lower| &lower.reviewed.files).chain([&draft.files]);
+        let required = files.flat_map(|files| policies.govern(files, Exemptions::default()).checks());
+        let reporters = required.filter(|(name, _)| *name == run.name).map(|(_, by)| by);
+        let mut reporters = Vec::from_iter(reporters);
+        reporters.dedup();
         let is_required = reporters.iter().any(|by| policies.includes(by, &reporter));
         if !is_required && !reporters.is_empty() {
             return Err(Error::forbidden(format!(
