@@ -10,6 +10,14 @@ were found.
 To add a decision, take the next number, and add a row below. When a decision is replaced, change its
 section "What holds today", and leave the rest.
 
+## Release 0.3.0
+
+| | Decision |
+|---|---|
+| 275 | [A backup is one position of the log](275-a-backup-is-one-position-of-the-log.md) |
+| 290 | [Checks before the first step](290-checks-before-the-first-step.md) |
+| 291 | [A new machine for a lost disk](291-a-new-machine-for-a-lost-disk.md) |
+
 ## Release 0.2.0
 
 | | Decision |

@@ -6,6 +6,38 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [The loss of the newest record under `positions/` went unnoticed](deleted-newest-record-goes-unnoticed.md)
+- [A block of a draft for the trunk stopped a land on a branch](draft-block-on-the-trunk-stops-a-land-on-a-branch.md)
+- [A check with a new reporter was never run](draft-check-with-a-new-reporter-is-never-run.md)
+- [A draft or a candidate expired with its oldest part](draft-expires-with-its-parts.md)
+- [One team's entry held up every queue for a day](draft-one-teams-entry-holds-up-every-queue-for-a-day.md)
+- [The queue landed a tree whose last result had failed](draft-queue-lands-a-candidate-whose-last-result-failed.md)
+- [A cancelled draft landed beneath another, and a stranger could end a submit](draft-submit-outlives-a-cancel.md)
+- [A draft that could not land was called ready](draft-that-cannot-land-is-called-ready.md)
+- [A failed listing counted as empty, and a proxy's 404 as an absent key](failed-listing-counts-as-empty.md)
+- [An empty replica whose log had a volume of its own never rejoined](log-empty-replica-with-a-log-volume-never-rejoins.md)
+- [`verify` took "could not tell" for damage, or for health](mix-verify-calls-a-restarting-replica-damage.md)
+- [An accepted loss overwrote the best state, because its log was damaged](ops-accepted-data-loss-ignores-a-sound-state-beside-a-damaged-log.md)
+- [An accepted loss voided all keys, and then waited for a lost blob store](ops-accepted-data-loss-never-starts-without-the-lost-region.md)
+- [An accepted loss gave up a running replica that the folder had forgotten](ops-accepted-data-loss-passes-over-a-running-replica.md)
+- [A restore took the hooks, the audit stream and the voided votes from listings](ops-backup-after-a-restore-keeps-the-old-hooks.md)
+- [An empty replica never found peers that had all moved](ops-empty-replica-never-rejoins-after-its-peers-have-moved.md)
+- [A failed `add-replica` left a member that could not be removed](ops-failed-add-replica-leaves-a-member-that-cannot-be-removed.md)
+- [`init` overwrote the last copies of the trunk's key](ops-init-overwrites-the-last-copies-of-the-signing-key.md)
+- [An interrupted `cluster restart` could not be run again](ops-interrupted-restart-cannot-be-run-again.md)
+- [A lost replica could not return on a new address while there was no leader](ops-lost-replica-cannot-return-on-a-new-machine.md)
+- [A moved cluster wrote its contents into the old folder](ops-moved-cluster-keeps-its-contents-in-the-old-folder.md)
+- [One lost content stopped all backups for good](ops-one-lost-content-stops-all-backups-for-good.md)
+- [Purges waited for nodes that had been removed](ops-purge-waits-for-a-removed-search-node.md)
+- [Removing a cache took away a replica's data folder](ops-removing-a-cache-takes-a-replicas-data.md)
+- [`replace-replica` was refused where the guides call for it](ops-replace-replica-is-refused-after-accepted-data-loss.md)
+- [A restore was silent about purges that came after its backup](ops-restore-is-silent-about-a-purged-file-at-the-head.md)
+- [A large file could be neither backed up nor restored over a slow link](ops-restore-of-a-large-file-never-ends-on-a-slow-link.md)
+- [A restore changed the records of drafts](ops-restore-revives-a-voided-approval-of-a-landed-draft.md)
+- [A backup mixed several moments of its cluster](ops-restored-result-lets-an-untested-tree-land.md)
+- [`verify` passed a backup with a damaged file of a candidate](ops-verify-passes-a-damaged-candidate.md)
+- [The queue's reruns filled a draft, or did not come](queue-reruns-fill-or-skip-a-draft.md)
+- [`bypass` brought back a released folder](wc-bypass-brings-back-a-released-folder.md)
 - [Programs of release 0.1.0 escaped the later rules](first-release-escapes-later-rules.md)
 
 ## Found in release 0.1.0

@@ -41,14 +41,19 @@ pub fn week(cluster: &Cluster) -> u64 {
     weeks.max().unwrap()
 }
 
+/// Lets weeks of this length pass until the week `target`.
+pub fn stop_time_at(cluster: &Cluster, target: u64, week_s: u64) {
+    set_week(cluster, week_s);
+    wait_until("the weeks have passed", || week(cluster) >= target);
+    set_week(cluster, 3600);
+}
+
 /// Lets the versions of week 0 expire. Calls `renew` with the number of each step, while time stands
 /// still, and often enough to keep a version alive.
 pub fn pass_seven_weeks(cluster: &Cluster, renew: impl Fn(usize)) {
-    // Each step may overshoot by three weeks.
     for (step, target) in [2, 4, 6, 7].into_iter().enumerate() {
-        set_week(cluster, 3);
-        wait_until("the weeks have passed", || week(cluster) >= target);
-        set_week(cluster, 3600);
+        // Each step may overshoot by three weeks.
+        stop_time_at(cluster, target, 3);
         renew(step);
     }
 }

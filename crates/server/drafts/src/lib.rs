@@ -8,6 +8,7 @@
 //! current, so its answer covers every record that was acknowledged before, on any node.
 
 mod base_tree;
+mod cancel;
 mod conditions;
 mod contents;
 mod evidence;
@@ -22,11 +23,14 @@ mod queue;
 mod queue_index;
 mod queue_limits;
 mod read;
+mod readiness;
 mod rebase;
 mod records;
 mod refused_content;
+mod renewal;
 mod review;
 mod reviewed;
+mod run_requests;
 mod save;
 mod stack;
 mod submit;

@@ -12,8 +12,8 @@ use trunkline_state::{
 };
 
 use crate::Host;
-use crate::queue::stack_needs;
 use crate::read::names_with;
+use crate::readiness::stack_needs;
 use crate::records::{CHANGE_MEMORY_BYTES, ancestry, read_existing_version, read_record, state_of};
 use crate::stack::LoadedVersion;
 

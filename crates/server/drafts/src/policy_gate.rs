@@ -265,9 +265,12 @@ impl PolicyGate {
         }
         let gate = self.clone();
         let judge = move |_: &dyn Host, live: &dyn Tables| {
-            let drafts = if reads_drafts { gate.read_drafts(live)? } else { DraftsOfLand::new() };
+            let mut drafts =
+                if reads_drafts { gate.read_drafts(live)? } else { DraftsOfLand::new() };
             let drafts_revision =
                 (!drafts.is_empty()).then(|| DraftRecord::joint_revision(drafts.values()));
+            // A draft for another branch only shares the id.
+            drafts.retain(|_, draft| draft.branch == gate.branch);
             Ok((
                 Judgement { policy_version, drafts_revision, attempt },
                 gate.verdict(&policies, &drafts),

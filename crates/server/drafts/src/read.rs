@@ -15,7 +15,8 @@ use trunkline_state::{
 };
 
 use crate::Host;
-use crate::queue::{entry_status, stack_needs};
+use crate::queue::entry_status;
+use crate::readiness::stack_needs;
 use crate::records::{READ_WAIT_MAX, read_existing_version, read_record, state_of};
 use crate::stack::LoadedVersion;
 

@@ -9,13 +9,14 @@ use trunkline_repo::RequestContext;
 use trunkline_state::{DraftRecord, StateInfo, Tables, Tip, disk_error, refusal_error};
 
 use crate::Host;
+use crate::cancel::refuse_to_end_submits;
 use crate::lineage::{EditCache, Lineage};
 use crate::merge::{MergedStack, merge_stack};
 use crate::policy_gate::read_edits;
 use crate::queue::refuse_save_of_queued_draft;
 use crate::records::{
     ATTEMPTS_MAX, STACK_DRAFTS_MAX, ancestry, keeps_changing, read_changes, read_existing_version,
-    read_record, refuse_to_displace_submit, require_open,
+    read_record, require_open,
 };
 use crate::save::{Origin, Unsaved};
 use crate::stack::{LoadedVersion, has_any_landed};
@@ -35,6 +36,18 @@ pub(crate) async fn rebase(
         host.confirm().await?;
     }
     Err(keeps_changing())
+}
+
+/// Rebases a stack in the name of its waiting submit, which goes on waiting.
+pub(crate) async fn rebase_for_submit(
+    host: &dyn Host,
+    context: &RequestContext,
+    top: &DraftRecord,
+    head: Seq,
+) -> Result<()> {
+    let Some(submit) = &top.waiting else { return Ok(()) };
+    let retry_id = submit.retry_id.step(format!("rebase {} {head}", top.revision));
+    Box::pin(rebase(host, context, &top.id, retry_id, Some(submit.retry_id))).await
 }
 
 /// Returns false if one of the drafts got another version meanwhile, or landed.
@@ -62,7 +75,7 @@ async fn try_rebase(
         if for_submit.is_none() {
             for record in records {
                 refuse_save_of_queued_draft(host, live, own_context.caller(), record)?;
-                refuse_to_displace_submit(own_context.caller(), record)?;
+                refuse_to_end_submits(live, &own_context, record)?;
             }
         } else if records.next().and_then(|top| Some(top.waiting.as_ref()?.retry_id)) != for_submit
             || amended.iter().any(|beneath| !beneath.has_same_saves)

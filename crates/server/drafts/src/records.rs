@@ -8,11 +8,12 @@ use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_model::{
     ChangeId, DraftChange, DraftState, DraftVersion, RepoPath, RetryId, VersionNumber, codec,
 };
-use trunkline_protocol::{Caller, Error, ErrorCode, Result, Role};
+use trunkline_protocol::{Error, ErrorCode, Result, Role};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
     DraftCommand, DraftOperation, DraftReceipt, DraftRecord, Outcome, Refusal, StateInfo, Tables,
     disk_error, read_version, refusal_error, token_id, unexpected, version_changes,
+    version_landed_as,
 };
 
 use crate::Host;
@@ -188,21 +189,14 @@ pub(crate) fn require_open(
     }
 }
 
-/// Another submit or a rebase would end a waiting submit, which only some callers may cancel.
-pub(crate) fn refuse_to_displace_submit(caller: &Caller, record: &DraftRecord) -> Result<()> {
-    match &record.waiting {
-        Some(waiting)
-            if !record.may_cancel_submit(&caller.actor(), caller.grant.is_full_admin()) =>
-        {
-            let message = format!(
-                "a submit by {} waits for the draft {:?}; let it land, or ask an author to cancel it",
-                waiting.actor.name,
-                record.id.as_str()
-            );
-            Err(Error::new(ErrorCode::Stale, message))
-        }
-        _ => Ok(()),
-    }
+/// Whether the contents of a version may have been deleted. Those of a landed version never are.
+pub(crate) fn has_lost_contents(
+    live: &dyn Tables,
+    info: &StateInfo,
+    version: &DraftVersion,
+) -> Result<bool> {
+    Ok(info.has_expired(version.week)
+        && version_landed_as(live, version).map_err(disk_error)?.is_none())
 }
 
 pub(crate) fn expired(id: &ChangeId) -> Error {

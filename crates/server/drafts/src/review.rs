@@ -1,4 +1,4 @@
-//! Requests for a review, votes, comments, reports of checks, and giving a draft or its waiting submit up.
+//! Requests for a review, votes, comments, reports of checks, and giving a draft up.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -313,30 +313,4 @@ pub(crate) async fn abandon(
         .await?
         .map(drop)
         .map_err(refusal_error)
-}
-
-pub(crate) async fn cancel_submit(
-    host: &dyn Host,
-    context: &RequestContext,
-    id: &ChangeId,
-    retry_id: RetryId,
-) -> Result<()> {
-    update(host, context, id, retry_id, |_, caller, draft, _| {
-        let waiting = draft
-            .record
-            .waiting
-            .as_ref()
-            .ok_or_else(|| Error::invalid("no submit is waiting for this draft"))?;
-        let actor = caller.actor();
-        if !draft.record.may_cancel_submit(&actor, caller.grant.is_full_admin()) {
-            return Err(Error::forbidden(
-                "only the submitter, an author or an administrator may cancel a submit",
-            ));
-        }
-        Ok(DraftOperation::CancelWait {
-            submit: waiting.retry_id,
-            reason: format!("{} cancelled it", actor.name),
-        })
-    })
-    .await
 }

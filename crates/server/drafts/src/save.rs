@@ -13,18 +13,20 @@ use trunkline_repo::RequestContext;
 use trunkline_state::{
     DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Tables, Tip,
     Week, branch_name, changeset_id_at, disk_error, find_change, proposal_error, refusal_error,
-    version_landed_as,
 };
 
 use crate::base_tree::files_replaced_by_stack;
+use crate::cancel::refuse_to_end_submits;
 use crate::evidence::{carry_approvals, drop_lapsed_results};
 use crate::policy_gate::read_edits;
 use crate::queue::refuse_save_of_queued_draft;
 use crate::records::{
     ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, ancestry, begin_write, expired,
-    keeps_changing, read_changes, read_existing_version, record,
+    has_lost_contents, keeps_changing, read_changes, read_existing_version, record,
 };
+use crate::renewal::keep_versions;
 use crate::reviewed::touched_file;
+use crate::run_requests::reporters;
 use crate::stack::LoadedVersion;
 use crate::{Host, refused_content};
 
@@ -112,6 +114,7 @@ pub async fn save(
                     &read_existing_version(live, newest.saved_as())?.actor,
                     &actor,
                 )?;
+                refuse_to_end_submits(live, &own_context, &record)?;
             }
         }
         Ok(stack)
@@ -122,6 +125,7 @@ pub async fn save(
     refused.map_or(Ok(()), |need| Err(trunkline_policy::Suspect::refusal(need)))?;
     let tombstone_count = host.info().tombstone_count();
     let week = host.stage(context, &stack, objects).await?;
+    keep_versions(host, context, beneath.versions, week).await?;
 
     let (mut parent, mut numbers) = (parent, Vec::new());
     for ((changeset, before), replaced) in stack.iter().zip(befores).zip(replaced) {
@@ -180,6 +184,7 @@ fn refuse_id_like_version(live: &dyn Tables, base: Seq, id: &ChangeId) -> Result
 
 /// The saved versions on which a stack is built.
 struct Beneath {
+    versions: Vec<DraftVersion>,
     /// Their changes, oldest first.
     changes: Vec<Change>,
 }
@@ -215,21 +220,19 @@ impl Beneath {
         }
         cost.check().map_err(|cause| proposal_error(cause.into()))?;
 
-        let Some(top) = versions.last() else { return Ok(Beneath { changes }) };
+        let Some(top) = versions.last() else { return Ok(Beneath { versions, changes }) };
         if top.base != base {
             return Err(Error::invalid(format!(
                 "the parent {} has the base {}, and a stack has one base; send that base",
                 top.number, top.base
             )));
         }
-        let info = host.info();
-        for version in versions.iter().filter(|it| info.has_expired(it.week)) {
-            // The contents of a version that has landed are stored for good.
-            if version_landed_as(live, version).map_err(disk_error)?.is_none() {
+        for version in &versions {
+            if has_lost_contents(live, &host.info(), version)? {
                 return Err(expired(&version.draft));
             }
         }
-        Ok(Beneath { changes })
+        Ok(Beneath { versions, changes })
     }
 }
 
@@ -402,6 +405,10 @@ async fn save_one(
             let (caller, newest) = (context.caller(), &previous.reviewed);
             check_takeover(caller, previous)?;
             replaces.check(&newest.version, &newest.saved_by, &caller.actor())?;
+            let (own_context, newest) = (context.clone(), newest.clone());
+            let check =
+                move |live: &dyn Tables| refuse_to_end_submits(live, &own_context, &newest.record);
+            host.compute(&context.budget, move |_, live| check(live)).await?;
         }
         let changes = unsaved
             .changeset
@@ -516,10 +523,12 @@ impl Unsaved<'_> {
                 .iter()
                 .filter(|check| for_submit.is_none() && !has_passed(check))
                 .take(REQUESTED_CHECKS_MAX);
-            let checks = checks.map(|(name, _)| name.to_string()).collect();
+            let checks = Vec::from_iter(checks.map(|(name, _)| name.to_string()));
+            let reporters = reporters(host, &files, &checks);
             let mut new =
                 NewVersion::new(previous.map(|it| it.version.number), version, &changes, checks);
             new.for_submit = for_submit;
+            new.reporters = reporters;
             new.tombstone_count = tombstone_count;
             Ok(new)
         };

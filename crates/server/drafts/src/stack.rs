@@ -1,11 +1,12 @@
 //! A draft together with the drafts beneath it, and what they need in order to land.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trunkline_admission::Budget;
 use trunkline_model::{
-    ChangeId, Changes, DraftChange, DraftState, DraftVersion, RepoPath, Review, Seq, Vote,
+    ChangeId, Changes, DraftChange, DraftState, DraftVersion, RepoPath, Review, Seq, VersionNumber,
+    Vote,
 };
 use trunkline_policy::{
     DraftReview, Evidence, Exemptions, NEEDS_MAX, Policies, Standing, paths_need,
@@ -17,7 +18,9 @@ use trunkline_state::{
 
 use crate::evidence::{approvable_files, drop_lapsed_results, merged_edits};
 use crate::lineage::is_clean_rebase;
-use crate::records::{ancestry, read_changes, read_existing_version, read_record, state_of};
+use crate::records::{
+    ancestry, has_lost_contents, read_changes, read_existing_version, read_record, state_of,
+};
 use crate::reviewed::ReviewedVersion;
 
 /// One version with its draft's record and its files.
@@ -25,6 +28,7 @@ pub(crate) struct LoadedVersion {
     pub(crate) reviewed: Arc<ReviewedVersion>,
     pub(crate) changes: Vec<DraftChange>,
     /// For each change that was [merged from](DraftChange::merged_from) another version, the edit there.
+    /// It is left out once that version has expired, so the next merge makes the approval lapse.
     pub(crate) merged_edits: BTreeMap<RepoPath, DraftChange>,
 }
 
@@ -43,7 +47,14 @@ impl LoadedVersion {
     ) -> Result<Self> {
         let changes = read_changes(live, budget, &version)?;
         let mut files = approvable_files(live, budget, &record, &version, &changes)?;
-        let merged_edits = merged_edits(live, budget, &record, &changes, &mut files)?;
+        let mut merged_edits = merged_edits(live, budget, &record, &changes, &mut files)?;
+        for source in BTreeSet::from_iter(changes.iter().filter_map(|edit| edit.merged_from)) {
+            if !is_readable(live, source)? {
+                for edit in changes.iter().filter(|edit| edit.merged_from == Some(source)) {
+                    merged_edits.remove(&edit.change.path);
+                }
+            }
+        }
         drop_lapsed_results(live, &mut record, &version)?;
         let saved_by = match version.rebase_of {
             Some(saved) => read_existing_version(live, saved)?.actor,
@@ -103,6 +114,17 @@ impl LoadedVersion {
     }
 }
 
+/// Whether the contents of a version, and those that it replaces, are still stored.
+fn is_readable(live: &dyn Tables, number: VersionNumber) -> Result<bool> {
+    let info = StateInfo::read(live).map_err(disk_error)?;
+    for version in ancestry(live, Some(number))? {
+        if has_lost_contents(live, &info, &version)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Whether any of the drafts has landed by now.
 pub(crate) fn has_any_landed(live: &dyn Tables, drafts: &[LoadedVersion]) -> Result<bool> {
     for draft in drafts {
@@ -143,7 +165,9 @@ pub(crate) struct Stack {
     /// What is wrong with the drafts beneath the top.
     pub(crate) parent_needs: Vec<Need>,
     /// Whether a clean rebase stands in for a parent. Only a rebase makes such a stack fit together.
-    has_rebased_parent: bool,
+    pub(crate) has_rebased_parent: bool,
+    /// Those of the stand-ins that have landed.
+    pub(crate) landed_rebases: Vec<Arc<ReviewedVersion>>,
 }
 
 impl Stack {
@@ -202,9 +226,10 @@ impl Stack {
         let DraftVersion { draft: top_id, number: top_number, base: written_on, .. } =
             top.reviewed.version.clone();
         let (mut drafts, mut landed, mut parent_needs) = (Vec::new(), Vec::new(), Vec::new());
-        let mut has_rebased_parent = false;
+        let (mut has_rebased_parent, mut landed_rebases) = (false, Vec::new());
         for mut version in ancestry(live, top.reviewed.version.parent)? {
             let record = read_record(live, &version.draft)?;
+            let written_on = version.number;
             if follows_rebases && record.newest() != version.number {
                 let newest = read_existing_version(live, record.newest())?;
                 if is_clean_rebase(live, &newest, version.number)? {
@@ -220,6 +245,9 @@ impl Stack {
                 record.landed_as.filter(|_| record.landed_version == Some(version.number))
             {
                 landed.push((seq, drafts.len()));
+                if parent != written_on {
+                    landed_rebases.push(LoadedVersion::of(live, budget, record, version)?.reviewed);
+                }
             } else if record.landed_as.is_some() || record.newest() != version.number {
                 let what = format!("a rebase, because {parent} beneath it has been replaced");
                 parent_needs.push(need(NeedKind::Rebase, what));
@@ -257,7 +285,7 @@ impl Stack {
             }
         }
         let base = landed.into_iter().map(|(seq, _)| seq).fold(written_on, Seq::max);
-        Ok(Stack { drafts, base, conflicts, parent_needs, has_rebased_parent })
+        Ok(Stack { drafts, base, conflicts, parent_needs, has_rebased_parent, landed_rebases })
     }
 
     pub(crate) fn needs_rebase(&self) -> bool {

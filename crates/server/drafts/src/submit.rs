@@ -7,21 +7,24 @@ use trunkline_model::{
 use trunkline_protocol::{Error, ErrorCode, LandRequest, Need, Result, SubmitRequest, Submitted};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftRecord, DraftRoom, LASTING_REFUSALS_FEATURE_LEVEL, Refusal, Tables,
-    WaitingSubmit, disk_error, is_attempt_refused, read_draft_event, refusal_error, token_id,
+    DraftOperation, DraftRecord, LASTING_REFUSALS_FEATURE_LEVEL, Refusal, Tables, WaitingSubmit,
+    disk_error, is_attempt_refused, read_draft_event, refusal_error, token_id,
 };
 
 use crate::Host;
+use crate::cancel::refuse_to_displace_submit;
 use crate::conditions::validate_conditions;
 use crate::lineage::is_clean_rebase;
 use crate::policy_gate::{attempt_of, refuse_for_good};
-use crate::queue::terms::Terms;
 use crate::queue::{Admission, QueuedStack};
+use crate::readiness::{Route, lasting_refusal, load_stack};
+use crate::rebase::rebase_for_submit;
 use crate::records::{
     ATTEMPTS_MAX, ancestry, begin_write, find_receipt, keeps_changing, read_existing_version,
-    read_record, record, refuse_to_displace_submit, require_open,
+    read_record, record, require_open,
 };
 use crate::reviewed::ReviewedVersion;
+use crate::run_requests::request_checks;
 use crate::stack::{LoadedVersion, Stack};
 
 /// A submit of more changes is charged as an upload, like a direct land with a body of that size.
@@ -306,6 +309,9 @@ pub(crate) async fn attempt(
                 }
                 return Ok(attempt);
             }
+            Plan::Rebase(stack, head) => {
+                rebase_for_submit(host, context, &stack.top().record, head).await?
+            }
             Plan::Land(stack, request) => match land(host, context, &stack, request).await {
                 Ok(Some(seq)) => return Ok(Attempt::Landed(seq)),
                 Ok(None) => {}
@@ -362,6 +368,8 @@ fn is_partly_landed(error: &Error) -> bool {
 enum Plan {
     Report(Attempt),
     Land(Stack, LandRequest),
+    /// The waiting submit goes on once the stack has been rebased onto this head or a later one.
+    Rebase(Stack, Seq),
 }
 
 fn plan(
@@ -388,17 +396,22 @@ fn plan(
         return Err(Error::new(ErrorCode::Stale, "the submit no longer waits"));
     }
     let (caller, (_, policies)) = (context.caller(), host.policies());
-    let terms_of = |stack: &Stack| {
-        let exemptions =
-            |draft: &ReviewedVersion| draft.exemptions(&caller.actor(), grant.is_full_admin());
-        Terms::of(&policies, &stack.reviews(), exemptions)
+    let exemptions =
+        |draft: &ReviewedVersion| draft.exemptions(&caller.actor(), grant.is_full_admin());
+    let (stack, route) = match target.override_reason {
+        Some(_) => (Stack::load(live, &context.budget, &info, top)?, Route::Direct),
+        None => load_stack(live, &context.budget, &info, &policies, top, exemptions)?,
     };
-    let mut stack = Stack::load(live, &context.budget, &info, top)?;
-    let mut terms = terms_of(&stack).filter(|_| target.override_reason.is_none());
-    if terms.is_some() && !stack.parent_needs.is_empty() {
-        stack = stack.follow_rebases(live, &context.budget, &info)?;
-        terms = Some(terms_of(&stack).ok_or_else(keeps_changing)?);
+    if let Some(refusal) = lasting_refusal(host, live, &stack, target.override_reason.is_some())? {
+        return Err(refusal);
     }
+    let terms = match route {
+        Route::Queue(terms) => Some(terms),
+        Route::DirectAfterRebase if target.waiting.is_some() => {
+            return Ok(Plan::Rebase(stack, info.head));
+        }
+        Route::Direct | Route::DirectAfterRebase => None,
+    };
     let changesets = stack.drafts.iter().map(|draft| {
         let changes = draft.changes.iter().map(|edit| edit.change.clone());
         Ok(draft.changeset(Changes::new(changes.collect())?))
@@ -408,10 +421,6 @@ fn plan(
 
     let mut needs = match target.override_reason {
         Some(_) => Vec::new(),
-        // Otherwise an author could fill the draft on purpose, so that no owner can block it.
-        None if is_any_full(live, &stack, info.feature_level)? => {
-            return Err(refusal_error(Refusal::DraftFull));
-        }
         None => stack.policy_needs(&policies, Some(caller), terms.is_some()),
     };
     if terms.is_none()
@@ -484,45 +493,4 @@ fn has_waited_since(
         }
     }
     Ok(false)
-}
-
-fn is_any_full(live: &dyn Tables, stack: &Stack, feature_level: u32) -> Result<bool> {
-    for draft in &stack.drafts {
-        let room = DraftRoom::read(live, &draft.reviewed.record, feature_level);
-        if room.map_err(disk_error)?.is_full() {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// Asks CI to run the checks that the policy has come to require since the versions were saved.
-async fn request_checks(
-    host: &dyn Host,
-    context: &RequestContext,
-    stack: &Stack,
-    needs: &[Need],
-) -> Result<()> {
-    for draft in &stack.drafts {
-        let (draft, version) = (&draft.reviewed.record, draft.reviewed.version.number);
-        let own = needs.iter().filter(|need| need.id == draft.id.as_str());
-        let names = own
-            .filter_map(|need| need.check.clone())
-            .filter(|it| !draft.requested_checks.contains(it));
-        let names = Vec::from_iter(names);
-        if !names.is_empty() {
-            // A check must run again if the token that reported it is revoked.
-            let retry_id = RetryId::of(format!("{version} {names:?} {}", draft.revision));
-            // A refusal means that the draft has moved on, so that these runs are no longer wanted.
-            let _ = record(
-                host,
-                context,
-                &draft.id,
-                retry_id,
-                DraftOperation::RequestChecks { version, names },
-            )
-            .await?;
-        }
-    }
-    Ok(())
 }

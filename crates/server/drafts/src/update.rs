@@ -6,7 +6,7 @@ use trunkline_repo::RequestContext;
 use trunkline_state::DraftOperation;
 
 use crate::records::{begin_write, find_receipt, record};
-use crate::{Host, read, rebase, review};
+use crate::{Host, cancel, read, rebase, review};
 
 /// Changes a draft's records, and gives the draft after that.
 pub async fn update(
@@ -31,7 +31,7 @@ pub async fn update(
             }
             DraftAction::Rebase => rebase::rebase(host, context, &id, retry_id, None).await,
             DraftAction::Abandon => review::abandon(host, context, &id, retry_id).await,
-            DraftAction::CancelSubmit => review::cancel_submit(host, context, &id, retry_id).await,
+            DraftAction::CancelSubmit => cancel::cancel_submit(host, context, &id, retry_id).await,
         };
         if let Err(refusal) = outcome {
             if refusal.is_retryable() {

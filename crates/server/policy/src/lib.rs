@@ -32,7 +32,7 @@ mod set;
 
 pub use file::{InvalidPolicy, Policy, is_misnamed_policy, policy_folder, simplified_name};
 pub use growth::{TooManyPolicies, Writer};
-pub use limits::{NEEDS_MAX, POLICY_BYTES_MAX};
+pub use limits::{DEADLINE_SECONDS_DEFAULT, NEEDS_MAX, POLICY_BYTES_MAX};
 pub use needs::{DraftReview, Evidence, Standing, paths_need};
 pub use queue::DefaultGuards;
 pub use refused_content::{ContentPattern, ContentScan, Suspect};

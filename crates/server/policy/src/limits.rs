@@ -48,7 +48,7 @@ pub(crate) const INPUTS_MAX: usize = 1000;
 pub(crate) const PATTERNS_MAX: usize = 64;
 
 /// How long the queue waits for a run of a check, unless the policy says otherwise.
-pub(crate) const DEADLINE_SECONDS_DEFAULT: u32 = 3600;
+pub const DEADLINE_SECONDS_DEFAULT: u32 = 3600;
 
 /// A run that hangs holds up the entries behind it for as long as its deadline.
 pub(crate) const DEADLINE_SECONDS_MAX: u32 = 86_400;

@@ -117,6 +117,14 @@ impl Policies {
         }
     }
 
+    /// The names that a listed name or group stands for.
+    pub fn names_in<'a>(&'a self, listed: &'a str) -> Vec<&'a str> {
+        match listed.strip_prefix('@') {
+            Some(group) => self.members(group).into_iter().flatten().map(String::as_str).collect(),
+            None => vec![listed],
+        }
+    }
+
     pub(crate) fn members(&self, group: &str) -> Option<&BTreeSet<String>> {
         self.root()?.groups.get(group)
     }

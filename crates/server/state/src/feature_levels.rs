@@ -58,6 +58,17 @@ pub const RETENTION_FEATURE_LEVEL: u32 = 5;
 /// From this level on, the state records which nodes have confirmed the revocations.
 pub const INFORMED_NODES_FEATURE_LEVEL: u32 = 5;
 
+/// From this level on, a version is renewed by each version and candidate that contains it.
+pub const KEPT_PARTS_FEATURE_LEVEL: u32 = 6;
+
+/// From this level on, a result on a candidate counts while its entry is outside the queue, and a
+/// draft remembers whom it has asked for each run.
+pub const LAST_RESULT_FEATURE_LEVEL: u32 = 6;
+
+/// From this level on, others can neither fill a draft by making the queue work on it, nor end its
+/// waiting submit by saving a version.
+pub const UNDISTURBED_SUBMITS_FEATURE_LEVEL: u32 = 6;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {

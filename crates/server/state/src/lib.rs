@@ -77,7 +77,8 @@ pub use audit::{AUDIT_FEATURE_LEVEL, audit_events_after};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     Command, DraftCommand, DraftOperation, EntryHeader, Fragment, InlineObject, NewVersion,
-    PolicyEdit, PreparedLand, StagingId, TokenId, TokenRecord, UploadedObject, WaitingSubmit,
+    PolicyEdit, PreparedLand, Reporters, StagingId, TokenId, TokenRecord, UploadedObject,
+    WaitingSubmit,
 };
 pub use convert::{disk_error, proposal_error, refusal_error, summary, token_id, unexpected};
 pub use drafts::queue::{EntryPlan, QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, QueueTotals};
@@ -130,9 +131,10 @@ pub use written_files::written_files;
 
 pub use feature_levels::{
     CREATOR_ROOM_FEATURE_LEVEL, DRAFTS_FEATURE_LEVEL, FEATURE_LEVEL, GIT_HEADS_FEATURE_LEVEL,
-    INFORMED_NODES_FEATURE_LEVEL, LASTING_REFUSALS_FEATURE_LEVEL, POLICY_WRITERS_FEATURE_LEVEL,
-    RENEWAL_FEATURE_LEVEL, RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL,
-    STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, TOKEN_LIST_FEATURE_LEVEL,
+    INFORMED_NODES_FEATURE_LEVEL, KEPT_PARTS_FEATURE_LEVEL, LAST_RESULT_FEATURE_LEVEL,
+    LASTING_REFUSALS_FEATURE_LEVEL, POLICY_WRITERS_FEATURE_LEVEL, RENEWAL_FEATURE_LEVEL,
+    RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
+    STRICT_RULES_FEATURE_LEVEL, TOKEN_LIST_FEATURE_LEVEL, UNDISTURBED_SUBMITS_FEATURE_LEVEL,
     check_feature_level,
 };
 

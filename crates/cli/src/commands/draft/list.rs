@@ -103,7 +103,7 @@ fn need_name(kind: &NeedKind) -> &'static str {
         NeedKind::OtherContent => "other contents",
         NeedKind::SmallerFile => "smaller files",
         NeedKind::Rebase => "a rebase",
-        NeedKind::Reopen => "its parent",
+        NeedKind::Reopen => "a new save",
         NeedKind::Queue => "the queue",
         NeedKind::Unknown => "more",
     }

@@ -1,6 +1,8 @@
 //! The merge queue, with the test in the parts of the authors, the reviewer and CI.
 
 mod candidates;
+mod endings;
+mod expiry;
 mod merges;
 mod rules;
 

@@ -8,6 +8,7 @@ pub mod lost_data;
 mod names;
 mod outcomes;
 mod policies;
+mod readiness;
 mod refused_content;
 mod waiting;
 

@@ -64,9 +64,9 @@ fn a_list_tells_all_that_keeps_a_draft_from_landing_and_counts_only_approvals_th
     ada.save_on(&ada.save("closed", &[]), "orphan", &[]);
     ada.act("closed", "abandon", Value::Null).ok();
     ada.save_on(&ada.save("unapproved", &[("app/b", "1")]), "above", &[]);
-    ada.act("above", "submit", json!({"wait": true}));
     ada.act("unapproved", "submit", json!({"wait": true}));
     ada.act("unapproved", "cancel-submit", Value::Null).ok();
+    ada.act("above", "submit", json!({"wait": true}));
     olga.vote("failing", &ada.save("failing", &[("app/a", "1")]), "approve");
     let failing = ada.save("failing", &[("app/a", "2")]);
     sam.vote("failing", &failing, "approve");
@@ -75,7 +75,7 @@ fn a_list_tells_all_that_keeps_a_draft_from_landing_and_counts_only_approvals_th
     let list = cluster.run("draft list").ok();
     for (id, status) in [
         ("touched", "needs a rebase"),
-        ("orphan", "needs its parent"),
+        ("orphan", "needs a new save"),
         ("above", "needs approval, checks; submit waiting"),
         ("unapproved", "needs approval, checks; submit cancelled"),
         ("failing", "needs approval, checks; a check failed"),
@@ -86,7 +86,7 @@ fn a_list_tells_all_that_keeps_a_draft_from_landing_and_counts_only_approvals_th
     let lists = page("/drafts?state=open");
     for tag in [
         "needs a rebase",
-        "beneath is closed",
+        "needs a new save",
         "submit waiting",
         "submit cancelled",
         "a check failed",

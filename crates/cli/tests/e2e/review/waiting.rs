@@ -55,7 +55,7 @@ fn a_waiting_submit_follows_the_policy_and_ends_with_its_version_or_its_token() 
     for id in ids {
         start_waiting(if id == "revoked" { &bob } else { &ada }, id);
     }
-    let version = bob.save("saved", &[("saved", "2")]);
+    let version = ada.save("saved", &[("saved", "2")]);
     olga.vote("saved", &version, "approve");
     assert_eq!(wait_for_cancel(&ada, "saved"), "the draft has a new version");
 
@@ -170,8 +170,8 @@ fn follow_fails_if_another_version_lands() {
         wait_until("the submit waits", || !bob.draft("fix")["waiting"].is_null());
         // The command is paused, so that it sees the land and not the cancellation before it.
         cluster.shell("kill -STOP $(cat follower)").ok();
-        bob.save("fix", &[("notes", "other")]);
-        let submitted = bob.submit("fix");
+        Person::admin(&cluster).save("fix", &[("notes", "other")]);
+        let submitted = Person::admin(&cluster).submit("fix");
         cluster.shell("kill -CONT $(cat follower)").ok();
         submitted.ok();
         assert_eq!(follower.join().unwrap(), "failed\n");

@@ -96,13 +96,17 @@ fn holds_up_others(entry: &QueueEntry) -> bool {
     entry.state.has_place() && entry.restarts < RESTARTS_BEFORE_YIELDING
 }
 
+impl FromIterator<QueueEntry> for Line {
+    fn from_iter<T: IntoIterator<Item = QueueEntry>>(entries: T) -> Self {
+        let mut line = Line::default();
+        entries.into_iter().for_each(|entry| line.set(&Arc::new(entry), true));
+        line
+    }
+}
+
 impl Line {
     pub(crate) fn read(live: &dyn Tables) -> io::Result<Self> {
-        let mut line = Line::default();
-        for entry in QueueEntry::all(live) {
-            line.set(&Arc::new(entry?), true);
-        }
-        Ok(line)
+        QueueEntry::all(live).collect()
     }
 
     pub(crate) fn entries(&self) -> impl ExactSizeIterator<Item = &Arc<QueueEntry>> {

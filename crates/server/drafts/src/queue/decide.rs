@@ -24,7 +24,7 @@ use super::trees::{Comparison, LayerParts};
 use crate::Host;
 use crate::line::{Neighbours, Place};
 use crate::queue_limits::{NAMED_CAUSES_MAX, PAUSE_DOUBLINGS_MAX, RESTARTS_BEFORE_YIELDING};
-use crate::rebase::rebase;
+use crate::rebase::rebase_for_submit;
 use crate::records::{act_for_submit, read_record};
 
 /// When to look at a submit again, apart from its own events.
@@ -195,6 +195,14 @@ impl Decision<'_> {
 
         let Some((cause, name, what)) = failure else {
             next.state = EntryState::Passed;
+            // Another folder's policy chooses how long an entry whose guard this one writes may take.
+            // So this entry waits for such entries only as long as its own policies let a run take.
+            let now = trunkline_auth::now();
+            let patience = Timestamp(now.0 + i64::from(terms.longest_deadline_seconds()));
+            let deadline =
+                entry.deadline.filter(|_| entry.state == EntryState::Passed).unwrap_or(patience);
+            next.deadline = Some(deadline);
+            let awaited = if now <= deadline { awaited } else { chain.last().map(|it| it.place) };
             return match awaited {
                 Some(place) => self.settle(next, planned, Wake::After(place)).await,
                 None if self.queued.stack.needs_rebase() => self.rebase().await,
@@ -245,6 +253,7 @@ impl Decision<'_> {
             next.voided_by.drain(..next.voided_by.len().saturating_sub(NAMED_CAUSES_MAX));
         }
         planned.stage(self.host, self.context).await?;
+        planned.keep_parts(self.host, self.context).await?;
         self.take(QueueStep::Test(next, planned.candidate.clone())).await
     }
 
@@ -294,10 +303,7 @@ impl Decision<'_> {
     }
 
     async fn rebase(&self) -> Result<Wake> {
-        let Some(submit) = &self.record.waiting else { return Ok(Wake::OnEvent) };
-        let step = format!("rebase {} {}", self.record.revision, self.queued.head);
-        let (id, retry_id) = (&self.record.id, submit.retry_id.step(step));
-        Box::pin(rebase(self.host, self.context, id, retry_id, Some(submit.retry_id))).await?;
+        rebase_for_submit(self.host, self.context, self.record, self.queued.head).await?;
         Ok(Wake::OnEvent)
     }
 

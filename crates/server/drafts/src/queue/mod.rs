@@ -12,7 +12,7 @@ pub(crate) mod terms;
 mod trees;
 
 pub(crate) use decide::{Wake, advance, take_step};
-pub(crate) use stack::{Admission, QueuedStack, stack_needs};
+pub(crate) use stack::{Admission, QueuedStack};
 pub use status::queue;
-pub(crate) use status::{entry_status, refuse_save_of_queued_draft};
+pub(crate) use status::{entry_status, queue_need, refuse_save_of_queued_draft};
 pub use trees::LayerParts;

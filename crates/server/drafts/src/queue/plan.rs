@@ -20,7 +20,8 @@ use crate::base_tree::{find_all, with_changes};
 use crate::line::Place;
 use crate::merge::{MergedStack, merge_stack};
 use crate::queue_limits::MERGED_LIST_BYTES_MAX;
-use crate::records::{read_changes, read_existing_version};
+use crate::records::{ancestry, keeps_changing, read_changes, read_existing_version, read_record};
+use crate::renewal::keep_versions;
 
 /// An entry's stack, merged onto the head and the entries ahead.
 pub(super) struct Planned {
@@ -168,6 +169,36 @@ async fn read_chain(
 }
 
 impl Planned {
+    /// Lets all that the candidate contains live as long as the candidate, which is five weeks from now.
+    pub(super) async fn keep_parts(&self, host: &dyn Host, context: &RequestContext) -> Result<()> {
+        let Candidate { versions, merged, week, .. } = self.candidate.clone();
+        let read = move |host: &dyn Host, live: &dyn Tables| {
+            // A version can be read only as long as its parents can, even if those are no parts.
+            let mut parts = BTreeMap::new();
+            for number in versions {
+                for version in ancestry(live, Some(number))? {
+                    let can_be_kept = !host.info().has_expired(version.week)
+                        && read_record(live, &version.draft)?.landed_as.is_none();
+                    if version.number == number || can_be_kept {
+                        parts.insert(version.number, version);
+                    }
+                }
+            }
+            Ok(Vec::from_iter(parts.into_values()))
+        };
+        match keep_versions(host, context, host.compute(&context.budget, read).await?, week).await {
+            // An entry ahead has just landed, so the next plan will not contain it.
+            Err(error) if error.code == ErrorCode::Stale => return Err(keeps_changing()),
+            outcome => outcome?,
+        }
+        // An entry ahead may have staged its merged files in an earlier week.
+        let Some(top) = self.merged.changesets.last().filter(|_| !merged.is_empty()) else {
+            return Ok(());
+        };
+        let changeset = NewChangeset { changes: Changes::new(merged)?, ..top.clone() };
+        host.stage(context, &[changeset], Vec::new()).await.map(drop)
+    }
+
     /// Stores the contents of the merged files, which candidates and later entries will read.
     pub(super) async fn stage(&self, host: &dyn Host, context: &RequestContext) -> Result<()> {
         let MergedStack { changesets, merged_paths, objects, .. } = &self.merged;

@@ -1,8 +1,6 @@
 //! A stack that lands through the queue, and what becomes of it when it is submitted.
 
-use trunkline_admission::Budget;
 use trunkline_model::{Actor, EntryState, Seq};
-use trunkline_policy::Exemptions;
 use trunkline_protocol::{LandRequest, Need, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{QueueEntry, Tables};
@@ -13,7 +11,7 @@ use super::trees::Comparison;
 use crate::Host;
 use crate::line::{Line, Place};
 use crate::merge::{MergedStack, merge_stack};
-use crate::stack::{LoadedVersion, Stack};
+use crate::stack::Stack;
 
 /// A stack with a file under a queue.
 pub(crate) struct QueuedStack {
@@ -104,27 +102,4 @@ impl QueuedStack {
         let read = move |host: &dyn Host, live: &dyn Tables| host.read_queue(live, look);
         host.compute(&context.budget, read).await
     }
-}
-
-/// All that the stack of `top` needs, whoever submits it. `why` tells why its entry waits.
-pub(crate) fn stack_needs(
-    host: &dyn Host,
-    live: &dyn Tables,
-    budget: &Budget,
-    top: LoadedVersion,
-    why: Option<&str>,
-) -> Result<(Stack, Vec<Need>)> {
-    let (info, (_, policies)) = (host.info(), host.policies());
-    let stack = Stack::load(live, budget, &info, top)?;
-    if Terms::of(&policies, &stack.reviews(), |_| Exemptions::default()).is_none() {
-        let needs = [stack.other_needs(), stack.policy_needs(&policies, None, false)].concat();
-        return Ok((stack, needs));
-    }
-    let stack = stack.follow_rebases(live, budget, &info)?;
-    let mut needs =
-        [stack.parent_needs.clone(), stack.policy_needs(&policies, None, true)].concat();
-    let merges = "a waiting submit merges it with the lands after its base";
-    let why = why.or(stack.needs_rebase().then_some(merges));
-    needs.extend(why.map(|why| queue_need(&stack.top().record.id, why)));
-    Ok((stack, needs))
 }

@@ -102,7 +102,7 @@ fn why_it_waits(entry: &QueueEntry, waits_for: &[ChangeId]) -> String {
     parts.join("; ")
 }
 
-pub(super) fn queue_need(id: &ChangeId, why: &str) -> Need {
+pub(crate) fn queue_need(id: &ChangeId, why: &str) -> Need {
     paths_need(NeedKind::Queue, id, [].into_iter(), &format!("its turn in the queue: {why}"))
 }
 

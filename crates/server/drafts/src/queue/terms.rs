@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use trunkline_admission::Budget;
 use trunkline_model::{CheckReport, CheckResult, Guard};
-use trunkline_policy::{DefaultGuards, Exemptions, Governed, Policies};
+use trunkline_policy::{DEADLINE_SECONDS_DEFAULT, DefaultGuards, Exemptions, Governed, Policies};
 use trunkline_protocol::{Error, ErrorCode, LandRequest, Result};
 
 use super::trees::Comparison;
@@ -76,6 +76,11 @@ impl Terms {
         let guards = checks.iter().map(|check| &check.guard).chain([&writes]);
         let guard = guards.flat_map(|guard| guard.paths()).cloned().collect();
         Some(Terms { checks, writes, guard })
+    }
+
+    pub(super) fn longest_deadline_seconds(&self) -> u32 {
+        let longest = self.checks.iter().map(|check| check.deadline_seconds).max();
+        longest.unwrap_or(DEADLINE_SECONDS_DEFAULT)
     }
 
     /// Keeps the queue's promise. This compares each tested tree with the request's base and changes,

@@ -24,6 +24,8 @@ pub(super) struct Schedule {
     /// The entries whose plans may be obsolete. Later entries wait until these have been looked at,
     /// because a candidate on an obsolete plan would waste a run.
     disturbed: BTreeSet<Place>,
+    /// Those of them that have not been disturbed again since a look at them began.
+    replanning: BTreeSet<Place>,
     timers: BTreeSet<(Timestamp, Place)>,
 }
 
@@ -36,9 +38,16 @@ impl Schedule {
         };
         let others =
             Vec::from_iter(line.entries().filter(|entry| !is_idle(entry)).map(|entry| entry.place));
-        let (agenda, parked_at, parked_behind, disturbed, timers) = Default::default();
-        let mut schedule =
-            Schedule { agenda, line, parked: parked_at, parked_behind, disturbed, timers };
+        let (agenda, parked_at, parked_behind, disturbed, replanning, timers) = Default::default();
+        let mut schedule = Schedule {
+            agenda,
+            line,
+            parked: parked_at,
+            parked_behind,
+            disturbed,
+            replanning,
+            timers,
+        };
         others.into_iter().for_each(|place| schedule.wake(place));
         schedule.report_counts();
         schedule
@@ -54,11 +63,13 @@ impl Schedule {
                 if self.line.at(place).is_none() {
                     self.unpark(place);
                     self.disturbed.remove(&place);
+                    self.replanning.remove(&place);
                 }
             }
             let present =
                 concerned.disturbed.iter().filter(|place| self.line.at(**place).is_some());
             self.disturbed.extend(present);
+            self.replanning.retain(|place| !concerned.disturbed.contains(place));
             concerned.disturbed.union(&concerned.outside).for_each(|place| self.make_due(*place));
         }
         for (draft, submitter) in drafts {
@@ -100,8 +111,13 @@ impl Schedule {
             let mut chain = neighbours.chain.iter().flatten().map(|ahead| ahead.place);
             let Some(ahead) = chain.rfind(|place| self.disturbed.contains(place)) else {
                 self.unpark(neighbours.entry.place);
+                self.replanning.extend(self.disturbed.get(&neighbours.entry.place));
                 return Some((id, Some(neighbours)));
             };
+            // The look is only put off, and `wake` would skip it for an entry that has passed.
+            if neighbours.entry.state == EntryState::Passed {
+                self.disturbed.insert(neighbours.entry.place);
+            }
             self.park(neighbours.entry.place, ahead);
             self.agenda.put_aside(&id);
         }
@@ -109,7 +125,7 @@ impl Schedule {
 
     /// Ends a look at the entry that had this place, which began when the line had followed `last_event`.
     pub(super) fn finish(&mut self, place: Place, last_event: EventNumber, wake: Wake) {
-        if self.disturbed.remove(&place) {
+        if self.replanning.remove(&place) && self.disturbed.remove(&place) {
             self.wake_those_behind(place);
         }
         // It may have become due again while it was looked at.
@@ -133,6 +149,9 @@ impl Schedule {
     fn wake(&mut self, place: Place) {
         let obstacle = self.line.at(place).and_then(|entry| match entry.state {
             EntryState::Waiting => self.line.unplanned_writer(entry),
+            EntryState::Passed if entry.deadline.is_some_and(|it| it < trunkline_auth::now()) => {
+                None
+            }
             EntryState::Passed if !self.disturbed.contains(&place) => {
                 self.line.waits_for(entry, 1).pop().map(|ahead| ahead.place)
             }
@@ -191,5 +210,30 @@ impl Drop for Schedule {
     fn drop(&mut self) {
         self.line = Line::default();
         self.report_counts();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{Actor, Guard, RepoPath, VersionNumber};
+
+    use super::*;
+
+    #[test]
+    fn an_entry_that_is_disturbed_during_a_look_stays_disturbed_until_the_next_one() {
+        let guard = Guard::from_iter([RepoPath::new("app").unwrap()]);
+        let submitter = Actor { name: "ada".into(), acts_for: None };
+        let (id, paths) = (ChangeId::new("fix").unwrap(), [guard.clone(), guard.clone()]);
+        let new = QueueEntry::new(id.clone(), VersionNumber(1), submitter, paths);
+        let passed = QueueEntry { place: 1, state: EntryState::Passed, ..new };
+        let mut schedule = Schedule::new(Line::from_iter([passed]));
+        for lands in [vec![guard], vec![]] {
+            let is_disturbed = !lands.is_empty();
+            assert_eq!(schedule.start_next(1).unwrap().0, id);
+            schedule.note(News { lands, ..News::default() });
+            schedule.agenda.finish(id.clone(), Some(vec![id.clone()]));
+            schedule.finish(1, 1, Wake::OnEvent);
+            assert_eq!(schedule.disturbed.contains(&1), is_disturbed);
+        }
     }
 }

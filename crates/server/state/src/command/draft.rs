@@ -37,6 +37,10 @@ pub struct DraftCommand {
     pub is_by_administrator: Option<bool>,
 }
 
+/// For each check, a hash of the names that may report it. It needs
+/// [`LAST_RESULT_FEATURE_LEVEL`](crate::LAST_RESULT_FEATURE_LEVEL).
+pub type Reporters = std::collections::BTreeMap<String, RetryId>;
+
 /// What a [`DraftCommand`] does.
 #[derive(Debug, Clone, Encode, Decode)]
 pub enum DraftOperation {
@@ -85,6 +89,9 @@ pub enum DraftOperation {
         /// The names of the checks.
         #[n(1)]
         names: Vec<String>,
+        /// A check that was asked of other reporters is asked for again.
+        #[n(2)]
+        reporters: Option<Reporters>,
     },
     /// Records a waiting submit, in place of any other.
     #[n(4)]
@@ -117,6 +124,17 @@ pub enum DraftOperation {
     #[n(7)]
     Renew {
         /// The command is refused unless this is the newest version, and the draft is open.
+        #[n(0)]
+        version: VersionNumber,
+        /// The week for which the proposer has staged the version's contents.
+        #[n(1)]
+        week: u64,
+    },
+    /// Like [`Self::Renew`], also for an older version or an abandoned draft.
+    /// It needs [`KEPT_PARTS_FEATURE_LEVEL`](crate::KEPT_PARTS_FEATURE_LEVEL).
+    #[n(9)]
+    Keep {
+        /// A version that a new version or a candidate will contain.
         #[n(0)]
         version: VersionNumber,
         /// The week for which the proposer has staged the version's contents.
@@ -178,6 +196,9 @@ pub struct NewVersion {
     /// refused unless that submit still waits, and it cancels no submit.
     #[n(6)]
     pub for_submit: Option<(ChangeId, RetryId)>,
+    /// Who may report the `checks`.
+    #[n(7)]
+    pub reporters: Option<Reporters>,
     /// Against how many tombstones the proposer has checked the contents, if there were any.
     #[n(14)]
     pub tombstone_count: Option<u64>,

@@ -11,7 +11,7 @@ use trunkline_model::{
     Timestamp, codec,
 };
 
-pub use self::draft::{DraftCommand, DraftOperation, NewVersion, WaitingSubmit};
+pub use self::draft::{DraftCommand, DraftOperation, NewVersion, Reporters, WaitingSubmit};
 use crate::feature_levels::{
     DRAFTS_FEATURE_LEVEL, GIT_HEADS_FEATURE_LEVEL, INFORMED_NODES_FEATURE_LEVEL,
     RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,

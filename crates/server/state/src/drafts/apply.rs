@@ -19,8 +19,8 @@ use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
 use crate::{
     DraftCommand, DraftOperation, DraftReceipt, LandRecord, NewVersion, Outcome, PreparedLand,
-    Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, StateInfo, Table, Tables, TokenId, Week, history,
-    tokens,
+    Refusal, Reply, STRICT_RULES_FEATURE_LEVEL, StateInfo, Table, Tables, TokenId,
+    UNDISTURBED_SUBMITS_FEATURE_LEVEL, Week, history, tokens,
 };
 
 pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::Result<Reply> {
@@ -70,7 +70,9 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
         if is_strict(&state.info) && is_late_review(state, record, &operation)? {
             return Ok(Err(Refusal::DraftChanged));
         }
-        if let DraftOperation::Renew { version, week } = operation {
+        if let DraftOperation::Renew { version, week } | DraftOperation::Keep { version, week } =
+            operation
+        {
             match read_version(state, version)?.filter(|it| !state.info.has_expired(it.week)) {
                 None => return Ok(Err(Refusal::DraftChanged)),
                 Some(live) if live.week >= week => {
@@ -122,6 +124,7 @@ pub(super) fn new_record(id: ChangeId) -> DraftRecord {
         ejection: None,
         landed_from_queue: None,
         requested_reviewers: None,
+        requested_reporters: None,
         branch: None,
         administrators: None,
     }
@@ -167,7 +170,10 @@ fn check(
         }
         DraftOperation::Save(new) => {
             let entry = record.and_then(|record| record.entry.as_ref());
-            let may_save = entry.is_none_or(|entry| entry.submitter.person() == actor.person())
+            let may_end_submit = info.feature_level < UNDISTURBED_SUBMITS_FEATURE_LEVEL
+                || record.is_none_or(|record| record.may_cancel_submit(actor, false));
+            let may_save = may_end_submit
+                && entry.is_none_or(|entry| entry.submitter.person() == actor.person())
                 || is_by_administrator
                 || new.for_submit.is_some();
             may_save
@@ -201,6 +207,8 @@ pub(super) struct Edit<'a, 'b> {
     pub(super) token: Option<TokenId>,
     /// Whether the record keeps the tokens behind approvals and passed checks.
     pub(super) notes_tokens: bool,
+    /// Whether the events of the queue and of renewals take none of the draft's room.
+    pub(super) has_free_upkeep: bool,
     pub(super) time: Timestamp,
     old_state_key: Option<Vec<u8>>,
     was_waiting: bool,
@@ -218,6 +226,7 @@ impl<'a, 'b> Edit<'a, 'b> {
         let old_state_key = record.versions.last().map(|newest| state_key(record.state, *newest));
         let was_waiting = record.waiting.is_some();
         let notes_tokens = is_strict(&state.info);
+        let has_free_upkeep = state.info.feature_level >= UNDISTURBED_SUBMITS_FEATURE_LEVEL;
         let entry_changed_at = record.entry.as_ref().map(|entry| entry.changed_at);
         Edit {
             state,
@@ -225,6 +234,7 @@ impl<'a, 'b> Edit<'a, 'b> {
             actor,
             token: None,
             notes_tokens,
+            has_free_upkeep,
             time,
             old_state_key,
             was_waiting,
@@ -258,10 +268,9 @@ impl<'a, 'b> Edit<'a, 'b> {
             DraftOperation::Check { version, result, is_required }
                 if let Revision::Candidate(number) = result.at =>
             {
-                if is_required {
-                    self.report_on_candidate(number, version, result.clone());
-                }
-                self.emit(version, DraftEventKind::Checked(result));
+                let is_first =
+                    is_required && self.report_on_candidate(number, version, result.clone());
+                self.emit_with(version, DraftEventKind::Checked(result), is_first);
             }
             DraftOperation::Check { version, result, .. } => {
                 let checks = &mut self.record.checks;
@@ -296,11 +305,16 @@ impl<'a, 'b> Edit<'a, 'b> {
                 }
                 return Ok(());
             }
-            DraftOperation::RequestChecks { names, .. } => {
+            DraftOperation::RequestChecks { mut names, reporters, .. } => {
+                if let Some(reporters) = reporters {
+                    names.retain(|name| !self.record.has_requested(name, Some(&reporters)));
+                    self.record.requested_checks.retain(|name| !names.contains(name));
+                    self.record.requested_reporters.get_or_insert_default().extend(reporters);
+                }
                 self.request_checks(names);
                 return Ok(());
             }
-            DraftOperation::Renew { version, week } => {
+            DraftOperation::Renew { version, week } | DraftOperation::Keep { version, week } => {
                 self.raise_week(version, week)?;
                 self.emit(version, DraftEventKind::Renewed { week });
                 return Ok(());
@@ -365,7 +379,7 @@ impl<'a, 'b> Edit<'a, 'b> {
     }
 
     pub(super) fn save(&mut self, new: NewVersion, number: VersionNumber) {
-        let NewVersion { mut version, pages, page_ends, checks, for_submit, .. } = new;
+        let NewVersion { mut version, pages, page_ends, checks, for_submit, reporters, .. } = new;
         if for_submit.is_none() {
             self.cancel_wait("the draft has a new version");
             (self.record.candidate_reports, self.record.ejection) = (None, None);
@@ -385,6 +399,7 @@ impl<'a, 'b> Edit<'a, 'b> {
         record.branch = version.base.branch();
         record.versions.push(number);
         record.requested_checks.clear();
+        record.requested_reporters = reporters;
         (record.state, record.digest) = (DraftState::Open, version.digest);
         self.count_bytes(codec::encoded_len(&version));
         for (page, bytes) in pages.into_iter().enumerate() {
@@ -428,6 +443,23 @@ impl<'a, 'b> Edit<'a, 'b> {
     }
 
     pub(super) fn emit(&mut self, version: VersionNumber, kind: DraftEventKind) {
+        let is_upkeep = matches!(
+            kind,
+            DraftEventKind::Renewed { .. }
+                | DraftEventKind::Queued { .. }
+                | DraftEventKind::Candidate(_)
+                | DraftEventKind::Run { at: Revision::Candidate(_), .. }
+        );
+        self.emit_with(version, kind, is_upkeep);
+    }
+
+    /// What others do to the queue decides how much upkeep a draft needs, so upkeep takes none of its room.
+    pub(super) fn emit_with(
+        &mut self,
+        version: VersionNumber,
+        kind: DraftEventKind,
+        is_upkeep: bool,
+    ) {
         /// An event counts as at least this much, which also bounds the record's list of events.
         const EVENT_BYTES_MIN: usize = 512;
         let totals = self.state.info.drafts.get_or_insert_default();
@@ -446,7 +478,9 @@ impl<'a, 'b> Edit<'a, 'b> {
             is_by_administrator,
         };
         self.record.events.push(number);
-        self.count_bytes(codec::encoded_len(&event).max(EVENT_BYTES_MIN));
+        if !(is_upkeep && self.has_free_upkeep) {
+            self.count_bytes(codec::encoded_len(&event).max(EVENT_BYTES_MIN));
+        }
         self.state.put(Table::History, &event_key(number), &event);
     }
 

@@ -27,6 +27,7 @@ impl NewVersion {
             checks,
             era: None,
             for_submit: None,
+            reporters: None,
             tombstone_count: None,
         }
     }

@@ -9,7 +9,7 @@ use super::numbering::skip_ahead;
 use super::queue::{CandidateReport, QueueEntry, QueueStep};
 use super::room::is_same_check;
 use super::rows::candidate_key;
-use crate::Table;
+use crate::{LAST_RESULT_FEATURE_LEVEL, Table};
 
 impl Edit<'_, '_> {
     pub(super) fn take_step(&mut self, step: QueueStep) {
@@ -66,19 +66,30 @@ impl Edit<'_, '_> {
         self.state.put(Table::History, &candidate_key(number), &event);
     }
 
-    /// A slow run on a replaced candidate must not replace the result for a newer one.
+    /// Keeps a result unless a newer candidate has replaced its own. Even then it replaces a kept result
+    /// on the same candidate, because the last result decides. Tells whether it is the reporter's first
+    /// result of this check on a candidate that counts.
     pub(super) fn report_on_candidate(
         &mut self,
         number: CandidateNumber,
         version: VersionNumber,
         result: CheckResult,
-    ) {
-        let is_newest =
-            self.record.entry.as_ref().and_then(|entry| entry.candidate) == Some(number);
-        let Some(token) = self.token.clone().filter(|_| is_newest) else { return };
+    ) -> bool {
+        let is_same = |old: &CheckReport| is_same_check(old, &self.actor, &result.name);
+        let kept = self.record.candidate_checks().find(|old| is_same(old)).map(|old| old.result.at);
+        let newest = self.record.entry.as_ref().and_then(|entry| entry.candidate);
+        let is_rerun = kept == Some(result.at);
+        let is_newest_outside = newest.is_none()
+            && self.record.waiting.is_some()
+            && !matches!(kept, Some(Revision::Candidate(kept)) if kept > number);
+        let counts = newest == Some(number)
+            || self.state.info.feature_level >= LAST_RESULT_FEATURE_LEVEL
+                && (is_rerun || is_newest_outside);
+        let Some(token) = self.token.clone().filter(|_| counts) else { return false };
         let reports = self.record.candidate_reports.get_or_insert_default();
-        reports.retain(|old| !is_same_check(&old.report, &self.actor, &result.name));
+        reports.retain(|old| !is_same(&old.report));
         let report = CheckReport { actor: self.actor.clone(), result, version };
         reports.push(CandidateReport { report, token });
+        !is_rerun
     }
 }

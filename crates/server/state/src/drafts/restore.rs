@@ -72,9 +72,10 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         let mut edit = Edit::begin(state, record, actor, time);
         (edit.token, edit.notes_tokens) = (token, true);
         edit.note_administrator(event.is_by_administrator == Some(true));
-        let is_newest = edit.record.versions.last() == Some(&version);
+        edit.has_free_upkeep = true;
+        let is_known = edit.record.versions.contains(&version);
         match (kind, new_version) {
-            (DraftEventKind::Renewed { week }, _) if is_newest => {
+            (DraftEventKind::Renewed { week }, _) if is_known => {
                 edit.perform(DraftOperation::Renew { version, week })?;
             }
             (DraftEventKind::Saved | DraftEventKind::Rebased, Some(new)) => {
@@ -101,6 +102,10 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                 resolutions: Vec::new(),
                 is_owner: true,
             })?,
+            (DraftEventKind::Checked(result), _) if result.at.version().is_none() => {
+                edit.record.revision += 1;
+                edit.emit_with(version, DraftEventKind::Checked(result), true);
+            }
             (DraftEventKind::Checked(result), _) => {
                 edit.perform(DraftOperation::Check { version, result, is_required: true })?;
             }

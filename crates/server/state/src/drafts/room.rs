@@ -132,6 +132,7 @@ pub(super) fn check_room(
         DraftOperation::RequestChecks { .. } => (0, 2, Some(own_bytes_max)),
         DraftOperation::CancelWait { .. }
         | DraftOperation::Queue { .. }
+        | DraftOperation::Keep { .. }
         | DraftOperation::Abandon
         | DraftOperation::Refuse => {
             return Ok(());

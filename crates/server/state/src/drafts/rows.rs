@@ -12,7 +12,7 @@ use trunkline_model::{
 
 use super::queue::{CandidateReport, QueueEntry};
 use crate::tables::{damaged, decode, read};
-use crate::{DraftReceipt, KeyRange, Table, Tables, TokenId, WaitingSubmit, tokens};
+use crate::{DraftReceipt, KeyRange, Reporters, Table, Tables, TokenId, WaitingSubmit, tokens};
 
 /// The first byte of the key of every row about drafts.
 pub const DRAFT_KEY_PREFIX: u8 = b'd';
@@ -174,6 +174,9 @@ pub struct DraftRecord {
     /// Who has been asked for a review, and has not voted since.
     #[n(20)]
     pub requested_reviewers: Option<BTreeSet<String>>,
+    /// Who could report each of the `requested_checks` when it was asked for, if that is known.
+    #[n(21)]
+    pub(super) requested_reporters: Option<Reporters>,
     /// The release branch that the draft is for. Its first save decides that.
     #[n(80)]
     pub branch: Option<BranchNumber>,
@@ -253,6 +256,12 @@ impl DraftRecord {
     /// The results on candidates that may still count, oldest first.
     pub fn candidate_checks(&self) -> impl DoubleEndedIterator<Item = &CheckReport> {
         self.candidate_reports.iter().flatten().map(|result| &result.report)
+    }
+
+    /// Whether a run of a check on the newest version has been asked for, and of these reporters.
+    pub fn has_requested(&self, check: &String, reporters: Option<&Reporters>) -> bool {
+        let asked = self.requested_reporters.as_ref().and_then(|asked| asked.get(check));
+        self.requested_checks.contains(check) && reporters.is_none_or(|now| now.get(check) == asked)
     }
 
     /// Whether the actor, or the person for whom it acts, is an author.

@@ -440,6 +440,7 @@ fn a_stranger_cannot_fill_a_draft_with_the_checks_of_their_own_policy() {
         DraftOperation::Check { version, result, is_required: true }
     };
     let request = |n: u32| DraftOperation::RequestChecks {
+        reporters: None,
         version: VersionNumber(2),
         names: Vec::from_iter((0..100).map(|it| format!("{n} {it}"))),
     };

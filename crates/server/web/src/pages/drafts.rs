@@ -167,7 +167,7 @@ fn tags(draft: &DraftSummary) -> Markup {
                         NeedKind::OtherContent => "a content is refused",
     NeedKind::SmallerFile => "a file is too large",
                         NeedKind::Rebase => "needs a rebase",
-                        NeedKind::Reopen => "a draft beneath is closed",
+                        NeedKind::Reopen => "needs a new save",
                         NeedKind::Queue => "needs the queue",
                         NeedKind::Unknown => "cannot land yet",
                     })

@@ -1,0 +1,116 @@
+//! A waiting submit ends when its users mean it to, and for no other reason.
+
+use serde_json::{Value, json};
+
+use super::{LINES, Team, cat, policy};
+use crate::harness::Cluster;
+use crate::review::Person;
+
+#[test]
+fn an_authors_cancel_ends_the_submits_that_would_land_the_draft_beneath_them() {
+    let cluster = Cluster::small();
+    let team = Team::start(&cluster, &[("app/POLICY", &policy(""))]);
+    let [bob, eve] = ["bob", "eve"].map(|name| Person::named(&cluster, name));
+    let lower = team.ada.save("lower", &[("app/a", "")]);
+    bob.save_on(&lower, "upper", &[("app/b", "")]);
+    for has_own_submit in [true, false] {
+        assert_eq!(bob.act("upper", "submit", json!({"wait": true})).0, 202);
+        if has_own_submit {
+            assert_eq!(eve.act("lower", "submit", json!({"wait": true})).0, 202);
+        }
+        eve.act("lower", "cancel-submit", Value::Null).refused(403, "forbidden");
+        for id in ["lower", "upper"] {
+            eve.save_with(id, &[("app/a", "eve")], json!({})).refused(409, "stale");
+        }
+        assert!(bob.draft("upper")["waiting"].is_object());
+        assert!(team.ada.act("lower", "cancel-submit", Value::Null).ok()["waiting"].is_null());
+        assert!(bob.draft("upper")["waiting"].is_null());
+    }
+}
+
+#[test]
+fn a_failure_that_comes_while_the_entry_is_outside_replaces_the_pass() {
+    let cluster = Cluster::small();
+    let policy = policy("") + "[check.lint]\nby = 'ci'\n";
+    let team = Team::start(&cluster, &[("app/POLICY", &policy)]);
+    let version = team.prepare("fix", &[("app/a", "")]);
+    team.ci.check("fix", "lint", &version, true).ok();
+    team.land_outside(&[("app/other", "")]);
+    team.enqueue(&["fix"]);
+    let candidate = team.candidate("fix");
+    team.ci.check("fix", "test", &candidate, true).ok();
+    team.olga.vote("fix", &version, "block");
+    team.draft_once("fix", |draft| draft["queue"].is_null());
+    team.ci.check("fix", "test", &candidate, false).ok();
+    team.olga.vote("fix", &version, "approve");
+    assert_eq!(team.ejection("fix")["cause"], "failed");
+}
+
+#[test]
+fn a_draft_outside_the_queue_lands_after_the_queue_has_rebased_its_parent() {
+    let cluster = Cluster::small();
+    let policies = ["queue = true\n[check.test]\nby = 'ci'", "owners = ['olga']"];
+    let files = [("app/POLICY", policies[0]), ("docs/POLICY", policies[1]), ("shared", LINES)];
+    let team = Team::start(&cluster, &files);
+    let edited = LINES.replace('a', "A");
+    let lower = team.prepare("code", &[("app/a", ""), ("shared", &edited)]);
+    let files = [("docs/a", ""), ("shared", &edited.replace('e', "E"))];
+    let upper = team.ada.save_on(&lower, "docs", &files);
+    team.land_outside(&[("shared", &LINES.replace('i', "I"))]);
+    team.enqueue(&["code"]);
+    assert_eq!(team.ada.act("docs", "submit", json!({"wait": true})).0, 202);
+    team.report("code", true);
+    team.landed("code");
+    team.olga.vote("docs", &upper, "approve");
+    team.landed("docs");
+    assert_eq!(cat(&cluster, "head", "shared"), "A\nb\nc\nd\nE\nf\ng\nh\nI\n");
+}
+
+#[test]
+fn another_folders_slow_entry_holds_up_a_passed_entry_only_for_its_own_deadline() {
+    let cluster = Cluster::small();
+    let slow = policy("inputs = ['app']") + "deadline_seconds = 86400";
+    let quick = policy("") + "deadline_seconds = 2";
+    let team = Team::start(&cluster, &[("team/POLICY", &slow), ("app/POLICY", &quick)]);
+    team.prepare("slow", &[("team/a", "")]);
+    team.land_outside(&[("team/other", "")]);
+    team.prepare("quick", &[("app/a", "")]);
+    team.enqueue(&["slow"]);
+    let first = team.candidate("slow");
+    team.enqueue(&["quick"]);
+    team.landed("quick");
+    team.ci.check("slow", "test", &team.candidate_after("slow", &first), true).ok();
+    team.landed("slow");
+}
+
+#[test]
+fn the_runs_that_the_queue_asks_for_take_none_of_a_drafts_room() {
+    let cluster = Cluster::small();
+    let names = Vec::from_iter((0..20).map(|number| format!("test-{number}")));
+    let checks = String::from_iter(names.iter().map(|name| format!("[check.{name}]\nby = 'ci'\n")));
+    let team = Team::start(&cluster, &[("app/POLICY", &policy("")), ("app/sub/POLICY", &checks)]);
+    let guard = Vec::from_iter((0..900).map(|number| format!("app/{number:060}")));
+    let report = |at: &str| {
+        for name in &names {
+            let result = json!({"name": name, "at": at, "passed": true, "guard": guard});
+            team.ci.act("mine", "check", result).ok();
+        }
+    };
+    let ahead = ["a", "b", "c", "d"];
+    team.land_outside(&Vec::from_iter(guard.iter().map(|path| (path.as_str(), ""))));
+    for (id, path) in ahead.iter().zip(&guard) {
+        team.prepare(id, &[(path, "changed")]);
+    }
+    report(&team.prepare("mine", &[("app/sub/mine", "")]));
+    team.land_outside(&[("app/other", "")]);
+    team.enqueue(&ahead);
+    team.enqueue(&["mine"]);
+    let mut candidate = String::new();
+    for id in ahead {
+        candidate = team.candidate_after("mine", &candidate);
+        report(&candidate);
+        team.ada.act(id, "cancel-submit", Value::Null).ok();
+    }
+    team.ci.check("mine", "test", &team.candidate_after("mine", &candidate), true).ok();
+    team.landed("mine");
+}

@@ -1,0 +1,66 @@
+//! A draft's needs tell what its submit will do, and each need can be met.
+
+use serde_json::json;
+
+use super::Person;
+use crate::harness::{Cluster, wait_until};
+use crate::queue::{Team, policy};
+
+#[test]
+fn a_draft_on_a_closed_branch_or_with_a_purged_file_is_not_ready() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    cluster.land("First", &[("a", "one")]);
+    cluster.run("branch create stable").ok();
+    ada.save_with("late", &[("a", "two")], json!({"branch": "stable", "base": 0})).ok();
+    let leak = ada.save("leak", &[("key", "a secret")]);
+    let purge = format!("purge key --at {leak} --reason Leaked");
+    for (id, command, status) in [("late", "branch close stable", 400), ("leak", &purge, 410)] {
+        assert_eq!(ada.draft(id)["needs"], json!([]));
+        cluster.run(command).ok();
+        assert_eq!(ada.draft(id)["needs"][0]["kind"], "reopen");
+        assert_eq!(ada.act(id, "submit", json!({"wait": true})).0, status);
+    }
+}
+
+#[test]
+fn a_draft_that_was_ejected_for_a_conflict_needs_a_rebase() {
+    let cluster = Cluster::small();
+    let team = Team::start(&cluster, &[("app/POLICY", &policy(""))]);
+    team.prepare("fix", &[("app/a", "mine")]);
+    team.land_outside(&[("app/other", "")]);
+    team.enqueue(&["fix"]);
+    team.candidate("fix");
+    team.land_outside(&[("app/a", "theirs")]);
+    assert_eq!(team.ejection("fix")["cause"], "conflict");
+    assert_eq!(team.ada.draft("fix")["needs"][0]["kind"], "rebase");
+}
+
+#[test]
+fn a_check_is_asked_for_once_more_whenever_it_gets_other_reporters() {
+    let cluster = Cluster::small();
+    let policy =
+        |member| format!("[groups]\nrunners = ['{member}']\n[check.test]\nby = '@runners'");
+    let team = Team::start(&cluster, &[("POLICY", &policy("ci"))]);
+    team.ada.save("fix", &[("a", "")]);
+    for (member, count) in [("ci", 1), ("olga", 2), ("olga", 2), ("ci", 3)] {
+        team.land_outside(&[("POLICY", &policy(member))]);
+        assert_eq!(team.ada.act("fix", "submit", json!({"wait": true})).0, 202);
+        wait_until(&format!("there are {count} runs"), || {
+            let events = team.ada.draft("fix")["events"].take();
+            events.as_array().unwrap().iter().filter(|it| it["kind"] == "run").count() == count
+        });
+    }
+}
+
+#[test]
+fn a_block_of_a_draft_for_the_trunk_stops_no_land_on_a_branch() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    let policy = "owners = ['olga']\ndirect = ['ada']\nrelease_owners = ['ada']";
+    cluster.land("First", &[("POLICY", policy)]);
+    cluster.run("branch create stable").ok();
+    olga.vote("fix", &ada.save("fix", &[("a", "")]), "block");
+    ada.land("fix", &[("a", "")]).refused(409, "policy");
+    ada.land_with("fix", &[("a", "")], json!({"branch": "stable", "base": 0})).ok();
+}
