@@ -27,6 +27,21 @@ tests:
         exp_samples: &no-leader [{ labels: '{alertname="TrunklineNoLeader"}', value: 1 }]
       - { expr: *firing, eval_time: 10m, exp_samples: *no-leader }
 
+  - name: a cache that is cut off raises alerts, although the replicas refuse nothing
+    interval: 10s
+    input_series:
+      - { series: trunkline_is_leader, values: 1+0x60 }
+      - { series: trunkline_ready, values: 0+0x60 }
+      - { series: 'trunkline_lands_total{verdict="accepted"}', values: 0+100x60 }
+      - { series: 'trunkline_http_requests_total{route="/rpc/land", status="200"}', values: 0+200x60 }
+      - { series: 'trunkline_http_requests_total{route="/v1/land", status="503"}', values: 0+20x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="TrunklineLandsRefused"}', value: 1 }
+          - { labels: '{alertname="TrunklineNodeNotReady"}', value: 1 }
+
   - name: a busy day raises none
     interval: 10s
     input_series:

@@ -8,9 +8,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No replica leads, so nothing can land" }
       - alert: TrunklineLandsRefused
+        # The second part counts the lands that reach no replica, or that a node refuses unread.
         expr: >
           sum(rate(trunkline_lands_total{verdict=~"overloaded|unavailable"}[1m]))
             > 0.05 * sum(rate(trunkline_lands_total[1m]))
+          or sum(rate(trunkline_http_requests_total{route=~".*/(land|submit|draft-submit)", status=~"429|5.."}[1m]))
+            > 0.05 * sum(rate(trunkline_http_requests_total{route=~".*/(land|submit|draft-submit)"}[1m]))
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Over 5% of lands are told to try again" }
@@ -73,6 +76,11 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is down" }
+      - alert: TrunklineNodeNotReady
+        expr: trunkline_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} runs, but serves nothing" }
       - alert: TrunklineReplicaBehind
         expr: scalar(max(trunkline_head)) - trunkline_head > 5000
         for: 5m

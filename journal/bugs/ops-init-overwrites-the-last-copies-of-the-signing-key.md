@@ -1,10 +1,10 @@
 # `init` overwrote the last copies of the trunk's key
 
-Tier 1. Cases: `ops-init-overwrites-the-last-copies-of-the-signing-key`.
+Tier 1. Cases: `ops-init-overwrites-the-last-copies-of-the-signing-key`, `ops-renewal-without-the-authority-makes-a-new-one`.
 
 **Who found it.** An independent test of the operator's tools.
 
-**How it showed.** The folder `keys` was missing. `up` advised `init`, which wrote a new trunk's key over each replica's copy.
+**How it showed.** The folder `keys` was missing. `up` advised `init`, which wrote a new trunk's key over each replica's copy. Without `keys/ca.pem`, a renewal made a new authority, and every client then refused the nodes.
 
 **Cause.** A description without keys was taken for a new cluster, whatever else the folder held.
 

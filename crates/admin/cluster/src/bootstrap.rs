@@ -75,6 +75,13 @@ async fn bootstrap_one(config_file: &Path, on_land: &dyn Fn()) -> Result<()> {
     let data_dir = folder.join(&config.data_dir);
     let require_empty = || {
         ensure!(
+            needs_bootstrap(config_file, &data_dir) || !bootstrap_file(config_file).exists(),
+            "{} holds data. If {} has been bootstrapped already, just start it. If the data is an \
+             earlier cluster's, as after a restore, move it away and run this again",
+            data_dir.display(),
+            config.name
+        );
+        ensure!(
             needs_bootstrap(config_file, &data_dir),
             "{} has been bootstrapped already, or is not one of the first replicas. Just start it: on \
              an empty disk it joins the others",

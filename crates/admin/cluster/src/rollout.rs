@@ -115,7 +115,7 @@ impl Rollout {
         let kept = old.nodes().into_iter().filter_map(|node| new.node(&node.name));
         let search_lists = Vec::from_iter(kept.map(|node| (search_list(&node), node)));
         if let Some(name) = change.added_name().filter(|_| is_running) {
-            old.renew_revoked_token(&named(&new, name)).await?;
+            old.issue_node_token(&named(&new, name)).await?;
         }
         if local::is_local(&old) {
             local::begin_change(&old, change.removed_name())?;

@@ -1,14 +1,21 @@
 //! What the nodes of a running cluster report about themselves.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use serde::Serialize;
+use tokio::time::timeout;
 use trunkline_client::{Client, metric_value};
 use trunkline_model::Seq;
-use trunkline_protocol::{AdminReply, AdminRequest, MemberInfo, NodeRole};
+use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, MemberInfo, NodeRole};
 
 use crate::error::Result;
 use crate::folder::ClusterFolder;
 use crate::survey::{SurveyedNode, survey};
+
+const LEADER_WAIT: Duration = Duration::from_secs(1);
+const OTHER_TRUNK: &str =
+    "it runs with the keys of another trunk; give it its current folder, and restart it";
 
 /// The state of a cluster, gathered from its nodes.
 pub struct ClusterStatus {
@@ -18,6 +25,8 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// The members of the replicated log. Reading them needs a leader and an admin token.
     pub members: Option<Vec<MemberInfo>>,
+    /// Whether a quorum has confirmed the head, although no leader is among the nodes that answer.
+    pub has_unseen_leader: bool,
 }
 
 /// The state of one node. A value is `None` if the node does not answer or does not report it.
@@ -43,6 +52,8 @@ pub struct NodeStatus {
     pub backlog_bytes: Option<u64>,
     /// For a node with two blob stores, whether it reaches the first and the second.
     pub stores_up: Option<[bool; 2]>,
+    /// For a replica that is ready, why it cannot read a blob store.
+    pub store_problem: Option<String>,
     /// For the leader, whether some contents may be in only one of two blob stores, and not on the replicas.
     pub single_copies: Option<bool>,
     /// The release of Trunkline that the node runs.
@@ -65,9 +76,12 @@ impl ClusterStatus {
         let mut nodes = join_all(surveyed.into_iter().map(|node| describe(client, node))).await;
         let head = nodes.iter().filter_map(|node| node.head).max().unwrap_or_default();
         nodes.iter_mut().for_each(|node| node.lag = node.head.map(|own| head.0 - own.0));
-        let mut status = ClusterStatus { head, nodes, members: None };
+        let mut status = ClusterStatus { head, nodes, members: None, has_unseen_leader: false };
         if let Some(leader) = status.leader() {
             status.members = members(client, &leader.url).await;
+        } else {
+            let confirmed = timeout(LEADER_WAIT, client.head(Freshness::Confirmed)).await;
+            status.has_unseen_leader = matches!(confirmed, Ok(Ok(_)));
         }
         Ok(status)
     }
@@ -100,7 +114,9 @@ async fn describe(client: &Client, SurveyedNode { url, status, .. }: SurveyedNod
     let status = match status {
         Ok(status) => status,
         Err(error) => {
-            return NodeStatus { url, problem: Some(error.message), ..NodeStatus::default() };
+            let is_other_trunk = error.code == ErrorCode::WrongTrunk;
+            let problem = if is_other_trunk { OTHER_TRUNK.into() } else { error.message };
+            return NodeStatus { url, problem: Some(problem), ..NodeStatus::default() };
         }
     };
     let metrics = client.metrics(&url).await.unwrap_or_default();
@@ -110,7 +126,9 @@ async fn describe(client: &Client, SurveyedNode { url, status, .. }: SurveyedNod
     let first_store = metric(r#"trunkline_store_up{store="first"}"#);
     let stores_up = first_store.zip(metric(r#"trunkline_store_up{store="second"}"#));
     let compares_stores = stores_up.is_some() && status.role == NodeRole::Leader;
+    let is_serving_replica = matches!(status.role, NodeRole::Leader | NodeRole::Follower);
     NodeStatus {
+        store_problem: if is_serving_replica { store_problem(client, &url).await } else { None },
         stores_up: stores_up.map(|(first, second)| [first > 0.0, second > 0.0]),
         single_copies: compares_stores.then(|| metric("trunkline_content_copies") != Some(2.0)),
         name: Some(status.name),
@@ -134,6 +152,13 @@ async fn describe(client: &Client, SurveyedNode { url, status, .. }: SurveyedNod
 async fn members(client: &Client, leader_url: &str) -> Option<Vec<MemberInfo>> {
     match client.only(leader_url).ok()?.admin(AdminRequest::ListMembers).await {
         Ok(AdminReply::Members(members)) => Some(members),
+        _ => None,
+    }
+}
+
+async fn store_problem(client: &Client, replica_url: &str) -> Option<String> {
+    match client.only(replica_url).ok()?.admin(AdminRequest::CheckStores).await {
+        Ok(AdminReply::StoreProblem(problem)) => problem,
         _ => None,
     }
 }

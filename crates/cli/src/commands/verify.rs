@@ -89,8 +89,9 @@ async fn cluster(
     let head = client.head(Freshness::Confirmed).await?;
     let mut replicas = Vec::new();
     let nodes = survey(&client, &config.urls).await;
-    // Unless a node has named all replicas, each silent node may be one.
-    let are_named = nodes.iter().flat_map(|node| &node.status).any(|it| !it.replicas.is_empty());
+    // Unless a cache has named all replicas, each silent node may be one.
+    let others = nodes.iter().filter(|node| !node.is_replica);
+    let are_named = others.flat_map(|node| &node.status).any(|it| !it.replicas.is_empty());
     for node in nodes.into_iter().filter(|it| it.is_replica || it.status.is_err() && !are_named) {
         let alone = Client::new(Config { urls: vec![node.url.clone()], ..config.clone() })?;
         let name = node.status.map_or(node.url, |status| status.name);

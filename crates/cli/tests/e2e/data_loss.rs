@@ -203,3 +203,25 @@ fn nothing_is_given_up_while_the_new_trunk_would_wait_for_a_blob_store() {
     cluster.accept_data_loss();
     assert_eq!(cluster.land("Second", &[]), 2);
 }
+
+#[test]
+fn the_audit_stream_shows_added_nodes_and_an_accepted_loss() {
+    let mut cluster = Cluster::with(ONLY_REPLICAS);
+    for (kind, port) in ["cache", "git-gateway", "search-node"].into_iter().zip(20..) {
+        let port = cluster.port(port);
+        cluster.run(&format!("cluster add-{kind} {kind} --port {port} --dir cluster")).ok();
+    }
+    let old_trunk = trunk_id(&cluster);
+    cluster.stop_the_survivor_at(cluster.land("Kept", &[]));
+    cluster.lose_all_but_the_survivor();
+    let mut events = cluster.audit_events("");
+    let loss = events.pop().unwrap();
+    assert!(
+        loss["by"] == "cluster accept-data-loss"
+            && old_trunk.contains(loss["trunk"].as_str().unwrap()),
+        "{loss}"
+    );
+    let mut names = Vec::from_iter(events.iter().map(|event| &event["name"]));
+    names.dedup();
+    assert_eq!(names, ["cache:cache", "git:git-gateway", "search:search-node"]);
+}

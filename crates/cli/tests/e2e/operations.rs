@@ -285,3 +285,41 @@ fn bad_configurations_are_clear_errors() {
     ");
     assert!(!cluster.path("open").exists());
 }
+
+#[test]
+fn status_finds_every_replica_through_any_one() {
+    let cluster = Cluster::with(crate::new_machines::ONLY_REPLICAS);
+    cluster.run(&format!("cluster add-replica new --port {} --dir cluster", cluster.port(20))).ok();
+    for name in cluster.names("replica") {
+        let ask = format!("cluster status --json --url {}", cluster.node(&name).url);
+        wait_until("the status has four replicas and a leader", || {
+            let shown = cluster.run(&ask).json();
+            shown["nodes"].as_array().unwrap().len() == 4 && shown["leader"].is_string()
+        });
+        assert_eq!(cluster.metric(&name, "trunkline_ready"), 1);
+    }
+}
+
+#[test]
+fn status_tells_any_reader_that_the_only_blob_store_cannot_be_read() {
+    let cluster = Cluster::with(crate::new_machines::ONLY_REPLICAS);
+    let reader = cluster.run("token create --name reader --role read").ok();
+    let is_reported = || {
+        cluster
+            .run(&format!("cluster status --token {reader}"))
+            .ok()
+            .contains("cannot read a blob store")
+    };
+    wait_until("the store is sound", || !is_reported());
+    cluster.shell("mv cluster/blobs/founders .").ok();
+    wait_until("the status reports the store", is_reported);
+}
+
+#[test]
+fn init_keeps_the_settings_that_an_operator_has_added() {
+    let cluster = Cluster::small();
+    let settings = cluster.read("cluster/client.toml") + "cache_dir = \"mine\"\n";
+    cluster.write("cluster/client.toml", &settings);
+    cluster.run("init cluster/cluster.toml --dir cluster").ok();
+    assert_eq!(cluster.read("cluster/client.toml"), settings);
+}

@@ -339,6 +339,9 @@ pub enum AdminRequest {
     /// Asks how far the answering replica's disk is. This needs no majority.
     #[n(6)]
     DescribeDisk,
+    /// Has the replica read its blob stores now. Any token may ask, and no quorum is needed.
+    #[n(29)]
+    CheckStores,
     /// Replaces a damaged or missing record of the log in the blob store. Every voter must answer.
     #[n(7)]
     RewriteRecord,
@@ -511,6 +514,9 @@ pub enum AdminReply {
     /// How far the replica's disk is.
     #[n(3)]
     Disk(#[n(0)] DiskInfo),
+    /// Why the replica cannot read one of its blob stores, if it cannot.
+    #[n(29)]
+    StoreProblem(#[n(0)] Option<String>),
     /// A page of tokens.
     #[n(10)]
     Tokens(#[n(0)] Page<TokenInfo, TokenCursor>),

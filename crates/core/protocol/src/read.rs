@@ -78,7 +78,7 @@ pub struct Status {
     /// Of a cache: the URLs of its region's caches, itself included, among which keys are shared.
     #[n(5)]
     pub region: Vec<String>,
-    /// Of a cache: the URLs of the replicas.
+    /// Of a cache or a replica: the URLs of the replicas.
     #[n(6)]
     pub replicas: Vec<String>,
     /// Of a node that is not ready: what it waits for, in words for an operator.

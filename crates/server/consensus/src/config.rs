@@ -29,6 +29,9 @@ pub struct Software {
     /// The highest feature level whose commands the replica's machine can apply.
     #[n(1)]
     pub feature_level: u32,
+    /// The port on which the replica hears from clients. Release 0.2.0 does not tell it.
+    #[n(2)]
+    pub client_port: Option<u16>,
 }
 
 /// The settings of one replica.

@@ -1,5 +1,6 @@
 //! The process of a replica: creating its data folder, starting it and stopping it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -22,8 +23,8 @@ use trunkline_derived::{Derived, derived_folder};
 use trunkline_http::{Server, wait_for_previous_process};
 use trunkline_model::TrunkId;
 use trunkline_replica::{
-    HistoryItem, Limits, Replica, ReplicaComponents, State, StoreWitness, Threads, TrunkTakeover,
-    state_folder,
+    HistoryItem, Limits, MemberUrls, Replica, ReplicaComponents, State, StoreWitness, Threads,
+    TrunkTakeover, state_folder,
 };
 use trunkline_search::SearchForwarder;
 use trunkline_sign_in::{SignIn, SignInConfig};
@@ -61,6 +62,9 @@ pub struct ReplicaConfig {
     /// Each replica and the `host:port` of its peer port, this one included. They found a new
     /// cluster. Later the log says who the members are, and these only lead an empty disk to them.
     pub members: Vec<Member>,
+    /// Each replica's port for clients, by name, so that this replica can also name one that is down.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub client_ports: BTreeMap<String, u16>,
     /// Whether a leader without this setting hands over to this replica, once it is well. The
     /// setting of the same name in the cluster's description says when to turn it on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -219,6 +223,7 @@ pub async fn run_replica(
     let (replica, mut tasks) = Replica::start(ReplicaComponents {
         name: config.name.clone(),
         git_gateways: config.git_gateways.clone(),
+        member_urls: MemberUrls::new(config.server.tls.is_some(), config.client_ports.clone()),
         limits: config.limits,
         background: server.background_priority(),
         admission: Some(server.admission()),
@@ -400,7 +405,10 @@ impl LogRuntime {
             earlier_cluster_ids: config.earlier_trunks.iter().map(TrunkId::to_string).collect(),
             takeover: is_survivor.then(|| Arc::new(takeover) as _),
             lost_disks: config.lost_disks.clone(),
-            software: trunkline_replica::software(),
+            software: consensus::Software {
+                client_port: Some(config.server.listen.port()),
+                ..trunkline_replica::software()
+            },
             is_preferred_leader: config.preferred_leader,
             is_starved: trunkline_admission::starvation().clone(),
             log_keep_count: config.limits.log_keep_count,

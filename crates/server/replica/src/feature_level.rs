@@ -20,7 +20,11 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What this version of the program tells its peers about itself.
 pub fn software() -> Software {
-    Software { version: env!("CARGO_PKG_VERSION").into(), feature_level: FEATURE_LEVEL }
+    Software {
+        version: env!("CARGO_PKG_VERSION").into(),
+        feature_level: FEATURE_LEVEL,
+        client_port: None,
+    }
 }
 
 /// Runs for as long as the replica does. It is idle while the cluster is at this replica's level.

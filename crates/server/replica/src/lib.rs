@@ -30,7 +30,7 @@ mod write_behind;
 
 pub use config::Limits;
 pub use feature_level::software;
-pub use service::{Replica, ReplicaComponents};
+pub use service::{MemberUrls, Replica, ReplicaComponents};
 pub use state::{State, state_folder};
 pub use takeover::TrunkTakeover;
 pub use threads::Threads;

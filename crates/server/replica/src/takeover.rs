@@ -12,12 +12,15 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::{Member, Position, Takeover, Witness};
 use trunkline_model::TrunkId;
-use trunkline_protocol::Revocations;
-use trunkline_state::{Command, PURGE_FEATURE_LEVEL};
+use trunkline_protocol::{AuditEntry, AuditKind, Revocations};
+use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, PURGE_FEATURE_LEVEL};
 use trunkline_store::{BlobStore, StoredRevocations};
 
 use crate::feature_level::BASE_LEVEL;
 use crate::{State, StoreWitness};
+
+/// Stands for the owner of the cluster folder in the audit stream.
+const ACTOR: &str = "cluster accept-data-loss";
 
 /// Closes the earlier trunks in the blob store, and prepares their state for the new trunk.
 #[derive(Clone)]
@@ -40,8 +43,17 @@ impl TrunkTakeover {
         TrunkTakeover { earlier_trunks, members, state, store, runtime: Handle::current() }
     }
 
+    /// The event is of a kind that release 0.2.0 can read, since its caches and backups pass the stream on.
+    fn audit_event(&self) -> Option<Command> {
+        let kind = AuditKind::TrunkForgotten { trunk: self.earlier_trunks.last()?.to_string() };
+        let entry = AuditEntry { time: trunkline_auth::now(), by: ACTOR.into(), kind };
+        let command = Command::Audited { entry: entry.into(), command: Command::Noop.encode() };
+        (self.state.info().feature_level >= AUDIT_FEATURE_LEVEL).then_some(command)
+    }
+
     async fn close(self) -> io::Result<Vec<Bytes>> {
         let (known, mut commands) = (self.state.progress().revocations, Vec::new());
+        let event = self.audit_event();
         for trunk in self.earlier_trunks {
             // A replica that returns with the old keys then starts no more. A node that runs with them
             // gets no more news of revocations, and stops serving when its lease ends.
@@ -60,6 +72,7 @@ impl TrunkTakeover {
         // Numbers of lands and versions may have been lost, exactly as if a backup had been restored.
         commands.push(Command::RaiseFeatureLevel(BASE_LEVEL));
         commands.push(Command::FinishRestore);
+        commands.extend(event);
         Ok(commands.into_iter().map(|command| command.encode()).collect())
     }
 }

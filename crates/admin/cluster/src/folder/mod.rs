@@ -197,12 +197,20 @@ impl ClusterFolder {
             token: Some(token),
             ca: cluster.description.tls.then(|| "keys/ca.pem".into()),
         };
-        replace_file(&cluster.settings_file(), toml::to_string(&settings)?)?;
+        cluster.write_settings(settings)?;
         replace_file(&cluster.dir.join(DESCRIPTION), toml::to_string(&cluster.description)?)?;
         ignore_not_found(fs::remove_file(new_keys_mark))?;
         File::open(&cluster.dir)?.sync_all()?;
         restored.remove()?;
         Ok(cluster)
+    }
+
+    /// Keeps the other settings that an operator has added to the file.
+    fn write_settings(&self, settings: AdminSettings) -> Result<()> {
+        let present = fs::read_to_string(self.settings_file()).unwrap_or_default();
+        let mut others = present.parse::<toml::Table>().unwrap_or_default();
+        others.retain(|key, _| !["url", "token", "ca"].contains(&key));
+        replace_file(&self.settings_file(), toml::to_string(&settings)? + &others.to_string())
     }
 
     /// Adds search nodes, and leaves the other nodes' configuration as it is. Needs the folder's lock.
@@ -277,13 +285,14 @@ impl ClusterFolder {
         self.nodes().into_iter().find(|node| node.name == name)
     }
 
-    /// Gives a node that is about to be added a token from the cluster, if its name has been revoked.
-    pub(crate) async fn renew_revoked_token(&self, node: &NodeFolder) -> Result<()> {
+    /// Gives a node that is about to be added a token from the cluster. The audit stream then shows the
+    /// addition, and no earlier revocation of the name covers the token.
+    pub(crate) async fn issue_node_token(&self, node: &NodeFolder) -> Result<()> {
         let Some(name) = node.token_name() else { return Ok(()) };
-        let keys = self.keys()?;
-        let file = node.folder.join(keys.install_token(&node.folder, &name)?);
-        let token = fs::read_to_string(&file)?;
-        replace_file(&file, self.unless_revoked(token, name, FIRST_TOKENS_LIFETIME_S).await?)
+        // A token expires with its creator, and the operator may keep a brief one in the settings.
+        let token =
+            Self::create_read_token(self.client_from_key()?, name, FIRST_TOKENS_LIFETIME_S).await?;
+        replace_file(&node.folder.join("token"), token)
     }
 
     /// Gives a read token back, or a new one of that name if the cluster refuses it. A token that is
@@ -294,8 +303,13 @@ impl ClusterFolder {
         if !answer.is_err_and(|error| error.code == ErrorCode::Unauthenticated) {
             return Ok(token);
         }
+        Self::create_read_token(self.client()?, name, lifetime_s).await
+    }
+
+    async fn create_read_token(client: Client, name: String, lifetime_s: u64) -> Result<String> {
         let grant = Grant { name, role: Role::Read, paths: Vec::new(), acts_for: None };
-        match self.client()?.admin(AdminRequest::CreateToken { grant, lifetime_s }).await? {
+        let request = AdminRequest::CreateToken { grant, lifetime_s };
+        match client.admin(request).await? {
             AdminReply::Token(token) => Ok(token),
             _ => bail!("the cluster answered with no token"),
         }

@@ -163,6 +163,12 @@ fn write_replica(
         signing_key: keys.install_signing_key(&folder)?,
         peer_listen: host.listen_address(replica.peer_port),
         members: cluster.description.replicas.iter().map(member).collect(),
+        client_ports: cluster
+            .description
+            .replicas
+            .iter()
+            .map(|it| (it.name.clone(), it.port))
+            .collect(),
         preferred_leader: replica.preferred_leader,
         earlier_trunks: keys.succession.earlier_trunks.clone(),
         survivor: keys.succession.survivor.clone(),

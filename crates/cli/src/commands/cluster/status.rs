@@ -34,7 +34,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
             (client, status)
         }
     };
-    let ClusterStatus { head, nodes, members } = &status;
+    let ClusterStatus { head, nodes, members, .. } = &status;
     if members.is_some() {
         note_running(context, &client, args.dir.as_deref()).await;
     }
@@ -47,11 +47,14 @@ pub async fn run(context: &Context, args: Args) -> Result {
 }
 
 fn text(status: &ClusterStatus) -> String {
-    let ClusterStatus { head, nodes, members } = status;
+    let ClusterStatus { head, nodes, members, .. } = status;
     let titles = ["NODE", "ROLE", "HEAD", "LAG", "HITS", "VERSION", "URL", ""];
     let mut lines = vec![titles.map(|title| style(title).bold().to_string()).to_vec()];
     lines.extend(nodes.iter().map(cells));
     let mut text = match status.leader() {
+        None if status.has_unseen_leader => {
+            format!("Head {head}. There is a leader, but it has not answered this command.")
+        }
         None => format!("Head {head}. {}", style("There is no leader, so nothing can land.").red()),
         Some(leader) => format!(
             "Head {head}. Waiting for the blob store: {} objects, {}.",
@@ -61,6 +64,14 @@ fn text(status: &ClusterStatus) -> String {
     };
     if let Some(stores) = status.leader().and_then(describe_stores) {
         text += &format!("\n{stores}");
+    }
+    for node in nodes {
+        if let Some((name, problem)) = node.name.as_ref().zip(node.store_problem.as_ref()) {
+            text += &format!(
+                "\n{}",
+                style(format!("{name} cannot read a blob store: {problem}")).red()
+            );
+        }
     }
     if let Some(members) = members {
         let name = |member: &MemberInfo| {

@@ -135,6 +135,14 @@ fn a_git_gateway_is_added_to_an_old_cluster() {
 }
 
 #[test]
+fn the_old_program_runs_a_folder_that_the_new_one_has_rewritten() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1 --tls");
+    new.shell(&cluster, "trunkline init cluster/cluster.toml --dir cluster");
+    old.shell(&cluster, "trunkline cluster restart --dir cluster");
+}
+
+#[test]
 fn up_adds_a_search_node_to_a_cluster_of_the_first_release() {
     let (Some(old), new) = (Version::first_release(), Version::newest()) else { return };
     let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0 --tls");

@@ -125,6 +125,21 @@ pub fn samples() -> Vec<Sample> {
         message("AdminReply::Token", AdminReply::Token("token".into())),
         message("AdminReply::Tokens", AdminReply::Tokens(Page { items: vec![token], next: after })),
         message("AdminRequest::DescribeDisk", AdminRequest::DescribeDisk),
+        message("AdminRequest::CheckStores", AdminRequest::CheckStores),
+        message("AdminReply::StoreProblem", AdminReply::StoreProblem(Some("down".into()))),
+        message(
+            "AdminReply::Disk with details",
+            AdminReply::Disk(DiskInfo {
+                has_leader: false,
+                position: None,
+                details: Some(DiskDetails {
+                    head: Seq(4),
+                    members: vec![MemberDisk { name: name(), id: 5, is_voter: true }],
+                    running_peers: vec![(name(), "host:1".into())],
+                    store_problem: None,
+                }),
+            }),
+        ),
         message("AdminRequest::RewriteRecord", AdminRequest::RewriteRecord),
         message(
             "AdminReply::Disk",

@@ -329,7 +329,7 @@ mod tests {
             has_recorded: None,
             lost_disks: None,
         };
-        let software = Software { version: "1".into(), feature_level: 1 };
+        let software = Software { version: "1".into(), feature_level: 1, client_port: None };
         let actual = [
             hex(Hello { oldest_version: 2, newest_version: 2, cluster_id: cluster_id(), purpose }),
             hex(raft(RaftRequest::Append(append))),

@@ -72,7 +72,8 @@ async fn an_unknown_request_is_refused_and_the_connection_goes_on() {
 #[tokio::test]
 async fn a_replica_learns_the_software_of_the_members_that_answer() {
     within_a_minute(async {
-        let software = |name: &str| Software { version: name.into(), feature_level: 7 };
+        let software =
+            |name: &str| Software { version: name.into(), feature_level: 7, client_port: None };
         let mut cluster =
             Cluster::start(3, |config| config.software = software(&config.me.name)).await;
         cluster.replicas[2].stop().await;

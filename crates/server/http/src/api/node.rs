@@ -42,11 +42,16 @@ pub(super) async fn status(Extension(repo): Extension<Repo>) -> Json<Status> {
 #[utoipa::path(get, path = "/healthz", security(()),
     responses((status = 200, description = "It is ready", body = String, content_type = "text/plain")))]
 pub(super) async fn healthz(State(app): State<Arc<App>>) -> ApiResult<&'static str> {
-    let is_ready = app.service.status().ready && app.service.revocations().is_some();
-    if !is_ready || app.shutdown.is_cancelled() {
+    if !is_ready(&app) {
         return Err(Error::unavailable("this node is not ready").into());
     }
     Ok("ok\n")
+}
+
+fn is_ready(app: &App) -> bool {
+    app.service.status().ready
+        && app.service.revocations().is_some()
+        && !app.shutdown.is_cancelled()
 }
 
 /// Get metrics
@@ -58,6 +63,7 @@ pub(super) async fn metrics(State(app): State<Arc<App>>, head: Parts) -> ApiResu
     let caller = token.as_ref().map_or("", |token| token.caller.account());
     let budget = app.admission.admit(&caller.into(), Workload::Anonymous, false)?;
     app.admission.record_usage();
+    metrics::gauge!("trunkline_ready").set(u8::from(is_ready(&app)));
     let text = budget.compute(crate::metrics_text).await?;
     let text = budget.charge_until_sent(text.into())?;
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response())

@@ -73,6 +73,7 @@ impl Cluster {
                 preferred_leader: false,
                 earlier_trunks: Vec::new(),
                 survivor: None,
+                client_ports: Default::default(),
                 lost_disks: Vec::new(),
                 git_gateways: Vec::new(),
                 name: name.clone(),

@@ -29,8 +29,11 @@ pub(super) async fn admin(
     let caller = context.caller();
     check_access(&caller.grant, &request)?;
     check_form(&request)?;
-    // These two run without a quorum. One only reads, and the other can lose nothing.
-    if !matches!(request, AdminRequest::DescribeDisk | AdminRequest::RewriteRecord) {
+    // These run without a quorum. Two only look, and the last can lose nothing.
+    if !matches!(
+        request,
+        AdminRequest::CheckStores | AdminRequest::DescribeDisk | AdminRequest::RewriteRecord
+    ) {
         replica.confirm().await?;
         context.token.check_standing(&*replica.known_revocations()?)?;
     }
@@ -111,6 +114,9 @@ pub(super) async fn admin(
         AdminRequest::DescribeDisk => {
             super::disk_info::describe(replica).await.map(AdminReply::Disk)
         }
+        AdminRequest::CheckStores => {
+            Ok(AdminReply::StoreProblem(super::disk_info::check_stores(replica).await))
+        }
         AdminRequest::RewriteRecord => done(replica.log.rewrite_record().await),
     }
 }
@@ -178,6 +184,9 @@ fn offset_of_old_losses(replica: &Replica) -> u64 {
 }
 
 fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
+    if matches!(request, AdminRequest::CheckStores) {
+        return Ok(());
+    }
     if caller.role < Role::Admin {
         return Err(Error::forbidden("this needs a token with the role admin"));
     }

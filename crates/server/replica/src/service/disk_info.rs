@@ -1,9 +1,10 @@
 //! Tells an operator's command what this replica holds and whom it reaches. This needs no quorum.
 
+use std::io;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use trunkline_consensus::{DiskPosition, MemberStatus};
+use trunkline_consensus::{DiskPosition, MemberStatus, Witness};
 use trunkline_protocol::{DiskDetails, DiskInfo, MemberDisk, Result};
 
 use super::{Replica, log_error};
@@ -14,8 +15,8 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
     let witness = StoreWitness::new(replica.store.clone(), replica.key.trunk());
-    let (peers, probe) =
-        tokio::join!(replica.log.running_peers(), timeout(STORE_TIMEOUT, witness.probe()));
+    let (peers, store_problem) =
+        tokio::join!(replica.log.running_peers(), problem_of(witness.probe()));
     let position = replica.log.disk_position().map_err(log_error)?;
     let position = position.map(|DiskPosition { generation, last_entry }| {
         (generation as u64, last_entry.term, last_entry.index)
@@ -29,10 +30,20 @@ pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
         head: replica.state.info().head,
         members: replica.log.members().into_iter().map(member_disk).collect(),
         running_peers: peers.into_iter().map(|peer| (peer.name, peer.address)).collect(),
-        store_problem: match probe {
-            Ok(outcome) => outcome.err().map(|cause| cause.to_string()),
-            Err(_) => Some(format!("there was no answer within {STORE_TIMEOUT:?}")),
-        },
+        store_problem,
     };
     Ok(DiskInfo { has_leader: replica.knows_leader(), position, details: Some(details) })
+}
+
+/// Lists and reads each blob store, and tells why that fails.
+pub(super) async fn check_stores(replica: &Replica) -> Option<String> {
+    problem_of(StoreWitness::new(replica.store.clone(), replica.key.trunk()).newest_position())
+        .await
+}
+
+async fn problem_of<T>(request: impl Future<Output = io::Result<T>>) -> Option<String> {
+    match timeout(STORE_TIMEOUT, request).await {
+        Ok(outcome) => outcome.err().map(|cause| cause.to_string()),
+        Err(_) => Some(format!("there was no answer within {STORE_TIMEOUT:?}")),
+    }
 }

@@ -19,6 +19,7 @@ mod kept_modes;
 mod land;
 mod leading;
 mod lost_contents;
+mod member_urls;
 mod objects;
 mod pacing;
 mod purges;
@@ -73,6 +74,8 @@ pub(crate) use self::uploads::stage_overflow;
 use crate::state::{LiveState, State, refusal_error};
 use crate::{Limits, feature_level, garbage, maintenance, seals, write_behind};
 
+pub use member_urls::MemberUrls;
+
 /// How long a read waits for this replica to reach a trunk number, or to compute derived data.
 const READ_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A new cluster raises its feature level about a second after it starts.
@@ -85,6 +88,8 @@ pub struct ReplicaComponents {
     pub name: String,
     /// The URLs of the cluster's Git gateways.
     pub git_gateways: Vec<String>,
+    /// Gives the URLs of the replicas.
+    pub member_urls: MemberUrls,
     /// The replica's configured limits.
     pub limits: Limits,
     /// Tells write-behind when to yield to lands.
@@ -119,6 +124,7 @@ pub struct Replica(Arc<ReplicaInner>);
 pub struct ReplicaInner {
     name: String,
     git_gateways: Vec<String>,
+    member_urls: MemberUrls,
     pub(crate) limits: Limits,
     entry_bytes: usize,
     key: SigningKey,
@@ -180,6 +186,7 @@ impl Replica {
         tasks.spawn(whenever_leading(replica.clone(), move |host| {
             trunkline_hooks::deliver(host, trunk)
         }));
+        tasks.spawn(member_urls::keep_current(replica.clone()));
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         tasks.spawn(informed_nodes::keep_confirming(replica.clone()));
@@ -194,6 +201,7 @@ impl Replica {
         let ReplicaComponents {
             name,
             git_gateways,
+            member_urls,
             limits,
             background,
             admission,
@@ -212,6 +220,7 @@ impl Replica {
         Replica(Arc::new(ReplicaInner {
             name,
             git_gateways,
+            member_urls,
             limits,
             background,
             admission,
@@ -388,7 +397,12 @@ impl ReadService for Replica {
             head: self.state.info().head,
             ready: role.is_ready(),
             region: Vec::new(),
-            replicas: Vec::new(),
+            replicas: self
+                .log
+                .members()
+                .iter()
+                .filter_map(|it| self.member_urls.of(&it.member))
+                .collect(),
             waiting_for,
             version: self.log.software().version.clone(),
             git_gateways: Some(self.git_gateways.clone()),
