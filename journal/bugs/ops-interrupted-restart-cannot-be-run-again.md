@@ -8,7 +8,7 @@ Tier 3. Cases: `ops-interrupted-restart-cannot-be-run-again`.
 
 **Cause.** Nothing recorded that the command itself had stopped the node.
 
-**Fix.** Each restart of a change first notes the node's name in the folder, and the next change starts that node. A replica that is down for another reason still makes `restart` refuse.
+**Fix.** Each restart of a change first notes the node's name in the folder, and the next change starts that node. A replica that is down for another reason still makes `restart` refuse. `accept-data-loss` notes the nodes that it stops in the same way.
 
 **Cost.** None.
 

@@ -8,8 +8,8 @@ Tier 2. Cases: `ops-status-is-silent-about-a-bucket-that-refuses-the-key`.
 
 **Cause.** Only a pair of stores was probed.
 
-**Fix.** `cluster status` has each ready replica list and read its stores, and prints the error. Any token may ask. A probe in the background would have cost requests while nobody looks.
+**Fix.** `cluster status` has each ready replica list and read its stores, and prints the error. That takes an admin token and a replica of this release. Otherwise the status says that the store was not checked. A probe in the background would have cost requests while nobody looks.
 
-**Cost.** Three small requests to each store for each replica. A silent store delays the status by 5 s. Replicas of 0.2.0 are not checked, and neither are the caches' own keys.
+**Cost.** Three small requests to each store for each replica. A silent store delays the status by 5 s. The caches' own keys are not checked.
 
-**Test.** `status_tells_any_reader_that_the_only_blob_store_cannot_be_read` in `crates/cli/tests/e2e/operations.rs`.
+**Test.** `status_tells_that_the_only_blob_store_cannot_be_read` in `crates/cli/tests/e2e/operations.rs`.

@@ -212,7 +212,9 @@ impl ClusterChange {
             ClusterChange::RestartAll => {}
         }
         description.check().map_err(|cause| ClusterError::InvalidRequest(cause.to_string()))?;
-        Ok(description)
+        let mut changed = ClusterFolder { dir: cluster.dir.clone(), description };
+        changed.make_paths_relative(local::is_local(cluster), &[]);
+        Ok(changed.description)
     }
 }
 

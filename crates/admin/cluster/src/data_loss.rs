@@ -48,6 +48,7 @@ impl DataLossPlan {
     /// This gives up nothing.
     pub async fn prepare(cluster: &ClusterFolder) -> Result<Self> {
         cluster.check_writable()?;
+        local::resume_restart(cluster).await?;
         let disks = Disks::ask(cluster).await?;
         let (mut heads, mut given_up) = (Vec::new(), Vec::new());
         for (node, answer) in &disks.0 {
@@ -127,6 +128,7 @@ impl DataLossPlan {
         running.retain(|node| local::is_local(cluster) && local::is_running(node));
         // After an interruption, `up` would leave a node alone that still runs with the old keys.
         if local::is_local(cluster) {
+            local::note_restart(cluster, &running)?;
             local::stop(cluster)?;
         }
         let trunk = cluster.found_successor(&self.survivor)?;

@@ -52,7 +52,9 @@ pub struct NodeStatus {
     pub backlog_bytes: Option<u64>,
     /// For a node with two blob stores, whether it reaches the first and the second.
     pub stores_up: Option<[bool; 2]>,
-    /// For a replica that is ready, why it cannot read a blob store.
+    /// Whether the node has tried to read its blob stores. A ready replica does, for an administrator.
+    pub store_checked: bool,
+    /// Why that read failed.
     pub store_problem: Option<String>,
     /// For the leader, whether some contents may be in only one of two blob stores, and not on the replicas.
     pub single_copies: Option<bool>,
@@ -127,8 +129,10 @@ async fn describe(client: &Client, SurveyedNode { url, status, .. }: SurveyedNod
     let stores_up = first_store.zip(metric(r#"trunkline_store_up{store="second"}"#));
     let compares_stores = stores_up.is_some() && status.role == NodeRole::Leader;
     let is_serving_replica = matches!(status.role, NodeRole::Leader | NodeRole::Follower);
+    let check = if is_serving_replica { check_stores(client, &url).await } else { None };
     NodeStatus {
-        store_problem: if is_serving_replica { store_problem(client, &url).await } else { None },
+        store_checked: check.is_some(),
+        store_problem: check.and_then(Result::err),
         stores_up: stores_up.map(|(first, second)| [first > 0.0, second > 0.0]),
         single_copies: compares_stores.then(|| metric("trunkline_content_copies") != Some(2.0)),
         name: Some(status.name),
@@ -156,9 +160,10 @@ async fn members(client: &Client, leader_url: &str) -> Option<Vec<MemberInfo>> {
     }
 }
 
-async fn store_problem(client: &Client, replica_url: &str) -> Option<String> {
+/// Gives `None` if the replica has not checked.
+async fn check_stores(client: &Client, replica_url: &str) -> Option<Result<(), String>> {
     match client.only(replica_url).ok()?.admin(AdminRequest::CheckStores).await {
-        Ok(AdminReply::StoreProblem(problem)) => problem,
+        Ok(AdminReply::StoreProblem(problem)) => Some(problem.map_or(Ok(()), Err)),
         _ => None,
     }
 }

@@ -106,21 +106,34 @@ pub async fn run(context: &Context, args: Args) -> Result {
         context.ui.flush()?;
         if !args.detach {
             context.ui.note("\nUse another terminal for those. Ctrl-C here stops the cluster.");
-            stop.run_until_cancelled(watch(&context.ui, cluster.nodes(), processes)).await;
+            stop.run_until_cancelled(watch(&context.ui, &dir, processes)).await.transpose()?;
         }
         Ok(())
     };
     let outcome = serve.await;
     // If this run failed, it must not stop a cluster that another run had started.
     if !args.detach && (outcome.is_ok() || !was_running) {
+        // Other commands may have changed the nodes meanwhile.
         let _lock = FolderLock::acquire(&dir)?;
+        let cluster = ClusterFolder::open_existing(&dir).unwrap_or(cluster);
         local::stop(&cluster)?;
     }
     outcome
 }
 
-/// Reports each node that stops, and returns when no node is left.
-async fn watch(ui: &Ui, nodes: Vec<NodeFolder>, mut children: Vec<Child>) {
+/// Returns when no node is left, and no other command is about to start one.
+async fn watch(ui: &Ui, dir: &Path, mut children: Vec<Child>) -> Result {
+    loop {
+        let nodes = ClusterFolder::open_locked(dir)?.0.nodes();
+        if !nodes.iter().any(local::is_running) {
+            return Ok(());
+        }
+        report_stops(ui, nodes, &mut children).await;
+    }
+}
+
+/// Reports each of these nodes that stops, and returns when none of them runs.
+async fn report_stops(ui: &Ui, nodes: Vec<NodeFolder>, children: &mut Vec<Child>) {
     let mut were_running = vec![true; nodes.len()];
     while were_running.contains(&true) {
         sleep(Duration::from_millis(200)).await;

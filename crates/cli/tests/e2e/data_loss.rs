@@ -225,3 +225,12 @@ fn the_audit_stream_shows_added_nodes_and_an_accepted_loss() {
     names.dedup();
     assert_eq!(names, ["cache:cache", "git:git-gateway", "search:search-node"]);
 }
+
+#[test]
+fn a_run_that_was_killed_while_it_stopped_the_nodes_can_be_repeated() {
+    let mut cluster = Cluster::with(ONLY_REPLICAS);
+    cluster.stop_the_survivor_at(cluster.land("Kept", &[("a", "1")]));
+    cluster.shell("trunkline down --dir cluster; echo replica-1 > cluster/restarting.txt").ok();
+    cluster.accept_data_loss();
+    assert_eq!(cluster.run("cat a").ok(), "1");
+}

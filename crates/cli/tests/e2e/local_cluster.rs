@@ -259,3 +259,18 @@ fn no_node_deletes_files_in_its_data_folder_that_it_did_not_make() {
     assert_eq!(cluster.shell("ls cluster/replica-1/data").ok(), "log\n");
     assert_eq!(cluster.read(&foreign[2]), "work");
 }
+
+#[test]
+fn in_the_foreground_it_outlasts_a_restart_and_stops_added_nodes_too() {
+    let sandbox = Sandbox::new();
+    let alone = "--replicas 1 --caches 0 --git-gateways 0 --search-nodes 0";
+    let mut up = Running::start(
+        &mut sandbox.trunkline(&format!("up --port {} {alone} --json", sandbox.port(0))),
+    );
+    up.next_line();
+    sandbox.run("cluster restart").ok();
+    sandbox.run(&format!("cluster add-cache added --port {}", sandbox.port(20))).ok();
+    sandbox.shell(&format!("kill -INT {}", up.child.id())).ok();
+    assert!(up.child.wait().unwrap().success());
+    assert_eq!(sandbox.run("down --json").json()["stopped"], 0);
+}

@@ -114,7 +114,7 @@ fn status_shows_the_leader_lag_backlog_and_hit_rates() {
         assert_snapshot!(cluster.run("cluster status --dir cluster"), @"
         Head 1. Waiting for the blob store: 0 objects, 0 B.
         Members: replica-1.
-        Feature level 5.
+        Feature level 6.
 
         NODE       ROLE    HEAD  LAG  HITS    VERSION  URL
         replica-1  leader  1     0    -       X.Y.Z    http://127.0.0.1:$PORT+0
@@ -301,15 +301,15 @@ fn status_finds_every_replica_through_any_one() {
 }
 
 #[test]
-fn status_tells_any_reader_that_the_only_blob_store_cannot_be_read() {
+fn status_tells_that_the_only_blob_store_cannot_be_read() {
     let cluster = Cluster::with(crate::new_machines::ONLY_REPLICAS);
     let reader = cluster.run("token create --name reader --role read").ok();
-    let is_reported = || {
-        cluster
-            .run(&format!("cluster status --token {reader}"))
-            .ok()
-            .contains("cannot read a blob store")
-    };
+    let shows =
+        |flags: &str, text| cluster.run(&format!("cluster status {flags}")).stdout().contains(text);
+    wait_until("a reader is told of no check", || {
+        shows(&format!("--token {reader}"), "was not checked")
+    });
+    let is_reported = || shows("", "cannot read a blob store");
     wait_until("the store is sound", || !is_reported());
     cluster.shell("mv cluster/blobs/founders .").ok();
     wait_until("the status reports the store", is_reported);

@@ -339,7 +339,7 @@ pub enum AdminRequest {
     /// Asks how far the answering replica's disk is. This needs no majority.
     #[n(6)]
     DescribeDisk,
-    /// Has the replica read its blob stores now. Any token may ask, and no quorum is needed.
+    /// Has the replica read its blob stores now. This needs no quorum.
     #[n(29)]
     CheckStores,
     /// Replaces a damaged or missing record of the log in the blob store. Every voter must answer.

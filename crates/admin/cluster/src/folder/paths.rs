@@ -21,7 +21,7 @@ struct OwnedFolder {
 impl ClusterFolder {
     /// Makes each path that leads into the cluster folder relative, so that a copy of the folder uses
     /// its own files. `aliases` are other names of the folder. Returns whether a path has changed.
-    pub(super) fn make_paths_relative(&mut self, is_local: bool, aliases: &[PathBuf]) -> bool {
+    pub(crate) fn make_paths_relative(&mut self, is_local: bool, aliases: &[PathBuf]) -> bool {
         let earlier_dir = local::last_dir(self);
         let ClusterFolder { dir, description } = self;
         let mut paths = Vec::from_iter(&mut description.sign_in.client_secret_file);

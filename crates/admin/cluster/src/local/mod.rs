@@ -20,8 +20,8 @@ pub use start::{StartedNodes, start};
 pub(crate) use start::{check_startable, is_ready, launch, restart, status_of};
 use trunkline_auth::NodeKind;
 pub(crate) use unfinished::{
-    before_unfinished_change, begin_change, end_change, restart_resumably, resume_restart, retire,
-    retire_removed_nodes, revoke_removed_nodes,
+    before_unfinished_change, begin_change, end_change, note_restart, restart_resumably,
+    resume_restart, retire, retire_removed_nodes, revoke_removed_nodes,
 };
 
 use crate::error::ClusterError;

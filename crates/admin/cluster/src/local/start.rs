@@ -63,6 +63,7 @@ pub async fn start(cluster: &ClusterFolder, on_progress: &dyn Fn(String)) -> Res
         };
         if not_ready.is_empty() || began.elapsed() > EVERY_NODE_WAIT && entry_is_ready() {
             remove_bootstrap_files(cluster)?;
+            super::note_restart(cluster, &[])?;
             super::revoke_removed_nodes(cluster).await?;
             return Ok(StartedNodes {
                 processes: children.into_iter().flatten().collect(),
@@ -112,6 +113,17 @@ impl Patience {
 
 pub async fn status_of(client: &Client, node: &NodeFolder) -> Option<Status> {
     timeout(PROBE_TIMEOUT, async { client.only(&node.url)?.status().await }).await.ok()?.ok()
+}
+
+/// Waits for as long as a starting node may take to answer, whether or not it gets ready.
+pub(super) async fn wait_for_answer(client: &Client, node: &NodeFolder) {
+    let deadline = Instant::now() + QUORUM_WAIT;
+    while super::is_running(node)
+        && Instant::now() < deadline
+        && status_of(client, node).await.is_none()
+    {
+        sleep(POLL).await;
+    }
 }
 
 /// Asks the node what it is waiting for.

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use trunkline_auth::NodeKind;
 use trunkline_protocol::AdminRequest;
 
 use super::process;
@@ -20,15 +21,14 @@ use crate::folder::{ClusterFolder, NodeFolder};
 const DESCRIPTION_BEFORE: &str = "before-change.toml";
 /// Lists the names of the tokens of removed nodes, until the cluster has revoked them.
 const UNREVOKED: &str = "unrevoked.txt";
-/// Names the node that a change has stopped, or is about to stop, in order to start it again.
+/// Lists the nodes that a command has stopped, or is about to stop, in order to start them again.
 const RESTARTING: &str = "restarting.txt";
 const REVOKE_WAIT: Duration = Duration::from_secs(10);
 
 /// Records that a change of this cluster begins, which removes the node named `removed`.
 pub fn begin_change(cluster: &ClusterFolder, removed: Option<&str>) -> Result<()> {
     if let Some(name) = removed.and_then(|name| cluster.node(name)?.token_name()) {
-        let names = read_note(cluster, UNREVOKED)? + &name + "\n";
-        replace_file(&cluster.dir.join(UNREVOKED), names)?;
+        write_note(cluster, UNREVOKED, &(read_note(cluster, UNREVOKED)? + &name))?;
     }
     replace_file(&cluster.dir.join(DESCRIPTION_BEFORE), toml::to_string(&cluster.description)?)
 }
@@ -51,10 +51,7 @@ pub async fn revoke_removed_nodes(cluster: &ClusterFolder) -> Result<Vec<String>
             unrevoked.push(name);
         }
     }
-    match &unrevoked[..] {
-        [] => remove_note(cluster, UNREVOKED)?,
-        names => replace_file(&cluster.dir.join(UNREVOKED), names.join("\n") + "\n")?,
-    }
+    write_note(cluster, UNREVOKED, &unrevoked.join("\n"))?;
     Ok(unrevoked)
 }
 
@@ -63,18 +60,27 @@ pub async fn restart_resumably(
     cluster: &ClusterFolder,
     node: &NodeFolder,
 ) -> Result<(), ClusterError> {
-    replace_file(&cluster.dir.join(RESTARTING), &node.name)?;
+    note_restart(cluster, std::slice::from_ref(node))?;
     super::restart(cluster, node).await?;
     Ok(remove_note(cluster, RESTARTING)?)
 }
 
-/// Starts the node that an interrupted change has left stopped, or stopping.
+/// Records that these nodes are about to be stopped, and must run again afterwards.
+pub fn note_restart(cluster: &ClusterFolder, nodes: &[NodeFolder]) -> Result<()> {
+    let names = Vec::from_iter(nodes.iter().map(|node| &*node.name));
+    write_note(cluster, RESTARTING, &names.join("\n"))
+}
+
+/// Starts the nodes that an interrupted command has left stopped, or stopping.
 pub async fn resume_restart(cluster: &ClusterFolder) -> Result<()> {
-    if let Some(node) = cluster.node(&read_note(cluster, RESTARTING)?) {
+    for node in read_note(cluster, RESTARTING)?.lines().filter_map(|name| cluster.node(name)) {
         process::stop(&[&node])?;
         // A node that cannot start must not block its own removal. Any step that needs it reports it.
-        super::launch(&[node]).await.ok();
+        super::launch(std::slice::from_ref(&node)).await.ok();
         super::publish(cluster)?;
+        if node.kind == NodeKind::Replica {
+            super::start::wait_for_answer(&cluster.client_from_key()?, &node).await;
+        }
     }
     Ok(remove_note(cluster, RESTARTING)?)
 }
@@ -82,6 +88,13 @@ pub async fn resume_restart(cluster: &ClusterFolder) -> Result<()> {
 fn read_note(cluster: &ClusterFolder, name: &str) -> io::Result<String> {
     let file = cluster.dir.join(name);
     if file.try_exists()? { fs::read_to_string(file) } else { Ok(String::new()) }
+}
+
+fn write_note(cluster: &ClusterFolder, name: &str, lines: &str) -> Result<()> {
+    match lines {
+        "" => Ok(remove_note(cluster, name)?),
+        lines => replace_file(&cluster.dir.join(name), format!("{lines}\n")),
+    }
 }
 
 fn remove_note(cluster: &ClusterFolder, name: &str) -> io::Result<()> {

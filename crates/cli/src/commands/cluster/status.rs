@@ -65,6 +65,10 @@ fn text(status: &ClusterStatus) -> String {
     if let Some(stores) = status.leader().and_then(describe_stores) {
         text += &format!("\n{stores}");
     }
+    if status.leader().is_some_and(|leader| !leader.store_checked) {
+        text +=
+            "\nThe blob store was not checked, which takes an admin token and an upgraded leader.";
+    }
     for node in nodes {
         if let Some((name, problem)) = node.name.as_ref().zip(node.store_problem.as_ref()) {
             text += &format!(

@@ -80,3 +80,19 @@ pub(crate) struct Epoch {
     #[cbor(n(1), with = "mirror")]
     pub membership: Option<LogId>,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_machine_answers_only_for_its_own_members_disk_that_was_declared_lost() {
+        let member =
+            |name: &str, address: &str| Member { name: name.into(), address: address.into() };
+        let report =
+            Report { member: member("a", "new"), lost_disks: Some(vec![7]), ..Report::default() };
+        assert!(report.answers_for(7, &member("a", "old")));
+        assert!(!report.answers_for(8, &member("a", "old")));
+        assert!(!report.answers_for(7, &member("b", "old")));
+    }
+}

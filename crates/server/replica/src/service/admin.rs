@@ -184,9 +184,6 @@ fn offset_of_old_losses(replica: &Replica) -> u64 {
 }
 
 fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
-    if matches!(request, AdminRequest::CheckStores) {
-        return Ok(());
-    }
     if caller.role < Role::Admin {
         return Err(Error::forbidden("this needs a token with the role admin"));
     }
@@ -202,7 +199,9 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
     }
     let is_allowed = match request {
         _ if caller.is_full_admin() => true,
-        AdminRequest::ListMembers | AdminRequest::ListTokens { .. } => true,
+        AdminRequest::CheckStores | AdminRequest::ListMembers | AdminRequest::ListTokens { .. } => {
+            true
+        }
         AdminRequest::CreateToken { grant, .. } => {
             // An empty list of paths means anywhere.
             let is_within =
