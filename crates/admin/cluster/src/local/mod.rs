@@ -47,7 +47,7 @@ pub fn open_or_create(
     if description.is_err() && is_new_folder {
         let _ = fs::remove_dir(dir);
     }
-    let planned = ClusterFolder { dir: dir.canonicalize()?, description: description? };
+    let planned = ClusterFolder { description: description?, dir: dir.canonicalize()? };
     planned.check_keeps_replicas()?;
     Ok((ClusterFolder::write(dir, planned.description)?.run_in_place()?, lock))
 }
