@@ -199,6 +199,23 @@ fn the_draft_runner_tests_candidates_and_skips_those_that_are_replaced() {
 }
 
 #[test]
+fn the_draft_runner_passes_no_draft_that_needs_its_check_for_another_project() {
+    let cluster = Cluster::small();
+    let others =
+        [("billing/POLICY", POLICY_WITH_CHECK.1), ("web/POLICY", "check.web-test.by = 'ci'")];
+    cluster.land("Start", &[POLICY_WITH_CHECK, others[0], others[1]]);
+    cluster.run("branch create stable").ok();
+    let admin = Person::admin(&cluster);
+    let lower = admin.save("other", &[("billing/src/a", "new")]);
+    admin.save("both", &[("app/a", "new"), ("billing/a", "new")]);
+    admin.save_on(&lower, "stacked", &[("app/a", "new")]);
+    admin.save("own", &[("app/a", "new"), ("docs/a", "new"), ("web/a", "new")]);
+    admin.save_with("fix", &[("app/a", "new")], json!({"branch": "stable", "base": 0})).ok();
+    let runner = start_draft_runner(&cluster, "true");
+    assert_eq!([runner.0.next_line(), runner.0.next_line()], ["d4 pass", "d5 pass"]);
+}
+
+#[test]
 fn the_draft_runner_repeats_a_job_whose_result_it_could_not_report() {
     let cluster = Cluster::small();
     cluster.land("Start", &[POLICY_WITH_CHECK]);
