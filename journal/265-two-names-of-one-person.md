@@ -2,8 +2,7 @@
 
 ## What holds today
 
-An approval counts only from a name that is not an author's. An account at the provider has one name, unless an administrator changes it.
-Trunkline does not promise that two names are two people. A policy's `owners`, or `token bind`, must say so.
+[Entry 286](286-approvals-from-another-person.md) has replaced this decision.
 
 ## The problem
 

@@ -26,7 +26,7 @@ pub fn address(settings: &Settings) -> Address {
 /// A client for calls in this command's name.
 pub fn client(settings: &Settings) -> Result<DaemonClient> {
     let urls = if settings.daemon.is_some() { Vec::new() } else { settings.urls()? };
-    let (token, ca_file) = (settings.token()?.to_owned(), settings.ca.clone());
+    let (token, ca_file) = (settings.token_to_renew()?, settings.ca.clone());
     Ok(client_with(
         settings,
         Some(Access {

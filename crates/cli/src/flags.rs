@@ -86,3 +86,12 @@ pub async fn resolve_number(name: RevisionName, client: &Client) -> Result<Seq> 
 pub fn repo_path() -> impl TypedValueParser<Value = RepoPath> {
     OsStringValueParser::new().try_map(|path| RepoPath::file_or_folder(path.as_encoded_bytes()))
 }
+
+/// Like [`repo_path`], for a path that limits something. An unset variable in a script gives an empty
+/// path, which would lift the limit.
+pub fn limiting_path() -> impl TypedValueParser<Value = RepoPath> {
+    repo_path().try_map(|path| match path.is_root() {
+        true => Err("the path is empty; name a file or folder, or leave the flag out"),
+        false => Ok(path),
+    })
+}

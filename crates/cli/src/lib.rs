@@ -19,6 +19,7 @@ mod from_git;
 mod git;
 mod git_credentials;
 mod help;
+mod named_paths;
 mod named_revision;
 mod render;
 mod settings;

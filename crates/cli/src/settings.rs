@@ -153,7 +153,7 @@ impl Settings {
     pub fn client_config(&self) -> Result<trunkline_client::Config> {
         Ok(trunkline_client::Config {
             urls: self.urls()?,
-            token: self.token()?.to_owned(),
+            token: self.token_to_renew()?,
             ca_file: self.ca.clone(),
             floor_folder: Some(self.cache_dir.join("heads")),
         })
@@ -178,6 +178,15 @@ impl Settings {
             CommandError::usage("no access token is given").hint(
                 "run `trunkline login`, or set TRUNKLINE_TOKEN; an administrator makes one with `trunkline token create`",
             )
+        })
+    }
+
+    /// The token for a client or a private node cache, which renew a sign-in by themselves once they
+    /// need the cluster. It may have expired, so that work goes on offline.
+    pub fn token_to_renew(&self) -> Result<String> {
+        Ok(match self.login_in_use.is_some() && self.daemon.is_none() {
+            true => self.login_file.saved_token()?,
+            false => self.token()?.to_owned(),
         })
     }
 }

@@ -153,6 +153,7 @@ def people_sign_in(actor: Actor) -> None:
     names = [sign_in(*attempt)[1] for attempt in attempts]
     actor.observe("P276", "the names of people who ask for a taken name, or a second one", names, [None] * 4 + ["olga"])
 
+    actor.do("token", "bind", "olga", "--subject", "first")
     actor.put({"POLICY": 'owners = ["olga"]\n[check.test]\nby = "admin"\n'})
     id, version = actor.propose({"file": "text\n"}, actor.person("author"))
     olga.do("review", version, "--approve")

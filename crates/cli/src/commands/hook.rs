@@ -2,12 +2,12 @@ use std::collections::BTreeSet;
 
 use clap::builder::PossibleValuesParser;
 use serde_json::{Value, json};
-use trunkline_model::{RepoPath, Selection};
+use trunkline_model::{RepoPath, Selection, Seq};
 use trunkline_protocol::{Error, FeedPosition, Hook, HookChange, HookList, HookSettings};
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::flags::repo_path;
+use crate::flags::limiting_path;
 use crate::render::{count, harmless, table, time};
 
 /// Post lands and the events of drafts to a URL
@@ -32,7 +32,7 @@ enum Action {
         #[arg(value_parser = PossibleValuesParser::new(HookSettings::all_kinds()))]
         on: Vec<String>,
         /// Only the lands and drafts that touch this file or folder, from the root; repeat it for each
-        #[arg(long, value_parser = repo_path())]
+        #[arg(long, value_parser = limiting_path())]
         path: Vec<RepoPath>,
     },
     /// List the hooks, and how far behind each was a few seconds ago
@@ -65,7 +65,12 @@ async fn add(context: &Context, url: String, kinds: Vec<String>, paths: Vec<Repo
     let paths = if paths.is_empty() { Selection::everything() } else { paths.into() };
     let settings = HookSettings::new(url, Vec::from_iter(BTreeSet::from_iter(kinds)), paths);
     let (id, secret) = (settings.id.clone(), settings.secret_text());
-    context.client()?.hooks(Some(HookChange::Add(settings))).await?;
+    let (client, paths) = (context.client()?, settings.paths.clone());
+    let head = Seq(client.hooks(Some(HookChange::Add(settings))).await?.end.trunk);
+    for path in paths.paths() {
+        // The hook exists, so a failure to give a warning must not hide its secret.
+        let _ = crate::named_paths::check(context, &client, head, path).await;
+    }
     context.ui.result(
         &json!({"id": id, "secret": secret}),
         format_args!("Added the hook {id}. Give its receiver this secret, which is not shown again:\n{secret}"),

@@ -1,13 +1,14 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::json;
-use trunkline_model::Seq;
+use trunkline_model::{RepoPath, Seq};
 use trunkline_protocol::ErrorCode;
 use trunkline_working_copy::{Error, LandConditions, LandOutcome, LandStatus, WorkingCopy};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
+use crate::named_paths;
 use crate::named_revision::NamedRevision;
 use crate::render::count;
 use crate::working_copy::{CurrentWorkingCopy, locate, path_text};
@@ -53,7 +54,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     let mut working_copy = current.open_to_change()?;
     let branch = context.branch_of(working_copy.origin().base)?;
     let message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
-    let unchanged = args.unchanged.iter().map(|path| locate(path)).collect::<Result<_>>()?;
+    let guarded = |typed: &PathBuf| guarded_path(context, working_copy.origin().base, typed);
+    let unchanged = args.unchanged.iter().map(guarded).collect::<Result<_>>()?;
     let conditions = LandConditions { unchanged, override_reason: args.override_reason };
     let mut landed = working_copy.land_with(message.as_deref(), conditions.clone());
     current.note_paths("New files in this commit:", working_copy.just_added())?;
@@ -114,6 +116,29 @@ pub fn run(context: &Context, args: Args) -> Result {
         body["already_landed"] = json!(true);
     }
     ui.result(&body, text)
+}
+
+/// The path that `--unchanged` names.
+fn guarded_path(context: &Context, base: Seq, typed: &Path) -> Result<RepoPath> {
+    let path = locate(typed)?;
+    if typed.symlink_metadata().is_ok() {
+        return Ok(path);
+    }
+    let client = context.client()?;
+    let exists = |path: &RepoPath| context.block_on(named_paths::exists(&client, base, path));
+    if let Ok(from_root) = RepoPath::file_or_folder(typed.as_os_str().as_encoded_bytes())
+        && !exists(&path)?
+        && exists(&from_root)?
+    {
+        return Err(CommandError::usage(format!(
+            "`--unchanged` counts from the current folder, and there is no {:?}; write {:?} for the \
+             path from the root",
+            path.to_string(),
+            format!(":/{from_root}")
+        )));
+    }
+    context.block_on(named_paths::check(context, &client, base, &path))?;
+    Ok(path)
 }
 
 fn is_conflict(landed: &Result<LandOutcome, Error>) -> bool {

@@ -11,7 +11,7 @@ use trunkline_protocol::{AdminReply, AdminRequest, Grant, Revocations, Role, Tok
 use super::cluster::note_running;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
-use crate::flags::repo_path;
+use crate::flags::limiting_path;
 use crate::render::{self, harmless, table};
 use crate::working_copy::{path_text, paths_json};
 
@@ -45,7 +45,7 @@ enum Action {
         ///
         /// Paths do not limit reading. An admin token with paths may only create `read` and `land`
         /// tokens within them, and revoking it also revokes those tokens.
-        #[arg(long = "path", value_name = "PREFIX", value_parser = repo_path())]
+        #[arg(long = "path", value_name = "PREFIX", value_parser = limiting_path())]
         paths: Vec<RepoPath>,
         /// Make the token for an agent of the person whose token has this name
         ///
@@ -91,7 +91,7 @@ enum Action {
     /// The tokens cannot land from that moment on. The command returns once no replica or regional cache
     /// can serve their reads, which takes about a minute if one is down or cut off. A token that is created later with the same name is valid.
     Revoke {
-        /// The name that the tokens were created with
+        /// The name that the tokens were created with, or `CREATOR/NAME` as reviews and `audit` show it
         #[arg(required_unless_present = "serial")]
         name: Option<String>,
         /// Revoke only the token with this serial number
@@ -140,7 +140,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
                 [name, subject].map(|text| text.trim_start_matches('\u{feff}').trim().to_owned());
             let answer = json!({"name": name, "subject": subject});
             let text = format!("The person with the subject {subject:?} now signs in as {name:?}.");
-            client.admin(AdminRequest::BindName { name, subject }).await?;
+            let retry_id = Some(trunkline_protocol::new_retry_id());
+            client.admin(AdminRequest::BindName { name, subject, retry_id }).await?;
             context.ui.result(&answer, text)
         }
         Action::Print => {
@@ -170,7 +171,11 @@ async fn revoke(context: &Context, client: &Client, name: &str, no_wait: bool) -
     note_running(context, client, None).await;
     let reply = client.admin(AdminRequest::RevokeTokenAndWait { name: name.into() }).await?;
     wait_for_nodes(context, client, reply, no_wait).await;
-    let names = || listed.iter().filter(|it| !it.is_revoked).map(|it| it.grant.name.as_str());
+    let names_of = |TokenInfo { grant, issuer, .. }: &TokenInfo| {
+        BTreeSet::from([grant.name.clone(), grant.actor(issuer.as_ref()).name])
+    };
+    let in_use = Vec::from_iter(listed.iter().filter(|it| !it.is_revoked).flat_map(names_of));
+    let names = || in_use.iter().map(String::as_str);
     let simplified = |name: &str| name.trim().to_lowercase();
     let similar =
         BTreeSet::from_iter(names().filter(|it| *it != name && simplified(it) == simplified(name)));

@@ -85,7 +85,8 @@ async fn cluster(
     args: &Args,
     on_progress: OnProgress<'_>,
 ) -> Result<VerifyReport> {
-    let (client, config) = (context.client()?, context.settings()?.client_config()?);
+    let (client, mut config) = (context.client()?, context.settings()?.client_config()?);
+    config.token = context.settings()?.token()?.to_owned();
     let head = client.head(Freshness::Confirmed).await?;
     let mut replicas = Vec::new();
     let nodes = survey(&client, &config.urls).await;

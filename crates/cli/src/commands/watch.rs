@@ -3,12 +3,13 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use trunkline_client::Client;
-use trunkline_model::{Change, RepoPath, RevisionName, Selection};
+use trunkline_model::{Change, RepoPath, RevisionName, Selection, Seq};
 use trunkline_protocol::{FeedEvent, Freshness, Landed};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags::{landed_revision, resolve_number};
+use crate::named_paths;
 use crate::render::{summary_json, summary_line};
 use crate::working_copy::locate;
 
@@ -39,6 +40,14 @@ pub async fn run(context: &Context, args: Args) -> Result {
     };
     if from.is_on_branch() {
         return Err(CommandError::usage("`watch` follows only the trunk; give a trunk number"));
+    }
+    for path in paths.paths() {
+        // The path may have been deleted since the number at which the watch starts.
+        let head = client.head(Freshness::Known).await?;
+        let start = Seq(from.0.saturating_sub(1)).min(head);
+        if !named_paths::exists(&client, head, path).await? {
+            named_paths::check(context, &client, start, path).await?;
+        }
     }
     let client = client.with_deadline(Duration::MAX);
     let mut feed = client.feed(from);

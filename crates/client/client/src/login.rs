@@ -4,7 +4,7 @@
 //! refresh token only once, so whoever renews holds a lock on the file's folder.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -21,6 +21,8 @@ use crate::Client;
 const RETRY_AFTER_S: i64 = 300;
 /// Such a request starts new attempts for this long.
 const EARLY_RENEWAL_DEADLINE: Duration = Duration::from_millis(500);
+/// The replicas take a renewal of up to 16 KiB, and a token is shorter.
+const FILE_BYTES_MAX: usize = 32 << 10;
 
 /// What the file holds.
 #[derive(Serialize, Deserialize)]
@@ -106,6 +108,11 @@ impl LoginFile {
         Ok(login.session)
     }
 
+    /// The token as it was saved, even if it has expired.
+    pub fn saved_token(&self) -> Result<String> {
+        Ok(self.read()?.session.token)
+    }
+
     /// The token for the next request. It looks at the file once a second.
     pub(crate) async fn token(&self) -> Result<String> {
         if let Some((_, token)) = self.last_read.lock().as_ref().filter(|(time, _)| *time == now())
@@ -128,6 +135,10 @@ impl LoginFile {
             return Ok(login);
         };
         let (mut client, expires) = (login.client()?, login.session.expires);
+        // The renewal may use up the refresh token, so it must be certain that the new one can be kept.
+        if let Err(cause) = self.reserve_room() {
+            return if now() > expires { Err(self.unusable(cause)) } else { Ok(login) };
+        }
         if now() < expires {
             client = client.with_deadline(EARLY_RENEWAL_DEADLINE);
         }
@@ -164,11 +175,27 @@ impl LoginFile {
 
     fn write(&self, login: &Login) -> Result<()> {
         let write = || {
-            let temporary = self.path.with_extension("new");
-            File::options().create(true).append(true).mode(0o600).open(&temporary)?;
-            trunkline_durable::replace(&self.path, &temporary, &serde_json::to_vec(login)?)
+            let (bytes, mut file) = (serde_json::to_vec(login)?, self.open_temporary()?);
+            // Overwriting uses the room that has been reserved.
+            file.write_all(&bytes)?;
+            file.set_len(bytes.len() as u64)?;
+            file.sync_all()?;
+            fs::rename(self.temporary(), &self.path)?;
+            trunkline_durable::sync(self.folder())
         };
         write().map_err(|cause| self.unusable(cause))
+    }
+
+    fn reserve_room(&self) -> io::Result<()> {
+        self.open_temporary()?.write_all(&[b' '; FILE_BYTES_MAX])
+    }
+
+    fn temporary(&self) -> PathBuf {
+        self.path.with_extension("new")
+    }
+
+    fn open_temporary(&self) -> io::Result<File> {
+        File::options().create(true).write(true).truncate(false).mode(0o600).open(self.temporary())
     }
 
     fn unusable(&self, cause: impl std::fmt::Display) -> Error {

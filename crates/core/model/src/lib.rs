@@ -22,6 +22,7 @@ mod deceptive;
 mod draft;
 mod git_rules;
 mod id;
+mod literal_path;
 mod object;
 mod overlay;
 mod patch;
@@ -53,6 +54,7 @@ pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, TreeId, TrunkId,
 };
+pub use literal_path::NotLiteral;
 pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
     PACKED_HEADER_BYTES, UnpackedObject,

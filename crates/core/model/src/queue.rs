@@ -151,15 +151,16 @@ impl Guard {
     pub fn parse(texts: &[String]) -> Result<Option<Guard>, InvalidPath> {
         // A path that names no file guards nothing. Any of these forms may also be a file's real name,
         // so the guard covers both readings.
-        let as_meant = |text: &str| {
-            let names = Self::trim(text).split(['/', '\\']);
-            Vec::from_iter(names.take_while(|name| !name.contains('*') && *name != "...")).join("/")
-        };
-        let readings = texts
-            .iter()
-            .flat_map(|text| [Self::parse_path(text), Self::parse_path(&as_meant(text))]);
+        let readings = texts.iter().flat_map(|text| [Self::parse_path(text), Self::as_meant(text)]);
         let guard = readings.collect::<Result<Guard, _>>()?;
         Ok(Some(guard).filter(|_| !texts.is_empty()))
+    }
+
+    /// What a runner means by a path with a star, a backslash or a line end.
+    pub fn as_meant(text: &str) -> Result<RepoPath, InvalidPath> {
+        let names = Self::trim(text).split(['/', '\\']);
+        let names = Vec::from_iter(names.take_while(|name| !name.contains('*') && *name != "..."));
+        Self::parse_path(&names.join("/"))
     }
 
     /// Drops the spaces and invisible characters, such as a byte-order mark, that come with a path

@@ -71,6 +71,12 @@ impl Grant {
                  leave out the paths",
             ));
         }
+        if self.paths.iter().any(RepoPath::is_root) {
+            return Err(crate::Error::invalid(
+                "an empty path would let the token land anywhere; name a file or folder, or leave \
+                 out the paths",
+            ));
+        }
         let path_bytes: usize = self.paths.iter().map(|path| 1 + path.as_bytes().len()).sum();
         if path_bytes > PATH_BYTES_MAX {
             return Err(crate::Error::invalid(
@@ -135,6 +141,15 @@ impl Caller {
     /// The serial number that users see, and that `token revoke --serial` takes.
     pub fn own_serial(&self) -> u64 {
         self.random_serial.unwrap_or(self.serial)
+    }
+
+    /// The last second in which a submit that the caller has left waiting may land.
+    ///
+    /// A token from a sign-in is short by design, and a review may take days. But the provider may have
+    /// removed the account meanwhile, so the submit outlasts such a token only by a week.
+    pub fn waiting_submit_expiry(&self) -> Timestamp {
+        let grace_s = if self.random_serial.is_some() { 7 * 24 * 3600 } else { 0 };
+        Timestamp(self.expires.0.saturating_add(grace_s))
     }
 
     /// The name that the caller's requests are charged to.
@@ -277,8 +292,9 @@ impl Revocations {
     ) -> bool {
         self.voids(name, serial)
             || self.voids_serial(own_serial)
-            || issuer.is_some_and(|Issuer { name, serial }| {
-                self.voids_token(name, *serial, *serial, None)
+            || issuer.is_some_and(|issuer| {
+                self.voids(&format!("{}/{name}", issuer.name), serial)
+                    || self.voids_token(&issuer.name, issuer.serial, issuer.serial, None)
             })
     }
 
@@ -398,6 +414,9 @@ pub enum AdminRequest {
         /// The provider's id for the person.
         #[n(1)]
         subject: String,
+        /// A later request with the same id changes nothing.
+        #[n(2)]
+        retry_id: Option<trunkline_model::RetryId>,
     },
 }
 
@@ -542,4 +561,21 @@ pub enum AdminReply {
     /// Consecutive events. The list is empty at the end of the stream.
     #[n(42)]
     Audit(#[n(0)] Vec<crate::AuditEvent>),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_waiting_submit_outlasts_only_a_sign_in_and_only_by_a_week() {
+        let expiry = |random_serial| {
+            let grant =
+                Grant { name: "ada".into(), role: Role::Land, paths: Vec::new(), acts_for: None };
+            let (expires, token) = (Timestamp(1), String::new());
+            Caller { grant, serial: 1, random_serial, issuer: None, expires, token }
+                .waiting_submit_expiry()
+        };
+        assert_eq!([None, Some(7)].map(expiry), [1, 604_801].map(Timestamp));
+    }
 }

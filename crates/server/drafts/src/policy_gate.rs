@@ -33,7 +33,7 @@ use crate::contents::read_blobs;
 use crate::policy_mistakes;
 use crate::queue::terms::Terms;
 use crate::reviewed::{ReviewedVersion, touched_file};
-use crate::{Host, refused_content};
+use crate::{Host, refuse_patterns, refused_content};
 
 /// A land of up to this many files is judged in less time than a hop to another thread takes.
 const INLINE_FILES_MAX: usize = 256;
@@ -136,6 +136,15 @@ impl PolicyGate {
             content_rules_digest: policies.content_rules_digest(),
             refused_content: None,
         };
+        if !request.unchanged.is_empty() {
+            let (budget, problem) = (&context.budget, "`unchanged` would guard nothing");
+            let check = refuse_patterns(host, budget, request.base, &request.unchanged, problem);
+            if let Err(error) = Box::pin(check).await
+                && !Box::pin(gate.has_landed_id(host, budget)).await?
+            {
+                return Err(error);
+            }
+        }
         if matches!(gate.subjects[..], [Subject::Draft(_), ..])
             && gate.override_reason.is_none()
             && let Some(terms) = gate.queue_terms(&host.policies().1)
@@ -281,11 +290,14 @@ impl PolicyGate {
 
     fn is_quick_to_judge(&self, policies: &Policies) -> bool {
         let files = || self.subjects.iter().map(Subject::files);
-        let policy_count = |files| policies.govern(files, Exemptions::default()).policy_count();
+        let policy_count = |files| policies.count_above(files);
         self.edits.is_empty()
             && (policies.is_empty()
                 || files().map(<[_]>::len).sum::<usize>() <= INLINE_FILES_MAX
-                    && files().map(policy_count).sum::<usize>() <= INLINE_POLICIES_MAX)
+                    && files()
+                        .map(policy_count)
+                        .sum::<Option<usize>>()
+                        .is_some_and(|count| count <= INLINE_POLICIES_MAX))
     }
 
     fn read_drafts(&self, live: &dyn Tables) -> Result<DraftsOfLand> {
@@ -501,7 +513,8 @@ pub(crate) async fn read_edits(
                 );
                 malformed(&folder, &what)
             })?;
-            let policy = Policy::parse(text, folder.is_root());
+            let parse = if is_imported { Policy::parse_stored } else { Policy::parse };
+            let policy = parse(text, folder.is_root());
             Ok((
                 text.to_owned(),
                 policy.map_err(|cause: InvalidPolicy| malformed(&folder, &cause))?,
@@ -523,7 +536,20 @@ pub(crate) async fn read_edits(
         policy_mistakes::refuse_misspelt_names(host, live, policies)?;
         Ok(edits)
     };
-    host.compute(&context.budget, parse_all).await
+    let edits = host.compute(&context.budget, parse_all).await?;
+    for ParsedEdit { edit, policy, .. } in edits.iter().filter(|parsed| !parsed.edit.is_imported) {
+        let inputs = policy.as_ref().map_or(&[][..], Policy::inputs);
+        policy_mistakes::refuse_patterns_as_inputs(
+            host,
+            context,
+            base,
+            stack,
+            &edit.folder,
+            inputs,
+        )
+        .await?;
+    }
+    Ok(edits)
 }
 
 fn malformed(folder: &RepoPath, cause: &impl std::fmt::Display) -> Error {

@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 
-use trunkline_model::{FileEntry, Mode, RepoPath};
+use trunkline_model::{FileEntry, Mode, RepoPath, Seq};
 use trunkline_policy::{POLICY_BYTES_MAX, Policy, is_misnamed_policy, simplified_name};
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::Tables;
 
-use crate::Host;
 use crate::contents::read_blobs;
+use crate::{Host, refuse_patterns};
 
 /// How many files with a name like `POLICY` are read for one stack.
 const LOOKALIKES_MAX: usize = 64;
@@ -50,6 +50,27 @@ pub(crate) async fn refuse_misnamed_files(
         }
     }
     Ok(())
+}
+
+/// Refuses the policy of `folder` if one of its `inputs` is a pattern or a list.
+pub(crate) async fn refuse_patterns_as_inputs(
+    host: &dyn Host,
+    context: &RequestContext,
+    base: Seq,
+    stack: &[NewChangeset],
+    folder: &RepoPath,
+    inputs: &[RepoPath],
+) -> Result<()> {
+    let is_written = |input: &RepoPath| {
+        stack.iter().any(|NewChangeset { changes, .. }| {
+            let next = changes.get(changes.partition_point(|change| change.path < *input));
+            next.is_some_and(|change| input.covers(&change.path))
+        })
+    };
+    let others = Vec::from_iter(inputs.iter().filter(|input| !is_written(input)).cloned());
+    let separator = if folder.is_root() { "" } else { "/" };
+    let problem = format!("one of the `inputs` of {folder}{separator}POLICY would guard nothing");
+    refuse_patterns(host, &context.budget, base, &others, &problem).await
 }
 
 /// Refuses a policy that names no token `Pat`, while there is a token `pat`.

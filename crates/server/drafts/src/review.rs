@@ -17,6 +17,7 @@ use trunkline_state::{
 
 use crate::Host;
 use crate::conditions::is_one_line;
+use crate::named_paths::widen_doubtful_guard;
 use crate::records::{read_record, record, require_open};
 use crate::reviewed::ReviewedVersion;
 use crate::stack::LoadedVersion;
@@ -203,8 +204,18 @@ pub(crate) async fn check(
     context: &RequestContext,
     id: &ChangeId,
     retry_id: RetryId,
-    result: CheckResult,
+    mut result: CheckResult,
 ) -> Result<()> {
+    if result.guard.is_some() && result.at.layer().is_some() {
+        let (id, at) = (id.clone(), result.at);
+        let find_version = move |host: &dyn Host, live: &dyn Tables| {
+            let record = read_record(live, &id)?;
+            check_tested_number(live, &host.info(), &record, at)?;
+            tested_version(live, &record, at)
+        };
+        let version = host.compute(&context.budget, find_version).await?;
+        Box::pin(widen_doubtful_guard(host, &context.budget, version, &mut result)).await?;
+    }
     let run = CheckRun { name: result.name.clone(), at: result.at, link: result.link.clone() };
     let operation = |version, is_required| DraftOperation::Check { version, result, is_required };
     report(host, context, id, retry_id, run, operation).await

@@ -18,6 +18,7 @@ use trunkline_state::{
 
 use crate::evidence::{approvable_files, drop_lapsed_results, merged_edits};
 use crate::lineage::is_clean_rebase;
+use crate::people::read_people;
 use crate::records::{
     ancestry, has_lost_contents, read_changes, read_existing_version, read_record, state_of,
 };
@@ -45,6 +46,8 @@ impl LoadedVersion {
         mut record: DraftRecord,
         version: DraftVersion,
     ) -> Result<Self> {
+        record.void_by_name(live).map_err(disk_error)?;
+        let people = read_people(live, &record)?;
         let changes = read_changes(live, budget, &version)?;
         let mut files = approvable_files(live, budget, &record, &version, &changes)?;
         let mut merged_edits = merged_edits(live, budget, &record, &changes, &mut files)?;
@@ -61,7 +64,7 @@ impl LoadedVersion {
             None => version.actor.clone(),
         };
         Ok(LoadedVersion {
-            reviewed: Arc::new(ReviewedVersion { record, version, saved_by, files }),
+            reviewed: Arc::new(ReviewedVersion { record, version, saved_by, people, files }),
             changes,
             merged_edits,
         })

@@ -143,10 +143,7 @@ async fn land_or_wait(
             token: token_id(caller),
             actor: caller.actor(),
             is_full_admin: caller.grant.is_full_admin(),
-            // A token from a sign-in is short by design, and a review may take days.
-            expires: caller
-                .random_serial
-                .map_or(caller.expires, |_| trunkline_model::Timestamp::MAX),
+            expires: caller.waiting_submit_expiry(),
             retry_id,
         };
         match record(host, context, id, retry_id, DraftOperation::Wait { version, submit, entry })

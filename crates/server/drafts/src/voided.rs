@@ -29,7 +29,8 @@ pub async fn voided_events(
     let read = move |_: &dyn Host, live: &dyn Tables| {
         let mut read_bytes = 0;
         for record in records_after(live, after.as_ref()) {
-            let record = record.map_err(disk_error)?;
+            let mut record = record.map_err(disk_error)?;
+            record.void_by_name(live).map_err(disk_error)?;
             read_bytes += RECORD_BYTES;
             if record.landed_as.is_none() {
                 read_bytes += record.history_bytes;

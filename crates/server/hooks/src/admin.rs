@@ -1,6 +1,6 @@
 //! Lists and changes the hooks. The caller must have checked that the token is an administrator's.
 
-use trunkline_drafts::Host;
+use trunkline_drafts::{Host, refuse_patterns};
 use trunkline_protocol::{Error, Hook, HookChange, HookList, HookSettings, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, HookCommand, disk_error, read_hooks, refusal_error, token_id};
@@ -26,6 +26,8 @@ pub async fn change(
     let receiver_host = match &change {
         HookChange::Add(settings) => {
             check_settings(settings)?;
+            let (paths, problem) = (settings.paths.paths(), "the hook would get no events");
+            refuse_patterns(host, &context.budget, host.info().head, paths, problem).await?;
             parse_url(&settings.url)?.host_str().map(str::to_owned)
         }
         _ => None,
@@ -77,19 +79,8 @@ fn check_settings(HookSettings { id, kinds, paths, .. }: &HookSettings) -> Resul
         )
     } else if !(1..=PATHS_MAX).contains(&paths.paths().len()) {
         format!("a hook may have 1 to {PATHS_MAX} paths; name the folders that hold them instead")
-    } else if let Some(path) =
-        paths.paths().iter().find(|path| path.as_str().is_some_and(is_mistyped))
-    {
-        format!(
-            "the hook would get no events for {path:?}; name a file or folder from the root, with no `*`, `:/` or outer spaces"
-        )
     } else {
         return Ok(());
     };
     Err(Error::invalid(problem))
-}
-
-/// A hook's path need not exist yet, so nothing else would tell that it never matches.
-fn is_mistyped(path: &str) -> bool {
-    path.contains('*') || path.starts_with(":/") || path.trim() != path
 }

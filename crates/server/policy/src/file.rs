@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 use trunkline_model::RepoPath;
 
-use crate::ContentPattern;
 use crate::inputs::Inputs;
 use crate::limits::{
     CHECKS_MAX, CONTENT_PATTERNS_MAX, DEADLINE_SECONDS_DEFAULT, DEADLINE_SECONDS_MAX,
     NAME_BYTES_MAX, NAMES_MAX, PATTERNS_MAX,
 };
 use crate::patterns::{PatternOwners, Patterns};
+use crate::{ContentPattern, new_files};
 
 /// The folder that `path` governs, if `path` names a `POLICY` file.
 pub fn policy_folder(path: &RepoPath) -> Option<RepoPath> {
@@ -70,8 +70,22 @@ impl Check {
 }
 
 impl Policy {
-    /// Parses the file of the root folder or of another folder.
+    /// Parses a new file of the root folder or of another folder.
     pub fn parse(text: &str, is_root: bool) -> Result<Policy, InvalidPolicy> {
+        Self::parse_with(text, is_root, new_files::check)
+    }
+
+    /// Parses a file that has landed. Its rules must never become stricter, because a stored file that
+    /// does not parse locks its folder.
+    pub fn parse_stored(text: &str, is_root: bool) -> Result<Policy, InvalidPolicy> {
+        Self::parse_with(text, is_root, |_| Ok(()))
+    }
+
+    fn parse_with(
+        text: &str,
+        is_root: bool,
+        check: fn(&Policy) -> Result<(), String>,
+    ) -> Result<Policy, InvalidPolicy> {
         let policy: Policy = toml::from_str(text).map_err(|cause| {
             let start = cause.span().map_or(0, |span| span.start);
             let line = 1 + text.bytes().take(start).filter(|byte| *byte == b'\n').count();
@@ -88,7 +102,16 @@ impl Policy {
             InvalidPolicy(format!("line {line}: {:.300}{hint}", cause.message()))
         })?;
         policy.check_form(is_root).map_err(InvalidPolicy)?;
+        check(&policy).map_err(InvalidPolicy)?;
+        // Compiling comes last, because the checks above bound its cost.
+        let mut patterns = policy.refuse_content.iter().flatten();
+        patterns.try_for_each(ContentPattern::check).map_err(InvalidPolicy)?;
         Ok(policy)
+    }
+
+    /// The paths under `inputs`.
+    pub fn inputs(&self) -> &[RepoPath] {
+        self.inputs.as_ref().map_or(&[], |inputs| &inputs.0)
     }
 
     /// Fails if this policy names a group that the root's policy does not define.
@@ -117,7 +140,7 @@ impl Policy {
         self.pattern.as_deref().unwrap_or_default()
     }
 
-    fn names(&self) -> impl Iterator<Item = &String> {
+    pub(crate) fn names(&self) -> impl Iterator<Item = &String> {
         self.owners
             .iter()
             .chain(&self.direct)

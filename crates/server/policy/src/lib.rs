@@ -18,23 +18,28 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod content_pattern;
 mod file;
 mod growth;
 mod inputs;
 mod limits;
 mod needs;
+mod new_files;
 mod patterns;
+mod people;
 mod queue;
 mod refused_content;
 mod release_owners;
 mod rules;
 mod set;
 
+pub use content_pattern::ContentPattern;
 pub use file::{InvalidPolicy, Policy, is_misnamed_policy, policy_folder, simplified_name};
 pub use growth::{TooManyPolicies, Writer};
 pub use limits::{DEADLINE_SECONDS_DEFAULT, NEEDS_MAX, POLICY_BYTES_MAX};
 pub use needs::{DraftReview, Evidence, Standing, paths_need};
+pub use people::{NameOrigin, People, Person};
 pub use queue::DefaultGuards;
-pub use refused_content::{ContentPattern, ContentScan, Suspect};
+pub use refused_content::{ContentScan, Suspect};
 pub use rules::{Exemptions, Governed, TouchedFile};
 pub use set::Policies;

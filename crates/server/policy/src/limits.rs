@@ -47,6 +47,10 @@ pub(crate) const INPUTS_MAX: usize = 1000;
 /// The length of `merge`, and of all `files` of one policy. Each changed file is compared with each pattern.
 pub(crate) const PATTERNS_MAX: usize = 64;
 
+/// How many folders deep a file may lie to be compared with patterns. Each of its folders is compared
+/// too, so the time grows with the square of the depth.
+pub(crate) const MATCHED_DEPTH_MAX: usize = 64;
+
 /// How long the queue waits for a run of a check, unless the policy says otherwise.
 pub const DEADLINE_SECONDS_DEFAULT: u32 = 3600;
 
@@ -55,6 +59,13 @@ pub(crate) const DEADLINE_SECONDS_MAX: u32 = 86_400;
 
 /// The length of `refuse_content`. Each pattern is one more pass over every file that lands.
 pub(crate) const CONTENT_PATTERNS_MAX: usize = 64;
+
+/// The text of one such pattern. Compiling takes up to 7 KiB of memory for each of its bytes.
+pub(crate) const CONTENT_PATTERN_BYTES_MAX: usize = 4096;
+
+/// How many character classes one file's patterns with the flag `u` may have. Folding the case of one
+/// takes up to 4 ms.
+pub(crate) const UNICODE_CLASSES_MAX: usize = 32;
 
 /// The size of one such pattern once it is compiled, and of its scratch space on each thread.
 pub(crate) const COMPILED_PATTERN_BYTES_MAX: usize = 256 << 10;

@@ -8,10 +8,11 @@ use trunkline_model::{
 use trunkline_protocol::{Need, NeedKind};
 
 use crate::limits::{
-    LISTED_MEMBERS_MAX, LISTED_OWNERS_MAX, NEED_PATHS_MAX, NEEDS_MAX, POLICY_EDITS_MAX,
+    LISTED_MEMBERS_MAX, LISTED_OWNERS_MAX, MATCHED_DEPTH_MAX, NEED_PATHS_MAX, NEEDS_MAX,
+    POLICY_EDITS_MAX,
 };
 use crate::rules::Rule;
-use crate::{Governed, TouchedFile, policy_folder};
+use crate::{Governed, People, TouchedFile, policy_folder};
 
 /// What speaks for a change.
 #[derive(Clone, Copy)]
@@ -30,6 +31,8 @@ pub struct DraftReview<'a> {
     pub version: &'a DraftVersion,
     /// Everyone who saved a version, and the people for whom they act.
     pub authors: &'a [String],
+    /// Who is behind the names of the authors and the reviewers.
+    pub people: &'a People,
     /// The newest vote of each reviewer.
     pub reviews: &'a [Review],
     /// The newest result of each check from each reporter, if it holds for the version.
@@ -42,7 +45,29 @@ pub struct DraftReview<'a> {
 impl DraftReview<'_> {
     /// Whether the actor, or the person for whom it acts, is an author.
     pub fn is_author(&self, actor: &Actor) -> bool {
-        actor.names().any(|name| self.authors.contains(name))
+        actor.names().any(|name| self.authors.iter().any(|it| self.people.are_same(it, name)))
+    }
+
+    fn may_be_author(&self, actor: &Actor) -> bool {
+        self.is_author(actor) || self.people.possible_alias(actor, self.authors).is_some()
+    }
+
+    /// Says why an approval from one of the names that `is_wanted` accepts has not been counted, if
+    /// only an administrator can tell that it should be.
+    fn doubt(&self, is_wanted: impl Fn(&str) -> bool) -> Option<String> {
+        let approvals = self.reviews.iter().filter(|review| review.vote == Vote::Approve);
+        let approvers = approvals.map(|review| &review.actor);
+        let mut approvers = approvers.filter(|it| is_wanted(&it.name) && !self.is_author(it));
+        let others = approvers.clone().map(|actor| actor.person().to_owned());
+        let others = Vec::from_iter(self.authors.iter().cloned().chain(others));
+        approvers.find_map(|actor| {
+            Some(format!(
+                "; {} and {} may be one person, until an administrator binds either name to its \
+                 holder's account with `trunkline token bind`",
+                actor.person(),
+                self.people.possible_alias(actor, &others)?
+            ))
+        })
     }
 }
 
@@ -55,7 +80,7 @@ pub enum Standing {
     Lapsed,
     /// The reviewer owns none of the files that need an approval.
     NotAnOwner,
-    /// The reviewer is an author, or an author's agent.
+    /// The reviewer is an author or an author's agent, or may be one under another name.
     Author,
 }
 
@@ -80,6 +105,7 @@ enum Lack<'a> {
         bytes_max: u64,
     },
     Administrator,
+    ShallowerPath,
 }
 
 /// The paths that have one lack.
@@ -134,17 +160,18 @@ impl<'a> Governed<'a> {
             let (Evidence::Direct(_, reviews) | Evidence::Draft(DraftReview { reviews, .. })) =
                 evidence;
             self.blocks(rule, reviews, &mut lacks);
-            let (reviews, draft) = match evidence {
+            let draft = match evidence {
                 Evidence::Direct(lander, _) if self.may_land_directly(rule, &lander.name) => {
                     continue;
                 }
-                Evidence::Direct(..) => (Vec::new(), None),
-                Evidence::Draft(draft) => (self.approvers(rule, draft), Some(draft)),
+                Evidence::Direct(..) => None,
+                Evidence::Draft(draft) => Some(draft),
             };
-            self.lack_of_approvals(rule, &reviews, &mut lacks);
+            self.lack_of_approvals(rule, draft, &mut lacks);
             self.lack_of_checks(rule, draft, &mut lacks);
         }
         lacks.add(Lack::Administrator, self.excess_policy_files.iter().map(|file| &file.path));
+        lacks.add(Lack::ShallowerPath, self.unmatched_files.iter().map(|file| &file.path));
         let describe = |(lack, paths)| self.describe(id, evidence, lack, paths);
         lacks.0.into_iter().map(describe).collect()
     }
@@ -161,7 +188,7 @@ impl<'a> Governed<'a> {
         let own =
             Vec::from_iter(rules.iter().filter(|rule| self.may_approve(rule, &approval.actor)));
         let is_newer = |file: &TouchedFile| file.approvable_since > approval.version;
-        if draft.is_author(&approval.actor) {
+        if draft.may_be_author(&approval.actor) {
             Standing::Author
         } else if own.is_empty() && !rules.is_empty() {
             Standing::NotAnOwner
@@ -197,17 +224,23 @@ impl<'a> Governed<'a> {
     fn approvers(&self, rule: &Rule<'a>, draft: DraftReview<'a>) -> Vec<&'a Review> {
         let counts = |review: &&Review| {
             review.vote == Vote::Approve
-                && !draft.is_author(&review.actor)
+                && !draft.may_be_author(&review.actor)
                 && self.may_approve(rule, &review.actor)
         };
         draft.reviews.iter().filter(counts).collect()
     }
 
-    fn lack_of_approvals(&self, rule: &Rule<'a>, approvals: &[&'a Review], lacks: &mut Lacks<'a>) {
+    fn lack_of_approvals(
+        &self,
+        rule: &Rule<'a>,
+        draft: Option<DraftReview<'a>>,
+        lacks: &mut Lacks<'a>,
+    ) {
         let required = self.approvals(rule);
         if required == 0 {
             return;
         }
+        let approvals = draft.map(|draft| self.approvers(rule, draft)).unwrap_or_default();
         let mut by_age = BTreeMap::<_, Vec<&RepoPath>>::new();
         for file in rule.files() {
             let age = (file.approvable_since, self.merged_from(rule, file));
@@ -217,8 +250,9 @@ impl<'a> Governed<'a> {
             let covering = approvals
                 .iter()
                 .filter(|review| review.version >= since || merged_from.contains(&review.version));
-            let people = BTreeSet::from_iter(covering.clone().map(|review| review.actor.person()));
-            let missing = required.saturating_sub(people.len() as u32);
+            let actors = covering.clone().map(|review| &review.actor);
+            let given = draft.map_or(0, |draft| draft.people.count(actors));
+            let missing = required.saturating_sub(given as u32);
             if missing > 0 {
                 let approved =
                     covering.flat_map(|it| it.actor.names()).map(String::as_str).collect();
@@ -285,7 +319,7 @@ impl<'a> Governed<'a> {
                 );
                 let listed = Vec::from_iter(owners.iter().copied()).join(", ");
                 let has_group = who.iter().any(|name| name.starts_with('@'));
-                let what = if owners.is_empty() {
+                let mut what = if owners.is_empty() {
                     format!("{count} from anyone who is not an author")
                 } else if has_group || who.len() >= missing as usize {
                     format!("{count} from an owner who is not an author ({listed})")
@@ -295,6 +329,12 @@ impl<'a> Governed<'a> {
                          administrator to override or to add an owner"
                     )
                 };
+                if let Evidence::Draft(draft) = evidence {
+                    what.extend(draft.doubt(|name| {
+                        owners.is_empty()
+                            || owners.iter().any(|it| self.policies.includes(it, name))
+                    }));
+                }
                 Need { who, approvals: Some(missing), ..need(NeedKind::Approval, &what) }
             }
             Lack::Unblock { owner } => {
@@ -310,6 +350,13 @@ impl<'a> Governed<'a> {
             Lack::SmallerFile { bytes_max } => {
                 need(NeedKind::SmallerFile, &format!("to stay within {bytes_max} bytes a file"))
             }
+            Lack::ShallowerPath => need(
+                NeedKind::Approval,
+                &format!(
+                    "an administrator's override, because `[[pattern]]` reaches only \
+                     {MATCHED_DEPTH_MAX} folders deep"
+                ),
+            ),
             Lack::Administrator => need(
                 NeedKind::Approval,
                 &format!(

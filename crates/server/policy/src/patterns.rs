@@ -4,7 +4,7 @@ use serde::Deserialize;
 use trunkline_git_format::ignore::IgnoreRules;
 use trunkline_model::{Guard, RepoPath};
 
-use crate::limits::{NAME_BYTES_MAX, PATTERNS_MAX};
+use crate::limits::{MATCHED_DEPTH_MAX, NAME_BYTES_MAX, PATTERNS_MAX};
 
 /// One table `[[pattern]]`.
 #[derive(Debug, PartialEq, Deserialize)]
@@ -48,4 +48,8 @@ impl Patterns {
         let mut paths = std::iter::once((file.as_bytes(), false)).chain(folders);
         paths.find_map(|(path, is_folder)| self.rules.ignores(path.get(start..)?, is_folder))
     }
+}
+
+pub(crate) fn is_too_deep_to_match(file: &RepoPath) -> bool {
+    file.folders_above().nth(MATCHED_DEPTH_MAX).is_some()
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use trunkline_model::RepoPath;
 
 use crate::Governed;
+use crate::patterns::is_too_deep_to_match;
 use crate::rules::Rule;
 
 /// The required checks, by their names and who may report them. Each has the paths on which it
@@ -24,7 +25,7 @@ impl<'a> Governed<'a> {
         for file in self.binding_policies() {
             let policy = file.policy();
             for (name, check) in &policy.check {
-                let inputs = policy.inputs.iter().flat_map(|inputs| &inputs.0);
+                let inputs = policy.inputs().iter();
                 let paths = guards.entry((name.clone(), check.by.clone())).or_default();
                 paths.extend(inputs.chain([&file.folder]).cloned());
             }
@@ -58,6 +59,7 @@ impl<'a> Governed<'a> {
     pub(crate) fn is_mergeable(&self, rule: &Rule<'a>, path: &RepoPath) -> bool {
         let mut inherited = self.chain_of_files(rule).zip(self.inherited(rule));
         !path.is_policy_file()
+            && !is_too_deep_to_match(path)
             && inherited
                 .find_map(|(file, policy)| policy.merge.as_ref()?.verdict(&file.folder, path))
                 .unwrap_or(false)

@@ -1,55 +1,13 @@
 //! The key `refuse_content`: regular expressions that no written file may match.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use quick_cache::sync::Cache;
-use regex::bytes::{Regex, RegexBuilder};
-use serde::Deserialize;
 use trunkline_model::{ChangeId, Content, FileEntry, Object, ObjectId, RepoPath};
 use trunkline_protocol::{Error, Need, NeedKind, NewChangeset};
 
-use crate::limits::{COMPILED_PATTERN_BYTES_MAX, COMPILED_PATTERNS_MAX, MATCH_OVERLAP_BYTES};
-use crate::{Exemptions, Governed, Policies, TouchedFile, paths_need};
-
-static COMPILED: LazyLock<Cache<Arc<str>, Arc<Regex>>> =
-    LazyLock::new(|| Cache::new(COMPILED_PATTERNS_MAX));
-
-/// One well-formed item of `refuse_content`.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(try_from = "String")]
-pub struct ContentPattern(Arc<str>);
-
-impl TryFrom<String> for ContentPattern {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        let pattern = ContentPattern(text.as_str().into());
-        let mistake = match pattern.compiled() {
-            Ok(regex) if regex.is_match(b"") => "it matches an empty text".to_owned(),
-            Ok(_) => return Ok(pattern),
-            Err(cause) => cause.to_string().lines().last().unwrap_or_default().to_owned(),
-        };
-        Err(format!("`refuse_content` cannot use the regular expression {text:.80?} ({mistake})"))
-    }
-}
-
-impl ContentPattern {
-    /// The pattern as the policy has it.
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-
-    fn compiled(&self) -> Result<Arc<Regex>, regex::Error> {
-        COMPILED.get_or_insert_with(&self.0, || {
-            // Without Unicode, `.` and negated classes also match in a file that is not UTF-8.
-            let mut builder = RegexBuilder::new(&self.0);
-            builder.unicode(false).multi_line(true).crlf(true);
-            builder.size_limit(COMPILED_PATTERN_BYTES_MAX);
-            builder.dfa_size_limit(COMPILED_PATTERN_BYTES_MAX).build().map(Arc::new)
-        })
-    }
-}
+use crate::limits::MATCH_OVERLAP_BYTES;
+use crate::{ContentPattern, Exemptions, Governed, Policies, TouchedFile, paths_need};
 
 impl<'a> Governed<'a> {
     /// Each written file that must not match some patterns, with those patterns. A `POLICY` file is
@@ -143,10 +101,42 @@ impl Suspect {
 /// Searches one file, which arrives in consecutive pieces.
 #[derive(Debug, Clone, Default)]
 pub struct ContentScan {
-    /// The end of the earlier pieces. This is `None` before the first piece.
-    tail: Option<Vec<u8>>,
-    /// Where a search of `tail` starts. The byte before only tells `^` and `\b` what precedes.
+    /// The last byte of the earlier pieces.
+    last_byte: Option<u8>,
+    /// One for each of the [`FORMS`].
+    windows: [Window; FORMS.len()],
+}
+
+/// The forms in which a file is searched. Each tells from a byte and the one before it whether it stays.
+const FORMS: [fn(u8, Option<u8>) -> bool; 3] = [
+    |_, _| true,
+    // CRLF reads as LF, and ASCII characters in UTF-16 or UTF-32 read as they do in UTF-8.
+    |byte, _| !matches!(byte, 0 | b'\r'),
+    // Likewise for UTF-16, but the zeros between two strings of a binary file still part them.
+    |byte, before| byte != b'\r' && (byte != 0 || before == Some(0)),
+];
+
+/// The end of one form of a file, as far as the file has arrived.
+#[derive(Debug, Clone, Default, PartialEq)]
+struct Window {
+    text: Vec<u8>,
+    /// Where a search starts. The byte before only tells `^` and `\b` what precedes.
     start: usize,
+}
+
+impl Window {
+    fn matches(&self, regex: &regex::bytes::Regex, is_last: bool) -> bool {
+        // A match that ends with the piece may rely on `$`, so the next piece decides.
+        regex.find_at(&self.text, self.start).is_some_and(|found| {
+            is_last || found.end() < self.text.len() || found.len() > MATCH_OVERLAP_BYTES
+        })
+    }
+
+    fn keep_overlap(&mut self) {
+        let kept_from = self.text.len().saturating_sub(MATCH_OVERLAP_BYTES + 1);
+        self.start |= usize::from(kept_from > 0);
+        self.text = self.text[kept_from..].to_vec();
+    }
 }
 
 impl ContentScan {
@@ -157,36 +147,36 @@ impl ContentScan {
         mut piece: &[u8],
         is_last: bool,
     ) -> Option<&'p ContentPattern> {
-        if self.tail.is_none() {
+        if self.last_byte.is_none() {
             let ([0xff, 0xfe, text @ ..]
             | [0xfe, 0xff, text @ ..]
             | [0xef, 0xbb, 0xbf, text @ ..]
             | text) = piece;
             piece = text;
         }
-        let mut text = self.tail.take().unwrap_or_default();
-        text.extend_from_slice(piece);
-        // Without these bytes, CRLF reads as LF, and ASCII characters in UTF-16 read as they do in UTF-8.
-        let plain = (text.contains(&0) || text.contains(&b'\r')).then(|| {
-            let (before, searched) = text.split_at(self.start);
-            let kept = searched.iter().filter(|byte| !matches!(byte, 0 | b'\r'));
-            // The byte before may be half of a letter.
-            let before = before.iter().map(|byte| if *byte == 0 { &b'_' } else { byte });
-            Vec::from_iter(before.chain(kept).copied())
-        });
-        let kept_from = text.len().saturating_sub(MATCH_OVERLAP_BYTES + 1);
+        let is_plain = !piece.contains(&0) && !piece.contains(&b'\r');
+        // All forms of a small text file are equal.
+        let is_whole = is_last && self.last_byte.is_none();
+        let windows = &mut self.windows[..if is_plain && is_whole { 1 } else { FORMS.len() }];
+        for (window, stays) in windows.iter_mut().zip(FORMS) {
+            let mut before = self.last_byte;
+            match is_plain {
+                true => window.text.extend_from_slice(piece),
+                false => {
+                    window.text.extend(piece.iter().filter(|&&it| stays(it, before.replace(it))))
+                }
+            }
+        }
+        let mut distinct = Vec::from_iter(windows.iter());
+        distinct.dedup();
         let found = patterns.iter().find(|pattern| {
             let regex = pattern.compiled().expect("it compiled when it was parsed");
-            plain.iter().chain([&text]).any(|text| {
-                // A match that ends with the piece may rely on `$`, so the next piece decides.
-                let is_certain = |found: regex::bytes::Match| {
-                    is_last || found.end() < text.len() || found.len() > MATCH_OVERLAP_BYTES
-                };
-                regex.find_at(text, self.start).is_some_and(is_certain)
-            })
+            distinct.iter().any(|window| window.matches(&regex, is_last))
         });
-        self.start |= usize::from(kept_from > 0);
-        self.tail = Some(if is_last { Vec::new() } else { text[kept_from..].to_vec() });
+        if !is_last {
+            windows.iter_mut().for_each(Window::keep_overlap);
+            self.last_byte = piece.last().copied().or(self.last_byte);
+        }
         found
     }
 }
@@ -196,8 +186,7 @@ mod tests {
     use super::*;
 
     fn matches(pattern: &str, pieces: &[&[u8]]) -> bool {
-        let (patterns, mut scan) =
-            ([pattern.to_owned().try_into().unwrap()], ContentScan::default());
+        let (patterns, mut scan) = ([pattern.to_owned().into()], ContentScan::default());
         let mut numbered = pieces.iter().zip(1..);
         numbered
             .any(|(piece, number)| scan.find(&patterns, piece, number == pieces.len()).is_some())
@@ -231,9 +220,34 @@ mod tests {
     }
 
     #[test]
+    fn zeros_around_a_key_in_utf_16_do_not_hide_it() {
+        let wide = |text: &str| Vec::from_iter(text.bytes().flat_map(|byte| [byte, 0]));
+        for (neighbour, zeros) in [("", 2 * MATCH_OVERLAP_BYTES), ("word", 2), ("word", 70_000)] {
+            let text = [wide(neighbour), wide("KEY12"), wide(neighbour)].join(&vec![0; zeros][..]);
+            for cut in (zeros..zeros + 20).chain([text.len() - 1]) {
+                let pieces = [&text[..cut], &text[cut..]];
+                assert!(matches(r"\bKEY\d\d\b", &pieces), "{zeros} zeros, cut at {cut}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_case_of_any_letter_can_be_ignored() {
+        assert!(matches("(?i)nur für д+.", &["NUR FÜR дД".as_bytes(), b"\xff"]));
+        assert!(!matches("für", &["fÜr".as_bytes()]));
+        assert!(matches(r"(?i)f\xfcr", &[b"F\xfcR"]));
+    }
+
+    #[test]
+    fn a_backspace_in_a_stored_pattern_is_the_word_boundary_that_was_typed() {
+        assert!(matches("\u{8}KEY\u{8}", &[b"a KEY\n"]));
+        assert!(!matches("\u{8}KEY\u{8}", &[b"MONKEY\n"]));
+    }
+
+    #[test]
     fn a_useless_pattern_is_refused() {
         for text in ["", "a*", "(", r"(\w{999}){999}"] {
-            assert!(ContentPattern::try_from(text.to_owned()).is_err(), "{text}");
+            assert!(ContentPattern::from(text.to_owned()).check().is_err(), "{text}");
         }
     }
 }

@@ -37,19 +37,15 @@ impl Policies {
 }
 
 impl DraftReview<'_> {
-    /// Those who stand behind all of the draft's `files`: its only author, and its approvers.
-    pub fn backers<'a>(
+    /// Those whose approvals cover all of the draft's `files`.
+    pub fn approvers_of_all<'a>(
         &'a self,
-        saved_by: &'a Actor,
         files: &'a [TouchedFile],
     ) -> impl Iterator<Item = &'a Actor> {
-        let is_only_author =
-            self.authors.iter().all(|author| saved_by.names().any(|name| name == author));
         let since = files.iter().map(|file| file.approvable_since).max();
         let since = since.unwrap_or(self.version.saved_as());
         let covers_all =
             move |review: &&Review| review.vote == Vote::Approve && review.version >= since;
-        let approvers = self.reviews.iter().filter(covers_all).map(|review| &review.actor);
-        approvers.chain(is_only_author.then_some(saved_by))
+        self.reviews.iter().filter(covers_all).map(|review| &review.actor)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use trunkline_model::{RepoPath, VersionNumber};
 
 use crate::limits::POLICY_EDITS_MAX;
-use crate::patterns::PatternOwners;
+use crate::patterns::{PatternOwners, is_too_deep_to_match};
 use crate::set::PolicyFile;
 use crate::{Policies, Policy, policy_folder};
 
@@ -75,6 +75,8 @@ pub struct Governed<'a> {
     /// The changed `POLICY` files after the first [`POLICY_EDITS_MAX`]. Only an administrator may
     /// change that many at once.
     pub(crate) excess_policy_files: Vec<&'a TouchedFile>,
+    /// The files whose owners are not known, because they lie too deep to be compared with patterns.
+    pub(crate) unmatched_files: Vec<&'a TouchedFile>,
     rule_of_folder: HashMap<&'a [u8], usize>,
     /// By a folder's rule, and the owners that take the place of that rule's own.
     rule_of_pattern: HashMap<(usize, &'a [String]), usize>,
@@ -91,14 +93,7 @@ struct Descent<'a> {
 impl Policies {
     /// Finds the rules for the files of a change, which must be sorted by path.
     pub fn govern<'a>(&'a self, files: &'a [TouchedFile], exemptions: Exemptions) -> Governed<'a> {
-        let mut governed = Governed {
-            policies: self,
-            rules: Vec::new(),
-            excess_policy_files: Vec::new(),
-            rule_of_folder: HashMap::new(),
-            rule_of_pattern: HashMap::new(),
-            exemptions,
-        };
+        let mut governed = Governed::new(self, exemptions);
         if self.is_empty() {
             return governed;
         }
@@ -116,7 +111,7 @@ impl Policies {
                 }
             }
             if let Some(nearest) = nearest {
-                let rule = governed.pattern_rule(nearest, &file.path).unwrap_or(nearest);
+                let rule = governed.pattern_rule(nearest, file).unwrap_or(nearest);
                 governed.rules[rule].own_files.push(file);
             }
         }
@@ -125,9 +120,34 @@ impl Policies {
         }
         governed
     }
+
+    /// How many policies lie above the files. The result is `None` if one of them has a `[[pattern]]`,
+    /// or if a file is a policy, because the count then says little about how long [`Self::govern`] takes.
+    pub fn count_above(&self, files: &[TouchedFile]) -> Option<usize> {
+        let (mut governed, mut descent) =
+            (Governed::new(self, Exemptions::default()), Descent::default());
+        for file in files {
+            governed.nearest_rule(&mut descent, &file.path);
+        }
+        let is_plain = governed.rules.iter().all(|rule| rule.file.policy().patterns().is_empty())
+            && !files.iter().any(|file| file.path.is_policy_file());
+        is_plain.then_some(governed.rules.len())
+    }
 }
 
 impl<'a> Governed<'a> {
+    fn new(policies: &'a Policies, exemptions: Exemptions) -> Self {
+        Governed {
+            policies,
+            rules: Vec::new(),
+            excess_policy_files: Vec::new(),
+            unmatched_files: Vec::new(),
+            rule_of_folder: HashMap::new(),
+            rule_of_pattern: HashMap::new(),
+            exemptions,
+        }
+    }
+
     /// The rule of the nearest folder above `path` that has a policy.
     fn nearest_rule(&mut self, descent: &mut Descent<'a>, path: &'a RepoPath) -> Option<usize> {
         let bytes = path.as_bytes();
@@ -158,8 +178,12 @@ impl<'a> Governed<'a> {
     }
 
     /// The rule of a file that matches a pattern. The last match of the nearest policy holds.
-    fn pattern_rule(&mut self, nearest: usize, path: &RepoPath) -> Option<usize> {
-        let rule @ &Rule { file, parent, .. } = &self.rules[nearest];
+    fn pattern_rule(&mut self, nearest: usize, touched: &'a TouchedFile) -> Option<usize> {
+        let (rule @ &Rule { file, parent, .. }, path) = (&self.rules[nearest], &touched.path);
+        if self.inherited(rule).any(|it| !it.patterns().is_empty()) && is_too_deep_to_match(path) {
+            self.unmatched_files.push(touched);
+            return None;
+        }
         let found =
             self.chain_of_files(rule).zip(self.inherited(rule)).find_map(|(file, policy)| {
                 let matches = |pattern: &&PatternOwners| {

@@ -31,7 +31,8 @@ pub(crate) struct PolicyFile {
 impl PolicyFile {
     pub(crate) fn policy(&self) -> &Policy {
         self.parsed.get_or_init(|| {
-            Policy::parse(&self.text, self.folder.is_root()).unwrap_or_else(|_| Policy::locked())
+            Policy::parse_stored(&self.text, self.folder.is_root())
+                .unwrap_or_else(|_| Policy::locked())
         })
     }
 

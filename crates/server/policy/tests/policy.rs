@@ -85,6 +85,7 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
         is_tested_by_queue: false,
         version: &version,
         authors: &["ada".into()],
+        people: &Default::default(),
         reviews: &reviews,
         checks: &checks,
     };
@@ -277,4 +278,17 @@ fn the_last_pattern_of_the_nearest_policy_names_a_files_owners() {
     for files in ["", "'./api'", r"'api\x'", "'*.{c,h}'", &["'x'"; 65].join(",")] {
         assert!(Policy::parse(&pattern(files, "api"), true).is_err(), "{files}");
     }
+}
+
+#[test]
+fn a_file_that_is_too_deep_for_the_patterns_above_it_needs_an_override() {
+    let policies = policies(&[(
+        "a",
+        "direct = ['bot']\n[[pattern]]\nfiles = ['**/gen/*']\nowners = ['olga']",
+    )]);
+    let deep = |top: &str, depth: usize| format!("{}file", format!("{top}/").repeat(depth));
+    let need_count = |path: String| direct(&policies, "bot", &path).len();
+    assert_eq!([deep("a", 64), deep("a", 65), deep("b", 2000)].map(need_count), [0, 1, 0]);
+    let count = |path: &str| policies.count_above(&[TouchedFile::new(path.parse().unwrap(), None)]);
+    assert_eq!(["a/file", "b/file"].map(count), [None, Some(0)]);
 }

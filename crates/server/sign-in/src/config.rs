@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use trunkline_model::{Guard, RepoPath};
 use trunkline_protocol::{Grant, Role};
 
 use crate::TrustRule;
@@ -37,8 +38,7 @@ struct WorkloadConfig {
     subject: String,
     name: String,
     role: Role,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    paths: Vec<String>,
+    paths: Option<Vec<String>>,
     #[serde(rename = "for")]
     acts_for: Option<String>,
     lifetime: Option<String>,
@@ -104,13 +104,20 @@ impl SignInConfig {
 impl WorkloadConfig {
     fn to_rule(&self) -> Result<TrustRule, String> {
         let path = |text: &String| {
-            let parsed = nonempty("paths", text.trim_end_matches('/'))?.parse();
-            parsed.map_err(|cause| format!("the path {text:?} is wrong: {cause}"))
+            let parsed = nonempty("paths", Guard::trim(text).trim_end_matches('/'))?.parse();
+            let path: RepoPath =
+                parsed.map_err(|cause| format!("the path {text:?} is wrong: {cause}"))?;
+            path.check_literal().map(|()| path).map_err(|cause| format!("the path {cause}"))
         };
+        if self.paths.as_ref().is_some_and(Vec::is_empty) {
+            return Err("`paths` is an empty list; name a folder, or leave the key out to allow \
+                        every path"
+                .into());
+        }
         let grant = Grant {
             name: nonempty("name", &self.name)?,
             role: self.role,
-            paths: self.paths.iter().map(path).collect::<Result<_, _>>()?,
+            paths: self.paths.iter().flatten().map(path).collect::<Result<_, _>>()?,
             acts_for: self.acts_for.as_deref().map(|name| nonempty("for", name)).transpose()?,
         };
         grant.check_form().map_err(|error| error.message)?;
@@ -199,6 +206,9 @@ mod tests {
             ("\"job\"", "'cache:eu'", "that of a node"),
             ("'read'", "'read'\npaths = ['app']", "a read token can read everything"),
             ("'read'", "'land'\npaths = ['']", "`paths` is missing or empty"),
+            ("'read'", "'land'\npaths = []", "`paths` is an empty list"),
+            ("'read'", "'land'\npaths = ['app/**']", "looks like a pattern"),
+            ("'read'", "'land'\npaths = ['app, lib']", "looks like a list"),
             ("'read'", "'land'\npath = ['app']", "unknown field `path`"),
             ("'read'", "'admin'\npaths = ['app']", "cannot have paths"),
             ("'read'", "'land'\noffline = true", "an offline token must"),

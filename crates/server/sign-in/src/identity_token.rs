@@ -85,8 +85,10 @@ impl<'a> IdentityToken<'a> {
         (validation.leeway, validation.reject_tokens_expiring_in_less_than) =
             (CLOCK_SKEW_S, CLOCK_SKEW_S);
         let wanted_id = &self.header.kid;
-        let mut keys =
-            published.keys.iter().filter(|(id, _)| wanted_id.is_none() || id == wanted_id);
+        let mut keys = published
+            .keys
+            .iter()
+            .filter(|(id, _)| wanted_id.is_none() || id.is_none() || id == wanted_id);
         keys.find_map(|(_, key)| match jsonwebtoken::decode(self.text, key, &validation) {
             Ok(token) => Some(Ok(token.claims)),
             Err(error) => Some(Err(match error.kind() {

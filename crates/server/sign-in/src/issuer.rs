@@ -19,8 +19,11 @@ use trunkline_protocol::{Error, Result};
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// However many forged tokens arrive, the issuer is asked no more often than this.
 const REFRESH_PAUSE: Duration = Duration::from_secs(1);
-/// A command that renews its token waits this long for a provider that hangs.
+/// While the issuer does not answer, its keys are trusted for this long. It may have withdrawn one.
+const KEY_AGE_MAX: Duration = Duration::from_secs(3600);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// A code or a refresh token may work only once, so giving up on the answer can end a sign-in.
+const POST_TIMEOUT: Duration = Duration::from_secs(20);
 /// Anybody can make a request wait for the issuer. The other exchanges must still find room.
 const WAITERS_MAX: usize = 128;
 const RESPONSE_BYTES_MAX: usize = 1 << 20;
@@ -46,6 +49,7 @@ pub(crate) struct Published {
     pub(crate) discovery: Discovery,
     /// Each key for signatures, with its id.
     pub(crate) keys: Vec<(Option<String>, DecodingKey)>,
+    fetched_at: Instant,
 }
 
 /// The issuers of workloads publish only the first two fields.
@@ -119,10 +123,10 @@ impl Issuer {
         }
     }
 
-    /// The last copy. This waits only if there is none yet.
+    /// The last copy. This waits only if there is none yet, or if it is too old to be trusted.
     pub(crate) async fn published(&self) -> Result<Arc<Published>> {
         let known = self.newest.borrow().published.clone();
-        match known {
+        match known.filter(|known| known.fetched_at.elapsed() < KEY_AGE_MAX) {
             Some(published) => Ok(published),
             None => self.refreshed().await,
         }
@@ -150,13 +154,23 @@ impl Issuer {
                 .failure(format!("it calls itself {name:?}, and `issuer` must be exactly that")));
         }
         let set: KeySet = self.get_json(http::Request::get(&discovery.jwks_uri)).await?;
-        let usable = |key| {
+        let usable = |mut key: serde_json::Value| {
+            // Against the standard, some issuers pad these numbers, or use the other alphabet of Base64.
+            for field in ["n", "e", "x", "y"] {
+                if let Some(serde_json::Value::String(text)) = key.get_mut(field) {
+                    *text = text.trim_end_matches('=').replace('+', "-").replace('/', "_");
+                }
+            }
             let key: Jwk = serde_json::from_value(key).ok()?;
             let is_for_signatures = key.common.public_key_use != Some(PublicKeyUse::Encryption);
             let decoded = DecodingKey::from_jwk(&key).ok().filter(|_| is_for_signatures)?;
             Some((key.common.key_id, decoded))
         };
-        Ok(Published { discovery, keys: set.keys.into_iter().filter_map(usable).collect() })
+        Ok(Published {
+            discovery,
+            keys: set.keys.into_iter().filter_map(usable).collect(),
+            fetched_at: Instant::now(),
+        })
     }
 
     pub(crate) async fn get_json<T: DeserializeOwned>(
@@ -176,8 +190,9 @@ impl Issuer {
     pub(crate) async fn send(&self, request: HttpRequest) -> Result<HttpResponse> {
         self.endpoint(&Some(request.uri().to_string()))?;
         let failed = |cause: reqwest::Error| self.failure(describe(&cause));
-        let response =
-            self.http.execute(request.try_into().map_err(failed)?).await.map_err(failed)?;
+        let mut request = reqwest::Request::try_from(request).map_err(failed)?;
+        *request.timeout_mut() = (request.method() == http::Method::POST).then_some(POST_TIMEOUT);
+        let response = self.http.execute(request).await.map_err(failed)?;
         let (head, body) = http::Response::from(response).into_parts();
         let body = Limited::new(body, RESPONSE_BYTES_MAX).collect().await;
         Ok(HttpResponse::from_parts(
@@ -208,4 +223,21 @@ impl Issuer {
 /// The innermost cause, such as a refused connection or a bad certificate.
 fn describe(error: &dyn std::error::Error) -> String {
     error.source().map_or_else(|| error.to_string(), describe)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn keys_that_cannot_be_fetched_again_are_trusted_only_for_a_while() {
+        let issuer = Issuer::new("http://127.0.0.1:1").unwrap();
+        let discovery = serde_json::from_str(r#"{"issuer": "", "jwks_uri": ""}"#).unwrap();
+        let published = Published { discovery, keys: Vec::new(), fetched_at: Instant::now() };
+        issuer.newest.send_modify(|newest| newest.published = Some(Arc::new(published)));
+        sleep(KEY_AGE_MAX / 2).await;
+        assert!(issuer.published().await.is_ok());
+        sleep(KEY_AGE_MAX / 2).await;
+        assert!(issuer.published().await.is_err_and(|error| error.is_retryable()));
+    }
 }

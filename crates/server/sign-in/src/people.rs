@@ -5,11 +5,14 @@
 //! start a new sign-in after its own has been revoked.
 
 use std::path::Path;
+use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use oauth2::basic::{
     BasicErrorResponse, BasicErrorResponseType, BasicRevocationErrorResponse,
     BasicTokenIntrospectionResponse, BasicTokenType,
 };
+use oauth2::url::form_urlencoded::byte_serialize;
 use oauth2::{
     AuthUrl, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointNotSet, EndpointSet,
     ExtraTokenFields, HttpRequest, HttpResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl,
@@ -33,6 +36,7 @@ use crate::names::ClaimedName;
 const PENDING_LIFETIME_S: i64 = 15 * 60;
 /// Anybody can send a code, and each code costs a request to the provider.
 const REDEMPTIONS_AT_ONCE_MAX: usize = 64;
+const PROFILE_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 
 type Tokens = StandardTokenResponse<IdTokenField, BasicTokenType>;
 type Client = oauth2::Client<
@@ -179,7 +183,9 @@ impl People {
         let _place = self.redemptions.try_acquire().map_err(|_| self.issuer.too_many_waiting())?;
         let client = self.client().await?.set_redirect_uri(pending.redirect_uri);
         let request = client.exchange_code(code).set_pkce_verifier(pending.verifier);
-        let tokens = request.request_async(self).await.map_err(|error| self.token_error(error))?;
+        let tokens = request.request_async(self).await.map_err(|error| {
+            self.token_error(error, "its code has expired, or a request that failed has used it up")
+        })?;
         let id_token = tokens.extra_fields().id_token.as_deref().unwrap_or_default();
         let claims = IdentityToken::parse(id_token)?.verify(&self.issuer).await?;
         let (client_id, party) = (&self.settings.client_id, &claims.others["azp"]);
@@ -195,16 +201,36 @@ impl People {
         })
     }
 
-    async fn name_of(&self, claims: &Claims, tokens: &Tokens) -> Result<ClaimedName> {
-        let (claim, mut profile) = (&self.settings.name_claim, claims.others.clone());
-        profile["sub"] = claims.subject.clone().into();
-        // By the standard, the code flow gives a profile only at the endpoint `userinfo`.
-        if profile[claim].is_null() {
-            let endpoint = &self.issuer.published().await?.discovery.userinfo_endpoint;
-            let request = http::Request::get(self.issuer.endpoint(endpoint)?.as_str())
-                .header("authorization", format!("Bearer {}", tokens.access_token().secret()));
-            profile = self.issuer.get_json(request).await?;
+    /// The claims about the person. By the standard, the code flow gives them only at the endpoint
+    /// `userinfo`, and an identity token may have an address without saying whether it is verified.
+    async fn profile(&self, claims: &Claims, tokens: &Tokens) -> Result<Value> {
+        let (claim, mut own) = (&self.settings.name_claim, claims.others.clone());
+        own["sub"] = claims.subject.clone().into();
+        let endpoint = &self.issuer.published().await?.discovery.userinfo_endpoint;
+        let is_unsure = claim == "email" && own["email_verified"].is_null() && endpoint.is_some();
+        if !own[claim].is_null() && !is_unsure {
+            return Ok(own);
         }
+        let url = self.issuer.endpoint(endpoint)?;
+        let ask = || {
+            let bearer = format!("Bearer {}", tokens.access_token().secret());
+            self.issuer.get_json(http::Request::get(url.as_str()).header("authorization", bearer))
+        };
+        // The code is used up, so the caller cannot repeat this step.
+        let mut answer: Result<serde_json::Map<_, _>> = ask().await;
+        for pause in PROFILE_RETRY_PAUSES {
+            if answer.is_err() {
+                tokio::time::sleep(pause).await;
+                answer = ask().await;
+            }
+        }
+        let mut profile = answer?;
+        profile.entry(claim).or_insert_with(|| own[claim].clone());
+        Ok(profile.into())
+    }
+
+    async fn name_of(&self, claims: &Claims, tokens: &Tokens) -> Result<ClaimedName> {
+        let (claim, profile) = (&self.settings.name_claim, self.profile(claims, tokens).await?);
         let verified = &profile["email_verified"];
         match &profile[claim] {
             _ if profile["sub"] != claims.subject => {
@@ -228,7 +254,10 @@ impl People {
     pub async fn refresh(&self, renewal: Renewal) -> Result<Renewal> {
         let client = self.client().await?;
         let request = client.exchange_refresh_token(&renewal.refresh_token);
-        let tokens = request.request_async(self).await.map_err(|error| self.token_error(error))?;
+        let tokens = request
+            .request_async(self)
+            .await
+            .map_err(|error| self.token_error(error, "the provider does not accept it any more"))?;
         let refresh_token = tokens.refresh_token().cloned().unwrap_or(renewal.refresh_token);
         Ok(Renewal { refresh_token, ..renewal })
     }
@@ -237,13 +266,20 @@ impl People {
     pub async fn end(&self, renewal: Renewal) -> Result<()> {
         let endpoint = &self.issuer.published().await?.discovery.revocation_endpoint;
         // `oauth2` revokes only over HTTPS, even on loopback, so this request is written by hand.
-        let form = [
-            ("token", Some(renewal.refresh_token.secret())),
-            ("client_id", Some(&self.settings.client_id)),
-            ("client_secret", self.client_secret.as_ref().map(ClientSecret::secret)),
-        ];
-        let request = http::Request::post(self.issuer.endpoint(endpoint)?.as_str())
-            .header("content-type", "application/x-www-form-urlencoded")
+        let mut form = vec![("token", renewal.refresh_token.secret())];
+        let mut request = http::Request::post(self.issuer.endpoint(endpoint)?.as_str())
+            .header("content-type", "application/x-www-form-urlencoded");
+        // The client identifies itself as it has done at the token endpoint.
+        match &self.client_secret {
+            Some(secret) => {
+                let [id, secret] = [&self.settings.client_id, secret.secret()]
+                    .map(|text| String::from_iter(byte_serialize(text.as_bytes())));
+                let credentials = BASE64_STANDARD.encode(format!("{id}:{secret}"));
+                request = request.header("authorization", format!("Basic {credentials}"));
+            }
+            None => form.push(("client_id", &self.settings.client_id)),
+        }
+        let request = request
             .body(serde_urlencoded::to_string(form).expect("the form holds only texts").into());
         match self.issuer.send(request.map_err(|cause| self.issuer.failure(cause))?).await?.status()
         {
@@ -280,15 +316,20 @@ impl People {
     }
 
     /// Only `invalid_grant` says something about the person. Any other error may pass, and must end no sign-in.
-    fn token_error(&self, error: RequestTokenError<Error, BasicErrorResponse>) -> Error {
+    fn token_error(
+        &self,
+        error: RequestTokenError<Error, BasicErrorResponse>,
+        if_invalid: &str,
+    ) -> Error {
         match error {
             RequestTokenError::ServerResponse(answer) => match answer.error() {
-                BasicErrorResponseType::InvalidGrant => {
-                    failed("the provider does not accept it any more")
-                }
+                BasicErrorResponseType::InvalidGrant => failed(if_invalid),
                 _ => self.issuer.failure(answer),
             },
             RequestTokenError::Request(error) => error,
+            RequestTokenError::Parse(cause, _) => {
+                self.issuer.failure(format!("its answer is malformed at `{}`", cause.path()))
+            }
             other => self.issuer.failure(other),
         }
     }
@@ -299,8 +340,15 @@ impl<'a> oauth2::AsyncHttpClient<'a> for People {
     type Future = futures::future::BoxFuture<'a, Result<HttpResponse>>;
 
     fn call(&'a self, request: HttpRequest) -> Self::Future {
-        Box::pin(self.issuer.send(request))
+        Box::pin(async { Ok(self.issuer.send(request).await?.map(without_unused_fields)) })
     }
+}
+
+/// Providers give these fields of an answer in forms that `oauth2` refuses, such as a number as text.
+fn without_unused_fields(body: Vec<u8>) -> Vec<u8> {
+    let Ok(Value::Object(mut fields)) = serde_json::from_slice(&body) else { return body };
+    fields.retain(|name, _| name != "expires_in" && name != "scope");
+    Value::from(fields).to_string().into()
 }
 
 fn failed(reason: impl std::fmt::Display) -> Error {

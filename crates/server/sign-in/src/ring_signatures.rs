@@ -46,6 +46,9 @@ impl Verifier<Vec<u8>> for RingVerifier {
                     Algorithm::PS256 => &signature::RSA_PSS_2048_8192_SHA256,
                     _ => return Err(Error::new()),
                 };
+                // Java writes a zero before a number's highest bit, which `ring` refuses.
+                let [n, e] =
+                    [n, e].map(|it| &it[it.iter().take_while(|byte| **byte == 0).count()..]);
                 RsaPublicKeyComponents { n, e }.verify(parameters, message, signature)
             }
             DecodingKeyKind::SecretOrDer(point) => {

@@ -155,8 +155,8 @@ fn execute(
         }
         Command::ChangeReleases(command) => return releases::apply(state, *command),
         Command::RestoreReleaseEvent(event) => return releases::perform(state, *event),
-        Command::Audited { entry, command } => {
-            let receipt_key = audit::receipt_key(&entry, &command);
+        Command::Audited { entry, command, retry_id } => {
+            let receipt_key = audit::receipt_key(&entry, &command, retry_id);
             if state.get(Table::History, &receipt_key)?.is_none() {
                 if names::forbids(state, &entry)? {
                     return Ok(Err(Refusal::NameHeld));
@@ -177,6 +177,7 @@ fn execute(
             audit::append(state, *entry);
         }
         Command::HoldNames(used) => used.iter().try_for_each(|name| names::hold(state, name))?,
+        Command::RecordWorkloadName(name) => crate::name_history::add_workload(state, &name)?,
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::Purge { token, time, purge } => return purges::purge(state, &token, time, *purge),
         Command::RestoreTombstone(tombstone) => purges::add(state, &tombstone)?,
@@ -209,7 +210,9 @@ fn execute(
         Command::Revoke { name, through } => tokens::revoke(state, name, through)?,
         Command::RaiseFeatureLevel(level) => {
             check_feature_level(level)?;
-            state.info.feature_level = state.info.feature_level.max(level);
+            let level_before = state.info.feature_level;
+            state.info.feature_level = level_before.max(level);
+            crate::name_history::catch_up(state, level_before)?;
         }
         Command::RestoreDraftEvent(entry) => drafts::restore(state, *entry)?,
         Command::FinishRestore => {

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use trunkline_model::{Extensions, Header, ReleaseEvent, Revision, Seq, Timestamp};
+use trunkline_model::{Extensions, Header, ReleaseEvent, RetryId, Revision, Seq, Timestamp};
 use trunkline_protocol::{AuditEntry, AuditEvent, AuditKind};
 
 use crate::tables::decode;
@@ -43,7 +43,14 @@ pub(crate) fn append(state: &mut Transaction<'_>, entry: AuditEntry) {
 }
 
 /// The row that exists once this [`Command::Audited`](crate::Command::Audited) has taken effect.
-pub(crate) fn receipt_key(entry: &AuditEntry, command: &[u8]) -> Vec<u8> {
+pub(crate) fn receipt_key(
+    entry: &AuditEntry,
+    command: &[u8],
+    retry_id: Option<RetryId>,
+) -> Vec<u8> {
+    if let Some(retry_id) = retry_id {
+        return [RECEIPT_PREFIX, &retry_id.step(&entry.by).0].concat();
+    }
     let hash =
         blake3::Hasher::new().update(&crate::tables::encode(entry)).update(command).finalize();
     [RECEIPT_PREFIX, &hash.as_bytes()[..16]].concat()

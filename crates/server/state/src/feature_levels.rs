@@ -69,6 +69,10 @@ pub const LAST_RESULT_FEATURE_LEVEL: u32 = 6;
 /// waiting submit by saving a version.
 pub const UNDISTURBED_SUBMITS_FEATURE_LEVEL: u32 = 6;
 
+/// From this level on, the state keeps each name's history and the token behind a save for a branch.
+/// A revocation of `CREATOR/NAME` reaches that token, and a binding is known by its retry id.
+pub const AUTHORITY_FEATURE_LEVEL: u32 = 6;
+
 /// Fails with an error of kind `Unsupported` if this version is too old for the cluster's level.
 pub fn check_feature_level(cluster_level: u32) -> io::Result<()> {
     if cluster_level <= FEATURE_LEVEL {

@@ -48,6 +48,7 @@ mod index;
 mod info;
 mod limits;
 mod memory;
+mod name_history;
 mod names;
 mod path_key;
 mod policies;
@@ -98,6 +99,7 @@ pub use info::{
 };
 pub use limits::{BRANCH_WEIGHT_MAX, ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
+pub use name_history::NameHistory;
 pub use names::{
     is_name_free, is_name_of_person, name_last_given, name_of_person, names_of_people,
 };
@@ -130,12 +132,12 @@ pub use weeks::{Week, oldest_live_week};
 pub use written_files::written_files;
 
 pub use feature_levels::{
-    CREATOR_ROOM_FEATURE_LEVEL, DRAFTS_FEATURE_LEVEL, FEATURE_LEVEL, GIT_HEADS_FEATURE_LEVEL,
-    INFORMED_NODES_FEATURE_LEVEL, KEPT_PARTS_FEATURE_LEVEL, LAST_RESULT_FEATURE_LEVEL,
-    LASTING_REFUSALS_FEATURE_LEVEL, POLICY_WRITERS_FEATURE_LEVEL, RENEWAL_FEATURE_LEVEL,
-    RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL, STAGING_FEATURE_LEVEL,
-    STRICT_RULES_FEATURE_LEVEL, TOKEN_LIST_FEATURE_LEVEL, UNDISTURBED_SUBMITS_FEATURE_LEVEL,
-    check_feature_level,
+    AUTHORITY_FEATURE_LEVEL, CREATOR_ROOM_FEATURE_LEVEL, DRAFTS_FEATURE_LEVEL, FEATURE_LEVEL,
+    GIT_HEADS_FEATURE_LEVEL, INFORMED_NODES_FEATURE_LEVEL, KEPT_PARTS_FEATURE_LEVEL,
+    LAST_RESULT_FEATURE_LEVEL, LASTING_REFUSALS_FEATURE_LEVEL, POLICY_WRITERS_FEATURE_LEVEL,
+    RENEWAL_FEATURE_LEVEL, RETENTION_FEATURE_LEVEL, SHARED_QUOTA_FEATURE_LEVEL,
+    STAGING_FEATURE_LEVEL, STRICT_RULES_FEATURE_LEVEL, TOKEN_LIST_FEATURE_LEVEL,
+    UNDISTURBED_SUBMITS_FEATURE_LEVEL, check_feature_level,
 };
 
 /// Reads an object that came in the log, with a land or ahead of one. If an accepted land names the

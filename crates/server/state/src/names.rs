@@ -90,7 +90,7 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
         AuditKind::TokenCreated { name, .. } => hold(state, name)?,
         _ => {}
     }
-    Ok(())
+    crate::name_history::follow(state, entry)
 }
 
 /// From now on, only an administrator can give out the name.

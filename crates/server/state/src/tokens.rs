@@ -49,6 +49,9 @@ struct RevocationRow {
     /// The highest serial that is revoked.
     #[n(1)]
     through: u64,
+    /// Set if the name also stands for the tokens that policies know by it, as `CREATOR/NAME`.
+    #[n(2)]
+    covers_delegated: Option<bool>,
 }
 
 /// The name is hashed so that the key has a fixed size. A revoked serial is found by its number alone.
@@ -77,14 +80,20 @@ pub(crate) fn is_revoked(tables: &dyn Tables, token: &TokenId) -> io::Result<boo
     {
         return Ok(true);
     }
-    token.issuer.as_ref().map_or(Ok(false), |issuer| is_revoked(tables, issuer))
+    let Some(issuer) = &token.issuer else { return Ok(false) };
+    let row: Option<RevocationRow> =
+        read(tables, Table::Metadata, &revocation_key(&token.actor_name()))?;
+    Ok(row.is_some_and(|row| row.covers_delegated.is_some() && token.serial <= row.through)
+        || is_revoked(tables, issuer)?)
 }
 
 pub(crate) fn revoke(state: &mut Transaction<'_>, name: String, through: u64) -> io::Result<()> {
     let key = revocation_key(&name);
     let earlier: Option<RevocationRow> = read(state, Table::Metadata, &key)?;
     if earlier.is_none_or(|row| row.through < through) {
-        state.put(Table::Metadata, &key, &RevocationRow { name, through });
+        let is_enabled = state.info.feature_level >= crate::AUTHORITY_FEATURE_LEVEL;
+        let covers_delegated = (is_enabled && name.contains('/')).then_some(true);
+        state.put(Table::Metadata, &key, &RevocationRow { name, through, covers_delegated });
         state.info.revocations_version += 1;
     }
     Ok(())

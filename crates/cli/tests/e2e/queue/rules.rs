@@ -97,7 +97,8 @@ fn a_failure_ejects_only_the_culprit_and_only_the_candidates_behind_it_are_made_
 #[test]
 fn a_runners_guard_replaces_the_default_whether_it_is_narrower_or_wider() {
     let cluster = Cluster::small();
-    let team = Team::start(&cluster, &[("app/POLICY", &policy(""))]);
+    let files = [("app/POLICY", &*policy("")), ("app/used/a", "0"), ("lib/src/0", "0")];
+    let team = Team::start(&cluster, &files);
     let report = |id: &str, at: &str, guard: Vec<String>| {
         team.ci
             .act(id, "check", json!({"name": "test", "at": at, "passed": true, "guard": guard}))

@@ -1,10 +1,12 @@
 //! Drafts, their review and `POLICY` files, as people with nothing but curl see them.
 
+mod authority;
 mod defaults;
 mod drafts;
 pub mod evidence;
 mod hostile;
 pub mod lost_data;
+mod named_paths;
 mod names;
 mod outcomes;
 mod policies;

@@ -1,6 +1,8 @@
 //! Signing in at a real OpenID Connect provider on loopback, which `scripts/tools` installs.
 
+mod approvals;
 mod people;
+mod quirks;
 mod workloads;
 
 use std::path::PathBuf;

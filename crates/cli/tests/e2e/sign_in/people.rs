@@ -10,7 +10,7 @@ use crate::harness::{Cluster, Run, Running, needs, wait_until};
 use crate::review::Person;
 use crate::web::browser::Browser;
 
-fn start_with_lifetime(lifetime: &str) -> Option<(Cluster, Running)> {
+pub(super) fn start_with_lifetime(lifetime: &str) -> Option<(Cluster, Running)> {
     let settings = format!(
         "[sign_in]
          issuer = ISSUER
@@ -33,31 +33,31 @@ fn set_names(cluster: &Cluster, people: &[(&str, &str)]) {
 }
 
 /// Runs a script on the machine of the person with this subject.
-fn run_as(cluster: &Cluster, subject: &str, script: &str) -> Run {
+pub(super) fn run_as(cluster: &Cluster, subject: &str, script: &str) -> Run {
     cluster.shell(&format!(
         "unset TRUNKLINE_TOKEN; export SUBJECT={subject} HOME=$PWD/home-{subject} no_proxy='*'
          export GIT_{{AUTHOR,COMMITTER}}_{{NAME,EMAIL}}=person; mkdir -p $HOME\n{script}"
     ))
 }
 
-fn sign_in(cluster: &Cluster, subject: &str, name: &str) -> Run {
+pub(super) fn sign_in(cluster: &Cluster, subject: &str, name: &str) -> Run {
     set_names(cluster, &[(subject, name)]);
     run_as(cluster, subject, "trunkline login")
 }
 
 /// Replaces the cluster with one from the backup in the folder `safe`.
-fn restore(cluster: Cluster) -> Cluster {
+pub(super) fn restore(cluster: Cluster) -> Cluster {
     cluster
         .shell("trunkline down --dir cluster; rm -r cluster; trunkline restore safe --dir cluster")
         .ok();
     cluster.start_again("--sign-in sign-in.toml --replicas 1 --caches 1")
 }
 
-fn current_token(cluster: &Cluster, subject: &str) -> String {
+pub(super) fn current_token(cluster: &Cluster, subject: &str) -> String {
     run_as(cluster, subject, "trunkline token print").ok().trim().into()
 }
 
-fn wait_until_expired(cluster: &Cluster, token: &str) {
+pub(super) fn wait_until_expired(cluster: &Cluster, token: &str) {
     wait_until("the token has expired", || cluster.read_status("cache-1", token) == 401);
 }
 

@@ -2,14 +2,17 @@
 //
 // Usage: node provider.mjs PACKAGE_FOLDER PORT
 // `people.json` in the current folder maps each subject to its claims, and is read for each request.
+// A file `quirks/NAME` makes it behave as some other provider does.
 
 import { generateKeyPairSync } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync, rmSync } from "node:fs";
 
 const [packages, port] = process.argv.slice(2);
 const { Provider } = await import(`${packages}/node_modules/oidc-provider/lib/index.js`);
 console.info = console.error;
 
+const has = (quirk) => existsSync(`quirks/${quirk}`);
+const hasOnce = (quirk) => has(quirk) && (rmSync(`quirks/${quirk}`), true);
 const newKey = (...kind) => generateKeyPairSync(...kind).privateKey.export({ format: "jwk" });
 const forPeople = {
   application_type: "native",
@@ -28,8 +31,10 @@ const provider = new Provider(`http://127.0.0.1:${port}`, {
   claims: { profile: ["preferred_username"], email: ["email", "email_verified"] },
   findAccount(_, sub) {
     const claims = JSON.parse(readFileSync("people.json"))[sub];
-    return claims && { accountId: sub, claims: () => ({ sub, ...claims }) };
+    const inIdToken = has("bare-email") ? { email: claims?.email } : {};
+    return claims && { accountId: sub, claims: (use) => ({ sub, ...(use == "id_token" ? inIdToken : claims) }) };
   },
+  conformIdTokenClaims: false,
   ttl: { ClientCredentials: (_, token) => token.resourceServer.accessTokenTTL },
   features: {
     clientCredentials: { enabled: true },
@@ -47,5 +52,17 @@ const provider = new Provider(`http://127.0.0.1:${port}`, {
 provider.use((context, next) => {
   context.set("content-security-policy", "default-src 'none'");
   return next();
+});
+provider.use(async (context, next) => {
+  const { path } = context;
+  if (path == "/me" && hasOnce("userinfo-fails-once")) return (context.status = 503);
+  if (path.startsWith("/token") && has("basic-only") && !context.get("authorization")) return (context.status = 401);
+  await next();
+  if (path == "/token" && has("odd-numbers")) context.body.expires_in = "3600";
+  if (path == "/token" && hasOnce("slow-token")) await new Promise((done) => setTimeout(done, 4000));
+  if (path == "/jwks" && has("odd-numbers")) {
+    const padded = (n) => n && Buffer.from([0, ...Buffer.from(n, "base64url")]).toString("base64");
+    context.body = { keys: context.body.keys.map((key) => ({ ...key, n: padded(key.n), kid: undefined })) };
+  }
 });
 provider.listen(port, "127.0.0.1", () => console.log("listening"));

@@ -29,7 +29,7 @@ const RULES: &str = r#"
 const USUAL: &str = "trunkline:RS256:600";
 
 /// `terms` has the form `AUDIENCE:ALGORITHM:SECONDS`.
-fn identity_token(cluster: &Cluster, subject: &str, terms: &str) -> String {
+pub(super) fn identity_token(cluster: &Cluster, subject: &str, terms: &str) -> String {
     let form = format!(
         "grant_type=client_credentials&client_id={subject}&client_secret=secret&resource=urn:{terms}"
     );
@@ -39,13 +39,13 @@ fn identity_token(cluster: &Cluster, subject: &str, terms: &str) -> String {
     answer["access_token"].as_str().unwrap_or_else(|| panic!("{answer}")).into()
 }
 
-fn exchange(cluster: &Cluster, identity_token: &str) -> Value {
+pub(super) fn exchange(cluster: &Cluster, identity_token: &str) -> Value {
     let body = json!({"token": identity_token}).to_string();
     cluster.curl("cache-1", "/v1/token/exchange", &["-H", "Authorization:", "--json", &body]).json()
 }
 
 #[track_caller]
-fn token_in(answer: &Value) -> &str {
+pub(super) fn token_in(answer: &Value) -> &str {
     answer["token"].as_str().unwrap_or_else(|| panic!("{answer}"))
 }
 

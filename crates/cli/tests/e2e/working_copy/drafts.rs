@@ -601,17 +601,19 @@ fn a_land_can_assert_that_paths_are_unchanged() {
     let script = "elsewhere 'echo new > lib/c'
         echo edited > a; trunkline land -m Edit --unchanged lib --unchanged absent
         trunkline land --unchanged lib/b --unchanged absent";
-    assert_snapshot!(transcript(&cluster, "work", script), @"
+    assert_snapshot!(transcript(&cluster, "work", script), @r#"
     $ elsewhere 'echo new > lib/c'
     New files in this commit:
       lib/c
     $ echo edited > a; trunkline land -m Edit --unchanged lib --unchanged absent
+    warning: there is no file or folder "absent", so only a land that creates it will match
     Error: lands after the base touched paths that must be unchanged; read them again, then land on a newer base
       lib (touched by 2)
     [exit 3]
     $ trunkline land --unchanged lib/b --unchanged absent
+    warning: there is no file or folder "absent", so only a land that creates it will match
     Landed as 3.
-    ");
+    "#);
 }
 
 #[test]

@@ -2,14 +2,15 @@
 
 use trunkline_auth::TokenTerms;
 use trunkline_consensus::{Member, MemberStatus};
-use trunkline_drafts::is_one_line;
+use trunkline_drafts::{is_one_line, refuse_patterns};
+use trunkline_model::RetryId;
 use trunkline_protocol::{
-    AdminReply, AdminRequest, AuditKind, Caller, Error, Grant, Identity, MemberInfo, Result,
-    Revocations, Role, SignInReply,
+    AdminReply, AdminRequest, AuditEntry, AuditKind, Caller, Error, Grant, Identity, MemberInfo,
+    Result, Revocations, Role, SignInReply, new_retry_id,
 };
 use trunkline_repo::{ReadService, RequestContext};
 use trunkline_sign_in::check_name;
-use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, Outcome, TokenId};
+use trunkline_state::{AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, Outcome, TokenId};
 
 use super::informed_nodes::list_uninformed;
 use super::token_names::names_taken_by_binding;
@@ -55,17 +56,8 @@ pub(super) async fn admin(
             revoke(replica, caller, Revocations::name_of_serial(serial, &holder)).await?;
             list_uninformed(replica, context, replica.state.info().revocations_version).await
         }
-        AdminRequest::BindName { name, subject } => {
-            let people = replica.sign_in.people.as_ref().ok_or_else(SignInReply::not_offered)?;
-            let identity = Identity { issuer: people.issuer_url().to_owned(), subject };
-            let kind = AuditKind::NameBound { name: name.clone(), identity: identity.clone() };
-            replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
-            audit::propose(replica, caller, kind, Command::Noop).await?;
-            replica.confirm().await?;
-            for taken in names_taken_by_binding(replica, context, name, identity).await? {
-                revoke(replica, caller, taken).await?;
-            }
-            Ok(AdminReply::Done)
+        AdminRequest::BindName { name, subject, retry_id } => {
+            bind_name(replica, context, name, subject, retry_id).await.map(|()| AdminReply::Done)
         }
         AdminRequest::ReadAudit(from) => {
             Ok(AdminReply::Audit(audit::read(replica, context, from).await?))
@@ -74,10 +66,10 @@ pub(super) async fn admin(
             Ok(AdminReply::Tokens(token_list::list(replica, context, after).await?))
         }
         AdminRequest::RevokeToken { name } => {
-            revoke(replica, caller, name).await.map(|()| AdminReply::Done)
+            revoke_name(replica, context, name).await.map(|()| AdminReply::Done)
         }
         AdminRequest::RevokeTokenAndWait { name } => {
-            revoke(replica, caller, name.clone()).await?;
+            revoke_name(replica, context, name.clone()).await?;
             super::token_names::report_missed_sign_in(replica, context, name).await?;
             list_uninformed(replica, context, replica.state.info().revocations_version).await
         }
@@ -128,6 +120,8 @@ async fn create_token(
     lifetime_s: u64,
     is_offline: bool,
 ) -> Result<AdminReply> {
+    let (head, problem) = (replica.state.info().head, "the token's path would match no file");
+    refuse_patterns(replica, &context.budget, head, &grant.paths, problem).await?;
     let grant = super::token_names::resolve(replica, context, grant).await?;
     let serial = take_serial(replica, token_id(context.caller())).await?;
     let terms = TokenTerms {
@@ -141,6 +135,41 @@ async fn create_token(
 
 fn is_member(replica: &Replica, name: &str) -> bool {
     replica.log.members().iter().any(|status| status.member.name == name)
+}
+
+async fn bind_name(
+    replica: &Replica,
+    context: &RequestContext,
+    name: String,
+    subject: String,
+    retry_id: Option<RetryId>,
+) -> Result<()> {
+    let people = replica.sign_in.people.as_ref().ok_or_else(SignInReply::not_offered)?;
+    let identity = Identity { issuer: people.issuer_url().to_owned(), subject };
+    replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
+    let (caller, time) = (context.caller(), trunkline_auth::now());
+    let kind = AuditKind::NameBound { name: name.clone(), identity: identity.clone() };
+    let has_retry_ids = replica.state.info().feature_level >= AUTHORITY_FEATURE_LEVEL;
+    let command = Command::Audited {
+        entry: AuditEntry { time, by: caller.actor().name, kind }.into(),
+        // This makes the log refuse the binding if the caller's token has just been revoked.
+        command: Command::TakeSerial(token_id(caller)).encode(),
+        retry_id: has_retry_ids.then(|| retry_id.unwrap_or_else(new_retry_id)),
+    };
+    replica.propose(command.encode()).await?;
+    replica.confirm().await?;
+    for taken in names_taken_by_binding(replica, context, name, identity).await? {
+        revoke(replica, caller, taken).await?;
+    }
+    Ok(())
+}
+
+async fn revoke_name(replica: &Replica, context: &RequestContext, name: String) -> Result<()> {
+    // A node of release 0.2.0 does not know a token as `CREATOR/NAME`, and must refuse it too.
+    for serial in token_list::delegated_serials(replica, context, name.clone()).await? {
+        revoke(replica, context.caller(), Revocations::name_of_serial(serial, &name)).await?;
+    }
+    revoke(replica, context.caller(), name).await
 }
 
 async fn revoke(replica: &Replica, caller: &Caller, name: String) -> Result<()> {
@@ -233,7 +262,7 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
 fn check_form(request: &AdminRequest) -> Result<()> {
     match request {
         AdminRequest::CreateToken { grant, .. } => grant.check_form(),
-        AdminRequest::BindName { name, subject } => check_binding(name, subject),
+        AdminRequest::BindName { name, subject, .. } => check_binding(name, subject),
         AdminRequest::CreateOfflineToken { grant, lifetime_s } => {
             grant.check_form().and(grant.check_offline(*lifetime_s))
         }

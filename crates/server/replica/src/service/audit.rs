@@ -20,7 +20,8 @@ pub(super) async fn propose(
 ) -> Result<()> {
     if feature_level::is_enabled(&replica.log, &replica.state, AUDIT_FEATURE_LEVEL).await {
         let entry = AuditEntry { time: trunkline_auth::now(), by: caller.actor().name, kind };
-        command = Command::Audited { entry: entry.into(), command: command.encode() };
+        command =
+            Command::Audited { entry: entry.into(), command: command.encode(), retry_id: None };
     }
     replica.propose(command.encode()).await.map(drop)
 }

@@ -193,7 +193,10 @@ impl Replica {
         tasks.spawn(erasing::keep_erasing(replica.clone()));
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
         let signer = replica.clone();
-        tasks.spawn(async move { signer.sign_in.keep_current().await });
+        tasks.spawn(async move {
+            let recording = sign_in::record_workload_names(signer.clone());
+            tokio::join!(recording, signer.sign_in.keep_current());
+        });
         (replica, tasks)
     }
 

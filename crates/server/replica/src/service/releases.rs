@@ -202,6 +202,11 @@ fn check_release_owner(replica: &Replica, caller: &Caller, verb: &str) -> Result
     let (version, policies) = replica.state.policies();
     let is_owner =
         caller.grant.role >= Role::Land && policies.is_release_owner(&caller.actor().name);
+    if is_owner && !caller.grant.may_touch(&trunkline_model::RepoPath::root()) {
+        return Err(Error::forbidden(format!(
+            "branches and tags cover every path, so only a token with no path limit may {verb}"
+        )));
+    }
     if is_owner || caller.grant.is_full_admin() {
         return Ok(version);
     }

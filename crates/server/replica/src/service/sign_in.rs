@@ -1,5 +1,7 @@
 //! Gives tokens to people who sign in, and to workloads that show an identity token.
 
+use std::time::Duration;
+
 use trunkline_admission::Budget;
 use trunkline_auth::{TokenTerms, claimed_caller};
 use trunkline_policy::simplified_name;
@@ -10,12 +12,15 @@ use trunkline_protocol::{
 use trunkline_repo::ReadService;
 use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
 use trunkline_state::{
-    AUDIT_FEATURE_LEVEL, Command, Refusal, TokenId, is_name_free, name_last_given, name_of_person,
+    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, NameHistory, Refusal, TokenId,
+    is_name_free, name_last_given, name_of_person,
 };
 
 use super::admin::check_subject;
 use super::{Replica, admin, deployment, disk_error, token_list};
 use crate::state::{LiveState, refusal_error};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 const IS_HELD: &str = "belongs to another person or to a token";
 
@@ -41,6 +46,26 @@ pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<Si
     Ok(SignInReply::Session(session))
 }
 
+/// Records the names of this replica's trust rules in the log, where they outlast the rules.
+pub(super) async fn record_workload_names(replica: Replica) {
+    let grants = replica.sign_in.workloads.grants();
+    for name in Vec::from_iter(grants.map(|grant| grant.name.clone())) {
+        replica.state.reach(|info| info.feature_level >= AUTHORITY_FEATURE_LEVEL).await;
+        while record_workload_name(&replica, name.clone()).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+async fn record_workload_name(replica: &Replica, name: String) -> Result<()> {
+    let command = Command::RecordWorkloadName(name.clone()).encode();
+    let history = replica.state.read(move |live| NameHistory::read(live, &name)).await;
+    if history.map_err(disk_error)?.is_none() {
+        replica.propose(command).await?;
+    }
+    Ok(())
+}
+
 /// Needs neither the log nor a majority, so a burst of jobs cannot delay lands.
 async fn exchange(replica: &Replica, token: &str) -> Result<Session> {
     let (rule, subject) = replica.sign_in.workloads.rule_for(token).await?;
@@ -62,7 +87,8 @@ async fn finish(replica: &Replica, people: &People, pending: &str, query: &str) 
         sign(replica, terms_of_person(replica, people, &name).await?, subject.clone());
     let kind = AuditKind::SignedIn { identity, serial: session.serial };
     let entry = AuditEntry { time: trunkline_auth::now(), by: name.clone(), kind }.into();
-    let command = Command::Audited { entry, command: Command::Noop.encode() }.encode();
+    let command =
+        Command::Audited { entry, command: Command::Noop.encode(), retry_id: None }.encode();
     match replica.propose_slow(command, Default::default()).await? {
         Ok(_) => {}
         Err(Refusal::NameHeld) => return Err(refused_name(&name, IS_HELD, &subject)),
@@ -134,13 +160,13 @@ async fn first_name(replica: &Replica, claimed: ClaimedName, subject: &str) -> R
     if is_look_alike(&name) {
         return Err(refused("has letters that readers could take for others"));
     }
-    let wanted = simplified_name(&name);
+    let (wanted, spelling) = (simplified_name(&name), name.clone());
     let find_problem = move |replica: &Replica, live: &LiveState| {
         let is_wanted = |name: &str| simplified_name(name) == wanted;
         let tokens = token_list::actors(replica, live)?.into_iter().map(|token| token.actor);
         let workloads = replica.sign_in.workloads.grants().map(|grant| grant.actor(None));
         let actors = Vec::from_iter(tokens.chain(workloads));
-        // The log has no row for a trust rule, or for a token from `init`, `up` or release 0.1.0.
+        // The log may have no row for a new trust rule, and has none for a token from `init`, `up` or release 0.1.0.
         let revocations = replica.known_revocations()?;
         let mut held = (actors.iter().map(|actor| actor.name.as_str()))
             .chain(revocations.0.keys().map(String::as_str))
@@ -151,10 +177,16 @@ async fn first_name(replica: &Replica, claimed: ClaimedName, subject: &str) -> R
         }
         // These names have rights before anybody holds them.
         let (_, policies) = replica.state.policies();
-        let mut reserved = (policies.token_names().map(|(_, name)| name))
+        let reserved = (policies.token_names().map(|(_, name)| name))
             .chain(actors.iter().filter_map(|actor| actor.acts_for.as_deref()));
-        let is_reserved = !is_verified && reserved.any(is_wanted);
-        Ok(is_reserved.then_some("is reserved, because a policy lists it or an agent acts for it"))
+        let spellings = Vec::from_iter(reserved.filter(|name| is_wanted(name)));
+        Ok(if !is_verified && !spellings.is_empty() {
+            Some("is reserved, because a policy lists it or an agent acts for it")
+        } else {
+            // Reviews compare names exactly, so this person would not be the one who is meant.
+            let differs = spellings.iter().any(|listed| *listed != spelling);
+            differs.then_some("is spelt in another letter case by a policy or an agent's token")
+        })
     };
     match replica.compute(&Budget::unlimited(), find_problem).await? {
         Some(problem) => Err(refused(problem)),

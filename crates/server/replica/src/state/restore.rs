@@ -7,9 +7,9 @@ use bytes::Bytes;
 use trunkline_consensus::Machine;
 use trunkline_model::ReleaseEvent;
 use trunkline_state::{
-    AUDIT_FEATURE_LEVEL, AdminRecord, Command, DRAFTS_FEATURE_LEVEL, EntryHeader, HistoryItem,
-    PURGE_FEATURE_LEVEL, Proposal, RELEASES_FEATURE_LEVEL, ReleaseHistoryEntry, TICKS_PER_WEEK,
-    changeset_id_at,
+    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, AdminRecord, Command, DRAFTS_FEATURE_LEVEL,
+    EntryHeader, HistoryItem, PURGE_FEATURE_LEVEL, Proposal, RELEASES_FEATURE_LEVEL,
+    ReleaseHistoryEntry, TICKS_PER_WEEK, changeset_id_at,
 };
 
 use super::State;
@@ -56,6 +56,10 @@ impl State {
             // The backup's audit stream, which says whose these names are, may be missing or behind.
             self.restore_command(Command::HoldNames(Vec::from_iter(used_names)))?;
             self.restore_command(Command::FinishRestore)?;
+            // Approvals must be judged by the names' history from the first request on.
+            if self.info().last_audit_event.is_some() {
+                self.restore_command(Command::RaiseFeatureLevel(AUTHORITY_FEATURE_LEVEL))?;
+            }
         }
         Ok(())
     }

@@ -218,9 +218,12 @@ pub enum Command {
         /// The event.
         #[n(0)]
         entry: Box<trunkline_protocol::AuditEntry>,
-        /// The log entry of a command whose only outcome is [`Done`](crate::Outcome::Done).
+        /// The log entry of a command. Its outcome is replaced by [`Done`](crate::Outcome::Done).
         #[cbor(n(1), with = "codec::foreign")]
         command: Bytes,
+        /// Tells a duplicate from an equal request, if neither the event nor the command holds a serial.
+        #[n(2)]
+        retry_id: Option<trunkline_model::RetryId>,
     },
     /// Repeats an event of the audit stream from a backup. It is applied directly, and never enters the log.
     #[n(131)]
@@ -228,6 +231,9 @@ pub enum Command {
     /// Keeps first sign-ins from the names in a restored history. It is applied directly, and never enters the log.
     #[n(132)]
     HoldNames(#[n(0)] Vec<String>),
+    /// Records that a trust rule has this name, which no first sign-in can then take.
+    #[n(133)]
+    RecordWorkloadName(#[n(0)] String),
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -582,6 +588,9 @@ impl Command {
             }
             Command::Purge { .. } | Command::RestoreTombstone(_) | Command::RecordErasure(_) => {
                 crate::PURGE_FEATURE_LEVEL
+            }
+            Command::Audited { retry_id: Some(_), .. } | Command::RecordWorkloadName(_) => {
+                crate::AUTHORITY_FEATURE_LEVEL
             }
             Command::Audited { .. } | Command::RestoreAuditEvent(_) => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,

@@ -127,6 +127,7 @@ pub(super) fn new_record(id: ChangeId) -> DraftRecord {
         requested_reporters: None,
         branch: None,
         administrators: None,
+        last_save: None,
     }
 }
 
@@ -397,6 +398,11 @@ impl<'a, 'b> Edit<'a, 'b> {
             }
         }
         record.branch = version.base.branch();
+        if let Some(token) = self.token.clone().filter(|_| record.branch.is_some() && !is_rebase)
+            && self.state.info.feature_level >= crate::AUTHORITY_FEATURE_LEVEL
+        {
+            record.note_save(&self.actor, token);
+        }
         record.versions.push(number);
         record.requested_checks.clear();
         record.requested_reporters = reporters;

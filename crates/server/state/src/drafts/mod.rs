@@ -8,6 +8,7 @@
 //! Every row is in [`Table::History`](crate::Table::History), under [`DRAFT_KEY_PREFIX`].
 
 mod apply;
+mod authority;
 mod earlier_losses;
 mod entries;
 mod numbering;

@@ -2,27 +2,12 @@
 
 use std::io;
 
-use trunkline_model::{Actor, DraftEvent, DraftEventKind, Revision};
+use trunkline_model::{DraftEvent, DraftEventKind, Revision};
 
 use super::apply::{Edit, mark_landed, new_record};
 use super::rows::{DraftRecord, read_draft_event};
 use crate::transaction::Transaction;
 use crate::{DraftHistoryEntry, DraftOperation, NewVersion, TokenId};
-
-/// A backup holds no tokens. This one is revoked with every name that the actor's token may have had.
-fn restored_token(actor: &Actor) -> TokenId {
-    // Every revocation of a name covers that name's serial 0.
-    let named = |name: &str, issuer: Option<TokenId>| TokenId {
-        issuer: issuer.map(Box::new),
-        ..TokenId::new(name.to_owned(), 0)
-    };
-    // A token that an admin token with paths has created acts as `ISSUER/NAME`.
-    let issued = actor.acts_for.as_deref().and_then(|issuer| {
-        let name = actor.name.strip_prefix(issuer)?.strip_prefix('/')?;
-        Some(named(name, Some(named(issuer, None))))
-    });
-    named(&actor.name, issued)
-}
 
 /// Repeats an event from a backup whose lands have been restored.
 ///
@@ -51,7 +36,7 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
     }
     let mut record = existing.unwrap_or_else(|| new_record(draft));
     let traces = standing.as_ref().map(|standing| {
-        let token = is_void.is_none().then(|| restored_token(&actor));
+        let token = is_void.is_none().then(|| TokenId::standing_for(&actor));
         standing.traces_after(
             &event,
             token,
@@ -68,7 +53,7 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         set_traces(&mut record);
         mark_landed(state, record)?;
     } else {
-        let token = Some(restored_token(&actor));
+        let token = Some(TokenId::standing_for(&actor));
         let mut edit = Edit::begin(state, record, actor, time);
         (edit.token, edit.notes_tokens) = (token, true);
         edit.note_administrator(event.is_by_administrator == Some(true));
@@ -82,6 +67,9 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                 // The recorded numbers have a gap wherever the old cluster lost data.
                 if version <= edit.state.info.drafts.unwrap_or_default().last_version {
                     return Err(wrong());
+                }
+                if new.base.is_on_branch() && new.rebase_of.is_none() {
+                    edit.record.note_save(&new.actor, TokenId::standing_for(&new.actor));
                 }
                 edit.save(NewVersion::new(None, new, &changes, Vec::new()), version);
             }
@@ -130,6 +118,7 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
             ) => edit.emit(version, kind),
         }
         match (&event.kind, is_void) {
+            (DraftEventKind::Saved, Some(true)) => edit.record.void_save(),
             (DraftEventKind::Voted { .. }, Some(true)) => edit.record.void(&event.actor.name, None),
             (DraftEventKind::Checked(result), Some(true)) if result.at.version().is_some() => {
                 edit.record.void(&event.actor.name, Some(&result.name));

@@ -10,6 +10,7 @@ use trunkline_model::{
     RepoPath, RetryId, Review, Seq, VersionNumber, Vote,
 };
 
+use super::authority::LastSave;
 use super::queue::{CandidateReport, QueueEntry};
 use crate::tables::{damaged, decode, read};
 use crate::{DraftReceipt, KeyRange, Reporters, Table, Tables, TokenId, WaitingSubmit, tokens};
@@ -183,6 +184,9 @@ pub struct DraftRecord {
     /// Of a draft for a branch: those who last saved it or voted on it with an administrator's token.
     #[n(81)]
     pub administrators: Option<BTreeSet<String>>,
+    /// Of a draft for a branch, since [`AUTHORITY_FEATURE_LEVEL`](crate::AUTHORITY_FEATURE_LEVEL).
+    #[n(82)]
+    pub last_save: Option<LastSave>,
 }
 
 impl DraftRecord {
@@ -201,6 +205,7 @@ impl DraftRecord {
     /// A revocation would take too long if it had to visit every draft, so each read does this part.
     /// The revision rises, so a submit that was judged before the revocation is refused after it.
     fn drop_revoked_endorsements(&mut self, tables: &dyn Tables) -> io::Result<()> {
+        self.void_revoked_save(tables)?;
         for result in self.candidate_reports.take().into_iter().flatten() {
             match result.report.result.passed && tokens::is_revoked(tables, &result.token)? {
                 true => {
@@ -247,6 +252,7 @@ impl DraftRecord {
             DraftEventKind::Checked(result) if result.at.version().is_none() => {
                 lists_candidates && event.is_void(&[], &on_candidates)
             }
+            DraftEventKind::Saved => self.last_save.as_ref().is_some_and(|save| save.is_void),
             _ => event.is_void(&self.reviews, &self.checks),
         };
         let events = self.events.iter().map(|number| read_draft_event(tables, *number));

@@ -522,3 +522,20 @@ fn a_strangers_save_that_races_a_submit_and_a_rebase_that_races_its_end_are_refu
     assert_eq!(QueueEntry::all(&trunk.0).count(), 0);
     assert_eq!(act(&mut trunk, "ada", "4", for_submit(3)), Err(Refusal::DraftChanged));
 }
+
+#[test]
+fn an_approval_that_was_stored_without_its_token_is_voided_by_name() {
+    for revoked in ["olga".into(), trunkline_protocol::Revocations::name_of_serial(5, "olga")] {
+        let mut trunk = Trunk::default();
+        trunk.command(Command::RaiseFeatureLevel(2)).unwrap();
+        act(&mut trunk, "ada", "save", save(None)).unwrap();
+        for name in ["olga", "pat"] {
+            act(&mut trunk, name, "vote", review(Some(Vote::Approve), 0, true)).unwrap();
+        }
+        trunk.command(Command::Revoke { name: revoked, through: 9 }).unwrap();
+        let mut judged = record(&trunk);
+        judged.void_by_name(&trunk.0).unwrap();
+        assert_eq!(Vec::from_iter(judged.reviews.iter().map(|it| &it.actor.name)), ["pat"]);
+        assert_eq!(judged.revision, record(&trunk).revision);
+    }
+}

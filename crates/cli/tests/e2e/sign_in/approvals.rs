@@ -1,0 +1,88 @@
+//! An approval counts only if the cluster knows that it comes from another person than the authors.
+
+use serde_json::json;
+
+use super::people::{current_token, restore, sign_in, start_with_lifetime};
+use super::workloads::{exchange, identity_token, token_in};
+use super::{expect_text, start};
+use crate::harness::Cluster;
+use crate::review::{NONE, Person};
+
+fn signed_in<'a>(cluster: &'a Cluster, subject: &str, name: &str) -> Person<'a> {
+    sign_in(cluster, subject, name).ok();
+    Person { cluster, token: current_token(cluster, subject) }
+}
+
+/// Whether a new draft needs nothing more after these approvals.
+fn is_approved(id: &str, author: &Person, reviewers: &[&Person]) -> bool {
+    let version = author.save(id, &[(&id.replace('-', "/"), "text")]);
+    reviewers.iter().for_each(|reviewer| drop(reviewer.vote(id, &version, "approve")));
+    author.draft(id)["needs"] == json!([])
+}
+
+#[test]
+fn a_self_chosen_name_may_be_any_token_holders_until_an_administrator_binds_one_of_them() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let [ada, bot] = ["ada", "bot"].map(|name| Person::named(&cluster, name));
+    cluster.land("Rules", &[("POLICY", "approvals = 1"), ("two/POLICY", "approvals = 2")]);
+    let (king, bob) = (signed_in(&cluster, "1", "king"), signed_in(&cluster, "2", "bob"));
+    let (token, _) = cluster.created_token("--name agent --role land --for bob");
+    assert!(is_approved("agents", &Person { cluster: &cluster, token }, &[&king]));
+    assert!(!is_approved("one", &ada, &[&king]));
+    assert!(!is_approved("other", &king, &[&ada]));
+    expect_text(ada.submit("one").refused(409, "policy"), "king and ada may be one person");
+
+    cluster.run("token bind bot --subject no-account").ok();
+    assert!(is_approved("bots", &bot, &[&king]));
+    assert!(!is_approved("two-a", &bot, &[&ada, &king]));
+    assert!(is_approved("two-b", &bot, &[&bob, &king]));
+    cluster.run("token bind king --subject 1").ok();
+    ada.submit("one").ok();
+    ada.submit("two-a").ok();
+}
+
+#[test]
+fn a_renamed_person_stays_the_author_of_their_drafts_and_their_agents_even_after_a_restore() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+    let version = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
+    let (token, _) = cluster.created_token("--name agent --role land --for ada");
+    cluster.run("token bind king --subject 1").ok();
+    let king = signed_in(&cluster, "1", "ada");
+    assert!(!is_approved("agents", &Person { cluster: &cluster, token }, &[&king]));
+    assert_ne!(king.vote("own", &version, "approve"), NONE);
+
+    cluster.run("backup safe").ok();
+    let cluster = restore(cluster);
+    Person::admin(&cluster).submit("own").refused(409, "policy");
+    assert_eq!(signed_in(&cluster, "2", "bob").vote("own", &version, "approve"), NONE);
+}
+
+#[test]
+fn the_name_of_a_former_trust_rule_is_not_free() {
+    let settings = "[sign_in]\nissuer = ISSUER\nclient_id = 'trunkline'\nrole = 'land'
+        name_claim = 'preferred_username'
+        workloads = [{ issuer = ISSUER, audience = 'ci', subject = '*', name = 'job', role = 'land' }]";
+    let Some((cluster, _provider)) = start(settings, "--replicas 1 --caches 1") else { return };
+    let answer = exchange(&cluster, &identity_token(&cluster, "agent", "ci:RS256:600"));
+    let workload = Person { cluster: &cluster, token: token_in(&answer).into() };
+    // A workload's draft can be approved only once the log has recorded its name.
+    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+    let ada = signed_in(&cluster, "1", "ada");
+    is_approved("one", &workload, &[&ada]);
+    crate::harness::wait_until("the name is recorded", || ada.draft("one")["needs"] == json!([]));
+    let rename = "sed -i 's/\\bjob\\b/task/' sign-in.toml cluster/cluster.toml cluster/*/node.toml";
+    cluster.shell(&format!("trunkline down --dir cluster; {rename}")).ok();
+    cluster.restart();
+    expect_text(sign_in(&cluster, "2", "job"), "belongs to another person or to a token");
+}
+
+#[test]
+fn each_binding_takes_effect_however_soon_it_repeats_an_earlier_one() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    cluster
+        .shell("for subject in 1 2 1 2 1 2 1; do trunkline token bind ada --subject $subject; done")
+        .ok();
+    let events = cluster.audit_events("");
+    assert_eq!(events.iter().filter(|event| event["kind"] == "name_bound").count(), 7);
+}

@@ -1,0 +1,93 @@
+//! Looks up the paths that guard, limit or filter, so that one which names nothing does no harm.
+
+use trunkline_admission::Budget;
+use trunkline_model::{CheckResult, Guard, RepoPath, Selection, Seq, TreeSource, VersionNumber};
+use trunkline_policy::{DefaultGuards, Exemptions};
+use trunkline_protocol::{Error, Result};
+use trunkline_state::Tables;
+
+use crate::base_tree::find_all;
+use crate::records::{ancestry, read_changes};
+use crate::reviewed::touched_file;
+use crate::{Host, LayerParts};
+
+/// Refuses a path that is [not literal](RepoPath::check_literal), unless a file or folder has that very
+/// name at the number `at`. `consequence` begins the message.
+pub async fn refuse_patterns(
+    host: &dyn Host,
+    budget: &Budget,
+    at: Seq,
+    paths: &[RepoPath],
+    consequence: &str,
+) -> Result<()> {
+    let doubtful = paths.iter().filter(|path| path.check_literal().is_err()).cloned().collect();
+    require_literal(&absent_paths(host, budget, at, doubtful).await?, consequence)
+}
+
+fn require_literal(paths: &[RepoPath], consequence: &str) -> Result<()> {
+    let checked = paths.iter().try_for_each(RepoPath::check_literal);
+    checked.map_err(|cause| Error::invalid(format!("{consequence}: {cause}")))
+}
+
+async fn absent_paths(
+    host: &dyn Host,
+    budget: &Budget,
+    at: Seq,
+    paths: Vec<RepoPath>,
+) -> Result<Vec<RepoPath>> {
+    if paths.is_empty() {
+        return Ok(paths);
+    }
+    let tree = host.trunk_view(budget, at).await?;
+    let if_absent = |trees: &dyn TreeSource, path: &RepoPath| {
+        Ok(tree.find(trees, path)?.is_none().then(|| path.clone()))
+    };
+    Ok(find_all(host, budget, &paths, if_absent).await?.into_iter().flatten().collect())
+}
+
+/// Adds the policies' default guard to that of a passed result, if one of its paths names nothing in the
+/// tested tree. That path may be mistyped, and a mistake must not make the guard weaker than none.
+pub(crate) async fn widen_doubtful_guard(
+    host: &dyn Host,
+    budget: &Budget,
+    version: VersionNumber,
+    result: &mut CheckResult,
+) -> Result<()> {
+    let (true, Some(guard), Some(layer)) = (result.passed, &result.guard, result.at.layer()) else {
+        return Ok(());
+    };
+    // The guard also holds what any other path means, and that reading is looked up in its place.
+    let is_as_meant = |path: &&RepoPath| {
+        path.as_str().is_none_or(|text| Guard::as_meant(text).as_ref() == Ok(path))
+    };
+    let paths = guard.paths().iter().filter(is_as_meant).cloned().collect();
+    let parts = host.compute(budget, move |_, live| LayerParts::read(live, layer)).await?;
+    let base = result.at.stated_seq().unwrap_or(parts.base);
+    let mut absent = absent_paths(host, budget, base, paths).await?;
+    if absent.is_empty() {
+        return Ok(());
+    }
+    let (name, own_budget) = (result.name.clone(), budget.clone());
+    let paths_to_add = move |host: &dyn Host, live: &dyn Tables| {
+        for tested in &parts.versions {
+            let changes = read_changes(live, &own_budget, tested)?;
+            let written = Selection::from_iter(changes.into_iter().map(|edit| edit.change.path));
+            absent.retain(|path| !written.overlaps(path));
+        }
+        require_literal(&absent, "the guard would cover nothing")?;
+        if absent.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut defaults, (_, policies)) = (DefaultGuards::new(), host.policies());
+        for own in ancestry(live, Some(version))? {
+            let changes = read_changes(live, &own_budget, &own)?;
+            let files = Vec::from_iter(changes.iter().map(|edit| touched_file(&edit.change)));
+            policies.govern(&files, Exemptions::default()).add_default_guards(&mut defaults);
+        }
+        defaults.retain(|(check, _), _| *check == name);
+        Ok(defaults.into_values().flatten().collect())
+    };
+    let added = host.compute(budget, paths_to_add).await?;
+    result.guard = Some(guard.paths().iter().cloned().chain(added).collect());
+    Ok(())
+}

@@ -1,0 +1,41 @@
+//! Reads what the cluster knows of the people behind the names on a draft.
+
+use std::collections::BTreeSet;
+
+use trunkline_model::Vote;
+use trunkline_policy::{NameOrigin, People, Person};
+use trunkline_protocol::Result;
+use trunkline_state::{DraftRecord, NameHistory, Tables, disk_error};
+
+use crate::records::read_existing_version;
+
+pub(crate) fn read_people(tables: &dyn Tables, record: &DraftRecord) -> Result<People> {
+    let approvals = record.reviews.iter().filter(|review| review.vote == Vote::Approve);
+    let mut people = People::default();
+    for name in approvals.flat_map(|review| review.actor.names()).chain(&record.authors) {
+        let Some(history) = NameHistory::read(tables, name).map_err(disk_error)? else { continue };
+        let origin = match history.is_self_chosen(tables).map_err(disk_error)? {
+            true => NameOrigin::SelfChosen,
+            false => NameOrigin::Assigned,
+        };
+        people.by_name.insert(name.clone(), Person { origin, accounts: history.into_accounts() });
+    }
+    // An agent's person is an author too, and agents matter only beside a self-chosen name.
+    let mut origins = people.by_name.values().map(|person| person.origin);
+    if record.authors.len() > 1 && origins.any(|origin| origin == NameOrigin::SelfChosen) {
+        people.agents = agents(tables, record)?;
+    }
+    Ok(people)
+}
+
+fn agents(tables: &dyn Tables, record: &DraftRecord) -> Result<BTreeSet<String>> {
+    let (mut names, mut persons) = (BTreeSet::new(), BTreeSet::new());
+    for number in &record.versions {
+        let version = read_existing_version(tables, *number)?;
+        if version.rebase_of.is_none() {
+            persons.insert(version.actor.person().to_owned());
+            names.insert(version.actor.name);
+        }
+    }
+    Ok(&names - &persons)
+}
