@@ -47,7 +47,11 @@ impl TrunkTakeover {
     fn audit_event(&self) -> Option<Command> {
         let kind = AuditKind::TrunkForgotten { trunk: self.earlier_trunks.last()?.to_string() };
         let entry = AuditEntry { time: trunkline_auth::now(), by: ACTOR.into(), kind };
-        let command = Command::Audited { entry: entry.into(), command: Command::Noop.encode() };
+        let command = Command::Audited {
+            entry: entry.into(),
+            command: Command::Noop.encode(),
+            retry_id: None,
+        };
         (self.state.info().feature_level >= AUDIT_FEATURE_LEVEL).then_some(command)
     }
 
