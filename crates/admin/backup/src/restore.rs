@@ -104,7 +104,8 @@ impl Backup {
         progress: &ProgressCounter<'_>,
     ) -> Result<(), BackupError> {
         for (week, files) in files {
-            let [source, target] = [&self.store, target].map(|store| StoreArea { store, week });
+            let own = self.store.reading_older_keys();
+            let [source, target] = [&own, target].map(|store| StoreArea { store, week });
             let (source, on_object) = (ObjectSource::Store(source), || progress.add_object());
             let losses = copy_unlisted(&files, listing, source, target, &on_object).await?;
             if let Some(why) = losses.into_values().min() {

@@ -9,19 +9,21 @@ use std::time::Duration;
 use trunkline_client::Client;
 use trunkline_model::{Tombstones, codec};
 use trunkline_protocol::Error;
-use trunkline_store::BlobStore;
+use trunkline_store::{BlobStore, agreed_tombstones};
 
 use crate::drafts::hash_of;
 use crate::{Backup, BackupError};
 
 const FOLDER: &str = "tombstones";
+/// How the name of an empty value begins. The id of a trunk that has written to the backup follows.
+const WRITER_PREFIX: &str = "from-";
 const LABEL: &str = "trunkline-tombstones";
 const LAG_PAUSE: Duration = Duration::from_millis(200);
 const LAG_PAUSES_MAX: usize = 100;
 
 impl Backup {
     pub(crate) async fn tombstones(&self) -> Result<Tombstones, BackupError> {
-        Ok(self.store.tombstones_in(FOLDER).await?)
+        Ok(self.store.tombstones_in(FOLDER).await.inspect(|own| self.store.learn(own))?)
     }
 
     /// Call this only once the backup is known to hold this cluster's history. Another history may need the objects.
@@ -34,9 +36,14 @@ impl Backup {
         if !current.includes(&own) {
             return Err(BackupError::OtherPurges);
         }
+        let writer = format!("{FOLDER}/{WRITER_PREFIX}{}", client.trunk());
+        if self.store.get_named(&writer).await?.is_none() {
+            self.store.put_named(&writer, Default::default()).await?;
+        }
         // The backup has no file yet that needs a newly waived chunk, and perhaps no such file will land.
-        let purges = current.iter().filter(|record| record.waives.is_none()).cloned().collect();
-        self.store.erase(FOLDER, &own.union(&purges)).await?;
+        // Its old key may go only if the waiver gives it a new one.
+        let before_rekeying = current.iter().filter(|record| !record.rekeys()).cloned().collect();
+        self.store.erase(FOLDER, &own.union(&before_rekeying)).await?;
         self.store.erase(FOLDER, &current).await?;
         Ok(())
     }
@@ -47,15 +54,22 @@ impl Backup {
         Ok(())
     }
 
-    /// Keeps a restore from putting back what this backup, or any trunk that has used `target`, has purged.
+    /// Keeps a restore from putting back what this history has purged, even since the last backup, or
+    /// what has been erased from `target`. The purges of a trial cluster do not count.
     pub(crate) async fn restore_tombstones(
         &self,
         target: &BlobStore,
         history: &mut impl Write,
     ) -> Result<(), BackupError> {
-        let all = self.tombstones().await?.union(&target.tombstones_of_all_trunks().await?);
+        let mut all =
+            self.tombstones().await?.union(&agreed_tombstones(&target.claimants().await?));
+        for name in self.store.list_named(FOLDER).await? {
+            if let Some(Ok(writer)) = name.strip_prefix(WRITER_PREFIX).map(str::parse) {
+                all = all.union(&target.tombstones_of(writer).await?);
+            }
+        }
         if !all.is_empty() {
-            target.erase("revocations/restored", &all).await?;
+            target.learn(&all);
             let encoded = codec::encode(&all);
             writeln!(history, "{LABEL} {} {}", encoded.len(), hash_of(&encoded))?;
             history.write_all(&encoded)?;

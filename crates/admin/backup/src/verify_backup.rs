@@ -89,7 +89,8 @@ impl Backup {
         files: Vec<NamedFile<'_>>,
         branches: &BranchNames,
     ) {
-        let source = |week| ObjectSource::Store(StoreArea { store: &self.store, week });
+        let store = &self.store.reading_older_keys();
+        let source = |week| ObjectSource::Store(StoreArea { store, week });
         let mut failures = check.read_contents(&self.index.lost.held(files), source).await;
         if failures.is_empty() {
             return;

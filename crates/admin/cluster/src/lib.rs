@@ -28,6 +28,7 @@ mod sign_in_file;
 mod status;
 mod store_file;
 mod survey;
+mod used_store;
 
 pub use backups::{open_backup, open_or_create_backup, restore};
 pub use bootstrap::{bootstrap, needs_bootstrap};
@@ -46,3 +47,4 @@ pub use sign_in_file::read_sign_in;
 pub use status::{ClusterStatus, NodeStatus};
 pub use store_file::{is_of_a_cluster, read_mounted_store, read_store};
 pub use survey::{SurveyedNode, survey};
+pub use used_store::{check_is_current_store, claimants_of};

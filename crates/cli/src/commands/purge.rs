@@ -47,9 +47,9 @@ enum Action {
     Status,
     /// Stop waiting for a cluster that once used the same blob store, and is gone for good
     ///
-    /// A purge erases nothing from the blob store that another cluster may need. After a restore into
-    /// the old cluster's blob store, it therefore waits for the old cluster. If that cluster does run
-    /// again, it will lack the contents that this cluster has purged.
+    /// A cluster deletes nothing from the blob store that another cluster may need. After a restore into
+    /// the old cluster's blob store, purges and the deletion of expired drafts therefore wait for the old
+    /// cluster. If that cluster does run again, it will lack the contents that this cluster has deleted.
     ForgetTrunk {
         /// The id that `trunkline purge status` shows
         id: TrunkId,
@@ -62,7 +62,7 @@ pub async fn run(context: &Context, Args { action, path, at, reason }: Args) -> 
         trunkline_purge::forget_trunk(&client, id).await?;
         return ui.result(
             &json!({"trunk": id}),
-            format_args!("Purges no longer wait for the trunk {id}."),
+            format_args!("Purges and garbage collection no longer wait for the trunk {id}."),
         );
     }
     let (None, Some(path), Some(reason)) = (action, path, reason) else {

@@ -2,7 +2,9 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use trunkline_backup::Restored;
-use trunkline_cluster::{is_of_a_cluster, open_backup, read_mounted_store, restore};
+use trunkline_cluster::{
+    check_is_current_store, claimants_of, is_of_a_cluster, open_backup, read_mounted_store, restore,
+};
 
 use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
@@ -32,13 +34,31 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
-    let is_repair = store.as_deref().is_some_and(is_of_a_cluster);
+    let cluster_file = store.clone().filter(|file| is_of_a_cluster(file));
+    let is_repair = cluster_file.is_some();
     let store = store.as_deref().map(read_mounted_store).transpose()?;
+    let used_store = store.clone();
+    let check_store = async || match cluster_file.as_ref().zip(used_store.as_ref()) {
+        Some((file, store)) => check_is_current_store(file, store).await,
+        None => Ok(()),
+    };
+    check_store().await?;
     let backup = open_backup(&src).await?;
     let lands_to_read = if is_repair { u64::MAX } else { RECENT_LANDS };
     let Restored { unread_through, purged_at_heads } =
         restore(&backup, &dir, store, lands_to_read, &progress_bar(&context.ui, "Restoring"))
             .await?;
+    // The volume may have gone meanwhile.
+    check_store().await?;
+    if let Some(store) = used_store.as_ref().filter(|_| !is_repair) {
+        for trunk in claimants_of(store).await? {
+            context.ui.note(format_args!(
+                "The trunk {trunk} has used this blob store. Once that cluster is gone for good, run \
+                 `trunkline purge forget-trunk {trunk}` in the new one. Until then, neither deletes \
+                 expired drafts."
+            ));
+        }
+    }
     if is_repair {
         context.ui.note(format_args!(
             "The blob store now holds the contents up to land {}. If it is an older copy, it may lack \

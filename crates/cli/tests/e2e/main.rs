@@ -19,6 +19,7 @@ mod example_scripts;
 mod fairness;
 mod folder_checks;
 mod folder_store;
+mod folder_volumes;
 mod garage;
 mod garbage;
 mod git;

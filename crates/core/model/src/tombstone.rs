@@ -37,10 +37,24 @@ impl Tombstone {
         self.chunks.iter().copied().chain([self.content.into()])
     }
 
-    /// The waiver of some of this tombstone's chunks.
+    /// The waiver of some of this tombstone's chunks, which then keep their keys in the blob store.
     pub fn waiver(&self, chunks: Vec<ObjectId>) -> Tombstone {
-        let named = crate::codec::encode(&(self.content, &chunks));
-        let content = ContentId(blake3::derive_key("trunkline waiver", &named));
+        self.waiver_of_kind("trunkline waiver", chunks)
+    }
+
+    /// Like [`Self::waiver`], but the chunks get new keys, which no earlier deletion can reach.
+    pub fn rekeying_waiver(&self, chunks: Vec<ObjectId>) -> Tombstone {
+        self.waiver_of_kind(REKEYING, chunks)
+    }
+
+    /// Whether this is a [rekeying waiver](Self::rekeying_waiver). Its hash tells, because older
+    /// nodes would drop a field when they pass the record on.
+    pub fn rekeys(&self) -> bool {
+        self.waives.is_some_and(|waived| self.content == waiver_id(REKEYING, waived, &self.chunks))
+    }
+
+    fn waiver_of_kind(&self, kind: &str, chunks: Vec<ObjectId>) -> Tombstone {
+        let content = waiver_id(kind, self.content, &chunks);
         Tombstone {
             content,
             path: RepoPath::root(),
@@ -51,12 +65,19 @@ impl Tombstone {
     }
 }
 
+const REKEYING: &str = "trunkline rekeying waiver";
+
+fn waiver_id(kind: &str, waived: ContentId, chunks: &[ObjectId]) -> ContentId {
+    ContentId(blake3::derive_key(kind, &crate::codec::encode(&(waived, chunks))))
+}
+
 /// A set of tombstones and waivers, which only ever grows. Cloning is cheap.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Tombstones {
     by_content: Arc<BTreeMap<ContentId, Tombstone>>,
     objects: Arc<BTreeSet<ObjectId>>,
     chunks: Arc<BTreeSet<ObjectId>>,
+    generations: Arc<BTreeMap<ObjectId, u32>>,
 }
 
 impl Tombstones {
@@ -100,6 +121,11 @@ impl Tombstones {
         &self.chunks
     }
 
+    /// How often an object has got a new key, because it returned after a purge.
+    pub fn generation(&self, id: ObjectId) -> u32 {
+        self.generations.get(&id).copied().unwrap_or(0)
+    }
+
     /// Whether this set has every content of `other`.
     pub fn includes(&self, other: &Tombstones) -> bool {
         other.by_content.keys().all(|content| self.by_content.contains_key(content))
@@ -125,18 +151,21 @@ impl FromIterator<Tombstone> for Tombstones {
             chunks_of_purges.extend(purge.chunks.iter().map(|chunk| (purge.content, *chunk)));
         }
         let chunks = Arc::new(chunks_of_purges.iter().map(|(_, chunk)| *chunk).collect());
-        for record in by_content.values() {
-            if let Some(content) = record.waives {
-                record
-                    .chunks
-                    .iter()
-                    .for_each(|chunk| _ = chunks_of_purges.remove(&(content, *chunk)));
+        let mut generations = BTreeMap::new();
+        // If both kinds of waiver name a chunk, the rekeying one counts, so that no generation falls.
+        let (rekeying, others): (Vec<_>, Vec<_>) = by_content.values().partition(|it| it.rekeys());
+        for record in rekeying.into_iter().chain(others) {
+            let (Some(content), rekeys) = (record.waives, record.rekeys()) else { continue };
+            for &chunk in &record.chunks {
+                if chunks_of_purges.remove(&(content, chunk)) && rekeys {
+                    *generations.entry(chunk).or_default() += 1;
+                }
             }
         }
         let covered_chunks = chunks_of_purges.into_iter().map(|(_, chunk)| chunk);
         let objects =
             Arc::new(covered_chunks.chain(purges.map(|purge| purge.content.into())).collect());
-        Tombstones { by_content, objects, chunks }
+        Tombstones { by_content, objects, chunks, generations: Arc::new(generations) }
     }
 }
 

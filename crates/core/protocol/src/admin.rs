@@ -371,6 +371,9 @@ pub enum AdminRequest {
     /// Purges a content, or asks about purges.
     #[n(140)]
     Purge(#[n(0)] Box<crate::PurgeRequest>),
+    /// Asks one replica which seal a folder must hold to be the blob store. This needs no leader.
+    #[n(141)]
+    GetStoreSeal,
     /// Asks for the size of the largest file that the answering replica lets land.
     #[n(20)]
     GetFileLimit,
@@ -545,6 +548,9 @@ pub enum AdminReply {
     /// Every purge, oldest first.
     #[n(141)]
     Purges(#[n(0)] Vec<crate::PurgeStatus>),
+    /// The newest seal that the replica knows.
+    #[n(142)]
+    StoreSeal(#[n(0)] Option<crate::Seal>),
     /// The size of the largest file that may land, in bytes.
     #[n(20)]
     FileLimit(#[n(0)] u64),

@@ -25,6 +25,7 @@ mod region;
 mod release;
 mod request_id;
 mod resends;
+mod seal;
 mod search;
 mod sign_in;
 mod version;
@@ -68,6 +69,7 @@ pub use region::Region;
 pub use release::{ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases};
 pub use request_id::RequestId;
 pub use resends::Resends;
+pub use seal::Seal;
 pub use search::{
     FoundLine, MatchedFile, RevisionPosition, SearchCursor, SearchPage, SearchQuery, SearchRequest,
 };

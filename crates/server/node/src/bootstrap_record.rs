@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use trunkline_model::Tombstones;
+use trunkline_model::{Tombstones, TrunkId};
 use trunkline_state::{StateInfo, restore_receipt};
-use trunkline_store::{self as store, BlobStore, FOUNDERS};
+use trunkline_store::{self as store, BlobStore, FOUNDERS, StoredRevocations, agreed_tombstones};
 
 use crate::{ReplicaConfig, ReplicaError};
 
@@ -53,20 +54,30 @@ impl BootstrapRecord {
             .ok_or(ReplicaError::NotRestored)
     }
 
-    /// Fails if another cluster of the blob store has purged a content since the restore. A purge keeps
-    /// objects only for the trunks that have a record, so a later member need not check.
-    pub(crate) async fn check_no_missed_purge(
+    /// Claims the blob stores, so that no other cluster deletes what this one needs. `restored` holds the
+    /// tombstones of a restored history. This fails if a content has been purged since that restore.
+    pub(crate) async fn claim(
         &self,
-        trunk: &str,
-        restored: &Tombstones,
+        trunk: TrunkId,
+        restored: Option<Tombstones>,
     ) -> Result<(), ReplicaError> {
-        let store = &self.stores[0];
-        let purged = patiently(|| store.tombstones_of_all_trunks()).await?;
-        let founded = patiently(|| store.list_named(FOUNDERS)).await?;
-        match restored.includes(&purged) || founded.iter().any(|name| name == trunk) {
-            true => Ok(()),
-            false => Err(ReplicaError::PurgedSinceRestore),
+        // The first member has claimed the store, so a later member has missed no purge.
+        let founded = patiently(|| self.stores[0].list_named(FOUNDERS)).await?;
+        let mut restored = restored.filter(|_| !founded.contains(&trunk.to_string()));
+        for store in &self.stores {
+            if let Some(restored) = &restored {
+                // With a claim but no copies, this trunk would seem to need the purged contents.
+                let copies = StoredRevocations::new(store.clone(), trunk);
+                patiently(|| copies.put_tombstones(restored)).await?;
+            }
+            let others = patiently(|| store.claim(trunk)).await?;
+            // A restore fills only the first store.
+            if restored.take().is_some_and(|own| !own.includes(&agreed_tombstones(&others))) {
+                patiently(|| store.withdraw_claim(trunk)).await?;
+                return Err(ReplicaError::PurgedSinceRestore);
+            }
         }
+        Ok(())
     }
 
     pub(crate) async fn write(self) -> Result<(), ReplicaError> {
@@ -80,14 +91,19 @@ impl BootstrapRecord {
 /// A folder without the notes may be a bare mount point. What was stored there would go out of sight
 /// with the mount, after the replicas had dropped it.
 /// Of two stores, one may be away. It is not used until it has the notes again.
-pub(crate) fn recognise_store(config: &ReplicaConfig) -> Result<(), ReplicaError> {
-    let recognise = |store: &store::Config| match store {
-        store::Config::Folder(folder) if !folder.join(FOUNDERS).is_dir() => {
-            Err(ReplicaError::StoreMissing(folder.clone()))
+pub(crate) async fn recognise_store(
+    config: &ReplicaConfig,
+    store: &BlobStore,
+) -> Result<(), ReplicaError> {
+    let store::Config::Folder(folder) = &config.store else { return Ok(()) };
+    let check = |store: BlobStore| async move { store.check_mounted().await };
+    let mut checks = JoinSet::from_iter(store.each().into_iter().map(check));
+    while let Some(outcome) = checks.join_next().await {
+        if matches!(outcome, Ok(Ok(()))) {
+            return Ok(());
         }
-        _ => Ok(()),
-    };
-    config.stores().map(recognise).reduce(Result::or).expect("there is a store")
+    }
+    Err(ReplicaError::StoreMissing(folder.clone()))
 }
 
 async fn patiently<T, F>(call: impl Fn() -> F) -> Result<T, store::Error>

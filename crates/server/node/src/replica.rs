@@ -169,7 +169,8 @@ pub async fn create_replica(
     history: impl IntoIterator<Item = io::Result<HistoryItem>>,
     attempt: u64,
 ) -> Result<(), ReplicaError> {
-    let trunk = SigningKey::load(&config.signing_key)?.trunk().to_string();
+    let trunk_id = SigningKey::load(&config.signing_key)?.trunk();
+    let trunk = trunk_id.to_string();
     let in_folder = |cause| ReplicaError::DataFolder(config.data_dir.clone(), cause);
     // A trunk that continues another is founded only from the survivor's disk.
     if let Some(survivor) = &config.survivor {
@@ -183,8 +184,8 @@ pub async fn create_replica(
     state.restore(history).await.map_err(in_folder)?;
     if is_restored {
         record.check_restored(state.info()).await?;
-        record.check_no_missed_purge(&trunk, &state.tombstones()).await?;
     }
+    record.claim(trunk_id, is_restored.then(|| state.tombstones())).await?;
     // Late, so that a restore which is cut short can be repeated: without a log the disk is empty.
     record.write().await?;
     let log = DiskLog::new(config.data_dir.join("log"));
@@ -208,8 +209,9 @@ pub async fn run_replica(
     let key = SigningKey::load(&config.signing_key)?;
     let sign_in = SignIn::new(&config.sign_in, &config.signing_key)
         .map_err(|error| ReplicaError::Config(error.message))?;
-    recognise_store(&config)?;
     let store = BlobStore::open_for_node(&config.store, config.second_store.as_ref())?;
+    recognise_store(&config, &store).await?;
+    store.require_volumes_of(&config.data_dir);
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let anchor = Anchor::new(format_mark(&config.data_dir, *FORMATS.start())).map_err(in_folder)?;
     let _gauges = DiskGauges::start(&config.data_dir, config.stores());

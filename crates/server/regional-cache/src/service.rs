@@ -61,6 +61,12 @@ impl ReadService for RegionalCache {
         }
     }
 
+    async fn catch_up_on_tombstones(&self) -> Result<()> {
+        let tombstones = self.replicas.client().tombstones().await?;
+        self.trunk.learn_revocations(&Revocations(Default::default(), tombstones));
+        Ok(())
+    }
+
     fn revocations_age(&self) -> std::time::Duration {
         self.trunk.revocation_lease.age()
     }

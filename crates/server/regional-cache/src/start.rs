@@ -88,6 +88,11 @@ async fn assemble(
     let prefetch_burst_bytes = (objects_bytes as f64 * NEW_ITEMS_SHARE) as u64;
     let replicas = Replicas::start(&client, &config.replicas, tasks)?;
     let trunk = Arc::new(TrunkState::new(replicas.clone(), trunk_bytes, run.clone()));
+    if let Some(store) = &store {
+        let trunk = Arc::downgrade(&trunk);
+        let known = move || Some(trunk.upgrade()?.revocations_from_log()?.1.clone());
+        store.follow_tombstones(move || known().unwrap_or_default());
+    }
     let copies = store.clone().map(|store| StoredRevocations::new(store, trunk_id));
     let upstreams = near_region.iter().cloned().chain([replicas.client()]).collect();
     tasks.spawn(revocations::keep_confirming(trunk.clone(), replicas.client()));

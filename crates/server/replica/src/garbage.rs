@@ -53,7 +53,7 @@ async fn delete_closed_weeks(replica: &Replica) {
         replica.state.reach(move |info| info.first_open_week() > deleted_before).await;
         let first_open = replica.state.info().first_open_week();
         if is_leader(replica) {
-            match replica.store.delete_staged_before(first_open).await {
+            match replica.store.collect_garbage(replica.trunk_id(), first_open).await {
                 Ok(weeks) => {
                     counter!("trunkline_staging_weeks_deleted_total").increment(weeks.len() as u64);
                     if !weeks.is_empty() {

@@ -24,6 +24,7 @@ use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo, staged_
 use trunkline_store::{self as store, Area, BlobStore};
 
 use crate::mirror;
+use crate::seals::Sealer;
 use crate::service::Replica;
 use crate::state::LiveState;
 use crate::write_behind::{RETRY_PAUSE, propose};
@@ -60,7 +61,7 @@ struct Round {
 }
 
 /// Runs until the state cannot be read.
-pub(crate) async fn keep_releasing(replica: &Replica) -> io::Result<()> {
+pub(crate) async fn keep_releasing(replica: &Replica, sealer: &Sealer) -> io::Result<()> {
     let stores = replica.store.each().into_iter();
     let mut stores =
         Vec::from_iter(stores.map(|store| CheckedStore { store, failing_since: None, horizon: 0 }));
@@ -69,7 +70,7 @@ pub(crate) async fn keep_releasing(replica: &Replica) -> io::Result<()> {
         let (sender, mut rounds) = mpsc::channel(WAITING_ROUNDS_MAX);
         let release_until_repair = async {
             while let Some(round) = rounds.recv().await
-                && release(replica, &mut stores, round).await?
+                && release(replica, sealer, &mut stores, round).await?
             {}
             io::Result::Ok(())
         };
@@ -117,6 +118,7 @@ enum Finding {
 /// Releases a round once it is due, and returns true. Returns false after a repair.
 async fn release(
     replica: &Replica,
+    sealer: &Sealer,
     stores: &mut [CheckedStore],
     Round { last, began }: Round,
 ) -> io::Result<bool> {
@@ -128,6 +130,10 @@ async fn release(
         // The oldest contents leave early if room is short, so that retention seldom slows a land.
         timeout_at(began + keep, replica.state.reach(is_crowded)).await.ok();
         replica.background.yield_while(|| !is_crowded(&replica.state.info())).await;
+        // If both of two stores have a content, an older copy of one gets it from the other.
+        if stores.iter().filter(|store| store.failing_since.is_none()).count() < 2 {
+            sealer.outdate_copies(replica, began).await;
+        }
         let (ids, through) = replica.state.read(move |live| read_step(live, after, last)).await?;
         // While the replicas wait for a failing store, they need not read the other again and again.
         stores.sort_by_key(|store| store.failing_since.is_none());

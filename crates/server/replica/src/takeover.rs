@@ -58,6 +58,10 @@ impl TrunkTakeover {
     async fn close(self) -> io::Result<Vec<Bytes>> {
         let (known, mut commands) = (self.state.progress().revocations, Vec::new());
         let event = self.audit_event();
+        // An older copy of the folder would lack revocations, and the real store would stay open.
+        if let Some(seal) = self.state.info().seal {
+            self.store.require_recorded_seal(seal.trunk, Some(seal));
+        }
         for trunk in self.earlier_trunks {
             // A replica that returns with the old keys then starts no more. A node that runs with them
             // gets no more news of revocations, and stops serving when its lease ends.

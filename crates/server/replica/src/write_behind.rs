@@ -73,17 +73,15 @@ pub(crate) async fn keep_storing(replica: Replica) {
     let mut status = replica.log.status();
     while status.wait_for(|status| status.role == Role::Leader).await.is_ok() {
         let deposed = async { status.wait_for(|status| status.role != Role::Leader).await.is_ok() };
+        let sealer = seals::Sealer::default();
         tokio::select! {
             _ = deposed => {}
             () = stored_revocations::keep_filling(&replica) => {}
             Err(cause) = try_join5(
                 store_backlog(&replica),
                 store_uploads(&replica),
-                async {
-                    seals::until_sealed(&replica).await;
-                    read_back::keep_releasing(&replica).await
-                },
-                seals::keep_sealing(&replica).map(Ok),
+                read_back::keep_releasing(&replica, &sealer),
+                sealer.keep_sealing(&replica).map(Ok),
                 mirror::keep_matching(&replica).boxed().map(Ok),
             ) => {
                 tracing::warn!(%cause, "write-behind cannot read the state; trying again");

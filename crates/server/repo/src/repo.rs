@@ -24,6 +24,8 @@ use crate::{DraftService, HeldView, ReadService, RequestContext, SearchService, 
 /// How often an idle stream checks that its token is still valid.
 const TOKEN_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+const CATCH_UP_WAIT: Duration = Duration::from_secs(2);
+
 /// A cache holds a page of a log both encoded and decoded.
 const LOG_PAGE_BYTES_MAX: usize = 2 * LogRequest::PAGE_BYTES;
 /// One message may have 1 MiB.
@@ -127,6 +129,29 @@ impl Repo {
 
     /// Every read of a content passes through here. The error for a purged object follows the others.
     pub(crate) fn unpurged_objects(
+        &self,
+        ids: Vec<ObjectId>,
+        requester: ObjectRequester,
+    ) -> Stream<Vec<PackedObject>> {
+        let known = self.revocations().ok().filter(|known| !known.1.chunks().is_empty());
+        let is_purged_chunk = |all: &Tombstones, id| all.chunks().contains(id) && all.covers(*id);
+        if !known.is_some_and(|known| ids.iter().any(|id| is_purged_chunk(&known.1, id))) {
+            return self.objects_by_known_tombstones(ids, requester);
+        }
+        // A land waits for no node that is away, so this node may have missed the chunk's waiver.
+        let repo = self.clone();
+        let after_catching_up = async move {
+            match timeout(CATCH_UP_WAIT, repo.service().catch_up_on_tombstones()).await {
+                Ok(Ok(())) => Ok(repo.objects_by_known_tombstones(ids, requester)),
+                _ => Err(Error::unavailable(
+                    "a chunk is purged as far as this node knows; ask another",
+                )),
+            }
+        };
+        futures::TryStreamExt::try_flatten(stream::once(after_catching_up)).boxed()
+    }
+
+    fn objects_by_known_tombstones(
         &self,
         mut ids: Vec<ObjectId>,
         requester: ObjectRequester,

@@ -65,6 +65,11 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         Revocations::LEASE
     }
 
+    /// Learns of the tombstones and waivers that the replicas have by now.
+    async fn catch_up_on_tombstones(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Like [`Self::revocations`], with the error for a caller who cannot be let in.
     fn known_revocations(&self) -> Result<Arc<Revocations>> {
         self.revocations().ok_or_else(|| {

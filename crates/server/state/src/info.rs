@@ -3,7 +3,8 @@
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangesetId, EventNumber, Seq, TrunkId, VersionNumber};
+use trunkline_model::{ChangesetId, EventNumber, Seq, VersionNumber};
+use trunkline_protocol::Seal;
 
 use crate::tables::read;
 use crate::{KeptNumbers, ReleaseTotals, Table, Tables};
@@ -110,20 +111,6 @@ impl RetainedTotals {
     pub fn last_single_copy(&self) -> RetainedNumber {
         self.mirrored_after.unwrap_or(self.released_through)
     }
-}
-
-/// Names an empty file, by which a blob store's folder is told from an older copy of it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
-pub struct Seal {
-    /// The trunk whose leader wrote the file.
-    #[n(0)]
-    pub trunk: TrunkId,
-    /// Counts that trunk's seals.
-    #[n(1)]
-    pub number: u64,
-    /// If one of two folders was down, that store's id and the number of its last seal.
-    #[n(2)]
-    pub left_out: Option<(u64, u64)>,
 }
 
 /// Backlog batches are numbered from 1, in the order of the log.

@@ -94,8 +94,8 @@ pub use history_scan::scan_lands;
 pub use hooks::{HOOKS_FEATURE_LEVEL, HookCommand, next_position, read_hooks};
 pub use index::{files_beneath, last_write, touched_since};
 pub use info::{
-    Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, Seal, StateInfo,
-    UploadNumber, UploadTotals,
+    Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, StateInfo, UploadNumber,
+    UploadTotals,
 };
 pub use limits::{BRANCH_WEIGHT_MAX, ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;

@@ -176,11 +176,7 @@ fn a_blob_store_keeps_what_another_cluster_may_need() {
     first.land("Leak", &[("one", &secrets[0].text), ("two", &secrets[1].text)]);
     first.land("Clean", &[("one", "none"), ("two", "none")]);
     first.run("backup backup").ok();
-    let (second, backup) = (Cluster::small(), first.path("backup"));
-    second.write("store.toml", format!("[store]\nfolder = {:?}\n", first.path("cluster/blobs")));
-    second.shell("trunkline down --dir cluster; rm -r cluster").ok();
-    second.run(&format!("restore {} --dir cluster --store store.toml", backup.display())).ok();
-    let second = second.start_again("--replicas 1 --caches 1 --store store.toml");
+    let second = restore_beside(&first);
 
     ["one", "two"].into_iter().for_each(|path| drop(second.purge(path, 1)));
     let trunk = first.get("cache-1", "/v1/status").json()["trunk"].as_str().unwrap().to_owned();
@@ -227,7 +223,7 @@ fn a_restore_that_has_missed_a_purge_must_be_repeated() {
     second.run("verify").ok();
 }
 
-/// The land must wait, because a replica that has not heard of the waiver could delete the new copies.
+/// The chunks get new keys, so a replica that has not heard of the waiver can do them no harm.
 fn land_while_a_replica_is_away(cluster: &Cluster, cleaned: &str) {
     cluster.stop("replica-3", Signal::KILL);
     let changes = json!([{"path": "dump", "text": cleaned}]);
@@ -237,11 +233,43 @@ fn land_while_a_replica_is_away(cluster: &Cluster, cleaned: &str) {
         "curl -s --noproxy '*' --oauth2-bearer $TRUNKLINE_TOKEN --json @land.json {}/v1/land",
         cluster.node("cache-1").url
     );
-    wait_until("the live replicas have stored the waiver", || {
-        let copies = cluster.shell("ls cluster/blobs/revocations/*/purged-*").ok();
-        assert_eq!(cluster.shell(&post).json()["retryable"], true);
-        copies.lines().count() == 2
+    wait_until("the file lands", || {
+        let answer = cluster.shell(&post).json();
+        assert!(answer["seq"] == 3 || answer["retryable"] == true, "{answer}");
+        answer["seq"] == 3
     });
     cluster.restart();
-    wait_until("the file lands", || cluster.shell(&post).json()["seq"] == 3);
+    cluster.wait_until_only_stored(3);
+    // The store may carry out any deletion of the purge only now.
+    for chunk in pack_content(Secret::within(1, 4_000_000).text.as_bytes(), Mode::File).1 {
+        let key = trunkline_store::BlobStore::key(chunk.id());
+        std::fs::remove_file(cluster.path("cluster/blobs").join(key)).ok();
+    }
+}
+
+/// A cluster that is restored from the backup of `first`, into its blob store.
+fn restore_beside(first: &Cluster) -> Cluster {
+    let (second, backup) = (Cluster::small(), first.path("backup"));
+    second.write("store.toml", format!("[store]\nfolder = {:?}\n", first.path("cluster/blobs")));
+    second.shell("trunkline down --dir cluster; rm -r cluster").ok();
+    second.run(&format!("restore {} --dir cluster --store store.toml", backup.display())).ok();
+    second.start_again("--replicas 1 --caches 1 --store store.toml")
+}
+
+#[test]
+fn a_restore_has_the_later_purges_of_its_own_cluster_and_none_of_a_trial() {
+    let live = Cluster::small();
+    live.land("First", &[("file", "needed"), ("key", "secret")]);
+    live.land("Clean", &[("key", "none")]);
+    live.run("backup backup").ok();
+    let trial = restore_beside(&live);
+    trial
+        .shell("trunkline checkout work --method plain; cd work; rm file; trunkline land -m Drill")
+        .ok();
+    trial.purge("file", 1);
+    live.purge("key", 1);
+
+    let restored = restore_beside(&live);
+    assert_eq!(restored.run("cat file").ok(), "needed");
+    restored.expect_purged_everywhere("1/key");
 }

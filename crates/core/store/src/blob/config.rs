@@ -57,7 +57,6 @@ pub struct S3Config {
     pub requests_max: usize,
 }
 
-const FOLDER_READS_MAX: usize = 32;
 /// Garage writes an object up to this size in one step. A larger PUT first replaces the old
 /// version. If the PUT is interrupted then, Garage also withdraws the new version, and neither
 /// remains.
@@ -119,15 +118,16 @@ impl Config {
 }
 
 fn folder_backend(folder: Folder) -> io::Result<Backend> {
-    // `LocalFileSystem::new_with_prefix` would fail if the folder's volume is not mounted.
-    let prefix =
-        object_store::path::Path::from_absolute_path(&folder.path).map_err(io::Error::other)?;
+    let mut endpoints = Vec::<Arc<dyn ObjectStore>>::new();
+    // A node does without the general client, which would make the folder again if it has just gone.
+    if !folder.mark.is_required() {
+        let prefix =
+            object_store::path::Path::from_absolute_path(&folder.path).map_err(io::Error::other)?;
+        endpoints.push(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)));
+    }
     Ok(Backend {
-        endpoints: vec![Arc::new(PrefixStore::new(
-            LocalFileSystem::new().with_fsync(true),
-            prefix,
-        ))],
-        reads_max: FOLDER_READS_MAX,
+        endpoints,
+        reads_max: folder::READ_THREADS,
         writes_max: folder::THREADS,
         folder: Some(folder),
         plain_put_bytes_max: usize::MAX,

@@ -1,7 +1,6 @@
 //! Erases purged objects from a blob store, and keeps the copies of their tombstones.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +9,9 @@ use std::{fs, io};
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{ContentId, Object, ObjectId, Tombstone, Tombstones, TrunkId, codec};
 
-use super::folder::{THREADS, temporary_folder};
+use super::folder::{THREADS, delete_file, if_present, temporary_folder};
 use super::single::SingleStore;
-use super::{Area, BlobStore, Error, FOUNDERS, revocations, staging};
+use super::{Area, BlobStore, Error, revocations, staging};
 
 /// How the name of a tombstone's copy begins. The content's id follows.
 const TOMBSTONE_PREFIX: &str = "purged-";
@@ -34,15 +33,6 @@ impl BlobStore {
     /// The tombstones whose copies are in `folder`.
     pub async fn tombstones_in(&self, folder: &str) -> Result<Tombstones, Error> {
         self.read_tombstones(folder, &self.list_named(folder).await?, &Tombstones::default()).await
-    }
-
-    /// The tombstones of every trunk that has used this store.
-    pub async fn tombstones_of_all_trunks(&self) -> Result<Tombstones, Error> {
-        let mut all = Tombstones::default();
-        for trunk in self.list_named("revocations").await? {
-            all = all.union(&self.tombstones_in(&format!("revocations/{trunk}")).await?);
-        }
-        Ok(all)
     }
 
     /// Reads the tombstones among these names that `known` lacks.
@@ -69,78 +59,63 @@ impl BlobStore {
         Ok(found.into_iter().collect())
     }
 
-    /// The tombstones that [`Self::erase`] has been given.
-    pub async fn erased(&self) -> Tombstones {
-        self.members[0].store.erased.read().await.clone()
+    /// Runs [`Self::put_tombstones`] and then [`Self::delete_purged`].
+    pub async fn erase(&self, folder: &str, tombstones: &Tombstones) -> Result<(), Error> {
+        self.put_tombstones(folder, tombstones).await?;
+        self.delete_purged(tombstones).await
     }
 
-    /// Every trunk that may still be running on this store, except that of `own_folder`, with its tombstones.
-    pub(super) async fn other_trunks(
-        &self,
-        own_folder: &str,
-    ) -> Result<Vec<(TrunkId, Tombstones)>, Error> {
-        // A trunk that has followed a loss of data has no founders.
-        let names =
-            [self.list_named(FOUNDERS).await?, self.list_named("positions").await?].concat();
-        let mut others = Vec::new();
-        for trunk in
-            BTreeSet::<TrunkId>::from_iter(names.iter().filter_map(|name| name.parse().ok()))
-        {
-            let folder = revocations::folder_of(trunk);
-            if folder == own_folder {
-                continue;
-            }
-            let names = self.list_named(&folder).await?;
-            if !revocations::has_ended(&names) {
-                others.push((
-                    trunk,
-                    self.read_tombstones(&folder, &names, &Tombstones::default()).await?,
-                ));
+    /// [Learns](Self::learn) the tombstones, and copies those to `folder` that it lacks.
+    pub async fn put_tombstones(&self, folder: &str, tombstones: &Tombstones) -> Result<(), Error> {
+        if tombstones.is_empty() {
+            return Ok(());
+        }
+        self.learn(tombstones);
+        let names = self.list_named(folder).await?;
+        let copied = BTreeSet::from_iter(names.iter().filter_map(|name| named_content(name)));
+        for tombstone in tombstones.iter() {
+            if !copied.contains(&tombstone.content) {
+                self.put_tombstone(folder, tombstone).await?;
             }
         }
-        Ok(others)
+        Ok(())
     }
 
-    /// Copies the tombstones to `folder`, and then deletes their objects from every area. It succeeds
-    /// only if each store does. From now on, this connection silently skips every put of them.
+    /// Deletes the purged objects from every area of a store that no trunk uses, such as a backup.
     ///
-    /// An object is deleted only if every trunk that uses the store has purged it. The result names
+    /// A put that was given up earlier may still arrive, so call this again later.
+    pub async fn delete_purged(&self, tombstones: &Tombstones) -> Result<(), Error> {
+        self.learn(tombstones);
+        for member in self.members.iter() {
+            member.store.delete_purged_by_all(&[tombstones]).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::erase`], for a trunk's store. It succeeds only if each store does.
+    ///
+    /// An object is deleted only if every trunk with a claim on the store has purged it. The result names
     /// the trunks for which a content has stayed.
-    ///
-    /// A request that was given up earlier may still arrive, so call this again later.
-    pub async fn erase(
+    pub(super) async fn erase_for(
         &self,
-        folder: &str,
+        trunk: TrunkId,
         tombstones: &Tombstones,
     ) -> Result<Vec<TrunkId>, Error> {
-        if tombstones.is_empty() {
-            return Ok(Vec::new());
-        }
         let erase_one = |store: BlobStore| async move {
-            let single = &store.members[0].store;
-            if !store.erased().await.includes(tombstones) {
-                // This waits for the puts that are under way.
-                let mut erased = single.erased.write().await;
-                *erased = erased.union(tombstones);
-            }
-            let names = store.list_named(folder).await?;
-            let copied = Vec::from_iter(names.iter().filter_map(|name| named_content(name)));
-            for tombstone in tombstones.iter() {
-                if !copied.contains(&tombstone.content) {
-                    store.put_tombstone(folder, tombstone).await?;
-                }
-            }
-            let (mut objects, mut holders) = (tombstones.objects().clone(), Vec::new());
-            for (trunk, purged) in store.other_trunks(folder).await? {
-                let needed = Vec::from_iter(objects.extract_if(.., |id| !purged.covers(*id)));
-                let needs_content =
-                    needed.iter().any(|id| tombstones.get(ContentId(id.0)).is_some());
-                holders.extend(needs_content.then_some(trunk));
-            }
-            single.delete_objects(Arc::new(objects)).await.map(|()| holders)
+            // A new trunk claims the store and then reads the tombstones, so one of us sees the other.
+            store.put_tombstones(&revocations::folder_of(trunk), tombstones).await?;
+            let mut others = store.claim(trunk).await?;
+            let all = Vec::from_iter([tombstones].into_iter().chain(others.values()));
+            store.members[0].store.delete_purged_by_all(&all).await?;
+            others.retain(|_, purged| {
+                tombstones
+                    .iter()
+                    .any(|it| tombstones.covers(it.content) && !purged.covers(it.content))
+            });
+            Ok(Vec::from_iter(others.into_keys()))
         };
         let outcomes = futures::future::join_all(self.each().into_iter().map(erase_one)).await;
-        Ok(outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+        Ok(outcomes.into_iter().collect::<Result<Vec<_>, Error>>()?.concat())
     }
 }
 
@@ -153,14 +128,25 @@ fn named_content(name: &str) -> Option<ContentId> {
 }
 
 impl SingleStore {
-    async fn delete_objects(&self, objects: Arc<BTreeSet<ObjectId>>) -> Result<(), Error> {
+    /// Deletes the keys that each of these sets has given up for good.
+    async fn delete_purged_by_all(&self, sets: &[&Tombstones]) -> Result<(), Error> {
+        let mut objects = sets[0].objects().clone();
+        objects.retain(|id| sets.iter().all(|set| set.covers(*id)));
+        if objects.is_empty() {
+            return Ok(());
+        }
+        if *self.puts_under_way.read().await != sets[0].len() {
+            *self.puts_under_way.write().await = sets[0].len();
+        }
         let weeks = self.list_named(staging::PREFIX).await?;
         let weeks = weeks.iter().filter_map(|week| week.parse().ok().map(Area::Staging));
-        let keys = Vec::from_iter(
-            weeks
-                .chain([Area::Permanent])
-                .flat_map(|area| objects.iter().map(move |id| area.key(*id))),
-        );
+        let (objects, mut keys) = (Arc::new(objects), Vec::new());
+        for area in weeks.chain([Area::Permanent]) {
+            for &id in objects.iter() {
+                let newest = sets.iter().map(|set| set.generation(id)).min().unwrap_or(0);
+                keys.extend((0..=newest).map(|generation| area.key(id, generation)));
+            }
+        }
         let Some(folder) = &self.folder else {
             let delete = |key: String| async move { self.delete_named(&key).await };
             return stream::iter(keys)
@@ -178,26 +164,6 @@ impl SingleStore {
         let delete =
             |path: &Path, keys: &[String]| keys.iter().try_for_each(|key| delete_file(path, key));
         folder.run_on_threads(batches, delete).await
-    }
-}
-
-/// Gives `None` if the file or the folder does not exist.
-fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
-    }
-}
-
-fn delete_file(store: &Path, key: &str) -> io::Result<()> {
-    let (path, mut count) = (store.join(key), 0);
-    // The general client writes to `KEY#1`, or to the next free number, and a crash leaves that file.
-    while if_present(fs::remove_file(store.join(format!("{key}#{}", count + 1))))?.is_some() {
-        count += 1;
-    }
-    match if_present(fs::remove_file(&path))?.is_some() || count > 0 {
-        true => trunkline_durable::sync(path.parent().expect("it is inside the store")),
-        false => Ok(()),
     }
 }
 

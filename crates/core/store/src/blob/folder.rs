@@ -10,21 +10,20 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
 use trunkline_durable::sync;
-use trunkline_model::Object;
 
 use super::endpoints::TIMEOUT;
+use super::lane::Lane;
 use super::mark::Mark;
-use super::{Area, Error, FOUNDERS, failure, staging};
+use super::{Area, Error, failure, staging};
 
 /// Each thread writes one batch at a time. An fsync of the Raft log may wait behind all those
 /// batches.
@@ -32,11 +31,48 @@ pub(super) const THREADS: usize = 8;
 const BATCH_OBJECTS: usize = 32;
 const BATCH_BYTES: usize = 512 << 10;
 
+pub(super) const READ_THREADS: usize = 32;
+/// As for a bucket, a node's reader learns this soon that the store does not answer.
+const NODE_READ_SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// The subfolder in which files are written before they get their names.
+pub(super) const TEMPORARY: &str = "drafts";
+
+/// A key, and the bytes to store under it.
+type NewFile = (String, Bytes);
+
+/// What a call gets on one of the folder's threads.
+pub(super) struct Visit<'a> {
+    /// The folder's canonical path.
+    pub(super) path: &'a Path,
+    pub(super) mark: &'a Mark,
+    advance: &'a dyn Fn(),
+}
+
+impl Visit<'_> {
+    pub(super) fn check_mark(&self) -> io::Result<()> {
+        self.mark.check(self.path)
+    }
+
+    /// Starts the call's time limit again.
+    pub(super) fn advance(&self) {
+        (self.advance)()
+    }
+}
+
 /// A folder of objects, with a subfolder for each first byte of an id.
 pub(super) struct Folder {
     pub(super) path: PathBuf,
-    pub(super) mark: Mark,
-    threads: Arc<Semaphore>,
+    canonical_path: Arc<OnceLock<PathBuf>>,
+    pub(super) mark: Arc<Mark>,
+    pub(super) reads: Lane,
+    writes: Lane,
+    /// Named values and listings must not queue behind a backlog of objects.
+    named: Lane,
+    /// A check must not queue behind other calls, or a busy folder would look silent.
+    pub(super) checks: Lane,
+    /// Whether the last write has found every subfolder that it needed.
+    has_subfolders: AtomicBool,
     /// The week whose staging folder was most recently made durable.
     prepared_week: Mutex<Option<u64>>,
 }
@@ -58,76 +94,127 @@ impl Folder {
     /// Opens a trunk's folder, which is used only while it has its mark. Without the mark, this
     /// creates nothing.
     pub(super) fn open_marked(path: &Path) -> io::Result<Self> {
-        let path = match path.join(FOUNDERS).is_dir() {
-            true => Folder::open(path)?.path,
-            false => resolve(&std::path::absolute(path)?)?,
-        };
-        let mark = Mark::of_store(&path);
-        Ok(Folder::new(path, mark))
+        Ok(Folder::new(std::path::absolute(path)?, Mark::of_node()))
     }
 
     fn new(path: PathBuf, mark: Mark) -> Self {
-        let (threads, prepared_week) = (Arc::new(Semaphore::new(THREADS)), Mutex::default());
-        Folder { path, mark, threads, prepared_week }
+        let read_silence_max = if mark.is_required() { NODE_READ_SILENCE_MAX } else { TIMEOUT };
+        Folder {
+            path,
+            canonical_path: Arc::default(),
+            mark: Arc::new(mark),
+            reads: Lane::new(READ_THREADS, read_silence_max),
+            writes: Lane::new(THREADS, TIMEOUT),
+            named: Lane::new(2 * THREADS, TIMEOUT),
+            checks: Lane::new(THREADS, TIMEOUT),
+            has_subfolders: AtomicBool::new(false),
+            prepared_week: Mutex::default(),
+        }
+    }
+
+    /// Every call to the file system goes through here.
+    pub(super) async fn visit<T: Send + 'static>(
+        &self,
+        lane: &Lane,
+        work: impl FnOnce(&Visit) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (given, canonical) = (self.path.clone(), self.canonical_path.clone());
+        let mark = self.mark.clone();
+        let outcome = lane.run(move |advance| {
+            let path = match canonical.get() {
+                Some(path) => path,
+                None => {
+                    let path = resolve(&given)?;
+                    if path.join(super::FOUNDERS).is_dir() {
+                        trunkline_auth::make_private_folder(&path)?;
+                    }
+                    canonical.get_or_init(|| path)
+                }
+            };
+            work(&Visit { path, mark: &mark, advance })
+        });
+        outcome.await.map_err(|cause| {
+            let path = self.canonical_path.get().unwrap_or(&self.path);
+            Error::Unavailable(format!("cannot use {}: {cause}", path.display()))
+        })
+    }
+
+    /// Like [`Self::visit`], for work that must not take whatever lies beneath a mount point for the store.
+    async fn visit_marked<T: Send + 'static>(
+        &self,
+        lane: &Lane,
+        work: impl FnOnce(&Visit) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let while_marked = |visit: &Visit| {
+            visit.check_mark()?;
+            let outcome = work(visit)?;
+            visit.check_mark().map(|()| outcome)
+        };
+        self.visit(lane, while_marked).await.inspect_err(failure::report)
     }
 
     pub(super) async fn check_mark(&self) -> Result<(), Error> {
-        let mark = self.mark.clone();
-        let check = tokio::task::spawn_blocking(move || mark.check());
-        let checked = async { timeout(TIMEOUT, check).await?? };
-        checked.await.map_err(|cause: io::Error| Error::Unavailable(cause.to_string()))
+        self.visit(&self.checks, |visit| visit.check_mark()).await
     }
 
-    pub(super) async fn put_all(&self, area: Area, objects: Vec<Object>) -> Result<(), Error> {
-        let write = move |path: &Path, batch: &[Object]| write_files(path, area, batch);
-        if let Area::Staging(week) = area {
-            let once = || vec![vec![week]];
-            if *self.prepared_week.lock() != Some(week) {
-                self.run_on_threads(once(), |path, week| make_week_folder(path, week[0])).await?;
-                *self.prepared_week.lock() = Some(week);
-            }
-            let written = self.run_on_threads(batches(objects), write).await;
-            // The folder may have been deleted, so the next put makes it again.
-            written.inspect_err(|_| *self.prepared_week.lock() = None)?;
-            return self
-                .run_on_threads(once(), |path, week| sync(&week_folder(path, week[0])))
-                .await;
+    pub(super) async fn put_all(&self, area: Area, files: Vec<NewFile>) -> Result<(), Error> {
+        if let Area::Staging(week) = area
+            && *self.prepared_week.lock() != Some(week)
+        {
+            self.visit_marked(&self.writes, move |visit| make_week_folder(visit.path, week))
+                .await?;
+            *self.prepared_week.lock() = Some(week);
         }
-        let touched: BTreeSet<u8> = objects.iter().map(|object| object.id().0[0]).collect();
-        self.run_on_threads(batches(objects), write).await?;
-        let touched = Vec::from_iter(touched);
-        let batches = touched.chunks(BATCH_OBJECTS).map(<[u8]>::to_vec).collect();
+        let touched = files.iter().filter_map(|(key, _)| Some(key.rsplit_once('/')?.0.to_owned()));
+        let touched = Vec::from_iter(BTreeSet::from_iter(touched));
+        let written = self.run_on_threads(batches(files), write_files).await;
+        // The week's folder may have been deleted, so the next put makes it again.
+        written.inspect_err(|_| *self.prepared_week.lock() = None)?;
+        let batches = touched.chunks(BATCH_OBJECTS).map(<[_]>::to_vec).collect();
         self.run_on_threads(batches, |path, batch| {
-            batch.iter().try_for_each(|it| sync(&subfolder(path, *it)))
+            batch.iter().try_for_each(|subfolder| sync(&path.join(subfolder)))
         })
         .await
     }
 
-    pub(super) async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        let write = |path: &Path, named: &[(PathBuf, Bytes)]| {
-            named.iter().try_for_each(|(name, bytes)| write_named(path, name, bytes))
+    pub(super) async fn get_named(&self, name: &str) -> Result<Option<Bytes>, Error> {
+        let name = name.to_owned();
+        let read = move |visit: &Visit| match fs::read(visit.path.join(name)) {
+            Err(cause) if cause.kind() == io::ErrorKind::IsADirectory => Ok(None),
+            found => if_present(found.map(Bytes::from)),
         };
-        self.run_on_threads(vec![vec![(name.into(), bytes)]], write).await
+        self.visit_marked(&self.named, read).await
+    }
+
+    pub(super) async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        let name = PathBuf::from(name);
+        self.visit_marked(&self.named, move |visit| write_named(visit.path, &name, &bytes)).await
+    }
+
+    pub(super) async fn delete_named(&self, name: &str) -> Result<(), Error> {
+        let name = name.to_owned();
+        self.visit_marked(&self.named, move |visit| delete_file(visit.path, &name)).await
+    }
+
+    /// The names in a subfolder, without the general client's temporary files.
+    pub(super) async fn list(&self, subfolder: &str) -> Result<Vec<String>, Error> {
+        let subfolder = subfolder.to_owned();
+        let list = move |visit: &Visit| names_in(visit, &visit.path.join(subfolder));
+        let mut names = self.visit_marked(&self.named, list).await?;
+        names.retain(|name| !name.contains('#'));
+        Ok(names)
     }
 
     /// Deletes the staging folders of the weeks before `first_kept`, and returns those weeks.
     pub(super) async fn delete_weeks_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
-        let (path, mark) = (self.path.clone(), self.mark.clone());
-        let delete = move || {
-            mark.check()?;
-            let entries = match fs::read_dir(path.join(staging::PREFIX)) {
-                Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-                entries => entries?.collect::<io::Result<Vec<_>>>()?,
-            };
-            let weeks = entries.iter().filter_map(|it| it.file_name().to_str()?.parse().ok());
+        let delete = move |visit: &Visit| {
+            let weeks = names_in(visit, &visit.path.join(staging::PREFIX))?;
+            let weeks = weeks.iter().filter_map(|name| name.parse().ok());
             let closed = Vec::from_iter(weeks.filter(|week| *week < first_kept));
-            closed.iter().try_for_each(|week| delete_staged(&week_folder(&path, *week)))?;
-            io::Result::Ok(closed)
+            closed.iter().try_for_each(|week| delete_staged(visit, *week))?;
+            Ok(closed)
         };
-        let deleted = async { tokio::task::spawn_blocking(delete).await? };
-        deleted.await.map_err(|cause: io::Error| {
-            Error::Unavailable(format!("cannot delete from {}: {cause}", self.path.display()))
-        })
+        self.visit_marked(&self.named, delete).await
     }
 
     /// Runs `work` on each batch. It never retries, because a second fsync can succeed although the
@@ -137,42 +224,60 @@ impl Folder {
         batches: Vec<Vec<T>>,
         work: impl Fn(&Path, &[T]) -> io::Result<()> + Copy + Send + 'static,
     ) -> Result<(), Error> {
-        let one = |batch: Vec<T>| async move {
-            let (path, permit) = (self.path.clone(), self.threads.clone().acquire_owned().await);
-            let mark = self.mark.clone();
-            let work = move || {
-                let _permit = permit;
-                // What is written beneath a mount point goes out of sight when the volume is back.
-                mark.check()?;
-                if mark.is_required() {
-                    make_missing_subfolders(&path)?;
-                }
-                work(&path, &batch)?;
-                mark.check()
-            };
-            tokio::task::spawn_blocking(work).await?
-        };
-        let mut outcomes = stream::iter(batches).map(one).buffer_unordered(THREADS);
-        let all = async {
-            while timeout(TIMEOUT, outcomes.try_next()).await??.is_some() {}
-            Ok(())
-        };
-        let written = all.await.map_err(|cause: io::Error| {
-            Error::Unavailable(format!("cannot write to {}: {cause}", self.path.display()))
-        });
-        written.inspect_err(failure::report)
+        if self.mark.is_required() && !batches.is_empty() {
+            let was_whole = self.has_subfolders.load(Ordering::Relaxed);
+            self.visit_marked(&self.writes, move |visit| make_subfolders(visit, was_whole)).await?;
+            self.has_subfolders.store(true, Ordering::Relaxed);
+        }
+        let one =
+            |batch: Vec<T>| self.visit_marked(&self.writes, move |visit| work(visit.path, &batch));
+        let written = stream::iter(batches).map(one).buffer_unordered(THREADS).try_collect().await;
+        Result::inspect_err(written, |_| self.has_subfolders.store(false, Ordering::Relaxed))
+    }
+}
+
+/// Gives `None` if the file or the folder does not exist.
+pub(super) fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// The names in a folder. One that does not exist has none.
+pub(super) fn names_in(visit: &Visit, folder: &Path) -> io::Result<Vec<String>> {
+    let entries = match fs::read_dir(folder) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => None,
+        entries => if_present(entries)?,
+    };
+    let mut names = Vec::new();
+    for entry in entries.into_iter().flatten() {
+        names.extend(entry?.file_name().into_string());
+        visit.advance();
+    }
+    Ok(names)
+}
+
+pub(super) fn delete_file(store: &Path, key: &str) -> io::Result<()> {
+    let (path, mut count) = (store.join(key), 0);
+    // The general client writes to `KEY#1`, or to the next free number, and a crash leaves that file.
+    while if_present(fs::remove_file(store.join(format!("{key}#{}", count + 1))))?.is_some() {
+        count += 1;
+    }
+    match if_present(fs::remove_file(&path))?.is_some() || count > 0 {
+        true => sync(path.parent().expect("it is inside the store")),
+        false => Ok(()),
     }
 }
 
 /// Deletes the objects in a week's folder, and the folder unless somebody keeps other files in it.
-fn delete_staged(week_folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(week_folder).into_iter().flatten() {
-        let entry = entry?;
-        if entry.file_name().to_str().is_some_and(staging::names_object) {
-            fs::remove_file(entry.path())?;
-        }
+fn delete_staged(visit: &Visit, week: u64) -> io::Result<()> {
+    let folder = week_folder(visit.path, week);
+    for name in names_in(visit, &folder)?.iter().filter(|name| staging::names_object(name)) {
+        if_present(fs::remove_file(folder.join(name)))?;
+        visit.advance();
     }
-    fs::remove_dir(week_folder).ok();
+    fs::remove_dir(folder).ok();
     Ok(())
 }
 
@@ -189,7 +294,7 @@ fn subfolder(path: &Path, first_byte: u8) -> PathBuf {
 }
 
 pub(super) fn temporary_folder(path: &Path, number: usize) -> PathBuf {
-    path.join(format!("drafts/{number}"))
+    path.join(format!("{TEMPORARY}/{number}"))
 }
 
 fn week_folder(path: &Path, week: u64) -> PathBuf {
@@ -197,14 +302,25 @@ fn week_folder(path: &Path, week: u64) -> PathBuf {
 }
 
 /// An operator may replace a lost store under a running node with a folder that has only its mark.
-fn make_missing_subfolders(path: &Path) -> io::Result<()> {
+fn make_subfolders(visit: &Visit, was_whole: bool) -> io::Result<()> {
+    let path = visit.path;
     // The temporary folders come last, so the others are durable before any thread uses them.
-    if temporary_folder(path, THREADS - 1).is_dir() {
+    if was_whole && temporary_folder(path, THREADS - 1).is_dir() {
         return Ok(());
     }
-    let here = Path::new("");
-    (0..=u8::MAX).try_for_each(|first_byte| make_inside(path, &subfolder(here, first_byte)))?;
-    (0..THREADS).try_for_each(|number| make_inside(path, &temporary_folder(here, number)))
+    for first_byte in 0..=u8::MAX {
+        make_folder(&subfolder(path, first_byte))?;
+        visit.advance();
+    }
+    make_inside(path, Path::new(TEMPORARY))?;
+    (0..THREADS).try_for_each(|number| make_folder(&temporary_folder(path, number)))
+}
+
+fn make_folder(folder: &Path) -> io::Result<()> {
+    match fs::create_dir(folder) {
+        Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        outcome => outcome,
+    }
 }
 
 fn make_week_folder(path: &Path, week: u64) -> io::Result<()> {
@@ -216,46 +332,45 @@ fn make_inside(path: &Path, subfolders: &Path) -> io::Result<()> {
     let mut folder = path.to_owned();
     for name in subfolders {
         folder.push(name);
-        match fs::create_dir(&folder) {
-            Err(cause) if cause.kind() != io::ErrorKind::AlreadyExists => return Err(cause),
-            _ => sync(folder.parent().expect("it is inside the store"))?,
-        }
+        make_folder(&folder)?;
+        sync(folder.parent().expect("it is inside the store"))?;
     }
     Ok(())
 }
 
-fn write_named(path: &Path, name: &Path, bytes: &[u8]) -> io::Result<()> {
+pub(super) fn write_named(path: &Path, name: &Path, bytes: &[u8]) -> io::Result<()> {
     let subfolders = name.parent().expect("a name is not empty");
     make_inside(path, subfolders)?;
     let temporary = temporary_folder(path, 0);
+    [&path.join(TEMPORARY), &temporary].into_iter().try_for_each(|folder| make_folder(folder))?;
     let file = tempfile::Builder::new().make_in(temporary, |name| File::create_new(name))?;
     trunkline_durable::replace(&path.join(name), file.path(), bytes)
 }
 
-fn batches(objects: Vec<Object>) -> Vec<Vec<Object>> {
-    let (mut batches, mut bytes) = (Vec::<Vec<Object>>::new(), 0);
-    for object in objects {
+fn batches(files: Vec<NewFile>) -> Vec<Vec<NewFile>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<NewFile>>::new(), 0);
+    for file in files {
         if batches.last().is_none_or(|batch| batch.len() >= BATCH_OBJECTS || bytes >= BATCH_BYTES) {
             batches.push(Vec::new());
             bytes = 0;
         }
-        bytes += object.packed().len();
-        batches.last_mut().expect("one was just added").push(object);
+        bytes += file.1.len();
+        batches.last_mut().expect("one was just added").push(file);
     }
     batches
 }
 
 /// Writes, syncs and renames a file for each object. The caller must still sync the subfolders.
-fn write_files(path: &Path, area: Area, objects: &[Object]) -> io::Result<()> {
+fn write_files(path: &Path, objects: &[NewFile]) -> io::Result<()> {
     // Files created in one folder are adjacent on the disk. Threads use different folders to avoid
     // lock contention.
     static NEXT_FOLDER: AtomicUsize = AtomicUsize::new(0);
     let temporary = temporary_folder(path, NEXT_FOLDER.fetch_add(1, Ordering::Relaxed) % THREADS);
     let mut files = Vec::with_capacity(objects.len());
-    for object in objects {
+    for (_, bytes) in objects {
         let mut file =
             tempfile::Builder::new().make_in(&temporary, |name| File::create_new(name))?;
-        file.as_file_mut().write_all(object.packed())?;
+        file.as_file_mut().write_all(bytes)?;
         files.push(file);
     }
     // This starts the writes without waiting, so the first fsync does most of the others' work.
@@ -266,8 +381,8 @@ fn write_files(path: &Path, area: Area, objects: &[Object]) -> io::Result<()> {
     // spinning in the kernel.
     static MOVING: Mutex<()> = Mutex::new(());
     let _moving = MOVING.lock();
-    for (file, object) in files.into_iter().zip(objects) {
-        file.persist(path.join(area.key(object.id())))?;
+    for (file, (key, _)) in files.into_iter().zip(objects) {
+        file.persist(path.join(key))?;
     }
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! Lists the objects that a store holds.
 
 use std::sync::Arc;
-use std::{fs, io};
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStore;
@@ -9,7 +8,7 @@ use object_store::path::Path;
 use trunkline_model::ObjectId;
 
 use super::single::SingleStore;
-use super::{Area, BlobStore, Error, staging};
+use super::{Area, BlobStore, Error, keys, staging};
 
 /// One page of an S3 listing, which ends well within a request's time limit.
 const PAGE_KEYS: usize = 1000;
@@ -43,18 +42,20 @@ impl Section {
 impl BlobStore {
     /// The sorted ids of the objects in a section. No object is read, so some may be damaged.
     pub async fn list_objects(&self, section: Section) -> Result<Vec<ObjectId>, Error> {
-        self.list(|store| store.while_mounted(store.list_objects(section))).await
+        self.list(|store| store.list_objects(section)).await
     }
 }
 
 impl SingleStore {
     async fn list_objects(&self, section: Section) -> Result<Vec<ObjectId>, Error> {
+        let tombstones = self.tombstones();
+        let current_object = |name: &str| {
+            let (id, generation) = keys::parse_name(name)?;
+            (generation == tombstones.generation(id)).then_some(id)
+        };
         if let Some(folder) = &self.folder {
-            let path = folder.path.join(section.folder());
-            let listing = tokio::task::spawn_blocking(move || list_files(&path));
-            return async { listing.await? }
-                .await
-                .map_err(|cause| Error::Unavailable(cause.to_string()));
+            let names = folder.list(&section.folder()).await?;
+            return Ok(names.iter().filter_map(|name| current_object(name)).collect());
         }
         let prefix = &Path::from(section.folder());
         let (mut ids, mut last) = (Vec::new(), prefix.clone());
@@ -65,20 +66,11 @@ impl SingleStore {
                 listed.map_ok(|object| object.location).try_collect::<Vec<_>>().await
             };
             let mut page = self.multipart_writes.call(list_page).await?;
-            ids.extend(page.iter().filter_map(|key| key.filename()?.parse::<ObjectId>().ok()));
+            ids.extend(page.iter().filter_map(|key| current_object(key.filename()?)));
             if page.len() < PAGE_KEYS {
                 return Ok(ids);
             }
             last = page.swap_remove(PAGE_KEYS - 1);
         }
     }
-}
-
-fn list_files(folder: &std::path::Path) -> io::Result<Vec<ObjectId>> {
-    let entries = match fs::read_dir(folder) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?,
-    };
-    let id_of = |entry: fs::DirEntry| entry.file_name().to_str()?.parse().ok();
-    entries.filter_map(|entry| entry.map(id_of).transpose()).collect()
 }

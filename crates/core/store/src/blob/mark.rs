@@ -4,39 +4,52 @@
 //! trunk's store, has that subfolder but lacks the newest *seal* in it. A seal is an empty file with
 //! a trunk id and a number in its name.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use trunkline_model::TrunkId;
+use trunkline_protocol::Seal;
 
 use super::folder::Folder;
 use super::partners::id_note;
+use super::volume::Volume;
 use super::{BlobStore, Error, FOUNDERS};
 
 /// What a folder must hold in order to be used. The default requires nothing.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Mark {
-    founders: Option<PathBuf>,
-    seal: Arc<Mutex<Option<(TrunkId, u64)>>>,
+    is_required: bool,
+    seal: Mutex<Option<(TrunkId, u64)>>,
     /// The id of a store that has missed seals, and the number that is enough for that store.
-    left_out: Arc<Mutex<Option<(u64, u64)>>>,
+    left_out: Mutex<Option<(u64, u64)>>,
+    /// A trunk that has succeeded the one of the required seal, so that all its seals are later.
+    successor: Mutex<Option<TrunkId>>,
+    pub(super) volume: Volume,
 }
 
 impl Mark {
-    pub(super) fn of_store(path: &Path) -> Self {
-        Mark { founders: Some(path.join(FOUNDERS)), ..Mark::default() }
+    pub(super) fn of_node() -> Self {
+        Mark { is_required: true, ..Mark::default() }
     }
 
     /// Whether this is a node's folder, which may be a volume that comes and goes.
     pub(super) fn is_required(&self) -> bool {
-        self.founders.is_some()
+        self.is_required
     }
 
-    pub(super) fn check(&self) -> io::Result<()> {
-        let Some(founders) = &self.founders else { return Ok(()) };
+    pub(super) fn check(&self, folder: &Path) -> io::Result<()> {
+        if !self.is_required {
+            return Ok(());
+        }
+        self.check_seal(folder)?;
+        self.volume.check(folder)
+    }
+
+    pub(super) fn check_seal(&self, folder: &Path) -> io::Result<()> {
+        let founders = &folder.join(FOUNDERS);
         if !founders.is_dir() {
             return Err(io::Error::other(format!(
                 "{} is missing, so the volume seems not to be mounted",
@@ -58,14 +71,19 @@ impl Mark {
         }
         let names = fs::read_dir(founders)?.map(|entry| Ok(entry?.file_name()));
         let names: Vec<_> = names.collect::<io::Result<_>>()?;
-        let mut numbers = names.iter().filter_map(|name| seal_number(trunk, name.to_str()?));
+        let successor = *self.successor.lock();
+        let is_late_enough = |name: &str| {
+            seal_number(trunk, name) >= Some(number)
+                || successor.is_some_and(|later| seal_number(later, name).is_some())
+        };
         // Only an operator makes the subfolder empty, in order to replace a store that is lost.
-        if names.is_empty() || numbers.any(|found| found >= number) {
+        if names.is_empty() || names.iter().filter_map(|name| name.to_str()).any(is_late_enough) {
             return Ok(());
         }
         Err(io::Error::other(format!(
             "{} is missing, so the folder is an older copy or another trunk's store: mount the \
-             volume. If this folder is to replace it, create that empty file and run `trunkline verify`",
+             volume. If the cluster has run without it, copy the files from beneath its mount point \
+             to it. If this folder is to replace it, create that empty file and run `trunkline verify`",
             seal.display()
         )))
     }
@@ -80,7 +98,7 @@ fn seal_number(trunk: TrunkId, name: &str) -> Option<u64> {
 }
 
 impl BlobStore {
-    fn folders(&self) -> impl Iterator<Item = &Arc<Folder>> {
+    pub(super) fn folders(&self) -> impl Iterator<Item = &Arc<Folder>> {
         self.members.iter().filter_map(|member| member.store.folder.as_ref())
     }
 
@@ -100,17 +118,23 @@ impl BlobStore {
         }
     }
 
-    /// From now on, the store with this id needs only the seal with this number.
-    pub fn excuse_from_seals(&self, left_out: Option<(u64, u64)>) {
+    /// Like [`Self::require_seal`], for what the log of `trunk` has recorded. After a loss of data, that
+    /// is an earlier trunk's seal.
+    pub fn require_recorded_seal(&self, trunk: TrunkId, recorded: Option<Seal>) {
+        let seal = recorded.unwrap_or(Seal { trunk, number: 0, left_out: None });
         for folder in self.folders() {
-            *folder.mark.left_out.lock() = left_out;
+            *folder.mark.left_out.lock() = seal.left_out;
+            *folder.mark.successor.lock() = (seal.trunk != trunk).then_some(trunk);
         }
+        self.require_seal(seal.trunk, seal.number);
     }
 
     /// Durably adds a seal to every folder, each of which must hold the `previous` seal. A folder that
     /// was left out would count as an older copy from then on, unless it is excused.
     pub async fn put_seal(&self, trunk: TrunkId, previous: u64, number: u64) -> Result<(), Error> {
-        self.require_seal(trunk, previous);
+        if previous > 0 {
+            self.require_seal(trunk, previous);
+        }
         for store in self.each().into_iter().filter(BlobStore::is_folder) {
             store
                 .put_named(&format!("{FOUNDERS}/{}", seal_name(trunk, number)), Bytes::new())

@@ -16,8 +16,11 @@ mod erase;
 mod failure;
 mod folder;
 mod health;
+mod keys;
+mod lane;
 mod listing;
 mod mark;
+mod owner;
 mod pair;
 mod partners;
 mod read;
@@ -26,6 +29,7 @@ mod revocations;
 mod single;
 mod staging;
 mod transfer;
+mod volume;
 mod window;
 
 use std::sync::Arc;
@@ -37,6 +41,7 @@ use trunkline_model::{DamagedObject, Object, ObjectId};
 pub use config::{Config, S3Config};
 use folder::Folder;
 pub use listing::Section;
+pub use owner::agreed_tombstones;
 use pair::Member;
 pub use read::ReadResult;
 pub use revocations::StoredRevocations;
@@ -96,13 +101,6 @@ impl Area {
     pub fn of_week(week: Option<u64>) -> Self {
         week.map_or(Area::Permanent, Area::Staging)
     }
-
-    fn key(self, id: ObjectId) -> String {
-        match self {
-            Area::Permanent => BlobStore::key(id),
-            Area::Staging(week) => format!("{}/{week}/{id}", staging::PREFIX),
-        }
-    }
 }
 
 /// A connection to a cluster's blob store, or to both if it has two. Clones share its concurrency
@@ -121,7 +119,7 @@ impl BlobStore {
 
     /// Like [`Self::open`], for a node of a trunk that has been bootstrapped. A folder without
     /// [`FOUNDERS`] may be a bare mount point, so it is then unavailable: it takes no object, and it
-    /// reports none as absent.
+    /// reports none as absent. This does not touch a folder, because its file server may hang.
     pub fn open_for_node(first: &Config, second: Option<&Config>) -> Result<Self, Error> {
         let open = |config: &Config| {
             let mut store = SingleStore::new(config.connect(Folder::open_marked)?);
@@ -145,11 +143,6 @@ impl BlobStore {
         Self::pair(endpoints.map(SingleStore::behind))
     }
 
-    /// An object's key, relative to the folder or the bucket.
-    pub fn key(id: ObjectId) -> String {
-        format!("{:02x}/{id}", id.0[0])
-    }
-
     /// A hash of where a node's configuration says that its stores are, in either order.
     pub fn location(&self) -> u64 {
         self.members.iter().fold(0, |hash, member| hash ^ member.store.location)
@@ -170,10 +163,7 @@ impl BlobStore {
     /// interrupted put never harms an existing copy.
     pub async fn put(&self, object: &Object) -> Result<(), Error> {
         self.write(async |store| {
-            let erased = store.erased.read().await;
-            if erased.covers(object.id()) {
-                return Ok(());
-            }
+            let _under_way = store.puts_under_way.read().await;
             store.put_in(Area::Permanent, object, false).await
         })
         .await

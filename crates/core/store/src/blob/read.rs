@@ -13,6 +13,7 @@ use object_store::path::Path;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_model::{OBJECT_BYTES_MAX, Object, ObjectId};
 
+use super::folder::Visit;
 use super::pair::all_failed;
 use super::single::SingleStore;
 use super::{Area, BlobStore, Error, failure};
@@ -68,37 +69,44 @@ impl BlobStore {
 
 impl SingleStore {
     async fn read_batch(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
-        let Some(folder) = self.folder.clone() else {
-            let read = |id| async move {
-                let read = self.clone().read_remote(area, id);
-                let found = match &self.circuit_breaker {
-                    Some(circuit_breaker) => circuit_breaker.guard(read).await,
-                    None => read.await,
+        let keyed = Vec::from_iter(ids.iter().map(|id| (*id, self.keys_to_read(area, *id))));
+        let Some(folder) = &self.folder else {
+            let read = |(id, keys): (ObjectId, Vec<String>)| async move {
+                for key in keys {
+                    let read = self.clone().read_remote(key);
+                    let found = match &self.circuit_breaker {
+                        Some(circuit_breaker) => circuit_breaker.guard(read).await,
+                        None => read.await,
+                    };
+                    match found {
+                        Ok(None) => {}
+                        found => return (id, verify(id, found)),
+                    }
+                }
+                (id, Ok(None))
+            };
+            return stream::iter(keyed).then(read).collect().await;
+        };
+        counter!("trunkline_store_reads_total").increment(ids.len() as u64);
+        let read_all = move |visit: &Visit| {
+            let read = |(id, keys): (ObjectId, Vec<String>)| {
+                visit.advance();
+                let found =
+                    keys.iter().find_map(|key| read_file(&visit.path.join(key)).transpose());
+                let found = match found {
+                    Some(found) => found.map(Some),
+                    None => (visit.check_mark().map(|()| None))
+                        .map_err(|cause| Error::Unavailable(cause.to_string())),
                 };
                 (id, verify(id, found))
             };
-            return stream::iter(ids).then(read).collect().await;
+            Ok(keyed.into_iter().map(read).collect())
         };
-        let _place = self.reads.window.enter().await;
-        counter!("trunkline_store_reads_total").increment(ids.len() as u64);
-        let read = move |id| {
-            let found = match read_file(&folder.path.join(area.key(id))) {
-                Ok(None) => folder
-                    .mark
-                    .check()
-                    .map(|()| None)
-                    .map_err(|cause| Error::Unavailable(cause.to_string())),
-                found => found,
-            };
-            (id, verify(id, found))
-        };
-        let batch = ids.clone();
-        let answers = tokio::task::spawn_blocking(move || batch.into_iter().map(read).collect());
-        answers.await.unwrap_or_else(|cause| all_panicked(ids, &cause))
+        folder.visit(&folder.reads, read_all).await.unwrap_or_else(|cause| all_failed(ids, &cause))
     }
 
-    async fn read_remote(self, area: Area, id: ObjectId) -> Result<Option<Bytes>, Error> {
-        let key = &Path::from(area.key(id));
+    async fn read_remote(self, key: String) -> Result<Option<Bytes>, Error> {
+        let key = &Path::from(key);
         let read = |store: Arc<dyn ObjectStore>| async move {
             counter!("trunkline_store_reads_total").increment(1);
             match failure::get_if_present(&*store, key).await? {

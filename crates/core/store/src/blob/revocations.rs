@@ -11,7 +11,7 @@ use super::{BlobStore, Error};
 
 /// Exists once another trunk has succeeded this one.
 const CLOSED: &str = "closed";
-/// Exists once an administrator has said that this trunk will never run again. Only purges heed it.
+/// Exists once an administrator has said that this trunk will never run again.
 const GONE: &str = "gone";
 
 pub(super) fn folder_of(trunk: TrunkId) -> String {
@@ -70,9 +70,14 @@ impl StoredRevocations {
         self.store.put_tombstone(&self.folder, tombstone).await
     }
 
+    /// Stores those of the tombstones that have no copy.
+    pub async fn put_tombstones(&self, tombstones: &Tombstones) -> Result<(), Error> {
+        self.store.put_tombstones(&self.folder, tombstones).await
+    }
+
     /// See [`BlobStore::erase`]. This also fails if a content has stayed for another trunk.
     pub async fn erase(&self, tombstones: &Tombstones) -> Result<(), Error> {
-        match self.store.erase(&self.folder, tombstones).await?.first() {
+        match self.store.erase_for(self.trunk, tombstones).await?.first() {
             None => Ok(()),
             Some(trunk) => Err(Error::Unavailable(format!(
                 "the trunk {trunk} may still need a purged content; see `trunkline purge status`"
@@ -84,12 +89,13 @@ impl StoredRevocations {
     pub async fn other_trunks(&self) -> Result<BTreeMap<TrunkId, Tombstones>, Error> {
         let mut others = BTreeMap::new();
         for store in self.store.each() {
-            others.extend(store.other_trunks(&self.folder).await?);
+            others.extend(store.claimants().await?);
         }
+        others.remove(&self.trunk);
         Ok(others)
     }
 
-    /// From now on, no purge keeps an object for that other trunk.
+    /// Ends that other trunk's claim on the store.
     pub async fn mark_as_gone(&self, other: TrunkId) -> Result<(), Error> {
         for store in self.store.each() {
             store.put_named(&format!("{}/{GONE}", folder_of(other)), Default::default()).await?;

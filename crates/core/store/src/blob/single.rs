@@ -13,6 +13,7 @@ use super::circuit_breaker::CircuitBreaker;
 use super::config::Backend;
 use super::endpoints::EndpointPool;
 use super::folder::Folder;
+use super::keys::KnownTombstones;
 use super::transfer::{FIRST_WINDOW, Transfer};
 use super::window::Window;
 use super::{Area, Error, S3Config, failure};
@@ -33,8 +34,11 @@ pub(super) struct SingleStore {
     probes: Arc<RequestPool>,
     pub(super) circuit_breaker: Option<Arc<CircuitBreaker>>,
     pub(super) folder: Option<Arc<Folder>>,
-    /// The objects that must not be put any more. Each batch holds the lock while it is under way.
-    pub(super) erased: Arc<tokio::sync::RwLock<trunkline_model::Tombstones>>,
+    pub(super) known_tombstones: Arc<parking_lot::RwLock<KnownTombstones>>,
+    pub(super) reads_older_keys: bool,
+    /// Each put holds this for reading, so that an erasure can wait for the puts that began before it.
+    /// Its value is the number of tombstones at the last such wait.
+    pub(super) puts_under_way: Arc<tokio::sync::RwLock<usize>>,
     pub(super) location: u64,
     plain_put_bytes_max: usize,
 }
@@ -108,7 +112,9 @@ impl SingleStore {
             probes: pool(1, 1),
             circuit_breaker: (!is_transfer).then(|| Arc::new(CircuitBreaker::new())),
             folder: backend.folder.map(Arc::new),
-            erased: Arc::default(),
+            known_tombstones: Arc::default(),
+            reads_older_keys: false,
+            puts_under_way: Arc::default(),
             plain_put_bytes_max: backend.plain_put_bytes_max,
         }
     }
@@ -119,18 +125,25 @@ impl SingleStore {
         object: &Object,
         is_urgent: bool,
     ) -> Result<(), Error> {
-        self.write(&area.key(object.id()), object.packed(), is_urgent).await?;
+        let Some(key) = self.key_to_write(area, object.id()) else { return Ok(()) };
+        self.write(&key, object.packed(), is_urgent).await?;
         count_written(1, object.packed().len());
         Ok(())
     }
 
     /// Reads a key that does not exist.
     pub(super) async fn probe(&self) -> Result<(), Error> {
-        self.get_through(&self.probes, "probe").await.map(drop)
+        match &self.folder {
+            Some(folder) => folder.check_mark().await,
+            None => self.get_through(&self.probes, "probe").await.map(drop),
+        }
     }
 
     pub(super) async fn get_named(&self, name: &str) -> Result<Option<Bytes>, Error> {
-        self.get_through(&self.reads, name).await
+        match &self.folder {
+            Some(folder) => folder.get_named(name).await,
+            None => self.get_through(&self.reads, name).await,
+        }
     }
 
     async fn get_through(&self, pool: &RequestPool, name: &str) -> Result<Option<Bytes>, Error> {
@@ -141,40 +154,31 @@ impl SingleStore {
                 Some(found) => found.bytes().await.map(Some),
             }
         };
-        self.while_mounted(pool.call(read)).await
-    }
-
-    /// Runs a request that would otherwise take a bare mount point for an empty store.
-    pub(super) async fn while_mounted<T>(
-        &self,
-        request: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
-        let Some(folder) = &self.folder else { return request.await };
-        folder.check_mark().await?;
-        let answer = request.await?;
-        folder.check_mark().await.map(|()| answer)
+        pool.call(read).await
     }
 
     pub(super) async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        match &self.folder {
-            // The general client would make the store's own folder again, if that has just gone.
-            Some(folder) if folder.mark.is_required() => folder.put_named(name, bytes).await,
-            _ => self.write(name, &bytes, true).await,
-        }
+        self.write(name, &bytes, true).await
     }
 
     pub(super) async fn list_named(&self, folder: &str) -> Result<Vec<String>, Error> {
+        if let Some(own) = &self.folder {
+            return own.list(folder).await;
+        }
         let folder = &Path::from(folder);
         let list = |store: Arc<dyn ObjectStore>| async move {
             store.list_with_delimiter(Some(folder)).await
         };
         // A listing is as slow as a multipart write, and would look stalled in another pool.
-        let found = self.while_mounted(self.urgent_multipart_writes.call(list)).await?;
+        let found = self.urgent_multipart_writes.call(list).await?;
         let paths = found.objects.iter().map(|it| &it.location).chain(&found.common_prefixes);
         Ok(paths.filter_map(|path| Some(path.filename()?.to_owned())).collect())
     }
 
     pub(super) async fn delete_named(&self, name: &str) -> Result<(), Error> {
+        if let Some(folder) = &self.folder {
+            return folder.delete_named(name).await;
+        }
         let key = &Path::from(name);
         let delete = |store: Arc<dyn ObjectStore>| async move {
             match store.delete(key).await {
@@ -188,14 +192,15 @@ impl SingleStore {
     pub(super) async fn put_all_in(
         &self,
         area: Area,
-        mut objects: Vec<Object>,
+        objects: Vec<Object>,
         is_urgent: bool,
     ) -> Result<(), Error> {
-        let erased = self.erased.read().await;
-        objects.retain(|object| !erased.covers(object.id()));
+        let _under_way = self.puts_under_way.read().await;
         if let Some(folder) = &self.folder {
-            let (count, bytes) = (objects.len(), objects.iter().map(|it| it.packed().len()).sum());
-            return folder.put_all(area, objects).await.inspect(|()| count_written(count, bytes));
+            let file = |it: &Object| Some((self.key_to_write(area, it.id())?, it.packed().clone()));
+            let files = Vec::from_iter(objects.iter().filter_map(file));
+            let (count, bytes) = (files.len(), files.iter().map(|(_, bytes)| bytes.len()).sum());
+            return folder.put_all(area, files).await.inspect(|()| count_written(count, bytes));
         }
         let puts = stream::iter(objects)
             .map(|object| async move { self.put_in(area, &object, is_urgent).await });
@@ -205,6 +210,9 @@ impl SingleStore {
     /// Writes one key. Large values use a multipart upload, because on some stores an interrupted
     /// plain put deletes the existing value.
     async fn write(&self, key: &str, bytes: &Bytes, is_urgent: bool) -> Result<(), Error> {
+        if let Some(folder) = self.folder.as_ref().filter(|folder| folder.mark.is_required()) {
+            return folder.put_named(key, bytes.clone()).await;
+        }
         let (plain_pool, multipart_pool) = match is_urgent {
             false => (&self.writes, &self.multipart_writes),
             true => (&self.urgent_writes, &self.urgent_multipart_writes),

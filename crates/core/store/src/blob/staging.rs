@@ -97,7 +97,7 @@ impl SingleStore {
 
 /// The bucket or the folder may have had other uses, and their files must never be deleted.
 pub(super) fn names_object(name: &str) -> bool {
-    name.parse::<ObjectId>().is_ok()
+    super::keys::parse_name(name).is_some()
 }
 
 /// Deletes some of the objects under a prefix, and returns their number.

@@ -198,3 +198,21 @@ async fn closing_a_week_deletes_only_staged_objects() {
         assert_eq!(store.list_named("staging/1").await.unwrap(), ["notes.txt"]);
     }
 }
+
+#[tokio::test]
+async fn after_a_loss_of_data_a_folder_needs_the_earlier_trunks_seal_or_one_of_its_successor() {
+    let root = tempfile::tempdir().unwrap();
+    let [earlier, successor] = [7, 8].map(|byte| trunkline_model::TrunkId([byte; 16]));
+    let seal_file = |trunk, number| root.path().join(format!("founders/seal-{trunk}-{number}"));
+    fs::create_dir(root.path().join("founders")).unwrap();
+    fs::write(seal_file(earlier, 4), "").unwrap();
+    let store = BlobStore::open_for_node(&Config::Folder(root.path().into()), None).unwrap();
+    let recorded = trunkline_protocol::Seal { trunk: earlier, number: 5, left_out: None };
+    store.require_recorded_seal(successor, Some(recorded));
+    assert!(store.put_seal(successor, 0, 1).await.is_err());
+
+    fs::write(seal_file(earlier, 5), "").unwrap();
+    store.put_seal(successor, 0, 1).await.unwrap();
+    fs::remove_file(seal_file(earlier, 5)).unwrap();
+    store.check_mounted().await.unwrap();
+}

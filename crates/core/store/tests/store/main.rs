@@ -2,6 +2,7 @@
 
 mod blob;
 mod bucket;
+mod deleting;
 mod disk;
 mod single_flight;
 

@@ -30,10 +30,13 @@ pub(super) async fn admin(
     let caller = context.caller();
     check_access(&caller.grant, &request)?;
     check_form(&request)?;
-    // These run without a quorum. Two only look, and the last can lose nothing.
+    // These run without a quorum. They only read, or can lose nothing.
     if !matches!(
         request,
-        AdminRequest::CheckStores | AdminRequest::DescribeDisk | AdminRequest::RewriteRecord
+        AdminRequest::CheckStores
+            | AdminRequest::DescribeDisk
+            | AdminRequest::GetStoreSeal
+            | AdminRequest::RewriteRecord
     ) {
         replica.confirm().await?;
         context.token.check_standing(&*replica.known_revocations()?)?;
@@ -84,6 +87,7 @@ pub(super) async fn admin(
             trunkline_hooks::change(replica, context, change).await.map(AdminReply::Hooks)
         }
         AdminRequest::Purge(request) => super::purges::answer(replica, context, *request).await,
+        AdminRequest::GetStoreSeal => Ok(AdminReply::StoreSeal(replica.state.info().seal)),
         AdminRequest::GetFileLimit => Ok(AdminReply::FileLimit(replica.limits.file_bytes_max)),
         AdminRequest::ListMembers => {
             Ok(AdminReply::Members(replica.log.members().into_iter().map(member_info).collect()))

@@ -74,7 +74,7 @@ fn check_chunk_list(object: &Object) -> Result<()> {
 
 pub(super) fn remember_stored(replica: &Replica, object: &Object) {
     if object.kind() == ObjectKind::Blob {
-        replica.stored_blobs.insert(object.id(), object.plain_len() as u32);
+        replica.stored_blobs.insert(replica.store_key(object.id()), object.plain_len() as u32);
     }
 }
 
@@ -180,7 +180,7 @@ impl Contents {
             // land would not name their uploads.
             let is_sent_again = is_uploaded && file.is_chunked();
             let is_recorded = is_plain_blob(&file, receipt.and_then(|receipt| receipt.blob_size))
-                || is_plain_blob(&file, replica.stored_blobs.get(&id))
+                || is_plain_blob(&file, replica.stored_blobs.get(&replica.store_key(id)))
                 || derived.has_landed(&file).unwrap_or(false) && !is_sent_again;
             if is_recorded && !self.lost.contains(&id) {
                 if !is_uploaded && self.draft_week.is_none() {

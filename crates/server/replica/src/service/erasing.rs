@@ -53,11 +53,6 @@ async fn erase_and_report(replica: &Replica) -> Result<PurgeTotals> {
     let own_disk = erase_own_disk(replica).await;
     let tombstones = replica.state.tombstones();
     stored_revocations::copies(replica).erase(&tombstones).await?;
-    // Once a chunk is waived, no land may rely on the copy that has been deleted.
-    for chunk in tombstones.chunks() {
-        replica.stored_blobs.remove(chunk);
-        replica.staged_blobs.remove(chunk);
-    }
     let erased = own_disk?;
     purges::record_report(replica, own_token(replica), erased).await.map(|()| erased)
 }

@@ -136,9 +136,11 @@ pub struct ReplicaInner {
     pub(crate) derived: Derived,
     pub(crate) store: BlobStore,
     /// The uncompressed sizes of blobs that were recently found in the blob store.
-    stored_blobs: Cache<ObjectId, u32>,
+    stored_blobs: Cache<waivers::StoreKey, u32>,
     /// The blobs that this replica has recently staged, or has found in staging.
-    staged_blobs: Cache<ObjectId, staged_blobs::StagedBlob>,
+    staged_blobs: Cache<waivers::StoreKey, staged_blobs::StagedBlob>,
+    /// How many tombstones every node that is up has had the time to hear of.
+    spread_tombstones: std::sync::atomic::AtomicU64,
     paused_searches: lost_contents::PausedSearches,
     stored_marks: deployment::StoredMarks,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
@@ -168,6 +170,8 @@ impl Replica {
     pub fn start(assembly: ReplicaComponents) -> (Self, JoinSet<()>) {
         let replica = Self::new(assembly);
         let (state, threads) = (&replica.state, replica.state.threads());
+        let progress = state.watch();
+        replica.store.follow_tombstones(move || progress.borrow().revocations.1.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(threads.clone().keep_running(state.clone().keep_flushing()));
         tree_peers::start_answering(&replica);
@@ -190,6 +194,7 @@ impl Replica {
         tasks.spawn(maintenance::run(replica.clone()));
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         tasks.spawn(informed_nodes::keep_confirming(replica.clone()));
+        tasks.spawn(waivers::keep_counting_spread(replica.clone()));
         tasks.spawn(erasing::keep_erasing(replica.clone()));
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
         let signer = replica.clone();
@@ -235,6 +240,7 @@ impl Replica {
             derived,
             store,
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
+            spread_tombstones: Default::default(),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             paused_searches: lost_contents::PausedSearches::default(),
             stored_marks: deployment::StoredMarks::default(),
@@ -417,6 +423,10 @@ impl ReadService for Replica {
                 supported: self.log.software().feature_level,
             }),
         }
+    }
+
+    async fn catch_up_on_tombstones(&self) -> Result<()> {
+        self.confirm().await
     }
 
     fn revocations_age(&self) -> std::time::Duration {

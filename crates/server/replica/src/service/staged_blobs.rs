@@ -31,7 +31,10 @@ pub(super) fn is_fresh(staged_in: Week, saved_in: Week) -> bool {
 }
 
 fn fresh_blob(replica: &Replica, id: ObjectId, saved_in: Week) -> Option<StagedBlob> {
-    replica.staged_blobs.get(&id).filter(|staged| is_fresh(staged.week, saved_in))
+    replica
+        .staged_blobs
+        .get(&replica.store_key(id))
+        .filter(|staged| is_fresh(staged.week, saved_in))
 }
 
 /// The size of a blob, if a version that is saved in this week may rely on a known staged copy.
@@ -58,12 +61,14 @@ fn fresh_receipt(
 pub(super) fn remember_staged(replica: &Replica, week: Week, object: &Object) {
     if object.kind() == ObjectKind::Blob {
         let plain_bytes = object.plain_len() as u32;
-        replica.staged_blobs.insert(object.id(), StagedBlob { week, plain_bytes });
+        replica
+            .staged_blobs
+            .insert(replica.store_key(object.id()), StagedBlob { week, plain_bytes });
     }
 }
 
 pub(super) fn forget_staged(replica: &Replica, id: ObjectId) {
-    replica.staged_blobs.remove(&id);
+    replica.staged_blobs.remove(&replica.store_key(id));
 }
 
 /// Those of `ids` that have a fresh and intact copy, on the replicas or in staging.

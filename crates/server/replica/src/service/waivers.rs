@@ -1,16 +1,19 @@
 //! Keeps purged contents out of new changes, but lets a new file have a purged file's chunks.
 //!
 //! The cleaned copy of a large file shares most chunks with the purged one. A land or a save that names
-//! such a chunk logs a waiver for it. Two waits make that safe:
+//! such a chunk logs a waiver for it. The waiver gives the chunk a new key in the blob store, so the writer
+//! must send its bytes, and no deletion that is still under way can reach them.
 //!
-//! - A waiver is logged only once every node has erased the chunk, so the writer must have its bytes.
-//! - The chunk is accepted only once every node has confirmed the waiver, so that none deletes or
-//!   refuses the new copy.
+//! The chunk is accepted once every node has confirmed the waiver, or has had the time to. A node that
+//! was away catches up before it refuses a chunk. A waiver that keeps the old key must wait for every node.
 //!
 //! An upload waives nothing, because its chunks arrive before the list that tells which file they form.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use tokio::time::sleep;
 use trunkline_admission::Budget;
 use trunkline_model::{ContentId, ObjectId, Tombstone, Tombstones, codec};
 use trunkline_protocol::{Error, ErrorCode, Result};
@@ -19,6 +22,36 @@ use trunkline_state::{Command, disk_error, tombstones};
 use super::Replica;
 use super::purges::{TOMBSTONES_BYTES_MAX, awaited_reports};
 use crate::state::LiveState;
+
+/// From this level on, every replica reads a waived chunk under its new key.
+const REKEYING_FEATURE_LEVEL: u32 = 6;
+
+/// A node that is up confirms a record within about a second.
+const SPREAD_TIME: Duration = Duration::from_secs(3);
+
+/// An object's id and its generation, which together name a key of the blob store.
+pub(super) type StoreKey = (ObjectId, u32);
+
+impl Replica {
+    pub(super) fn store_key(&self, id: ObjectId) -> StoreKey {
+        (id, self.state.tombstones().generation(id))
+    }
+
+    fn can_rekey(&self) -> bool {
+        self.state.info().feature_level >= REKEYING_FEATURE_LEVEL
+    }
+}
+
+/// Counts the records that have had the time to reach every node. Runs for as long as it is polled.
+pub(super) async fn keep_counting_spread(replica: Replica) {
+    let mut count = None;
+    loop {
+        let info = replica.state.reach(move |info| info.tombstone_count() != count).await;
+        count = info.tombstone_count();
+        sleep(SPREAD_TIME).await;
+        replica.spread_tombstones.store(count.unwrap_or(0), Ordering::Relaxed);
+    }
+}
 
 /// Fails if a land, a save or an upload names a purged content.
 pub(super) fn refuse_purged(tombstones: &Tombstones, id: ObjectId) -> Result<()> {
@@ -65,7 +98,10 @@ pub(super) async fn admit(
         if chunks.is_empty() || tombstone.waives.is_some() {
             continue;
         }
-        let waiver = tombstone.waiver(chunks);
+        let waiver = match replica.can_rekey() {
+            true => tombstone.rekeying_waiver(chunks),
+            false => tombstone.waiver(chunks),
+        };
         // Waivers have some room beyond the tombstones' own.
         if codec::encoded_len(&known) + codec::encoded_len(&waiver) > TOMBSTONES_BYTES_MAX * 3 / 2 {
             return Err(Error::too_large(
@@ -76,16 +112,21 @@ pub(super) async fn admit(
         replica.propose(Command::RestoreTombstone(Box::new(waiver)).encode()).await?;
     }
     Err(Error::unavailable(
-        "a file shares chunks with a purged file, and every server must first agree to store them \
-         again; retry shortly, and see `trunkline cluster status` if this lasts",
+        "a file shares chunks with a purged file, and the servers must first agree to store them \
+         again; retry shortly",
     ))
 }
 
-/// The records that every node has confirmed, and the others.
+/// The records for which no node is awaited any longer, and the others.
 fn split_by_confirmation(replica: &Replica, live: &LiveState) -> Result<[Vec<Tombstone>; 2]> {
     let reports = awaited_reports(replica, live).map_err(disk_error)?;
     let count = reports.values().map(|erased| erased.tombstones).min().unwrap_or(0);
     let mut confirmed = tombstones(live).map_err(disk_error)?;
-    let others = confirmed.split_off(confirmed.len().min(count as usize));
+    let spread = replica.spread_tombstones.load(Ordering::Relaxed) as usize;
+    let needs_no_node =
+        |it: &&Tombstone| replica.can_rekey() && (it.waives.is_none() || it.rekeys());
+    let further =
+        confirmed.iter().take(spread).skip(count as usize).take_while(needs_no_node).count();
+    let others = confirmed.split_off(confirmed.len().min(count as usize + further));
     Ok([confirmed, others])
 }

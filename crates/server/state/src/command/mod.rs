@@ -305,7 +305,7 @@ pub enum Command {
     ReleaseMirrored(#[n(0)] crate::RetainedNumber),
     /// Records that the blob store holds this seal. A late duplicate changes nothing.
     #[n(51)]
-    RecordSeal(#[n(0)] crate::Seal),
+    RecordSeal(#[n(0)] trunkline_protocol::Seal),
     /// Sets the [pair of blob stores](crate::StateInfo::store_pair).
     #[n(110)]
     RecordStorePair(#[n(0)] Option<u64>),

@@ -1,0 +1,93 @@
+//! A blob store is copied to a volume, which is mounted over it. The old files stay beneath.
+
+use rustix::process::Signal;
+use trunkline_model::{Mode, pack_content};
+use trunkline_store::BlobStore;
+
+use crate::harness::{Cluster, hide_mounts_from_other_tests, needs, wait_until};
+
+const MOUNT: &str = "mount --bind volume cluster/blobs";
+const UNMOUNT: &str = "umount -l cluster/blobs";
+
+fn key_of(text: &str) -> String {
+    BlobStore::key(pack_content(text.as_bytes(), Mode::File).1[0].id())
+}
+
+/// A stopped cluster that drops each content at once, and a copy of its store in `volume`.
+fn copied_cluster(replicas: usize) -> Cluster {
+    hide_mounts_from_other_tests();
+    let cluster = Cluster::with(&format!("--replicas {replicas} --caches 1 --git-gateways 0"));
+    cluster.wait_until_only_stored(cluster.land("First", &[("a", "one")]));
+    cluster.shell("trunkline down --dir cluster; cp -a cluster/blobs volume").ok();
+    cluster
+}
+
+fn wait_until_dropped(cluster: &Cluster, seq: u64) {
+    cluster.wait_until_stored(seq);
+    wait_until("the content is dropped", || {
+        cluster.total("replica", "trunkline_retained_bytes") == 0
+    });
+}
+
+fn wait_until_logged(cluster: &Cluster, words: &str) {
+    wait_until(words, || cluster.shell("cat cluster/replica-*/node.log").ok().contains(words));
+}
+
+#[test]
+fn a_volume_that_is_mounted_late_gets_what_has_landed_beneath_it() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = copied_cluster(1);
+    cluster.restart();
+    wait_until_dropped(&cluster, cluster.land("Beneath", &[("b", "two")]));
+    cluster.shell(MOUNT).ok();
+    wait_until_dropped(&cluster, cluster.land("On the volume", &[("c", "three")]));
+    assert!(["two", "three"].iter().all(|text| cluster.path("volume").join(key_of(text)).exists()));
+    cluster.shell(&format!("trunkline verify; {UNMOUNT}")).ok();
+}
+
+#[test]
+fn an_old_copy_with_the_newest_seal_takes_neither_a_land_nor_a_repair() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = copied_cluster(3);
+    cluster.shell(MOUNT).ok();
+    cluster.restart();
+    wait_until_dropped(&cluster, cluster.land("On the volume", &[("b", "two")]));
+    let list_notes = "grep -l cluster/blobs cluster/*/data/store-volume-????????????????";
+    wait_until("each replica has noted the volume", || {
+        cluster.shell(list_notes).stdout().lines().count() == 3
+    });
+    let copy_seals = "cp volume/founders/seal-* cluster/blobs/founders";
+    cluster.shell(&format!("trunkline backup backup; {UNMOUNT}; {copy_seals}")).ok();
+    let seq = cluster.land("While it is away", &[("c", "three")]);
+    wait_until_logged(&cluster, "none is mounted there now");
+    assert!(!cluster.path("cluster/blobs").join(key_of("three")).exists());
+
+    cluster.names("replica").iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let repair = cluster.run("restore backup --dir scratch --store cluster/cluster.toml");
+    assert!(repair.code() == 1 && repair.to_string().contains("mount the volume"), "{repair}");
+    cluster.shell(MOUNT).ok();
+    cluster.restart();
+    wait_until_dropped(&cluster, seq);
+    cluster.shell(&format!("trunkline verify; {UNMOUNT}")).ok();
+}
+
+#[test]
+fn a_copy_from_before_a_land_on_a_branch_is_refused_once_that_content_is_dropped() {
+    let cluster = copied_cluster(1);
+    cluster.restart();
+    wait_until_dropped(&cluster, cluster.land("Second", &[("b", "two")]));
+    let prepare = "trunkline branch create one; trunkline checkout work --at one --method plain
+        trunkline backup backup; cp -a cluster/blobs copy || true
+        cd work; printf three > c; trunkline land -m Fix";
+    cluster.shell(prepare).ok();
+    // The gauges show only the trunk's head, so a land without contents tells when they are current.
+    let deletion = serde_json::json!([{"path": "a", "delete": true}]);
+    wait_until_dropped(&cluster, cluster.land_changes("Delete", deletion));
+    cluster.shell("mv cluster/blobs away; mv copy cluster/blobs").ok();
+    let repair = cluster.run("restore backup --dir scratch --store cluster/cluster.toml");
+    assert!(repair.code() == 1 && repair.to_string().contains("an older copy"), "{repair}");
+}

@@ -1,0 +1,118 @@
+//! Decides whether a trunk owns its blob store. Only the owner may delete contents as it sees fit.
+//!
+//! Every trunk *claims* the store before it relies on any content there. A claim ends when the trunk is
+//! closed, or when an administrator says that it is gone. The trunk with the only claim is the owner.
+//!
+//! The claims are in one value with a fixed name, so no listing can hide one. Listings only add to them,
+//! for the trunks of release 0.2.0, and for a claim that a concurrent one has overwritten.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use trunkline_model::{Tombstone, Tombstones, TrunkId};
+
+use super::{BlobStore, Error, FOUNDERS, revocations};
+
+/// One trunk id on each line.
+const CLAIMS: &str = "claims";
+
+impl BlobStore {
+    /// Claims each store for a trunk. Gives the other trunks that have a claim, with their tombstones.
+    pub async fn claim(&self, trunk: TrunkId) -> Result<BTreeMap<TrunkId, Tombstones>, Error> {
+        let mut others = BTreeMap::new();
+        for store in self.each() {
+            let noted = store.noted_trunks().await?;
+            let mut trunks = &noted | &store.listed_trunks().await?;
+            trunks.insert(trunk);
+            if trunks != noted {
+                store.note_trunks(&trunks).await?;
+            }
+            let mut claimants = store.claimants_among(trunks).await?;
+            if claimants.remove(&trunk).is_none() {
+                return Err(Error::Config(format!(
+                    "the trunk {trunk} has been declared gone, so it deletes nothing; back it up, and \
+                     restore it into a store of its own"
+                )));
+            }
+            others.extend(claimants);
+        }
+        Ok(others)
+    }
+
+    /// Withdraws the claim of a trunk that has never started.
+    pub async fn withdraw_claim(&self, trunk: TrunkId) -> Result<(), Error> {
+        let mut trunks = self.noted_trunks().await?;
+        trunks.remove(&trunk);
+        self.note_trunks(&trunks).await
+    }
+
+    /// Runs [`Self::delete_staged_before`] on each store that this trunk owns.
+    pub async fn collect_garbage(
+        &self,
+        trunk: TrunkId,
+        first_kept: u64,
+    ) -> Result<Vec<u64>, Error> {
+        let collect = |store: BlobStore| async move {
+            match store.claim(trunk).await?.into_keys().next() {
+                None => store.delete_staged_before(first_kept).await,
+                Some(other) => Err(Error::Config(format!(
+                    "the trunk {other} has used this store too, and may need its staged contents; if \
+                     that cluster is gone for good, run `trunkline purge forget-trunk {other}`"
+                ))),
+            }
+        };
+        let outcomes = join_all(self.each().into_iter().map(collect)).await;
+        outcomes.into_iter().reduce(Result::or).expect("there is a store")
+    }
+
+    /// The trunks that have a claim, with their tombstones.
+    pub async fn claimants(&self) -> Result<BTreeMap<TrunkId, Tombstones>, Error> {
+        self.claimants_among(&self.noted_trunks().await? | &self.listed_trunks().await?).await
+    }
+
+    /// The tombstones that one trunk has stored.
+    pub async fn tombstones_of(&self, trunk: TrunkId) -> Result<Tombstones, Error> {
+        self.tombstones_in(&revocations::folder_of(trunk)).await
+    }
+
+    async fn claimants_among(
+        &self,
+        trunks: BTreeSet<TrunkId>,
+    ) -> Result<BTreeMap<TrunkId, Tombstones>, Error> {
+        let mut claimants = BTreeMap::new();
+        for trunk in trunks {
+            let folder = revocations::folder_of(trunk);
+            let names = self.list_named(&folder).await?;
+            if !revocations::has_ended(&names) {
+                let purged = self.read_tombstones(&folder, &names, &Tombstones::default()).await?;
+                claimants.insert(trunk, purged);
+            }
+        }
+        Ok(claimants)
+    }
+
+    async fn noted_trunks(&self) -> Result<BTreeSet<TrunkId>, Error> {
+        let text = self.get_named(CLAIMS).await?.unwrap_or_default();
+        let trunks: Result<_, _> =
+            String::from_utf8_lossy(&text).split_whitespace().map(str::parse).collect();
+        trunks.map_err(|_| Error::Unavailable(format!("the file `{CLAIMS}` is damaged; delete it")))
+    }
+
+    async fn note_trunks(&self, trunks: &BTreeSet<TrunkId>) -> Result<(), Error> {
+        let text = String::from_iter(trunks.iter().map(|trunk| format!("{trunk}\n")));
+        self.put_named(CLAIMS, text.into()).await
+    }
+
+    async fn listed_trunks(&self) -> Result<BTreeSet<TrunkId>, Error> {
+        // A trunk that has followed a loss of data has no founders.
+        let names = [self.list_named(FOUNDERS).await?, self.list_named("positions").await?];
+        Ok(names.iter().flatten().filter_map(|name| name.parse().ok()).collect())
+    }
+}
+
+/// The tombstones that all of these trunks have. Only their objects can have left the store.
+pub fn agreed_tombstones(claimants: &BTreeMap<TrunkId, Tombstones>) -> Tombstones {
+    let is_agreed =
+        |record: &&Tombstone| claimants.values().all(|own| own.get(record.content).is_some());
+    claimants.values().take(1).flat_map(Tombstones::iter).filter(is_agreed).cloned().collect()
+}

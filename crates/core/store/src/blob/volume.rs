@@ -1,0 +1,205 @@
+//! Keeps a replica with its blob store while a volume is unmounted, or is mounted over the folder.
+//!
+//! A seal cannot tell two folders apart that were equal a moment ago. Two rules cover that time:
+//!
+//! - A replica that finds the store on a volume leaves a *label* there, an empty file with a random name.
+//!   It notes the label and the mount point in its data folder. While nothing is mounted at that point,
+//!   it refuses a folder that lacks the label.
+//! - A replica holds its folder open. If a volume with a copy of the store is mounted over it, the replica
+//!   can still read the covered folder, and gives the volume every file that it lacks.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::folder::{TEMPORARY, Visit, if_present, names_in, write_named};
+use super::single::SingleStore;
+use super::{BlobStore, Error, FOUNDERS, keys};
+
+const LABELS: &str = "volumes";
+
+/// What a replica knows about the volume of one folder.
+#[derive(Default)]
+pub(super) struct Volume {
+    data_dir: Mutex<Option<PathBuf>>,
+    /// The note, once it has been read.
+    note: Mutex<Option<Option<Arc<Note>>>>,
+    /// The folder that last passed for the store, with its mount point.
+    held: Mutex<Option<(File, PathBuf)>>,
+}
+
+struct Note {
+    label: String,
+    mount_point: PathBuf,
+}
+
+impl Volume {
+    /// Fails if this is what lies beneath the store's volume.
+    pub(super) fn check(&self, folder: &Path) -> io::Result<()> {
+        let Some(note) = self.note(folder)? else { return Ok(()) };
+        let label = folder.join(&note.label);
+        // Only an operator makes the subfolder empty, in order to replace a store that is lost.
+        if label.try_exists()?
+            || mount_point_of(folder)?.starts_with(&note.mount_point)
+            || fs::read_dir(folder.join(FOUNDERS))?.next().is_none()
+        {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "the blob store was on a volume at {}, and none is mounted there now: mount the volume. \
+             If this folder is to replace it, create the empty file {} and run `trunkline verify`",
+            note.mount_point.display(),
+            label.display()
+        )))
+    }
+
+    fn note_file(&self, folder: &Path) -> Option<PathBuf> {
+        let hash = xxhash_rust::xxh3::xxh3_64(folder.as_os_str().as_bytes());
+        Some(self.data_dir.lock().as_ref()?.join(format!("store-volume-{hash:016x}")))
+    }
+
+    fn note(&self, folder: &Path) -> io::Result<Option<Arc<Note>>> {
+        let Some(file) = self.note_file(folder) else { return Ok(None) };
+        let mut known = self.note.lock();
+        if known.is_none() {
+            let bytes = if_present(fs::read(file))?.unwrap_or_default();
+            let parse = |at: usize| Note {
+                label: String::from_utf8_lossy(&bytes[..at]).into(),
+                mount_point: OsStr::from_bytes(&bytes[at + 1..]).into(),
+            };
+            // A damaged note counts as none, and is written again.
+            let note = bytes.iter().position(|byte| *byte == b' ').map(parse);
+            *known = Some(note.filter(|note| folder.starts_with(&note.mount_point)).map(Arc::new));
+        }
+        Ok(known.clone().flatten())
+    }
+
+    fn follow(&self, visit: &Visit, store: &SingleStore) -> io::Result<()> {
+        // An earlier call may still be copying.
+        let Some(mut held) = self.held.try_lock() else { return Ok(()) };
+        let (opened, mount_point) = (File::open(visit.path)?, mount_point_of(visit.path)?);
+        if let Some((covered, earlier)) = &*held
+            && mount_point != *earlier
+            && mount_point.starts_with(earlier)
+        {
+            bring_up_to_date(visit, store, &path_through(covered))?;
+        }
+        visit.check_mark()?;
+        if identity(&opened.metadata()?) != identity(&fs::metadata(visit.path)?) {
+            return Ok(());
+        }
+        self.label(visit.path, &mount_point)?;
+        // A volume whose root is held cannot be unmounted, and no deeper mount can cover that root.
+        *held = (mount_point != visit.path).then_some((opened, mount_point));
+        Ok(())
+    }
+
+    fn label(&self, folder: &Path, mount_point: &Path) -> io::Result<()> {
+        let is_noted = match self.note(folder)? {
+            Some(note) => {
+                note.mount_point == mount_point && folder.join(&note.label).try_exists()?
+            }
+            None => mount_point.parent().is_none(),
+        };
+        let Some(file) = self.note_file(folder).filter(|_| !is_noted) else { return Ok(()) };
+        let label = format!("{LABELS}/{:016x}", rand::random::<u64>());
+        write_named(folder, Path::new(&label), b"")?;
+        // If the volume has just gone, the label may be beneath it.
+        if mount_point_of(folder)? == mount_point {
+            let text = [label.as_bytes(), b" ", mount_point.as_os_str().as_bytes()].concat();
+            trunkline_durable::replace(&file, &file.with_extension("new"), &text)?;
+            *self.note.lock() =
+                Some(Some(Arc::new(Note { label, mount_point: mount_point.into() })));
+        }
+        Ok(())
+    }
+}
+
+impl BlobStore {
+    /// From now on, a node's folder is unavailable while the volume is away that a replica with this
+    /// data folder has noted.
+    pub fn require_volumes_of(&self, data_dir: &Path) {
+        for folder in self.folders() {
+            *folder.mark.volume.data_dir.lock() = Some(data_dir.to_owned());
+            *folder.mark.volume.note.lock() = None;
+        }
+    }
+
+    /// Notes the volume of a replica's folder, and brings a newly mounted copy up to date. Call it often.
+    pub async fn follow_volumes(&self) -> Result<(), Error> {
+        for store in self.members.iter().map(|member| &member.store) {
+            if let Some(folder) = &store.folder {
+                let store = store.clone();
+                let follow = move |visit: &Visit| visit.mark.volume.follow(visit, &store);
+                folder.visit(&folder.checks, follow).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Copies what the folder lacks from the one that it covers, if that is the store and this is its copy.
+fn bring_up_to_date(visit: &Visit, store: &SingleStore, covered: &Path) -> io::Result<()> {
+    let mut is_copy = false;
+    for records in [FOUNDERS, "positions"] {
+        let trunks = names_in(visit, &visit.path.join(records))?;
+        is_copy |= trunks.iter().any(|trunk| covered.join(records).join(trunk).is_dir());
+    }
+    if !is_copy || visit.mark.check_seal(covered).is_err() {
+        return Ok(());
+    }
+    tracing::warn!("a copy of the blob store was mounted over it; adding the files that it lacks");
+    let mut names = names_in(visit, covered)?;
+    names.retain(|name| name != TEMPORARY && name != "lost+found");
+    // The seals come last, because the copy is refused until it has them.
+    names.sort_by_key(|name| name == FOUNDERS);
+    names.iter().try_for_each(|name| copy_missing(visit, store, covered, Path::new(name)))
+}
+
+fn copy_missing(visit: &Visit, store: &SingleStore, from: &Path, name: &Path) -> io::Result<()> {
+    let source = from.join(name);
+    visit.advance();
+    if source.is_dir() {
+        let inner = names_in(visit, &source)?;
+        return inner.iter().try_for_each(|it| copy_missing(visit, store, from, &name.join(it)));
+    }
+    let object = name.file_name().and_then(OsStr::to_str).and_then(keys::parse_name);
+    let is_purged = object.is_some_and(|(id, _)| store.tombstones().covers(id));
+    match is_purged || visit.path.join(name).try_exists()? {
+        true => Ok(()),
+        false => write_named(visit.path, name, &fs::read(source)?),
+    }
+}
+
+/// A path to an open folder that no later mount can divert.
+fn path_through(folder: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", folder.as_raw_fd()).into()
+}
+
+fn identity(metadata: &fs::Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
+}
+
+/// The deepest mount point at or above a canonical path.
+fn mount_point_of(folder: &Path) -> io::Result<PathBuf> {
+    for (path, parent) in folder.ancestors().zip(folder.ancestors().skip(1)) {
+        if is_mount_root(path) || fs::metadata(path)?.dev() != fs::metadata(parent)?.dev() {
+            return Ok(path.to_owned());
+        }
+    }
+    Ok("/".into())
+}
+
+/// This also recognises a bind mount, which has the device of its parent.
+fn is_mount_root(path: &Path) -> bool {
+    use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}

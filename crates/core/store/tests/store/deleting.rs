@@ -1,0 +1,73 @@
+//! No deletion takes a key that anybody needs.
+
+use std::sync::Arc;
+
+use object_store::memory::InMemory;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use trunkline_model::{ContentId, ObjectId, Tombstone, Tombstones, TrunkId};
+use trunkline_store::{BlobStore, Section, StoredRevocations, agreed_tombstones};
+
+use crate::object;
+
+fn purge_of(content: u8, chunks: Vec<ObjectId>) -> Tombstone {
+    let (content, path) = (ContentId([content; 32]), "file".parse().unwrap());
+    Tombstone { content, path, git_blob: None, chunks, waives: None }
+}
+
+/// After each purge or waiver, an erasure from any earlier time is carried out again.
+#[tokio::test]
+async fn no_late_erasure_takes_a_chunk_that_has_returned_and_none_that_is_purged_stays() {
+    for seed in 0..20 {
+        let (mut random, bucket) = (StdRng::seed_from_u64(seed), Arc::new(InMemory::new()));
+        let connect = || BlobStore::behind(vec![bucket.clone()]);
+        let (store, mut history) = (connect(), vec![Tombstones::default()]);
+        let mut purges: [Option<Tombstone>; 3] = Default::default();
+        store.put_all((0..3).map(object).collect()).await.unwrap();
+        for step in 0..20 {
+            let number = random.random_range(0..3);
+            let chunks = vec![object(number).id()];
+            let record = match purges[number].take() {
+                Some(purge) => purge.rekeying_waiver(chunks),
+                None => purges[number].insert(purge_of(step, chunks)).clone(),
+            };
+            let known = history[history.len() - 1].union(&Tombstones::from_iter([record]));
+            store.erase("tombstones", &known).await.unwrap();
+            store.put(&object(number)).await.unwrap();
+            history.push(known);
+
+            connect().delete_purged(&history[random.random_range(0..history.len())]).await.unwrap();
+            for (number, purge) in purges.iter().enumerate() {
+                for reader in [store.clone(), store.reading_older_keys()] {
+                    let found = reader.get(object(number).id()).await.unwrap();
+                    assert_eq!(found.is_some(), purge.is_none(), "seed {seed}, step {step}");
+                }
+            }
+        }
+    }
+}
+
+/// Neither trunk has a record that a listing could show.
+#[tokio::test]
+async fn only_the_trunk_with_the_last_claim_deletes_what_another_may_need() {
+    let store = BlobStore::behind(vec![Arc::new(InMemory::new())]);
+    let [old, new] = [1, 2].map(|byte| TrunkId([byte; 16]));
+    let copies = |trunk| StoredRevocations::new(store.clone(), trunk);
+    let staged_count = async || store.list_objects(Section::Staging(1)).await.unwrap().len();
+    store.stage_all(1, vec![object(1), object(2)]).await.unwrap();
+    store.claim(old).await.unwrap();
+    assert!(agreed_tombstones(&store.claim(new).await.unwrap()).is_empty());
+
+    let content = ContentId(object(1).id().0);
+    let purged = Tombstones::from_iter([Tombstone { content, ..purge_of(0, Vec::new()) }]);
+    assert!(copies(old).erase(&purged).await.is_err());
+    for trunk in [old, new] {
+        assert!(store.collect_garbage(trunk, 9).await.is_err());
+    }
+    copies(new).mark_as_gone(old).await.unwrap();
+    assert!(store.collect_garbage(old, 9).await.is_err());
+    assert_eq!(staged_count().await, 2);
+
+    store.collect_garbage(new, 9).await.unwrap();
+    assert_eq!(staged_count().await, 0);
+}
