@@ -1,5 +1,7 @@
 # 140. Reusing a runner's folder
 
+**Superseded by [entry 296](296-reuse-keeps-nothing.md): no file is kept.**
+
 Most fleets run kernels that cannot mount our overlay, so each job writes and removes all of its files. `checkout --reuse` keeps the files that the last job left untouched. **It is slow so far:** one run on ext4, with 95% of the bytes held, cost 3.6 s of CPU time, 2.7 s of it in the command. That has not been profiled.
 A prototype needed 1.4 to 1.6 s of CPU time on a tmpfs for a job that shared half of its 60,000 files, and 2.8 to 3.2 s on ext4.
 

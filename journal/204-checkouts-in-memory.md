@@ -1,5 +1,7 @@
 # 204. Checkouts in memory, with no overlay
 
+**Superseded by [entry 295](295-a-tmpfs-for-each-job.md): no file of such a checkout is handed on.**
+
 ## What holds today
 
 - `checkout --method memory` mounts the job's [tree](203-spare-parts.md) itself. The node cache writes the working copy's state, and the command gets no listing.

@@ -1,6 +1,8 @@
 # 240. Bind mounts that the node cache cannot see
 
-## What holds today
+**Superseded by [entry 295](295-a-tmpfs-for-each-job.md).**
+
+## What held in release 0.2.0
 
 - `checkout --method memory` is only for jobs that trust each other. **A bind mount that no process shows in `/proc` still reaches the files of later jobs.**
 - The likeliest accident is closed: a node cache in a container [hands on no tree whose mount is shared](bugs/host-bind-mount-follows-a-folder.md).

@@ -1,4 +1,6 @@
+use std::ffi::OsStr;
 use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -6,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use trunkline_checkout::Method;
 use trunkline_daemon::{CheckedOut, EarlierCheckout};
-use trunkline_model::{RepoPath, Selection};
+use trunkline_model::{FileChange, RepoPath, Selection};
 
 use crate::context::Context;
 use crate::daemon;
@@ -14,7 +16,7 @@ use crate::error::{CommandError, Result};
 use crate::flags::{AtRevision, repo_path};
 use crate::render::{count, harmless};
 use crate::typed_text;
-use crate::working_copy::paths_json;
+use crate::working_copy::{CurrentWorkingCopy, paths_json};
 
 const WARNINGS_MAX: usize = 10;
 
@@ -46,17 +48,14 @@ pub struct Args {
     /// `auto` mounts an overlay if there are 256 or more files and the system allows it. An overlay
     /// takes far less CPU than writing the files. `plain` always writes an ordinary folder.
     /// `volatile` is `auto` for CI jobs: the overlay ignores fsync, and releasing it does not sync
-    /// the disk. `memory` is `volatile` without the overlay: it is faster still, but all that the job
-    /// writes in the folder stays in memory, and the machine's jobs must trust each other.
+    /// the disk. `memory` is `volatile` with a tmpfs in place of the overlay: files are quicker
+    /// to read, but all that the job writes in the folder stays in memory.
     #[arg(long, env = "TRUNKLINE_CHECKOUT_METHOD", default_value = "auto", value_parser = method())]
     method: Method,
     /// If DIR is a working copy, replace it, and discard all its changes and other files
     ///
-    /// This is for a CI runner that keeps its folder between jobs. A plain checkout then writes only
-    /// the files that differ from the last `--reuse`. End the last job's processes first.
-    // A plain job then neither fetches nor writes the files that it shares with the last one. It is
-    // off because it deletes work, and because a process that the last job left behind can reach the
-    // next job's files. Turn it on where jobs trust each other. See journal entry 140.
+    /// This is for a CI runner that keeps its folder between jobs. DIR is emptied, and keeps its
+    /// owner, mode and attributes. End the last job's processes first.
     #[arg(long)]
     reuse: bool,
     /// Mount the overlay checkout in DIR again after a reboot, with all its local work
@@ -100,16 +99,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         context.ui.note(format_args!("warning: {more} more paths are left out too"));
     }
     let mut body = json!({"files": files, "fetched_bytes": fetched_bytes, "method": method});
-    for path in &purged {
-        let path = path.to_string();
-        context.ui.note(format_args!(
-            "warning: left out {}, which an administrator has purged",
-            harmless(&path)
-        ));
-    }
-    if !purged.is_empty() {
-        body["purged"] = paths_json(&purged);
-    }
+    report_purged(context, &purged, &mut body);
     if !absent.is_empty() {
         body["absent"] = paths_json(&absent);
     }
@@ -119,10 +109,50 @@ pub fn run(context: &Context, args: Args) -> Result {
     )
 }
 
+fn report_purged(context: &Context, purged: &[RepoPath], body: &mut serde_json::Value) {
+    for path in purged {
+        let path = path.to_string();
+        context.ui.note(format_args!(
+            "warning: left out {}, which an administrator has purged",
+            harmless(&path)
+        ));
+    }
+    if !purged.is_empty() {
+        body["purged"] = paths_json(purged);
+    }
+}
+
+/// Takes the purged files that a resume has left out from the working copy's base, as a new checkout
+/// does, so that they do not count as deleted. Gives their paths.
+fn forget_purged(context: &Context, root: &Path, purged: &[FileChange]) -> Result<Vec<RepoPath>> {
+    if purged.is_empty() {
+        return Ok(Vec::new());
+    }
+    let current = CurrentWorkingCopy::at(context, root)?;
+    let mut working_copy = current.open()?;
+    let mut edits = working_copy.edits(&purged.iter().map(|file| file.path.clone()).collect())?;
+    edits.retain(|edit| {
+        let is_purged = purged.contains(&FileChange { path: edit.path.clone(), file: edit.old });
+        // The user may have put a folder in the file's place.
+        is_purged
+            && root
+                .join(OsStr::from_bytes(edit.path.as_bytes()))
+                .symlink_metadata()
+                .is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound)
+    });
+    let missing = Vec::from_iter(edits.into_iter().map(|edit| edit.path));
+    if !missing.is_empty() {
+        working_copy.revert(&missing.clone().into())?;
+    }
+    Ok(missing)
+}
+
 fn run_resume(context: &Context, dir: &Path) -> Result {
-    daemon::client(context.settings()?)?.resume(&std::path::absolute(dir)?)?;
+    let (root, mut body) = (std::path::absolute(dir)?, json!({"resumed": true}));
+    let purged = daemon::client(context.settings()?)?.resume(&root)?;
+    report_purged(context, &forget_purged(context, &root, &purged)?, &mut body);
     context.ui.result(
-        &json!({"resumed": true}),
+        &body,
         format_args!("Resumed {}. A shell that is in it must `cd` there anew.", dir.display()),
     )
 }

@@ -34,6 +34,7 @@ mod local_cluster;
 mod long_selections;
 mod main_job;
 mod new_machines;
+mod next_job;
 mod node_cache;
 mod operations;
 mod peers;

@@ -28,7 +28,7 @@ use crate::attach::{has_readable_marks, is_in_memory, is_overlay};
 use crate::error::At;
 use crate::layout::{LAYERS, README, README_TEXT, WORK, is_dormant, upper};
 use crate::overlay::path_of;
-use crate::{Durability, Error, Listing, Result, Supplier, remove};
+use crate::{Durability, Error, Listing, Result, Supplier, remove, rights};
 
 const ORIGIN: &str = "origin";
 /// The kernel frees an overlay a moment after its last user has gone, as when a container has ended.
@@ -40,6 +40,12 @@ pub(crate) fn open_if_mounted(root: &Path) -> Option<OwnedFd> {
     open_folder(root)
         .ok()
         .filter(|folder| is_overlay(folder.as_fd()) || is_in_memory(folder.as_fd()))
+}
+
+/// Whether `path` still leads to `folder`. A mount or an unmount there ends that.
+pub(crate) fn leads_to(path: &Path, folder: &OwnedFd) -> io::Result<bool> {
+    let (now, before) = (rustix::fs::stat(path)?, rustix::fs::fstat(folder)?);
+    Ok((now.st_dev, now.st_ino) == (before.st_dev, before.st_ino))
 }
 
 fn open_folder(path: &Path) -> io::Result<OwnedFd> {
@@ -67,10 +73,7 @@ pub(crate) fn prepare(
         fs::create_dir(folder)?;
     }
     // The mount's root looks like the upper folder, which must thus look like the folder it hides.
-    // Only root can give a folder away, and another user gets no overlay on a folder not their own.
-    let hidden = root.metadata()?;
-    let _ = std::os::unix::fs::chown(&upper, Some(hidden.uid()), Some(hidden.gid()));
-    fs::set_permissions(&upper, hidden.permissions())?;
+    rights::copy(root, &upper)?;
     let mut readme = File::create_new(root.join(README))?;
     readme.write_all(README_TEXT.as_bytes())?;
     let mut record = File::create(layers.join(ORIGIN))?;
@@ -125,9 +128,11 @@ pub(crate) fn attach(
     supplier: &mut impl Supplier,
 ) -> Result<()> {
     refuse_to_hide_files(root)?;
-    match supplier.attach(open_folder(root).at(root)?.as_fd(), lock.as_fd(), durability) {
-        // The daemon has died between mounting and saying so, and the mount now hides the layers.
-        Err(_) if !is_dormant(root) && open_if_mounted(root).is_some() => Ok(()),
+    let folder = open_folder(root).at(root)?;
+    match supplier.attach(folder.as_fd(), lock.as_fd(), durability) {
+        // The daemon has died between mounting and saying so. The lock keeps other checkouts out,
+        // so a mount that has appeared since is this checkout's.
+        Err(_) if open_if_mounted(root).is_some() && !leads_to(root, &folder).at(root)? => Ok(()),
         other => other,
     }
 }
@@ -145,6 +150,11 @@ impl DormantCheckout {
         // The previous holder of the lock may have mounted or removed the checkout.
         let Some(lock) = lock.filter(|_| is_dormant(root)) else { return Ok(None) };
         let root = root.canonicalize().at(root)?;
+        // Resuming removes and changes files by paths, which the owner could lead elsewhere.
+        let owner = rustix::fs::fstat(&lock).at(&root)?.st_uid;
+        if ![0, rustix::process::geteuid().as_raw()].contains(&owner) {
+            return Err(trunkline_working_copy::Error::NotOurs(root.join(STATE_FOLDER)).into());
+        }
         if trunkline_working_copy::is_released(&upper(&root)) {
             return Err(trunkline_working_copy::Error::Released(root).into());
         }

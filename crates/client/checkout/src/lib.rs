@@ -7,7 +7,7 @@
 //!   reading them, but it needs no privileges and leaves an ordinary folder.
 //! - *Overlay* creates none. It mounts files that the node cache holds,
 //!   with overlayfs on top to take the writes. The daemon must be root, but the job need not be.
-//! - *Memory* mounts those files without the overlay, so the writes stay in memory. The job must be root.
+//! - *Memory* mounts a tmpfs with a copy of those files, so the writes stay in memory. The job must be root.
 //!
 //! In each way the folder is writable, what is written there reaches neither the cache nor another
 //! checkout, and no symlink within it is ever followed.
@@ -21,7 +21,6 @@ mod background;
 mod child;
 mod error;
 mod fill;
-mod folder_traits;
 mod layers;
 mod layout;
 mod method;
@@ -29,7 +28,7 @@ mod overlay;
 mod plain;
 mod release;
 mod remove;
-mod reuse;
+mod rights;
 mod supplier;
 mod sweep;
 mod target;
@@ -47,7 +46,8 @@ pub use layout::is_dormant;
 pub use method::Method;
 pub use overlay::LowerLayers;
 pub use plain::{PINNED_BYTES_MAX, send_contents, without_kept};
-pub use release::{release, remove_state_only};
+pub use release::{EmptiedRoot, release, remove_state_only};
+pub use rights::has_special_rights;
 pub use supplier::Supplier;
-pub use target::{Target, check_no_mounts_within, is_covered, is_vacant};
+pub use target::{Target, check_no_mounts_within, is_covered, is_emptied_memory, is_vacant};
 pub use trunkline_node_cache::Listing;

@@ -21,11 +21,10 @@ pub enum Method {
     /// In return, releasing it does not make the kernel sync the whole disk beneath it.
     #[n(3)]
     Volatile,
-    /// Like `Volatile`, but the folder is a tree in the node cache's memory, with no overlay.
-    // A large job then costs about half the CPU time. It is off because all that the job writes takes
-    // memory and is gone once the folder is unmounted, and because a job that hides a bind mount from
-    // `/proc` can reach the files of later jobs. Turn it on for CI jobs that trust each other, and whose
-    // builds write elsewhere or little. See journal entries 204 and 240.
+    /// Like `Volatile`, but the folder is a tmpfs of the job's own, with no overlay.
+    // Reading a file then costs about a third of the CPU time, but every file is unpacked anew. It is off
+    // because all that the job writes takes memory and is gone once the folder is unmounted. Turn it on for
+    // CI jobs that read their files many times, and write elsewhere or little. See journal entries 204 and 295.
     #[n(4)]
     Memory,
 }

@@ -1,6 +1,7 @@
 //! Deciding whether a working copy may be removed, and taking it down in a safe order.
 
 use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
@@ -13,7 +14,16 @@ use crate::error::At;
 use crate::layout::{self, is_dormant};
 use crate::remove::{self, has_begun, holds_no_files};
 use crate::target::{self, refuse_mounts};
-use crate::{Error, Result, layers};
+use crate::{Error, Result, layers, rights};
+
+/// What becomes of a working copy's own folder, once all in it has been removed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EmptiedRoot {
+    /// It goes too, if it can.
+    Remove,
+    /// It stays for the next checkout, with its owner, mode and attributes.
+    Keep,
+}
 
 /// Removes a working copy. Without `force`, it must have been abandoned half made, or marked by
 /// [`WorkingCopy::release`](trunkline_working_copy::WorkingCopy::release). What the user has saved
@@ -24,29 +34,54 @@ use crate::{Error, Result, layers};
 pub fn release(
     path: &Path,
     force: bool,
-    detach: impl FnOnce(BorrowedFd) -> Result<()>,
+    emptied: EmptiedRoot,
+    detach: impl FnMut(BorrowedFd) -> Result<()>,
 ) -> Result<()> {
-    let mut lock = WorkingCopyLock::acquire(path)?;
-    if let Some(overlay) = layers::open_if_mounted(path)
-        && (force || is_released(path))
+    // The path may lead through a folder that is about to go, as `work/src/..` does.
+    let root = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    // No later checkout could use a symlink that leads nowhere.
+    let is_linked = path.components().as_path().is_symlink();
+    let shown = root.metadata();
+    empty(&root, force, detach)?;
+    if emptied == EmptiedRoot::Remove && !is_linked {
+        return remove::empty_root(&root).at(&root);
+    }
+    // If the folder was made private while it was a mount, only the mount's root got that mode.
+    shown.map_or(Ok(()), |shown| rights::narrow_to(&root, shown.mode())).at(&root)
+}
+
+fn empty(path: &Path, force: bool, mut detach: impl FnMut(BorrowedFd) -> Result<()>) -> Result<()> {
+    if force {
+        rights::reopen_working_copy(path);
+    }
+    let (mut lock, mut was_detached) = (WorkingCopyLock::acquire(path)?, false);
+    // A checkout may lie on the emptied mount of an earlier one.
+    while let Some(overlay) = layers::open_if_mounted(path)
+        && (force || is_released(path) || target::is_emptied_memory(path))
     {
         // The mark goes into the upper folder, where it keeps `resume` out once the lock has ended.
         // There is no lock and no mark if the user has removed the state folder, as `rm -rf` does.
         // An overlay that has become read-only takes no mark either, and must go all the same.
         let _ = lock.as_ref().map(WorkingCopyLock::mark_released);
         // Unmounting deletes a checkout in memory, so what has been saved since the check must stop that.
-        if !force && is_in_memory(overlay.as_fd()) {
+        if !force && is_in_memory(overlay.as_fd()) && is_released(path) {
             target::check_no_mounts_within(&path.canonicalize().at(path)?)?;
             remove::checked_files_only(path)?;
         }
         drop(lock);
         detach(overlay.as_fd())?;
+        let is_still_mounted = layers::leads_to(path, &overlay).unwrap_or(false);
         drop(overlay);
         lock = WorkingCopyLock::acquire(path)?;
+        if is_still_mounted {
+            break;
+        }
+        was_detached = true;
     }
     let may_remove = may_remove(path, force);
-    if may_remove && holds_no_files(path) {
-        return remove::root_without_files(path, lock.is_some()).at(path);
+    if (may_remove || was_detached) && holds_no_files(path) {
+        // Without the lock, a state folder is another checkout's.
+        return lock.map_or(Ok(()), |_lock| fs::remove_dir(path.join(STATE_FOLDER))).at(path);
     }
     let root = if is_dormant(path) {
         path.canonicalize().at(path)?
@@ -61,8 +96,7 @@ pub fn release(
         true => refuse_mounts(&root, mounts_within(&root).at(&root)?)?,
     }
     if !force && target::is_abandoned(&root) {
-        target::clear_abandoned(&root)?;
-        return remove::empty_root(&root).at(&root);
+        return target::clear_abandoned(&root);
     }
     lock.mark_released()?;
     remove::working_copy(&root, force)

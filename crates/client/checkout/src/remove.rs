@@ -12,8 +12,7 @@ use crate::layout::{LAYERS, MARKER_FILES, UPPER, is_dormant, readme_listing};
 use crate::sweep::{Removable, sweep};
 use crate::{Error, Result, unfinished};
 
-/// Removes a working copy that has been marked as released, or the layers of one. A root that someone
-/// else has mounted, such as a volume, is left empty.
+/// Empties the root of a working copy that has been marked as released, or of the layers of one.
 pub(crate) fn working_copy(root: &Path, force: bool) -> Result<()> {
     // Layers that have lost some of their files must not be mounted again.
     let _ = fs::rename(root.join(LAYERS), root.join(STATE_FOLDER).join(RELEASED_MARKER));
@@ -21,8 +20,7 @@ pub(crate) fn working_copy(root: &Path, force: bool) -> Result<()> {
         true => sweep(root, Removable::Everything, &[STATE_FOLDER]),
         false => checked_files(root),
     };
-    finish(root, kept.at(root)?)?;
-    empty_root(root).at(root)
+    finish(root, kept.at(root)?)
 }
 
 /// Like [`checked_files`], but fails if there are other files. The state folder stays.
@@ -81,20 +79,20 @@ pub(crate) fn holds_no_files(root: &Path) -> bool {
         && crate::is_vacant(&root.join(STATE_FOLDER))
 }
 
-/// Removes a root that [`holds_no_files`]. Its state folder goes only if the caller has locked it.
-pub(crate) fn root_without_files(root: &Path, is_locked: bool) -> io::Result<()> {
-    let root = root.canonicalize()?;
-    if is_locked {
-        fs::remove_dir(root.join(STATE_FOLDER))?;
-    }
-    empty_root(&root)
-}
-
+/// Removes an emptied root, unless it is a volume or lies in a folder that the user may not change.
 /// The lock has gone with the state folder, so another job may have claimed or removed the root.
 pub(crate) fn empty_root(root: &Path) -> io::Result<()> {
-    use io::ErrorKind::{DirectoryNotEmpty, NotFound, ResourceBusy};
+    use io::ErrorKind::{
+        DirectoryNotEmpty, NotFound, PermissionDenied, ReadOnlyFilesystem, ResourceBusy,
+    };
     match fs::remove_dir(root) {
         Err(error) if matches!(error.kind(), ResourceBusy | NotFound) => Ok(()),
+        Err(error)
+            if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem)
+                && crate::is_vacant(root) =>
+        {
+            Ok(())
+        }
         Err(error) if error.kind() == DirectoryNotEmpty && root.join(STATE_FOLDER).exists() => {
             Ok(())
         }

@@ -17,13 +17,9 @@ pub trait Supplier {
     /// locked even if this process is killed meanwhile.
     fn attach(&mut self, root: BorrowedFd, lock: BorrowedFd, durability: Durability) -> Result<()>;
 
-    /// The bytes of all files that are not marked in `kept`, back to back. An [`Error`](crate::Error) may travel inside the reader's errors.
-    fn contents(&mut self, kept: &[bool]) -> Result<&mut dyn Read>;
-
-    /// Waits for the supplier's last word on the contents, which may be an error.
-    fn finish_contents(&mut self) -> Result<()> {
-        Ok(())
-    }
+    /// The bytes of all files, back to back. The reader ends only once the supplier has
+    /// confirmed them. An [`Error`](crate::Error) may travel inside the reader's errors.
+    fn contents(&mut self) -> Result<&mut dyn Read>;
 
     /// Fails if the caller wants the checkout undone. Waiting for the daemon fails then too.
     fn check_not_interrupted(&mut self) -> Result<()> {

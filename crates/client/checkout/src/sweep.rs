@@ -14,13 +14,11 @@ use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, RepoPath, identify_content};
 use trunkline_working_copy::{CheckedFiles, FileTime};
 
-use crate::folder_traits::FolderTraits;
+use crate::rights::OWNER_RIGHTS;
 use crate::unlinked::UnlinkedFiles;
 
 /// How the name of a file begins that a checkout is still writing.
 pub(crate) const PARTIAL_PREFIX: &str = ".trunkline-partial-";
-const OWNER_RIGHTS: u32 = 0o700;
-const SET_GROUP_ID: u32 = 0o2000;
 /// These bits mark a folder that a removal has entered, and whose times therefore mean nothing to
 /// the next removal. Users set the sticky bit too, but set-user-id has no use on a folder. Unlike a
 /// marker file, the bits need no space on the disk.
@@ -35,23 +33,6 @@ pub(crate) enum Removable<'a> {
     UnchangedSince(FileTime),
     /// These files, in path order, as a checkout wrote them or began to write them.
     Written(&'a [(RepoPath, FileEntry)]),
-    /// All that the next checkout in this folder does not need as it is.
-    AllBut(&'a Needed<'a>),
-}
-
-/// The files of the next checkout in a folder. The functions take an index into `files`.
-pub(crate) struct Needed<'a> {
-    /// In path order.
-    pub files: &'a [(RepoPath, FileEntry)],
-    /// Whether what lies at the file's path is that file, as far as its status shows.
-    pub is_unchanged: &'a dyn Fn(usize, &Stat) -> bool,
-    /// Whether a file's bytes can change while its status does not.
-    pub must_read: bool,
-    pub note_kept: &'a dyn Fn(usize, &Stat),
-    /// What a new folder would get.
-    pub folder_permissions: u32,
-    /// Likewise. With `None`, no folder stays.
-    pub folder_traits: Option<FolderTraits>,
 }
 
 /// A folder on the way from the top to the one that is open.
@@ -61,8 +42,6 @@ struct Level {
     names_left: Vec<Listed>,
     /// How many paths had been kept when the folder was entered.
     kept_before: usize,
-    /// Whether the last job has left a lasting mark on this folder or on one above it.
-    is_altered: bool,
 }
 
 /// An entry of a folder, as the folder's listing showed it.
@@ -125,7 +104,7 @@ impl Level {
             }
         }
         // The times are read last, so that they cover the arrival of every name.
-        Ok(Level { stat: fs::fstat(folder)?, names_left, kept_before, is_altered: false })
+        Ok(Level { stat: fs::fstat(folder)?, names_left, kept_before })
     }
 }
 
@@ -139,27 +118,9 @@ impl Sweep<'_> {
         let stat = fs::statat(&self.folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
         let is_dealt_with = match kind_of(&stat) {
             FileType::Directory => self.enter_if_removable(&listed, &stat)?,
-            _ if let Removable::AllBut(needed) = self.removable => {
-                self.remove_unless_needed(name, &stat, needed).map(|()| true)?
-            }
             _ => self.may_remove(&listed, &stat) && self.remove_unless_changed(name, &stat)?,
         };
         self.kept.extend((!is_dealt_with).then(|| self.path.join(name)));
-        Ok(())
-    }
-
-    fn remove_unless_needed(&self, name: &OsStr, stat: &Stat, needed: &Needed) -> io::Result<()> {
-        let path = RepoPath::new(self.path.join(name).as_os_str().as_bytes()).ok();
-        let find = |path| needed.files.binary_search_by(|(listed, _)| listed.cmp(&path)).ok();
-        let is_needed = |index: &usize| {
-            let holds = || self.holds(name, stat, &needed.files[*index].1).unwrap_or(false);
-            (needed.is_unchanged)(*index, stat) && (!needed.must_read || holds())
-        };
-        let is_altered = self.levels.last().is_some_and(|level| level.is_altered);
-        match path.and_then(find).filter(|index| !is_altered && is_needed(index)) {
-            Some(index) => (needed.note_kept)(index, stat),
-            None => fs::unlinkat(&self.folder, name, AtFlags::empty())?,
-        }
         Ok(())
     }
 
@@ -172,7 +133,7 @@ impl Sweep<'_> {
 
     fn may_enter(&self, listed: &Listed, stat: &Stat) -> bool {
         match self.removable {
-            Removable::Everything | Removable::AllBut(_) => true,
+            Removable::Everything => true,
             // A folder that was moved here holds files with old times, which no check has seen. The
             // move has changed the folder's own ctime.
             Removable::UnchangedSince(time) => {
@@ -190,7 +151,7 @@ impl Sweep<'_> {
         let name = listed.name.as_os_str();
         let holds_data = matches!(kind_of(stat), FileType::RegularFile | FileType::Symlink);
         match self.removable {
-            Removable::Everything | Removable::AllBut(_) => true,
+            Removable::Everything => true,
             // A removal was killed between its last two steps.
             _ if name == name_aside(stat) => true,
             Removable::UnchangedSince(time) => {
@@ -274,23 +235,12 @@ impl Sweep<'_> {
             }
             other => other?,
         };
-        let mut level = Level::read(&folder, self.kept.len())?;
+        let level = Level::read(&folder, self.kept.len())?;
         // Another folder may have taken the name since this one was judged.
         if level.stat.st_ino != stat.st_ino && !matches!(self.removable, Removable::Everything) {
             return Ok(false);
         }
-        if let Removable::AllBut(needed) = self.removable {
-            // Nothing in such a folder is kept, so the folder goes too, and is made anew.
-            let traits = FolderTraits::of(&folder, &level.stat);
-            level.is_altered = self.levels.last().is_some_and(|parent| parent.is_altered)
-                || !traits.is_ok_and(|traits| Some(traits) == needed.folder_traits);
-            // A folder that stays must not keep the rights that the last job gave it.
-            let inherited = self.levels[0].stat.st_mode & SET_GROUP_ID;
-            let permissions = needed.folder_permissions | OWNER_RIGHTS | inherited;
-            if level.stat.st_mode & 0o7777 != permissions {
-                fs::fchmod(&folder, permissions.into())?;
-            }
-        } else if !matches!(self.removable, Removable::Written(_)) {
+        if !matches!(self.removable, Removable::Written(_)) {
             // Some build tools leave folders that nobody may write to. Another user's folder cannot
             // be changed, but may be writable as it is.
             let _ = fs::fchmod(&folder, (level.stat.st_mode | OWNER_RIGHTS | ENTERED).into());
@@ -314,7 +264,6 @@ impl Sweep<'_> {
         let moved = || io::Error::other("a folder was moved while it was being removed");
         self.folder = above.ok().filter(is_parent).ok_or_else(moved)?;
         let removed = match fs::unlinkat(&self.folder, name, AtFlags::REMOVEDIR) {
-            Err(Errno::NOTEMPTY) if matches!(self.removable, Removable::AllBut(_)) => Ok(()),
             Err(Errno::NOTEMPTY) if !matches!(self.removable, Removable::Everything) => {
                 self.kept.extend((self.kept.len() == left.kept_before).then(|| self.path.clone()));
                 Ok(())

@@ -6,13 +6,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use rustix::fs::AtFlags;
+use rustix::fs::{AtFlags, OFlags};
 use trunkline_model::RepoPath;
-use trunkline_working_copy::{
-    MOUNT_UPPER, Mounted, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
-};
+use trunkline_working_copy::{Mounted, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within};
 
-use crate::attach::is_overlay;
+use crate::attach::{is_in_memory, is_overlay};
 use crate::error::At;
 use crate::layout::{MARKER_FILES, UNFINISHED, is_dormant, upper};
 use crate::{Error, Result, layers, remove};
@@ -27,12 +25,8 @@ pub struct Target {
     root: PathBuf,
     /// The folders that did not exist, innermost first.
     made: Vec<PathBuf>,
-    /// The state folder. It is kept open because mounting an overlay hides its path.
-    state: Option<fs::File>,
-    /// Until this is set, a claimed folder holds an earlier checkout that is to be reused.
+    /// Whether dropping this value undoes the checkout.
     is_unfinished: bool,
-    /// The umask of a checkout that keeps what it can of an earlier one, and lets the next do so.
-    pub(crate) reuse_umask: Option<u32>,
     /// Held until the checkout is finished or undone.
     lock: Option<WorkingCopyLock>,
 }
@@ -45,11 +39,15 @@ pub fn is_vacant(path: &Path) -> bool {
     }
 }
 
-/// Whether `path` is a working copy whose files come from an overlay or a FUSE mount, now or once it
-/// is mounted again. It must be released before the folder can be reused.
+/// Whether an overlay or a checkout in memory is mounted at `path`, even one that has been emptied.
 pub fn is_covered(path: &Path) -> bool {
-    let is_mounted = || layers::open_if_mounted(path).is_some() && working_copy_at(path).is_ok();
-    is_dormant(path) || path.join(MOUNT_UPPER).is_dir() || is_mounted()
+    layers::open_if_mounted(path).is_some()
+}
+
+/// Whether `path` is the mount of a checkout in memory that has lost all its files, as by `rm -rf`.
+pub fn is_emptied_memory(path: &Path) -> bool {
+    layers::open_if_mounted(path).is_some_and(|mount| is_in_memory(mount.as_fd()))
+        && remove::holds_no_files(path)
 }
 
 /// The real path of a working copy's root, finished or not.
@@ -105,45 +103,18 @@ impl Target {
         Target::try_claim(path)?.ok_or_else(|| Error::Occupied(path.to_owned()))
     }
 
-    /// Like [`Self::claim`], but the folder may also be a plain working copy. [`Self::fill`] then
-    /// discards all in it that the new checkout does not have. `umask` is this process's.
-    pub fn claim_to_reuse(path: &Path, umask: u32) -> Result<Self> {
-        let lock = WorkingCopyLock::acquire(path)?.filter(|_| !is_covered(path));
-        let mut target = match lock.zip(working_copy_at(path).ok()) {
-            Some((lock, root)) => {
-                check_no_mounts_within(&root)?;
-                let mut target = Target::unclaimed(root, Vec::new());
-                target.lock = Some(lock);
-                target
-            }
-            None => Target::claim(path)?,
-        };
-        target.reuse_umask = Some(umask);
-        Ok(target)
-    }
-
-    fn unclaimed(root: PathBuf, made: Vec<PathBuf>) -> Self {
-        Target { root, made, state: None, is_unfinished: false, reuse_umask: None, lock: None }
-    }
-
-    pub(crate) fn holds_earlier_checkout(&self) -> bool {
-        !self.is_unfinished
-    }
-
-    /// From now on, dropping this value undoes the checkout.
-    pub(crate) fn mark_unfinished(&mut self) -> Result<()> {
-        let state = self.root.join(STATE_FOLDER);
-        self.is_unfinished = true;
-        fs::File::options().append(true).create(true).open(state.join(UNFINISHED)).at(&self.root)?;
-        self.state = Some(fs::File::open(&state).at(&self.root)?);
-        Ok(())
+    /// Opens the marker of an unfinished checkout. Another user may own the root, so this goes
+    /// through the locked state folder, and follows no symlink.
+    pub(crate) fn open_marker(&self) -> io::Result<fs::File> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        Ok(rustix::fs::openat(self.lock(), UNFINISHED, flags, 0o666.into())?.into())
     }
 
     /// Gives `None` if the folder has just been cleared, and must be claimed anew.
     fn try_claim(path: &Path) -> Result<Option<Self>> {
         let is_missing = |folder: &&Path| folder.symlink_metadata().is_err();
         let made: Vec<_> = path.ancestors().take_while(is_missing).map(Path::to_owned).collect();
-        let mut target = Target::unclaimed(path.to_owned(), made);
+        let mut target = Target { root: path.to_owned(), made, is_unfinished: false, lock: None };
         if !target.made.is_empty() {
             fs::create_dir_all(path).at(path)?;
         }
@@ -172,7 +143,8 @@ impl Target {
             return Err(occupied());
         }
         target.lock = Some(lock);
-        target.mark_unfinished()?;
+        target.is_unfinished = true;
+        target.open_marker().at(&target.root)?;
         Ok(Some(target))
     }
 
@@ -192,11 +164,20 @@ impl Target {
 
     /// Declares the checkout finished.
     pub(crate) fn keep(mut self) -> Result<()> {
-        if let Some(state) = &self.state {
-            rustix::fs::unlinkat(state, UNFINISHED, AtFlags::empty()).at(&self.root)?;
-        }
+        self.remove_marker().at(&self.root)?;
         self.is_unfinished = false;
         Ok(())
+    }
+
+    /// Like [`Self::keep`], for a checkout that a mount has finished. Undoing it would go through
+    /// the mount, and a marker that is left beneath does no harm.
+    pub(crate) fn keep_mounted(mut self) {
+        self.is_unfinished = false;
+        let _ = self.remove_marker();
+    }
+
+    fn remove_marker(&self) -> rustix::io::Result<()> {
+        rustix::fs::unlinkat(self.lock(), UNFINISHED, AtFlags::empty())
     }
 }
 

@@ -3,6 +3,7 @@
 //! Its folder was empty when the checkout began, but the user may have saved files there since.
 
 use std::borrow::Cow;
+use std::io::Write;
 use std::path::Path;
 use std::{fs, io};
 
@@ -19,9 +20,9 @@ struct Record<'a> {
 }
 
 /// Call this before the first of the files is written.
-pub(crate) fn record(root: &Path, files: &[(RepoPath, FileEntry)]) -> io::Result<()> {
+pub(crate) fn record(mut marker: &fs::File, files: &[(RepoPath, FileEntry)]) -> io::Result<()> {
     let record = codec::encode(&Record { files: files.into() });
-    fs::write(root.join(STATE_FOLDER).join(UNFINISHED), record)
+    marker.write_all(&record)
 }
 
 /// The files, in path order. There are none if the record is missing or incomplete.

@@ -167,8 +167,9 @@ messages! {
         #[n(9)] umask: Option<u32>,
         /// The modification time for the files of an overlay. The default is the present.
         #[n(10)] modified: Option<SystemTime>,
+        // Number 11 asked a node cache of 0.2.0 for a checkout in memory, which it does not isolate.
         /// Whether to try a checkout in memory before `method`.
-        #[n(11)] prefers_memory: Option<bool>,
+        #[n(12)] prefers_memory: Option<bool>,
     }
     /// What a command learns of a working copy that the daemon has made in its memory.
     MemorySummary {
@@ -218,6 +219,7 @@ messages! {
     /// Asks for the bytes of all files, back to back. It has replies until one is the last.
     SendContents {
         /// For each file, whether the caller has it already, so that it is to be left out.
+        /// Only a command of 0.2.0 sets this.
         #[n(0)] kept: Option<Vec<bool>>,
     }
     /// The next bytes of a plain checkout.
@@ -229,7 +231,10 @@ messages! {
     }
     /// Unmounts the overlay whose root's descriptor comes with the call. It does nothing unless
     /// that is an overlay that a daemon attached there for the caller.
-    DetachOverlay {}
+    DetachOverlay {
+        /// What a daemon would inherit from the caller.
+        #[n(0)] resources: Option<Resources>,
+    }
     /// Asks about the unmounted checkout whose root's descriptor comes with the call.
     ProbeOverlay {}
     /// The outcome of [`ProbeOverlay`].

@@ -10,6 +10,8 @@ pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A command gives up once this many daemons have died under it, as when none can start.
 pub(crate) const DEATHS_MAX: usize = 3;
+/// How often a checkout starts over because one of its files was purged after it was listed.
+pub(crate) const PURGE_RESTARTS_MAX: usize = 3;
 /// A larger log is emptied when the next daemon starts.
 pub(crate) const LOG_BYTES_MAX: u64 = 4 << 20;
 /// Enough for the listing of ten million files.

@@ -24,7 +24,7 @@ use crate::memory::MemoryStore;
 use crate::prewarm_gate::PrewarmGate;
 use crate::segment::{Segment, SegmentBody};
 use crate::segment_index::SegmentIndex;
-use crate::tree::{SpareParts, Turns, WriteWatch};
+use crate::tree::{SpareParts, Turns};
 use crate::{CachedContents, MemoryFile, Upstream, janitor};
 
 /// One machine's cache. Cloning is cheap.
@@ -43,7 +43,6 @@ pub(crate) struct CacheState {
     pub segments: Mutex<SegmentIndex>,
     pub spare_parts: Mutex<SpareParts>,
     pub turns: Turns,
-    pub write_watch: Mutex<Option<Arc<WriteWatch>>>,
     pub claims: Mutex<Claims>,
     pub bundles: Bundles,
     pub in_flight_bytes: InFlightBytes,
@@ -75,7 +74,6 @@ impl NodeCache {
             segments: Mutex::new(segments),
             spare_parts: Mutex::default(),
             turns: Turns::default(),
-            write_watch: Mutex::default(),
             claims: Mutex::default(),
             bundles: Bundles::load(folder)?,
             in_flight_bytes: InFlightBytes::new(),

@@ -45,27 +45,31 @@ fn accounts(payer: &Caller) -> [Account; 2] {
     [(payer.user.clone(), None), (payer.user.clone(), Some(payer.container.clone()))]
 }
 
+/// A new tmpfs that is attached nowhere, with room for more than `limit_bytes`.
+pub(crate) fn mount_tmpfs(limit_bytes: u64) -> io::Result<OwnedFd> {
+    let context = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    // `MemoryStore::charge` enforces the limit, so that no write fails halfway through a file. With no size at all,
+    // a job in a private tree would be told that it has no free space.
+    let size = (limit_bytes.min(1 << 56) + default_memory_bytes() * MEMORY_DIVISOR).to_string();
+    let settings = [("source", "trunkline"), ("size", &size), ("nr_inodes", "0"), ("mode", "0700")];
+    for (key, value) in settings {
+        mount::fsconfig_set_string(&context, key, value)?;
+    }
+    // Large pages are quicker to write and to free. Not every kernel has them.
+    let _ = mount::fsconfig_set_string(&context, "huge", "within_size");
+    // A busy machine makes 2^32 files within days.
+    let _ = mount::fsconfig_set_flag(&context, "inode64");
+    mount::fsconfig_create(&context)?;
+    let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME
+        | MountAttrFlags::MOUNT_ATTR_NOSUID
+        | MountAttrFlags::MOUNT_ATTR_NODEV;
+    Ok(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
+}
+
 impl MemoryStore {
     /// Fails unless this process may mount.
     pub fn mount(limit_bytes: u64) -> io::Result<Arc<Self>> {
-        let context = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        // `create` enforces the limit, so that no write fails halfway through a file. With no size at all,
-        // a job in a lent tree would be told that it has no free space.
-        let size = (limit_bytes.min(1 << 56) + default_memory_bytes() * MEMORY_DIVISOR).to_string();
-        let settings =
-            [("source", "trunkline"), ("size", &size), ("nr_inodes", "0"), ("mode", "0700")];
-        for (key, value) in settings {
-            mount::fsconfig_set_string(&context, key, value)?;
-        }
-        // Large pages are quicker to write and to free. Not every kernel has them.
-        let _ = mount::fsconfig_set_string(&context, "huge", "within_size");
-        // A busy machine makes 2^32 files within days.
-        let _ = mount::fsconfig_set_flag(&context, "inode64");
-        mount::fsconfig_create(&context)?;
-        let attributes = MountAttrFlags::MOUNT_ATTR_NOATIME
-            | MountAttrFlags::MOUNT_ATTR_NOSUID
-            | MountAttrFlags::MOUNT_ATTR_NODEV;
-        let root = Arc::new(mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?);
+        let root = Arc::new(mount_tmpfs(limit_bytes)?);
         let (used_bytes, spare_bytes, charged_bytes, next_number) = Default::default();
         Ok(Arc::new(MemoryStore {
             root,

@@ -60,7 +60,6 @@ pub use files::{FileEdit, Rename};
 pub use host::{ChangedPaths, WorkingCopyHost, edits_between};
 pub use limits::TEXT_BYTES_MAX;
 pub use lock::{FileTime, RELEASED_MARKER, WorkingCopyLock, checked_at, is_released};
-pub use mapped_writes::show_after_a_sync as mapped_writes_show;
 pub use mount_table::{Mounted, mounts_within, parse_mount_table};
 pub use patch::{patch, rename_patch};
 pub use renames::{recorded_renames, renames_in_commit, stored_renames};

@@ -120,11 +120,6 @@ impl WorkingCopyLock {
         Ok(())
     }
 
-    /// Waits until any change in the working copy gets a later time than all changes so far.
-    pub fn wait_for_clock_tick(&self) -> Result<()> {
-        self.mark_check_start().inspect(|()| self.unmark_check_start())
-    }
-
     /// Takes back [`Self::mark_check_start`], after a check that has found work.
     pub(crate) fn unmark_check_start(&self) {
         let _ = rustix::fs::unlinkat(&self.folder, CHECKED_MARKER, AtFlags::empty());

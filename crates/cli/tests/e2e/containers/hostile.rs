@@ -269,7 +269,9 @@ fn an_overlay_goes_only_on_the_callers_own_folder_and_layers() {
         [(User::BOB, &alices, true), (User::ALICE, &elsewhere, true), (User::ALICE, &alices, false)]
     {
         let opened = File::open(root).unwrap();
-        connect(&machine, user, "").call(&DetachOverlay {}, &[opened.as_fd()]).unwrap();
+        connect(&machine, user, "")
+            .call(&DetachOverlay { resources: None }, &[opened.as_fd()])
+            .unwrap();
         assert_eq!(is_mounted(root), stays);
     }
 }
@@ -558,7 +560,10 @@ fn a_job_cannot_have_a_mount_removed_that_covers_its_overlay() {
     make_layers(User::BOB, &root);
     attach(&machine, User::BOB, &root).unwrap();
     let (overlay, place) = (File::open(&root).unwrap(), root.display());
-    let detach = || connect(&machine, User::BOB, "").call(&DetachOverlay {}, &[overlay.as_fd()]);
+    let detach = || {
+        connect(&machine, User::BOB, "")
+            .call(&DetachOverlay { resources: None }, &[overlay.as_fd()])
+    };
     machine.cluster.shell(&format!("mount -t tmpfs roots {place}; touch {place}/own")).ok();
     assert!(detach().is_err() && root.join("own").exists());
 
@@ -759,7 +764,7 @@ fn mount_empty_fuse_folder(
 /// The overlay must be refused.
 fn ask_for_unmount_and_overlay(machine: &Machine, root: &OwnedFd) {
     let mut connection = connect(machine, User::BOB, &machine.token);
-    connection.call(&DetachOverlay {}, &[root.as_fd()]).unwrap();
+    connection.call(&DetachOverlay { resources: None }, &[root.as_fd()]).unwrap();
     connection.call(&begin(Method::Overlay), &[]).unwrap();
     connection.call(&FetchLayers {}, &[]).unwrap();
     let call = AttachOverlay { is_volatile: true, inner_uid: 0, inner_gid: 0 };

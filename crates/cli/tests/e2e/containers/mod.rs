@@ -300,3 +300,16 @@ fn a_git_id_gets_a_final_answer_through_the_shared_node_cache() {
     let show = || machine.cluster.run("show abcdef012345 --daemon run/socket --json");
     wait_until("the gateway is known", || show().error_json(1)["error"] == "unsupported");
 }
+
+#[test]
+fn a_user_who_owns_only_the_folder_reuses_and_releases_it_even_after_closing_it() {
+    let Some(machine) = Machine::start() else { return };
+    let folder = machine.folder_of(User::ALICE);
+    let script = "work=$PWD; cd /
+        for method in auto auto plain plain; do
+            trunkline checkout $work --reuse --method $method; chmod -R 644 $work || true
+        done
+        trunkline release --force $work";
+    machine.run_on_host(User::ALICE, &folder, "", script);
+    assert_eq!(folder.read_dir().unwrap().count(), 0);
+}

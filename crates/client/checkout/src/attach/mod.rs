@@ -20,7 +20,7 @@ mod flags;
 mod fuse;
 mod hidden;
 mod idmap;
-mod lent;
+mod in_memory;
 mod mount;
 mod old_kernel;
 
@@ -33,11 +33,11 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use trunkline_node_cache::{FileTree, LentTree, PinnedFiles, TreeReturn};
+use trunkline_node_cache::{FileTree, PinnedFiles, TreeReturn};
 
 pub use self::budget::LookupBudget;
 use self::idmap::IdMaps;
-pub use self::lent::MemoryCheckout;
+pub use self::in_memory::MemoryCheckout;
 pub(crate) use self::mount::{has_readable_marks, is_in_memory, is_overlay};
 use self::old_kernel::{LayerNamespace, is_old_kernel};
 use crate::overlay::{Lease, path_of};
@@ -86,7 +86,7 @@ impl Owner {
         self.can_have_tree() || !is_old_kernel()
     }
 
-    /// Whether such a job may have a tree of the node cache's memory with no overlay.
+    /// Whether such a job may have a tree in memory with no overlay.
     pub fn can_have_tree(&self) -> bool {
         self.is_trusted && self.process.is_none()
     }
@@ -113,8 +113,6 @@ pub struct Overlays {
     unmounts: OnceLock<OwnedFd>,
     /// By watch descriptor.
     attached: Mutex<HashMap<i32, Attached>>,
-    /// The trees that are mounted with no overlay, each with the id of its mount. The newest is last.
-    lent: Mutex<Vec<(u64, LentTree)>>,
 }
 
 struct Attached {
@@ -126,8 +124,8 @@ struct Attached {
 impl Overlays {
     /// Preloads the overlays that exceed this budget.
     pub fn with_budget(budget: LookupBudget) -> Self {
-        let (id_maps, layer_namespace, unmounts, attached, lent) = Default::default();
-        Overlays { id_maps, layer_namespace, budget, unmounts, attached, lent }
+        let (id_maps, layer_namespace, unmounts, attached) = Default::default();
+        Overlays { id_maps, layer_namespace, budget, unmounts, attached }
     }
 
     /// Mounts an overlay of `layers` in the owner's mount namespace. `charge` is dropped once the
@@ -152,12 +150,7 @@ impl Overlays {
             {
                 tree.preload(overlay.mount.as_fd())?;
             }
-            // An overlay's root cannot be deleted, so the only events are those of the unmount.
-            let watch = inotify::add_watch(
-                self.unmounts()?,
-                path_of(&overlay.mount),
-                WatchFlags::DELETE_SELF,
-            )?;
+            let watch = self.watch_for_end(&overlay.mount)?;
             mount::attach(overlay.mount.as_fd(), place.root.as_fd(), owner)?;
             io::Result::Ok((overlay, watch))
         };
@@ -188,26 +181,14 @@ impl Overlays {
         let returning = lower.map(FileTree::announce_return);
         let pins = entry.and_then(|entry| entry.lease.pins.take());
         drop(attached);
-        // Before Linux 6.8, a mount that was removed by hand may have had the same id.
-        let mut lent = self.lent.lock();
-        let tree = lent.iter().rposition(|(id, _)| *id == mount_id).map(|at| lent.remove(at).1);
-        let returning = returning.or_else(|| Some(tree.as_ref()?.tree().announce_return()));
-        Ok(Some(DetachedOverlay {
-            overlays: self.clone(),
-            pins,
-            tree,
-            returning,
-            root: Some(root),
-        }))
+        Ok(Some(DetachedOverlay { overlays: self.clone(), pins, returning, root: Some(root) }))
     }
 
     /// Lets go of all that was held for overlays that the kernel has freed, as when a container dies.
     pub fn tidy(&self) {
         let freed = self.take_freed();
-        let unmounted =
-            Vec::from_iter(self.lent.lock().extract_if(.., |(_, tree)| !tree.is_mounted()));
-        if !freed.is_empty() || !unmounted.is_empty() {
-            background::spawn(move || drop((freed, unmounted)));
+        if !freed.is_empty() {
+            background::spawn(move || drop(freed));
         }
     }
 
@@ -228,6 +209,11 @@ impl Overlays {
         freed
     }
 
+    /// A mount's root cannot be deleted, so the watch's only events are those of the unmount.
+    fn watch_for_end(&self, mount: &OwnedFd) -> io::Result<i32> {
+        Ok(inotify::add_watch(self.unmounts()?, path_of(mount), WatchFlags::DELETE_SELF)?)
+    }
+
     fn unmounts(&self) -> io::Result<&OwnedFd> {
         if let Some(unmounts) = self.unmounts.get() {
             return Ok(unmounts);
@@ -243,7 +229,6 @@ impl Drop for Overlays {
         for (_, attached) in self.attached.get_mut().drain() {
             std::mem::forget((attached.lease.memory_files, attached.lease.tree));
         }
-        self.lent.get_mut().drain(..).for_each(std::mem::forget);
     }
 }
 
@@ -254,7 +239,6 @@ impl Drop for Overlays {
 pub struct DetachedOverlay {
     overlays: Arc<Overlays>,
     pins: Option<PinnedFiles>,
-    tree: Option<LentTree>,
     returning: Option<TreeReturn>,
     root: Option<OwnedFd>,
 }
@@ -262,11 +246,10 @@ pub struct DetachedOverlay {
 impl Drop for DetachedOverlay {
     fn drop(&mut self) {
         let (overlays, pins, root) = (self.overlays.clone(), self.pins.take(), self.root.take());
-        let (tree, returning) = (self.tree.take(), self.returning.take());
+        let returning = self.returning.take();
         background::spawn(move || {
             drop(pins);
             drop(root);
-            drop(tree);
             // Unless a process is still inside the overlay, the next job can have its files at once.
             drop(overlays.take_freed());
             drop(returning);

@@ -61,7 +61,7 @@ impl LayerNamespace {
     }
 
     /// Moves this short-lived thread into the namespace. No other enters until the result is dropped.
-    pub fn enter(&self, tree: &FileTree) -> io::Result<MutexGuard<'_, Option<OwnedFd>>> {
+    fn enter(&self, tree: &FileTree) -> io::Result<MutexGuard<'_, Option<OwnedFd>>> {
         let mut namespace = self.0.lock();
         match &*namespace {
             Some(made) => {
@@ -74,7 +74,7 @@ impl LayerNamespace {
 }
 
 /// A mount that has `folder` as its root, and is attached nowhere.
-pub(super) fn copy_of_mount(folder: BorrowedFd) -> io::Result<OwnedFd> {
+fn copy_of_mount(folder: BorrowedFd) -> io::Result<OwnedFd> {
     let copy = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
     Ok(open_tree(folder, "", copy | OpenTreeFlags::AT_EMPTY_PATH)?)
 }

@@ -44,6 +44,7 @@ pub struct LowerLayers {
 }
 
 /// What an attached overlay keeps in the node cache.
+#[derive(Default)]
 pub(crate) struct Lease {
     /// Ends when the job releases its checkout. Until then its files are outside the capacity.
     pub pins: Option<PinnedFiles>,
@@ -79,7 +80,8 @@ impl LowerLayers {
         Ok(LowerLayers { root, data: None, lease, held_bytes: 0 })
     }
 
-    async fn fetch_image(
+    /// Like [`Self::fetch`], for files that have found no room in the memory.
+    pub async fn fetch_image(
         files: Listing,
         settings: FileSettings,
         contents: &CachedContents,

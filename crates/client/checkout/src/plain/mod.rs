@@ -67,10 +67,7 @@ fn read_batches<'a>(
 ) -> Result<()> {
     let mut writer = Writer::new(target.root()).at(target.root())?;
     while let Some((path, first)) = files.first() {
-        // An error of the daemon or the cluster travels inside the reader's I/O error.
-        let failed = |cause: io::Error| {
-            cause.downcast::<Error>().unwrap_or_else(|cause| target.error_at(path, cause))
-        };
+        let failed = |cause| read_error(target, path, cause);
         let (mut count, mut bytes) = (0, 0);
         for (_, file) in files.iter().take(BATCH_FILES_MAX) {
             if file.size > BATCH_BYTES_MAX - bytes {
@@ -82,7 +79,8 @@ fn read_batches<'a>(
             let mut buffer = vec![0; bytes as usize];
             contents.read_exact(&mut buffer).map_err(failed)?;
             if sender.send((&files[..count], buffer)).is_err() {
-                break;
+                // A writer has failed, and reports why.
+                return Ok(());
             }
         } else {
             count = 1;
@@ -90,7 +88,23 @@ fn read_batches<'a>(
         }
         files = &files[count..];
     }
-    Ok(())
+    expect_end(contents).map_err(|cause| read_error(target, &RepoPath::root(), cause))
+}
+
+/// Each file has taken exactly its size from the stream. A byte that is left over means that the
+/// two ends disagree on where the files begin.
+fn expect_end(contents: &mut dyn Read) -> io::Result<()> {
+    match io::copy(&mut contents.take(1), &mut io::sink())? {
+        0 => Ok(()),
+        _ => Err(io::Error::other(
+            "the node cache sent more bytes than the files have; run `trunkline daemon stop`, and try again",
+        )),
+    }
+}
+
+/// An error of the daemon or the cluster travels inside the reader's I/O error.
+fn read_error(target: &Target, path: &RepoPath, cause: io::Error) -> Error {
+    cause.downcast::<Error>().unwrap_or_else(|cause| target.error_at(path, cause))
 }
 
 fn copy(contents: &mut dyn Read, file: &mut dyn io::Write, mut left_bytes: u64) -> io::Result<()> {

@@ -29,7 +29,7 @@ pub async fn send_contents(
         let entries = Vec::from_iter(entries.take(count).copied());
         let (pinned, count) = contents.pin_first(&entries).await?;
         files = &files[count..];
-        match copy(&pinned, count, sink) {
+        match copy(&pinned, &entries[..count], sink) {
             Ok(()) => {}
             Err(cause) if cause.kind() == io::ErrorKind::InvalidData => {
                 let message = format!("{cause}; try again");
@@ -41,7 +41,32 @@ pub async fn send_contents(
     Ok(Ok(()))
 }
 
-fn copy(pinned: &PinnedFiles, count: usize, sink: &mut impl Write) -> io::Result<()> {
+/// The stream has no frames, so a file of another size than its entry's would shift all later files.
+fn copy(pinned: &PinnedFiles, files: &[FileEntry], sink: &mut impl Write) -> io::Result<()> {
     let mut copier = pinned.copier();
-    (0..count).try_for_each(|index| copier.copy(index, sink))
+    for (index, file) in files.iter().enumerate() {
+        let mut counted = CountingWriter { sink: &mut *sink, bytes: 0 };
+        copier.copy(index, &mut counted)?;
+        if counted.bytes != file.size {
+            let message =
+                format!("a cached file has {} bytes, and not {}", counted.bytes, file.size);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+    }
+    Ok(())
+}
+
+struct CountingWriter<W> {
+    sink: W,
+    bytes: u64,
+}
+
+impl<W: Write> Write for CountingWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.sink.write(bytes).inspect(|count| self.bytes += *count as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.sink.flush()
+    }
 }

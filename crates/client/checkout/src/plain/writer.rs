@@ -34,7 +34,8 @@ impl<'a> Writer<'a> {
         Ok(Writer { root: File::open(root)?.into(), folders: Vec::new(), partial_name })
     }
 
-    /// Makes a file with the bytes that `fill` writes.
+    /// Makes a file with the bytes that `fill` writes. It calls `fill` for every mode, because
+    /// `fill` may take the bytes from a stream in which the next file follows.
     pub fn write(
         &mut self,
         path: &'a RepoPath,
@@ -66,7 +67,10 @@ impl<'a> Writer<'a> {
                 fill(&mut link)?;
                 Ok(fs::symlinkat(link, folder, name)?)
             }
-            Mode::Gitlink => Ok(fs::mkdirat(folder, name, 0o777.into())?),
+            Mode::Gitlink => {
+                fill(&mut io::sink())?;
+                Ok(fs::mkdirat(folder, name, 0o777.into())?)
+            }
         }
     }
 

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use trunkline_checkout::{
-    DormantCheckout, Durability, Error, Ids, Listing, LookupBudget, LowerLayers, MemoryCheckout,
-    Method, MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents, without_kept,
+    DormantCheckout, Durability, EmptiedRoot, Error, Ids, Listing, LookupBudget, LowerLayers,
+    MemoryCheckout, Method, MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents,
 };
 use trunkline_model::{Mode, ObjectId, RepoPath, Selection, Seq, TrunkId, pack_content};
 use trunkline_node_cache::{CachedContents, NodeCache, Upstream};
@@ -133,30 +133,15 @@ impl Machine {
     }
 
     pub async fn checkout(&self, root: &Path, tree: &Tree, method: Method) -> Result<Method> {
-        self.fill(Target::claim(root)?, tree, method).await
-    }
-
-    pub async fn reuse(&self, root: &Path, tree: &Tree, method: Method) -> Result<Method> {
-        self.fill(Target::claim_to_reuse(root, 0o022)?, tree, method).await
-    }
-
-    async fn fill(&self, target: Target, tree: &Tree, method: Method) -> Result<Method> {
+        let target = Target::claim(root)?;
         let files = self.list(tree);
         self.roots.lock().push(target.root().to_owned());
-        let origin = Origin {
-            draft: None,
-            branch: None,
-            trunk: TRUNK,
-            base: Seq(1),
-            selection: Selection::everything(),
-            layout: Layout::Checkout,
-            base_id: Default::default(),
-        };
+        let origin = origin();
         let modified = LowerLayers::are_wanted(&files, method, &owner()).then(SystemTime::now);
         let mut supplier = self.supplier(files.clone());
         if method == Method::Memory {
-            let tree = self.contents.tree(&files, settings()).await?.unwrap();
-            supplier.in_memory = Some(self.overlays.lend(tree, origin, &owner()).unwrap());
+            let tree = self.contents.private_tree(&files, settings()).await?.unwrap();
+            supplier.in_memory = Some(MemoryCheckout::new(tree, origin, &files).unwrap());
             return target.cover(&mut supplier).map(|()| method);
         }
         let fill = move || target.fill(&origin, &files, method, modified, &mut supplier);
@@ -170,7 +155,18 @@ impl Machine {
     }
 
     pub fn release(&self, root: PathBuf, force: bool) -> Result<()> {
-        trunkline_checkout::release(&root, force, |root| {
+        self.take_down(&root, force, EmptiedRoot::Remove)
+    }
+
+    pub async fn reuse(&self, root: &Path, tree: &Tree, method: Method) -> Result<Method> {
+        match self.take_down(root, true, EmptiedRoot::Keep) {
+            Ok(()) | Err(Error::NotAWorkingCopy(_)) => self.checkout(root, tree, method).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    fn take_down(&self, root: &Path, force: bool, emptied: EmptiedRoot) -> Result<()> {
+        trunkline_checkout::release(root, force, emptied, |root| {
             self.overlays.detach(root.try_clone_to_owned().unwrap(), &owner()).unwrap().unwrap();
             Ok(())
         })
@@ -228,6 +224,18 @@ struct InProcess {
     bytes: Cursor<Vec<u8>>,
 }
 
+pub fn origin() -> Origin {
+    Origin {
+        draft: None,
+        branch: None,
+        trunk: TRUNK,
+        base: Seq(1),
+        selection: Selection::everything(),
+        layout: Layout::Checkout,
+        base_id: Default::default(),
+    }
+}
+
 pub fn settings() -> trunkline_node_cache::FileSettings {
     trunkline_node_cache::FileSettings::new(0, SystemTime::now())
 }
@@ -249,7 +257,10 @@ impl Supplier for InProcess {
 
     fn attach(&mut self, root: BorrowedFd, _: BorrowedFd, durability: Durability) -> Result<()> {
         if let Some(checkout) = self.in_memory.take() {
-            return self.overlays.attach_lent(checkout, root, &owner()).map_err(Error::CannotMount);
+            return self
+                .overlays
+                .attach_in_memory(checkout, root, &owner())
+                .map_err(Error::CannotMount);
         }
         let place = MountPoint {
             root: root.try_clone_to_owned().unwrap(),
@@ -259,9 +270,8 @@ impl Supplier for InProcess {
         self.overlays.attach(self.layers.take().unwrap(), place, &owner(), Box::new(())).map(drop)
     }
 
-    fn contents(&mut self, kept: &[bool]) -> Result<&mut dyn Read> {
-        let files = without_kept(&self.files, kept);
-        let send = send_contents(&files, &self.contents, self.bytes.get_mut());
+    fn contents(&mut self) -> Result<&mut dyn Read> {
+        let send = send_contents(&self.files, &self.contents, self.bytes.get_mut());
         Handle::current().block_on(send)?.unwrap();
         Ok(&mut self.bytes)
     }

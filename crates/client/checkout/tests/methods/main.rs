@@ -2,8 +2,9 @@
 //! cleanly, and `Auto` must give a plain folder. The tests then say what they skipped, and fail in CI.
 
 mod damage;
+mod faulty_supplier;
 mod fixture;
-mod lent;
+mod in_memory;
 mod memory;
 mod reuse;
 mod similar;

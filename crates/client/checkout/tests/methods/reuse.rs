@@ -18,14 +18,15 @@ fn tree(paths: &str) -> Tree {
 }
 
 #[tokio::test]
-async fn only_untouched_files_are_kept_and_nothing_else_is_left() {
+async fn nothing_is_left_of_the_last_job() {
     let machine = Machine::new(1 << 30);
     let (root, outside) = (machine.path("job"), machine.path("outside"));
     let files = tree("same shut/same edited exec linked gone a/x b/x through/x");
     machine.reuse(&root, &files, Method::Plain).await.unwrap();
     let status = |path: &str| root.join(path).metadata().unwrap();
-    let identity = |path| (status(path).ino(), status(path).ctime(), status(path).ctime_nsec());
-    let (kept, modified) = (["same", "shut/same"].map(identity), status("edited").modified());
+    let modified = status("edited").modified();
+    let held = ["same", "shut/same", "shut", ".trunkline"]
+        .map(|path| File::open(root.join(path)).unwrap());
 
     fs::write(root.join("edited"), "EDITED").unwrap();
     File::open(root.join("edited")).unwrap().set_modified(modified.unwrap()).unwrap();
@@ -41,13 +42,16 @@ async fn only_untouched_files_are_kept_and_nothing_else_is_left() {
     for path in ["shut/built", "out/built", ".trunkline/notes"] {
         fs::write(root.join(path), "left over").unwrap();
     }
+    symlink(outside.join("x"), root.join(".trunkline/unfinished")).unwrap();
     fs::set_permissions(root.join("shut"), Permissions::from_mode(0o000)).unwrap();
 
     machine.reuse(&root, &files, Method::Plain).await.unwrap();
     assert_eq!(read_tree(&root), files);
-    assert_eq!(["same", "shut/same"].map(identity), kept);
+    // A process that the last job has left behind holds nothing of the new checkout.
+    assert_eq!(held.map(|file| file.metadata().unwrap().nlink()), [0; 4]);
     assert_eq!((status("linked").nlink(), status("shut").mode() & 0o7777), (1, 0o755));
-    assert!(outside.join("x").exists() && !root.join(".trunkline/notes").exists());
+    assert_eq!(fs::read(outside.join("x")).unwrap(), b"through/x");
+    assert!(!root.join(".trunkline/notes").exists());
     machine.release_unchanged(&root);
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use bytes::{Buf, Bytes};
@@ -10,7 +10,8 @@ use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use trunkline_checkout::{
-    DormantCheckout, Durability, Error, Ids, Listing, Method, Supplier, Target, absent_paths,
+    DormantCheckout, Durability, EmptiedRoot, Error, Ids, Listing, Method, Supplier, Target,
+    absent_paths, has_special_rights, is_covered, is_emptied_memory, is_vacant,
 };
 use trunkline_model::{FileChange, Layer, RepoPath, Revision, RevisionName, Selection, Seq};
 use trunkline_protocol::ErrorCode;
@@ -21,6 +22,7 @@ use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
     GetCluster, GetDraftBase, MemorySummary, ProbeOverlay, SendContents, StopMount,
 };
+use crate::limits::PURGE_RESTARTS_MAX;
 use crate::{Failure, Resources, Result};
 
 /// A finished checkout.
@@ -49,7 +51,7 @@ pub struct CheckedOut {
 pub enum EarlierCheckout {
     /// It fails.
     Refuse,
-    /// It keeps the files that it would write as they are, and discards all else.
+    /// It empties the folder first.
     Reuse,
 }
 
@@ -66,22 +68,17 @@ impl DaemonClient {
         earlier: EarlierCheckout,
     ) -> Result<CheckedOut> {
         let (at, draft) = self.split_revision(at)?;
-        // An overlay's files are handed on by the node cache, so its folder has nothing worth keeping.
-        let is_mount = || trunkline_mount::is_mounted(&real_path(folder)).unwrap_or(false);
-        if earlier == EarlierCheckout::Reuse
-            && (trunkline_checkout::is_covered(folder) || is_mount())
-        {
-            // A process keeps the mount that it is in, so the next job would build the last job's files.
-            if std::env::current_dir().is_ok_and(|current| current.starts_with(real_path(folder))) {
-                return Err(Failure::local(
-                    "the current folder is in the mount that `--reuse` would replace",
-                    "run the command from outside that folder, and enter the folder afterwards",
-                ));
+        // The path may lead through a folder that is about to go, as `work/src/..` does.
+        let real = real_path(folder);
+        let folder = if earlier == EarlierCheckout::Reuse { &real } else { folder };
+        let is_current = || std::env::current_dir().is_ok_and(|current| current == real);
+        match earlier {
+            EarlierCheckout::Reuse => self.empty_for_reuse(folder, at, draft)?,
+            // The new checkout would lie in that mount's memory, or hide the mount and keep it alive.
+            EarlierCheckout::Refuse if is_emptied_memory(folder) && !is_current() => {
+                self.take_down(folder, false, EmptiedRoot::Keep)?;
             }
-            // A listing of nothing shows whether the cluster serves this token and this revision. The
-            // real one must follow the release, so that the new overlay inherits the old one's files.
-            self.call(&begin(at, draft, &Vec::new().into(), Method::Plain, None))?;
-            self.release(folder, true)?;
+            EarlierCheckout::Refuse => {}
         }
         // A daemon that is killed while it waits for one of its own FUSE mounts never ends, so it
         // must not be given a folder or a file in one.
@@ -90,11 +87,12 @@ impl DaemonClient {
             Method::Overlay if is_on_fuse => {
                 return Err(Failure::NoOverlay("the folder is inside a FUSE mount".to_owned()));
             }
-            _ if is_on_fuse => method = Method::Plain,
+            Method::Overlay => {}
+            _ if is_on_fuse || has_special_rights(folder) => method = Method::Plain,
             _ => {}
         }
         let (mut offer, umask) = (offer_resources_once(), own_umask());
-        self.retrying(|this| {
+        self.retrying_after_purges(|this| {
             let connection = this.connection()?;
             let modified = SystemTime::now();
             let call = BeginCheckout {
@@ -107,10 +105,7 @@ impl DaemonClient {
             Target::wait_for_others(folder)?;
             // Declared before the target, so that a signal takes effect once the target is undone.
             let signals = DeferredSignals::new()?;
-            let target = match earlier {
-                EarlierCheckout::Refuse => Target::claim(folder)?,
-                EarlierCheckout::Reuse => Target::claim_to_reuse(folder, umask)?,
-            };
+            let target = Target::claim(folder)?;
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
             let mut reply = session.receive_listing()?;
             let (revision, base) = (Revision::with_layer(reply.base, draft), reply.base);
@@ -147,6 +142,56 @@ impl DaemonClient {
         .map_err(|failure| blame_dead_mount(folder, failure))
     }
 
+    /// Removes all of the working copy at the real path `root`, if there is one. Nothing is kept for the
+    /// next job, because the last one may have changed any file or record there, or may still hold it open.
+    fn empty_for_reuse(
+        &mut self,
+        root: &Path,
+        at: Option<Seq>,
+        draft: Option<Layer>,
+    ) -> Result<()> {
+        let is_mount = is_covered(root) || trunkline_mount::is_mounted(root).unwrap_or(false);
+        let current = std::env::current_dir().ok();
+        if is_vacant(root) && (!is_mount || current.as_deref() == Some(root)) {
+            return Ok(());
+        }
+        // A process keeps the mount or folder that it is in, so the next job would not see its files.
+        let is_replaced =
+            |current: PathBuf| current.starts_with(root) && (is_mount || current != root);
+        if current.is_some_and(is_replaced) {
+            return Err(Failure::local(
+                format!(
+                    "the current folder is in the {} that `--reuse` would replace",
+                    if is_mount { "mount" } else { "checkout" }
+                ),
+                "run the command from outside that folder, and enter the folder afterwards",
+            ));
+        }
+        // A listing of nothing shows whether the cluster serves this token and this revision. The
+        // real one must follow the release, so that a new overlay inherits the old one's files.
+        let nothing = Selection::from(Vec::new());
+        self.call_with_resources(|resources| begin(at, draft, &nothing, Method::Plain, resources))?;
+        self.take_down(root, true, EmptiedRoot::Keep)
+    }
+
+    /// Like [`Self::retrying`]. It also starts over if a listed file turns out to be purged, because
+    /// the next listing leaves that file out.
+    fn retrying_after_purges<T>(
+        &mut self,
+        mut attempt: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        for _ in 0..=PURGE_RESTARTS_MAX {
+            match self.retrying(&mut attempt) {
+                Err(Failure::Trunk(error)) if error.code == ErrorCode::Purged => {
+                    self.connection = None
+                }
+                outcome => return outcome,
+            }
+        }
+        let message = "files of this checkout are being purged; try again";
+        Err(trunkline_protocol::Error::unavailable(message).into())
+    }
+
     /// The trunk number of a revision, or `None` for the head, and the draft's version over it.
     pub fn split_revision(&mut self, name: RevisionName) -> Result<(Option<Seq>, Option<Layer>)> {
         Ok(match name {
@@ -166,13 +211,14 @@ impl DaemonClient {
 
     /// Mounts a dormant overlay checkout again, with all its local work. It accepts any other working
     /// copy as it is, so a script can resume all of its folders after a reboot.
-    pub fn resume(&mut self, root: &Path) -> Result<()> {
+    /// Gives the files that the new lower layer lacks because they are purged.
+    pub fn resume(&mut self, root: &Path) -> Result<Vec<FileChange>> {
         let mut offer = offer_resources_once();
-        self.retrying(|this| {
+        self.retrying_after_purges(|this| {
             let Some(dormant) = DormantCheckout::lock(root)? else {
                 let origin = trunkline_working_copy::origin(root);
                 return Ok(origin
-                    .map(drop)
+                    .map(|_| Vec::new())
                     .map_err(|_| Error::NotAWorkingCopy(root.to_owned()))?);
             };
             if trunkline_mount::is_on_fuse(root) {
@@ -198,17 +244,24 @@ impl DaemonClient {
             let connection = this.connection()?;
             connection.send(&call, &[])?;
             let mut session = Session::new(connection, None);
-            if origin_and_files(call, session.receive_listing()?)?.0.base_id != saved.base_id {
+            let listing = session.receive_listing()?;
+            let purged = listing.manifest.purged.clone().unwrap_or_default();
+            if origin_and_files(call, listing)?.0.base_id != saved.base_id {
                 return refuse("a land that the trunk has lost");
             }
-            Ok(dormant.resume(&mut session)?)
+            dormant.resume(&mut session)?;
+            Ok(purged)
         })
     }
 
     /// Removes a working copy of any kind. Without `force`, it must have been marked as released.
     /// The daemon is asked only to unmount.
     pub fn release(&mut self, folder: &Path, force: bool) -> Result<()> {
-        let mut was_unmounting = false;
+        self.take_down(folder, force, EmptiedRoot::Remove)
+    }
+
+    fn take_down(&mut self, folder: &Path, force: bool, emptied: EmptiedRoot) -> Result<()> {
+        let (mut was_unmounting, mut offer) = (false, offer_resources_once());
         self.retrying(|this| {
             let root = real_path(folder);
             // Every CI job's release comes here, so the mount table is read only for a FUSE folder.
@@ -220,9 +273,11 @@ impl DaemonClient {
                 was_unmounting = true;
                 let connection = this.connection()?;
                 connection.call(&GetCluster {}, &[])?;
-                Ok(connection.call(&DetachOverlay {}, &[root]).map(drop)?)
+                Ok(connection.call(&DetachOverlay { resources: offer() }, &[root]).map(drop)?)
             };
-            match trunkline_checkout::release(folder, force, detach) {
+            match trunkline_checkout::release(folder, force, emptied, detach) {
+                // The checkout that follows says what is wrong with the folder.
+                Err(Error::NotAWorkingCopy(_)) if emptied == EmptiedRoot::Keep => Ok(()),
                 // Another release has finished the work meanwhile.
                 Err(Error::NotAWorkingCopy(_)) if was_unmounting && !folder.exists() => Ok(()),
                 other => Ok(other?),
@@ -382,17 +437,9 @@ impl Supplier for Session<'_> {
         Ok(())
     }
 
-    fn contents(&mut self, kept: &[bool]) -> Result<&mut dyn Read, Error> {
-        let kept = kept.contains(&true).then(|| kept.to_vec());
-        self.connection.send(&SendContents { kept }, &[])?;
+    fn contents(&mut self) -> Result<&mut dyn Read, Error> {
+        self.connection.send(&SendContents { kept: None }, &[])?;
         Ok(self)
-    }
-
-    fn finish_contents(&mut self) -> Result<(), Error> {
-        while !self.has_all_contents {
-            self.receive_piece()?;
-        }
-        Ok(())
     }
 
     fn check_not_interrupted(&mut self) -> Result<(), Error> {

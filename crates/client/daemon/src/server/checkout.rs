@@ -74,20 +74,18 @@ impl Request<'_> {
         let settings = FileSettings::new(umask.unwrap_or(0), modified);
         let is_mount_wanted = LowerLayers::are_wanted(&files, method, &self.peer.owner);
         let (mut in_memory, mut summary) = (None, None);
-        if is_mount_wanted
+        let tries_memory = is_mount_wanted
             && prefers_memory == Some(true)
             && self.peer.sees_same_folders
-            && self.peer.owner.can_have_tree()
-            && let Some(tree) = remote.contents.tree(&files, settings).await?
-        {
+            && self.peer.owner.can_have_tree();
+        if tries_memory && let Some(tree) = remote.contents.private_tree(&files, settings).await? {
             let absent = absent_paths(&selection, &files);
             let (layout, base_id, branch) =
                 (Layout::Checkout, listed.pages[0].at_id, branch.clone());
             let origin = Origin { trunk, base, selection, layout, base_id, draft, branch };
             let warn =
                 |cause: &io::Error| tracing::warn!(%cause, "cannot mount a checkout in memory");
-            in_memory =
-                self.daemon.overlays.lend(tree, origin, &self.peer.owner).inspect_err(warn).ok();
+            in_memory = MemoryCheckout::new(tree, origin, &files).inspect_err(warn).ok();
             summary =
                 in_memory.is_some().then_some(MemorySummary { files: files.len() as u64, absent });
         }
@@ -109,7 +107,13 @@ impl Request<'_> {
         // The contents are fetched while the command decodes the listing and writes its state.
         let overlay = permits.map(|permits| {
             let (files, contents) = (files.clone(), remote.contents.clone());
-            let fetch = async move { LowerLayers::fetch(files, settings, &contents).await };
+            let fetch = async move {
+                match tries_memory {
+                    // This checkout has had its turn for the memory.
+                    true => LowerLayers::fetch_image(files, settings, &contents).await,
+                    false => LowerLayers::fetch(files, settings, &contents).await,
+                }
+            };
             (Layers::Fetching(AbortOnDropHandle::new(tokio::spawn(fetch))), permits)
         });
         let conversions = Some(conversions(&attribute_files, &remote.contents).await?);
@@ -160,7 +164,7 @@ impl Request<'_> {
         let checkout = self.checkout.as_mut().ok_or_else(out_of_order)?;
         if let Some(in_memory) = checkout.in_memory.take() {
             let attached =
-                self.daemon.overlays.attach_lent(in_memory, root.as_fd(), &self.peer.owner);
+                self.daemon.overlays.attach_in_memory(in_memory, root.as_fd(), &self.peer.owner);
             attached.map_err(trunkline_checkout::Error::CannotMount)?;
             *self.checkout = None;
             return Ok(Done {});

@@ -1,10 +1,11 @@
 //! Warm connections to clusters, and checking the tokens of callers on the shared socket.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use trunkline_client::{Client, Config};
 use trunkline_model::{Seq, TrunkId};
@@ -29,14 +30,51 @@ pub struct SharedCluster {
     pub ca_file: Option<PathBuf>,
 }
 
+/// What a CA file holds at present. A client reads the file only once, and the file may be replaced.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Authority {
+    NoFile,
+    Unreadable,
+    Certificates(Vec<u8>),
+}
+
+impl Authority {
+    fn read(ca_file: Option<&Path>) -> Self {
+        let Some(path) = ca_file else { return Authority::NoFile };
+        std::fs::read(path).map_or(Authority::Unreadable, Authority::Certificates)
+    }
+}
+
+/// A client of the shared cluster, which is made anew when the cluster's CA file has changed.
+#[derive(Default)]
+struct SharedClient(Mutex<Option<(Authority, Client)>>);
+
+impl SharedClient {
+    fn get(
+        &self,
+        cluster: &SharedCluster,
+        connect: impl FnOnce(SharedCluster) -> Result<Client, Error>,
+    ) -> Result<Client> {
+        let authority = Authority::read(cluster.ca_file.as_deref());
+        let mut current = self.0.lock();
+        match &*current {
+            // The file may be missing for a moment while it is replaced.
+            Some((known, client)) if *known == authority || authority == Authority::Unreadable => {
+                Ok(client.clone())
+            }
+            _ => Ok(current.insert((authority, connect(cluster.clone())?)).1.clone()),
+        }
+    }
+}
+
 pub(super) struct Clusters {
     floor_folder: PathBuf,
     /// By URLs, authority and trunk. All tokens of a trunk share one client's connections.
-    private: Cache<(Vec<String>, Option<PathBuf>, TrunkId), Client>,
+    private: Cache<(Vec<String>, Authority, TrunkId), Client>,
     shared: Option<SharedCluster>,
     /// One for all trunks, or each forged token would cost new connections to the cluster.
-    shared_client: OnceLock<Client>,
-    exchange_client: Option<Client>,
+    shared_client: SharedClient,
+    exchange_client: SharedClient,
     /// When each token was last shown to the cluster and accepted.
     accepted: Cache<String, Instant>,
 }
@@ -98,16 +136,26 @@ impl Daemon {
 
 impl Clusters {
     pub fn new(floor_folder: PathBuf, shared: Option<SharedCluster>) -> Result<Self> {
-        let client =
-            shared.clone().map(|cluster| Client::without_token(cluster.urls, cluster.ca_file));
-        Ok(Clusters {
-            exchange_client: client.transpose()?,
+        let clusters = Clusters {
+            exchange_client: SharedClient::default(),
             floor_folder,
             private: Cache::new(CLUSTERS_MAX),
             shared,
-            shared_client: OnceLock::new(),
+            shared_client: SharedClient::default(),
             accepted: Cache::new(TOKENS_MAX),
-        })
+        };
+        // A wrong URL or CA file must stop the daemon at its start.
+        if clusters.shared.is_some() {
+            clusters.exchange_client()?;
+        }
+        Ok(clusters)
+    }
+
+    fn exchange_client(&self) -> Result<Client> {
+        let not_shared = || Error::invalid("this node cache has no shared socket");
+        let cluster = self.shared.as_ref().ok_or_else(not_shared)?;
+        self.exchange_client
+            .get(cluster, |cluster| Client::without_token(cluster.urls, cluster.ca_file))
     }
 
     /// The nodes of the shared cluster.
@@ -117,8 +165,7 @@ impl Clusters {
 
     /// Gets a token from the shared cluster.
     pub async fn exchange(&self, identity_token: String) -> Result<Session> {
-        let not_shared = || Error::invalid("this node cache has no shared socket");
-        let client = self.exchange_client.as_ref().ok_or_else(not_shared)?;
+        let client = self.exchange_client()?;
         Ok(client.sign_in(SignInRequest::Exchange(identity_token)).await?.into_session()?)
     }
 
@@ -148,7 +195,8 @@ impl Clusters {
     }
 
     fn private_client(&self, Access { token, urls, ca_file, .. }: &Access) -> Result<Client> {
-        let key = (urls.clone(), ca_file.clone(), trunkline_auth::claimed_trunk(token)?);
+        let authority = Authority::read(ca_file.as_deref());
+        let key = (urls.clone(), authority, trunkline_auth::claimed_trunk(token)?);
         Ok(self.private.get_or_insert_with(&key, || {
             let (urls, token, ca_file) = (urls.clone(), token.clone(), ca_file.clone());
             Client::new(Config {
@@ -165,12 +213,8 @@ impl Clusters {
         if token.len() > TOKEN_BYTES_MAX {
             return Err(Error::unauthenticated("the token is too long to be one").into());
         }
-        if let Some(client) = self.shared_client.get() {
-            return Ok(client.clone());
-        }
-        let SharedCluster { urls, ca_file } = cluster.clone();
-        let client =
-            Client::new(Config { urls, token: token.to_owned(), ca_file, floor_folder: None })?;
-        Ok(self.shared_client.get_or_init(|| client).clone())
+        self.shared_client.get(cluster, |SharedCluster { urls, ca_file }| {
+            Client::new(Config { urls, token: token.to_owned(), ca_file, floor_folder: None })
+        })
     }
 }

@@ -36,6 +36,7 @@ use tokio_util::task::TaskTracker;
 use trunkline_checkout::Overlays;
 use trunkline_node_cache::{NodeCache, default_memory_bytes};
 use trunkline_peers::Peers;
+use trunkline_protocol::ErrorCode;
 
 use self::cluster::Clusters;
 pub use self::cluster::SharedCluster;
@@ -93,10 +94,8 @@ struct Daemon {
     orphans: OrphanReaper,
     /// The resource limits that the daemon inherited, if a command started it. See [`resources`].
     inherited: Option<Resources>,
-    /// Whether any call has read from a cluster.
-    has_reached_cluster: AtomicBool,
-    /// Whether any call has failed for want of a cluster.
-    has_missed_cluster: AtomicBool,
+    /// Whether the last call that needed a cluster has failed for want of it.
+    is_cut_off: AtomicBool,
     metrics: PrometheusHandle,
     stopping: CancellationToken,
     /// The calls and checkouts that a stopping daemon waits for.
@@ -170,8 +169,7 @@ impl Daemon {
             quotas: Quotas::new(&segments)?,
             subordinate_ids: SubordinateIds::default(),
             orphans: OrphanReaper::new()?,
-            has_reached_cluster: false.into(),
-            has_missed_cluster: false.into(),
+            is_cut_off: false.into(),
             metrics,
             stopping: CancellationToken::new(),
             under_way: TaskTracker::new(),
@@ -243,9 +241,9 @@ impl Daemon {
     /// on this one. A better daemon has more resources, or a network where this one seems to have none.
     fn make_way_for(&self, peer: &Peer, caller: Option<&Resources>) -> bool {
         let Some(own) = &self.inherited else { return false };
-        let is_cut_off = self.has_missed_cluster.load(Ordering::Relaxed)
-            && !self.has_reached_cluster.load(Ordering::Relaxed);
-        let is_better = caller > Some(own) || is_cut_off && peer.is_in_other_network;
+        let is_cut_off = self.is_cut_off.load(Ordering::Relaxed);
+        let is_better = caller.is_some_and(|caller| caller.exceed(own))
+            || is_cut_off && peer.is_in_other_network;
         let makes_way = is_better && self.mounts.is_empty();
         if makes_way {
             tracing::info!(?own, ?caller, is_cut_off, "making way for a less restricted daemon");
@@ -257,9 +255,11 @@ impl Daemon {
     /// Takes note of how a call ended that cannot succeed without a cluster.
     fn note_contact<T>(&self, outcome: &Result<T>) {
         match outcome {
-            Ok(_) => self.has_reached_cluster.store(true, Ordering::Relaxed),
-            Err(Failure::Trunk(error)) if error.is_retryable() => {
-                self.has_missed_cluster.store(true, Ordering::Relaxed);
+            Ok(_) => self.is_cut_off.store(false, Ordering::Relaxed),
+            Err(Failure::Trunk(error))
+                if error.is_retryable() && error.code != ErrorCode::Overloaded =>
+            {
+                self.is_cut_off.store(true, Ordering::Relaxed);
             }
             Err(_) => {}
         }

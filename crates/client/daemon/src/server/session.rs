@@ -21,8 +21,8 @@ use super::peer::{self, Peer, Socket};
 use super::quota::Permit;
 use super::{Daemon, descriptors};
 use crate::calls::{
-    Access, AnyCall, BeginCheckout, Call, ClusterNodes, DaemonStatus, Done, GetCluster, GetStatus,
-    OpenTunnel, StartMount,
+    Access, AnyCall, BeginCheckout, Call, ClusterNodes, DaemonStatus, DetachOverlay, Done,
+    GetCluster, GetStatus, OpenTunnel, StartMount,
 };
 use crate::limits::shared::{IDLE_TIMEOUT, REQUEST_BYTES_MAX, REQUEST_GROWTH};
 use crate::{Failure, Resources, Result, wire};
@@ -83,19 +83,27 @@ fn serve(
         };
         match wire::decode_request(&wire::receive_body(stream, length)?) {
             Err(failure) => refuse(failure)?,
-            Ok((call, Some(_))) if daemon.make_way_for(peer, resources_in(&call)) => return Ok(()),
             Ok((call, access)) => {
+                let offered = resources_in(&call);
+                let can_start_successor = offered.is_some();
+                if (access.is_some() || can_start_successor) && daemon.make_way_for(peer, offered) {
+                    return Ok(());
+                }
                 let (checkout, sequel) = (&mut checkout, Sequel::Nothing);
                 let mut request =
                     Request { daemon, peer, stream, access, descriptors, memory, checkout, sequel };
                 let reply = runtime.block_on(async {
                     tokio::select! {
                         biased;
-                        reply = request.answer(call) => Ok(reply.unwrap_or_else(wire::encode_failure)),
+                        reply = request.answer(call) => Ok(reply),
                         Err(gone) = hang_up(stream) => Err(gone),
                     }
                 })?;
-                let sent = wire::send(stream, &reply, &[]);
+                // This call may be the first to show that the daemon's network has gone.
+                if reply.is_err() && can_start_successor && daemon.make_way_for(peer, None) {
+                    return Ok(());
+                }
+                let sent = wire::send(stream, &reply.unwrap_or_else(wire::encode_failure), &[]);
                 let sequel = std::mem::replace(&mut request.sequel, Sequel::Nothing);
                 drop(request);
                 match sequel {
@@ -114,6 +122,7 @@ fn serve(
 fn resources_in(call: &AnyCall) -> Option<&Resources> {
     match call {
         AnyCall::BeginCheckout(BeginCheckout { resources, .. })
+        | AnyCall::DetachOverlay(DetachOverlay { resources })
         | AnyCall::StartMount(StartMount { resources, .. }) => resources.as_ref(),
         _ => None,
     }

@@ -3,23 +3,20 @@
 //! Every file belongs to one tree, so it has one link and no other job changes its times. A tree is
 //! never changed while an overlay uses it, and an overlay never writes to it. Once the kernel has freed
 //! the overlay, the tree is cut into [spare parts](spare). A new tree is [arranged](arrange) from those,
-//! and only the rest is unpacked. A tree can also be [lent](lent) to a job without an overlay. Journal
-//! entries 138, 203 and 204 have the reasons.
+//! and only the rest is unpacked. A job without an overlay gets a [private](private) tree instead. Journal
+//! entries 138 and 203 have the reasons.
 
 mod arrange;
-mod lent;
 mod node;
 mod preload;
+mod private;
 mod spare;
 mod turn;
-mod users;
 mod writer;
-mod writes;
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::try_join;
@@ -27,15 +24,15 @@ use tokio::task::spawn_blocking;
 use trunkline_protocol::Result;
 
 use self::arrange::{Arranged, Arranger};
-pub use self::lent::LentTree;
 use self::node::{Folder, tree_bytes};
+pub use self::private::{PrivateTree, PrivateTreeCharge};
 pub(crate) use self::spare::SpareParts;
 use self::spare::{Dismantler, Family, Shelf, Unarranged};
 pub use self::turn::TreeReturn;
+use self::turn::Turn;
 pub(crate) use self::turn::Turns;
 use self::writer::TreeWriter;
 pub use self::writer::{FileSettings, Listing};
-pub(crate) use self::writes::WriteWatch;
 use crate::deliver::{DeliveryError, Place, Sink};
 use crate::download::compute;
 use crate::limits::HALF_LIFE_CAPACITIES;
@@ -48,8 +45,6 @@ pub struct FileTree {
     cache: NodeCache,
     root: OwnedFd,
     files: Listing,
-    /// The modification time of all files, since 1970.
-    modified: Duration,
     /// What may be handed on.
     record: Folder,
     family: Family,
@@ -59,18 +54,13 @@ pub struct FileTree {
     charge: Option<MemoryCharge>,
     _keep_list: Arc<MemoryFile>,
     /// Holds the root. Dropping it removes all that was not handed on.
-    folder: Arc<MemoryFile>,
+    _folder: Arc<MemoryFile>,
 }
 
 impl FileTree {
     /// The tree's root. Other jobs' files can be reached from it, so a job must never get this descriptor.
     pub fn root(&self) -> BorrowedFd<'_> {
         self.root.as_fd()
-    }
-
-    /// The files that the tree was made with.
-    pub fn files(&self) -> &Listing {
-        &self.files
     }
 
     /// Call this when the job has released the tree, so that the next job can wait for its files.
@@ -105,14 +95,33 @@ impl CachedContents {
     /// Gives `None` if the cache's memory, or the caller's share of it, cannot hold the tree.
     pub async fn tree(&self, files: &Listing, settings: FileSettings) -> Result<Option<FileTree>> {
         let Some(memory) = self.cache.0.memory.clone() else { return Ok(None) };
-        match self.build_tree(memory, files.clone(), settings).await {
-            Ok(tree) => Ok(tree),
-            Err(DeliveryError::Contents(error)) => Err(error),
-            Err(DeliveryError::Sink(cause)) => {
-                tracing::warn!(%cause, "cannot keep a checkout's files in memory");
-                Ok(None)
-            }
-        }
+        unless_memory_failed(self.build_tree(memory, files.clone(), settings).await)
+    }
+
+    /// Waits for the memory that a tree of `files` takes. Also gives its size in bytes.
+    async fn charge_for_tree(
+        &self,
+        memory: &Arc<MemoryStore>,
+        files: &Listing,
+    ) -> Option<(u64, MemoryCharge, Turn<'_>)> {
+        let files = files.clone();
+        let bytes = compute(move || tree_bytes(&files)).await?;
+        let (charge, turn) = self.cache.charge_in_turn(memory, bytes, self.payer()).await?;
+        Some((bytes, charge, turn))
+    }
+
+    /// Writes the files at these positions of the writer's listing.
+    async fn unpack_into(
+        &self,
+        writer: &Arc<TreeWriter>,
+        missing: Vec<usize>,
+    ) -> Result<(), DeliveryError> {
+        let entries = Vec::from_iter(missing.iter().map(|index| writer.files[*index].1));
+        let writer = writer.clone();
+        let sink: Sink = Arc::new(move |Place { file, offset }, bytes| {
+            writer.write(missing[file], offset, bytes)
+        });
+        self.deliver(&entries, &sink).await
     }
 
     async fn build_tree(
@@ -121,16 +130,15 @@ impl CachedContents {
         files: Listing,
         settings: FileSettings,
     ) -> Result<Option<FileTree>, DeliveryError> {
-        let (family, listed) = ((self.trunk, settings.umask), files.clone());
-        let Some(bytes) = compute(move || tree_bytes(&listed)).await else { return Ok(None) };
-        let Some((charge, _turn)) = self.cache.charge_in_turn(&memory, bytes, self.payer()).await
-        else {
+        let family = (self.trunk, settings.umask);
+        let Some((bytes, charge, _turn)) = self.charge_for_tree(&memory, &files).await else {
             return Ok(None);
         };
         let unarranged = Unarranged::new(&memory, bytes);
         self.cache.wait_for_returns(bytes).await;
-        let writer = TreeWriter::new(&memory, files.clone(), settings);
-        let writer = Arc::new(writer.map_err(DeliveryError::Sink)?);
+        let (writer, folder) =
+            TreeWriter::new(&memory, files.clone(), settings).map_err(DeliveryError::Sink)?;
+        let writer = Arc::new(writer);
         let (cache, target) = (self.cache.clone(), writer.clone());
         // This waits for a lock, and so must not take a worker thread.
         let arranged = spawn_blocking(move || cache.arrange(&target, family, unarranged)).await;
@@ -145,27 +153,33 @@ impl CachedContents {
         metrics::counter!("trunkline_cache_inherited_files_total")
             .increment(inherited.len() as u64);
 
-        let entries = Vec::from_iter(missing.iter().map(|index| files[*index].1));
-        let sink_writer = writer.clone();
-        let sink: Sink = Arc::new(move |Place { file, offset }, bytes| {
-            sink_writer.write(missing[file], offset, bytes)
-        });
         let stamped = writer.stamp_all(&inherited).map_err(DeliveryError::Sink);
-        try_join(self.deliver(&entries, &sink), stamped).await?;
+        try_join(self.unpack_into(&writer, missing), stamped).await?;
         writer.stamp_all(&folders).await.map_err(DeliveryError::Sink)?;
 
         Ok(Some(FileTree {
             cache: self.cache.clone(),
             root: writer.root.try_clone().map_err(DeliveryError::Sink)?,
             files,
-            modified: settings.modified,
             record,
             family,
             shelf,
             charge: Some(charge),
-            _keep_list: memory.keep_list(&[writer.folder.name]).map_err(DeliveryError::Sink)?,
-            folder: writer.folder.clone(),
+            _keep_list: memory.keep_list(&[folder.name]).map_err(DeliveryError::Sink)?,
+            _folder: folder,
         }))
+    }
+}
+
+/// A checkout can do without a tree, but not without its contents.
+fn unless_memory_failed<T>(built: Result<Option<T>, DeliveryError>) -> Result<Option<T>> {
+    match built {
+        Ok(tree) => Ok(tree),
+        Err(DeliveryError::Contents(error)) => Err(error),
+        Err(DeliveryError::Sink(cause)) => {
+            tracing::warn!(%cause, "cannot keep a checkout's files in memory");
+            Ok(None)
+        }
     }
 }
 

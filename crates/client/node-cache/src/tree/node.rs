@@ -21,8 +21,8 @@ pub(super) enum Node {
 pub(super) struct Folder {
     /// In the order of their names. An entry is `None` once its node has been taken away.
     pub entries: Vec<(Box<[u8]>, Option<Node>)>,
-    /// `None` for a new folder, which may not exist yet.
-    pub inode: Option<u64>,
+    /// False for a new folder, which may not exist yet.
+    pub exists: bool,
     /// Of the entries, as of the last [`Folder::add_up`].
     pub totals: Totals,
 }

@@ -162,11 +162,6 @@ impl<'a> Dismantler<'a> {
         Ok(())
     }
 
-    /// Deletes the parts that have been made so far.
-    pub fn abandon(self) {
-        self.shelf.remove(self.parts.into_iter().map(|(_, part)| part));
-    }
-
     /// Offers the parts to later trees, unless their shelf has been given up meanwhile. The tree's
     /// `charge` ends in the same step, so that no eviction counts its files twice.
     pub fn finish(self, cache: &NodeCache, family: Family, charge: Option<MemoryCharge>) {

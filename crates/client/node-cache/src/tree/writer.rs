@@ -21,7 +21,7 @@ use crate::limits::{BATCH_NODES, BATCHES_AT_ONCE};
 use crate::memory::MemoryStore;
 
 /// The name of a tree's root within the tree's own folder of the memory.
-pub(super) const ROOT_NAME: &str = "files";
+const ROOT_NAME: &str = "files";
 
 /// The files of a checkout, in path order.
 pub type Listing = Arc<[(RepoPath, FileEntry)]>;
@@ -56,7 +56,7 @@ pub(super) struct PathInListing {
 pub(super) struct TreeWriter {
     pub root: OwnedFd,
     /// The folder that holds the root. It is removed only once no worker thread writes to it.
-    pub folder: Arc<MemoryFile>,
+    _folder: Option<Arc<MemoryFile>>,
     pub files: Listing,
     umask: u32,
     /// Whether this process's own umask takes away more rights than the job's.
@@ -65,19 +65,30 @@ pub(super) struct TreeWriter {
 }
 
 impl TreeWriter {
+    /// Starts a tree in the cache's memory. Also gives the folder that holds its root.
     pub fn new(
         memory: &Arc<MemoryStore>,
+        files: Listing,
+        settings: FileSettings,
+    ) -> io::Result<(Self, Arc<MemoryFile>)> {
+        let (outer, folder) = memory.create_folder()?;
+        let (folder, permissions) = (Arc::new(folder), fs::Mode::from(0o755 & !settings.umask));
+        fs::mkdirat(&outer, ROOT_NAME, permissions)?;
+        let root = open_folder(&outer, ROOT_NAME)?;
+        let must_chmod = fs::Mode::from_raw_mode(fs::fstat(&root)?.st_mode) != permissions;
+        let writer = TreeWriter::in_folder(root, files, settings)?;
+        Ok((TreeWriter { _folder: Some(folder.clone()), must_chmod, ..writer }, folder))
+    }
+
+    /// Starts a tree in the empty folder `root`.
+    pub fn in_folder(
+        root: OwnedFd,
         files: Listing,
         FileSettings { umask, modified }: FileSettings,
     ) -> io::Result<Self> {
         let time = Timespec::try_from(modified).map_err(io::Error::other)?;
         let times = Timestamps { last_access: time, last_modification: time };
-        let (outer, folder) = memory.create_folder()?;
-        let permissions = fs::Mode::from(0o755 & !umask);
-        fs::mkdirat(&outer, ROOT_NAME, permissions)?;
-        let root = open_folder(&outer, ROOT_NAME)?;
-        let must_chmod = fs::Mode::from_raw_mode(fs::fstat(&root)?.st_mode) != permissions;
-        Ok(TreeWriter { root, folder: folder.into(), files, umask, must_chmod, times })
+        Ok(TreeWriter { root, _folder: None, files, umask, must_chmod: true, times })
     }
 
     fn permissions(&self, mode: Mode) -> fs::Mode {
@@ -102,14 +113,14 @@ impl TreeWriter {
         Ok(())
     }
 
-    /// Makes the new folders beneath the one at `path`, and records their inodes.
+    /// Makes the new folders beneath the one at `path`.
     pub fn make_new_folders(&self, path: &[u8], folder: &mut Folder) -> io::Result<()> {
         for (name, node) in &mut folder.entries {
             let Some(Node::Folder(inner)) = node else { continue };
             let path = join(path, name);
-            if inner.inode.is_none() {
+            if !inner.exists {
                 self.make_folder(&path)?;
-                inner.inode = Some(fs::statat(&self.root, &path[..], AtFlags::empty())?.st_ino);
+                inner.exists = true;
             }
             self.make_new_folders(&path, inner)?;
         }

@@ -41,7 +41,7 @@ libc.mmap.restype = ctypes.c_void_p
 address = libc.mmap(None, 1, mmap.PROT_WRITE, mmap.MAP_SHARED, file, 0)
 os.close(file); os.system('umount -l view; echo ready'); sys.stdin.read(); ctypes.memset(address, 0, 1)";
 
-/// Its mounts are private. A copy of one in another test's namespace would keep files from being handed on.
+/// Its mounts are private. A copy of one in another test's namespace would keep its memory in use.
 #[expect(unsafe_code, reason = "unsharing is unsafe for descriptor tables, which stay shared here")]
 async fn machine() -> Option<Machine> {
     use rustix::mount::{MountPropagationFlags as Flags, mount_change};
@@ -84,16 +84,13 @@ fn files() -> Tree {
 }
 
 #[tokio::test]
-async fn the_next_job_inherits_what_was_left_untouched_and_sees_no_kind_of_change() {
+async fn the_next_job_sees_no_kind_of_change() {
     let Some(machine) = machine().await else { return };
-    let inode = || machine.path("job/a/kept/x").metadata().unwrap().ino();
     check_out(&machine, "job", &files(), Method::Memory).await;
-    let first_inode = inode();
     for script in CHANGES {
         assert!(change(&machine.path("job"), script, "a/a/x"), "{script}");
         release_all(&machine, &["job"]);
         check_out(&machine, "job", &files(), Method::Memory).await;
-        assert_eq!(inode(), first_inode, "{script}");
     }
 
     machine.cache.forget_trees();
@@ -122,7 +119,7 @@ async fn a_process_that_a_job_left_behind_reaches_no_file_of_the_next_job() {
         let mut left_behind = command.spawn().unwrap();
         let mut lines = BufReader::new(left_behind.stdout.take().unwrap()).lines();
         assert_eq!(lines.next().unwrap().unwrap(), "ready");
-        release_all(&machine, &["job"]);
+        machine.release(machine.path("job"), true).unwrap();
 
         check_out(&machine, "next", &files(), Method::Memory).await;
         fs::write(machine.path("next/a/a/secret"), "secret\n").unwrap();
@@ -139,7 +136,7 @@ async fn a_descriptor_of_a_process_that_is_older_than_the_job_reaches_no_file_of
     let Some(machine) = machine().await else { return };
     check_out(&machine, "job", &files(), Method::Memory).await;
     let kept = File::open(machine.path("job/a/a/x")).unwrap();
-    release_all(&machine, &["job"]);
+    machine.release(machine.path("job"), true).unwrap();
     check_out(&machine, "next", &files(), Method::Memory).await;
     fs::write(format!("/proc/self/fd/{}", kept.as_raw_fd()), "scribble").unwrap();
     assert_eq!(read_tree(&machine.path("next")), files());
@@ -148,10 +145,28 @@ async fn a_descriptor_of_a_process_that_is_older_than_the_job_reaches_no_file_of
     run("mkdir view && mount --bind next/a/a view");
     let kept = File::open(machine.path("view/x")).unwrap();
     run("umount --lazy view");
-    release_all(&machine, &["next"]);
+    machine.release(machine.path("next"), true).unwrap();
     check_out(&machine, "last", &files(), Method::Memory).await;
     fs::write(format!("/proc/self/fd/{}", kept.as_raw_fd()), "scribble").unwrap();
     assert_eq!(read_tree(&machine.path("last")), files());
+}
+
+#[tokio::test]
+async fn a_mount_that_no_process_shows_keeps_only_its_own_files_and_their_memory() {
+    use rustix::mount::{OpenTreeFlags, open_tree};
+    let Some(machine) = machine().await else { return };
+    check_out(&machine, "job", &files(), Method::Memory).await;
+    let bind = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    let hidden = File::from(open_tree(rustix::fs::CWD, machine.path("job/a/a"), bind).unwrap());
+    machine.release(machine.path("job"), true).unwrap();
+    assert_ne!(machine.cache.running_memory_bytes(), 0);
+
+    check_out(&machine, "next", &files(), Method::Memory).await;
+    assert_ne!(hidden.metadata().unwrap().dev(), machine.path("next").metadata().unwrap().dev());
+    fs::write(format!("/proc/self/fd/{}/x", hidden.as_raw_fd()), "scribble").unwrap();
+    assert_eq!(read_tree(&machine.path("next")), files());
+    drop(hidden);
+    release_all(&machine, &["next"]);
 }
 
 /// Files at paths of few names, so that one tree has a file where the next has a folder.

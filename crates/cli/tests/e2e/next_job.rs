@@ -1,0 +1,174 @@
+//! What one job leaves in a folder or in the node cache does not harm the machine's next job.
+
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::json;
+
+use crate::harness::{Cluster, needs, wait_until};
+
+/// Has enough files for a mount.
+fn large_cluster() -> Cluster {
+    let cluster = Cluster::small();
+    cluster.land_numbered(0..300);
+    cluster.land("Add", &[("sources/main.c", "text\n")]);
+    cluster
+}
+
+#[test]
+fn a_reused_folder_stays_the_same_private_folder_by_whichever_path_it_is_named() {
+    let cluster = large_cluster();
+    for method in ["plain", "auto", "memory"] {
+        let script = format!(
+            "export TRUNKLINE_CHECKOUT_METHOD={method}; mkdir -m 750 work; ln -s work link; exec 3< work
+            for path in work link link work/sources/..; do trunkline checkout $path --reuse >&2; done
+            stat -c %a work; chmod 700 work; trunkline checkout work --reuse >&2; stat -c %a work
+            trunkline release link >&2; trunkline checkout link >&2; cat link/sources/main.c
+            test $(stat -L -c %h /dev/fd/3) != 0; trunkline release work >&2; rm link"
+        );
+        assert_eq!(cluster.shell(&script).ok(), "750\n700\ntext\n", "{method}");
+    }
+}
+
+#[test]
+fn files_get_the_group_of_a_folder_with_the_set_group_id_bit() {
+    if !needs::root() {
+        return;
+    }
+    let script = "mkdir -p team/auto; chgrp -R 7 team; chmod -R g+s team
+        for method in auto volatile memory; do
+            trunkline checkout team/$method --method $method >&2; stat -c %g team/$method/sources/main.c
+        done";
+    assert_eq!(large_cluster().shell(script).ok(), "7\n7\n7\n");
+}
+
+#[test]
+fn a_checkout_in_memory_has_a_file_system_of_its_own_and_leaves_no_mount() {
+    if !needs::root() {
+        return;
+    }
+    let script = "for job in first second; do trunkline checkout $job --method memory >&2; done
+        mount -o remount,ro first; echo built > second/output; trunkline release --force first >&2
+        rm -rf second || true; trunkline checkout second --method plain >&2; ! mountpoint -q second";
+    large_cluster().shell(script).ok();
+}
+
+#[test]
+fn releasing_a_bind_mount_of_a_checkout_in_memory_succeeds() {
+    if !needs::root() {
+        return;
+    }
+    let script = "trunkline checkout job --method memory; mkdir view; mount --bind job view
+        trunkline release view; trunkline release job; test ! -e view; test ! -e job";
+    large_cluster().shell(script).ok();
+}
+
+#[test]
+fn an_overlay_checkout_whose_sync_fails_leaves_nothing() {
+    if !(needs::overlays() && needs::programs(&["strace"])) {
+        return;
+    }
+    let script = "trunkline checkout starts-the-daemon >&2
+        strace -o /dev/null -e inject=fsync,fdatasync:error=ENOSPC trunkline checkout job || echo failed
+        test ! -e job; trunkline checkout job --reuse >&2; cat job/sources/main.c";
+    assert_eq!(large_cluster().shell(script).ok(), "failed\ntext\n");
+}
+
+#[test]
+fn a_daemon_that_may_not_mount_makes_way_for_a_release_and_for_a_checkout() {
+    if !(needs::root() && needs::overlays() && needs::programs(&["setpriv"])) {
+        return;
+    }
+    let script = "restrict() {
+            trunkline daemon stop
+            setpriv --bounding-set=-sys_admin --inh-caps=-sys_admin trunkline checkout small --reuse
+        }
+        restrict; trunkline checkout job --method overlay; restrict; trunkline release --force job";
+    large_cluster().shell(script).ok();
+}
+
+#[test]
+fn a_daemon_whose_network_has_ended_makes_way_for_the_very_next_job() {
+    if !(needs::root() && needs::programs(&["ip", "unshare"])) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("file", "text")]);
+    let script = "trunkline down --dir cluster
+        unshare --net sh -ec 'ip link set lo up; trunkline up --detach --dir cluster
+            trunkline checkout inside; trunkline down --dir cluster'
+        trunkline up --detach --dir cluster; trunkline checkout outside";
+    cluster.shell(script).ok();
+}
+
+#[test]
+fn a_daemon_notices_that_the_ca_file_was_replaced() {
+    let [cluster, other] = [(); 2].map(|()| Cluster::with("--replicas 1 --caches 1 --tls"));
+    cluster.write("ca.pem", other.shell("cat $TRUNKLINE_CA").ok());
+    let script = "right=$TRUNKLINE_CA; export TRUNKLINE_CA=$PWD/ca.pem
+        trunkline checkout job >&2 || echo refused; cp $right ca.pem; trunkline checkout job >&2";
+    assert_eq!(cluster.shell(script).ok(), "refused\n");
+}
+
+#[test]
+fn a_file_that_is_purged_after_the_listing_is_left_out() {
+    let cluster = Cluster::small();
+    let leak = cluster.land("Leak", &[(".gitattributes", "# None\n"), ("key", "secret\n")]);
+    cluster.land("Clean", &[("key", "clean\n")]);
+    // The checkout waits for this lock between its listing and its contents.
+    fs::create_dir_all(cluster.path("job/.trunkline")).unwrap();
+    std::thread::scope(|scope| {
+        let lock = File::open(cluster.path("job/.trunkline")).unwrap();
+        lock.lock().unwrap();
+        let job = scope.spawn(|| cluster.run(&format!("checkout job --at {leak} --json")));
+        wait_until("the listing has fetched the attributes", || {
+            cluster.run("daemon status --json").stdout().contains(r#"\"region\""#)
+        });
+        cluster.purge("key", leak);
+        lock.unlock().unwrap();
+        assert_eq!(job.join().unwrap().json()["purged"], json!(["key"]));
+    });
+}
+
+#[test]
+fn a_resume_names_a_purged_file_and_does_not_take_it_for_deleted() {
+    if !(needs::root() && needs::overlays()) {
+        return;
+    }
+    crate::harness::hide_mounts_from_other_tests();
+    let cluster = Cluster::small();
+    let leak = cluster.land("Leak", &[("key", "secret\n"), ("edited", "hidden\n")]);
+    cluster.shell("trunkline checkout job --method overlay; echo clean > job/edited").ok();
+    cluster.land("Clean", &[("key", "clean\n"), ("edited", "clean\n")]);
+    ["key", "edited"].into_iter().for_each(|path| drop(cluster.purge(path, leak)));
+    let resumed = cluster.shell("umount job; trunkline checkout job --resume --json").json();
+    assert_eq!(resumed["purged"], json!(["key"]));
+    let script = "cd job; cat edited; trunkline pull >&2; cat key";
+    assert_eq!(cluster.shell(script).ok(), "clean\nclean\n");
+}
+
+#[test]
+fn root_does_not_resume_another_users_checkout() {
+    if !(needs::root() && needs::overlays()) {
+        return;
+    }
+    let cluster = Cluster::small();
+    let script = "trunkline checkout job --method overlay; umount job; mkdir -m 755 outside
+        cd job/.trunkline/layers/work; rm -r work; ln -s ../../../../outside work; cd -
+        chown -R 7 job; trunkline checkout job --resume";
+    assert_eq!(cluster.shell(script).code(), 1);
+    assert_eq!(cluster.path("outside").metadata().unwrap().permissions().mode() & 0o777, 0o755);
+}
+
+#[test]
+fn a_job_that_can_start_no_thread_gets_the_right_bytes_after_a_submodule() {
+    if !needs::programs(&["git", "strace"]) {
+        return;
+    }
+    let script = "git init -q git; cd git; echo right > b; git add b
+        git update-index --add --cacheinfo 160000,$(git hash-object b),a
+        git -c user.name=Ann -c user.email=ann@example.com commit -qm Start; cd ..
+        trunkline import git git >&2; trunkline checkout starts-the-daemon >&2
+        strace -o /dev/null -e inject=clone,clone3:error=EAGAIN trunkline checkout job >&2; cat job/b";
+    assert_eq!(Cluster::small().shell(script).ok(), "right\n");
+}

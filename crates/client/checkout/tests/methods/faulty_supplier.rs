@@ -1,0 +1,64 @@
+//! A checkout takes no success on trust from its supplier.
+
+use std::fs;
+use std::io::Read;
+use std::os::fd::BorrowedFd;
+
+use trunkline_checkout::{Durability, Error, Method, Result, Supplier, Target};
+use trunkline_model::Mode;
+
+use crate::fixture::{Machine, origin, read_tree};
+use crate::memory::machine_with_overlays;
+use crate::trees::tree;
+
+/// Sends these bytes as the contents, and dies before it mounts anything.
+struct Faulty<'a>(&'a [u8]);
+
+impl Supplier for Faulty<'_> {
+    fn wait_for_layers(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn is_in_use(&mut self, _: BorrowedFd) -> Result<bool> {
+        Ok(false)
+    }
+
+    fn attach(&mut self, _: BorrowedFd, _: BorrowedFd, _: Durability) -> Result<()> {
+        Err(Error::Supplier("the node cache has died".into()))
+    }
+
+    fn contents(&mut self) -> Result<&mut dyn Read> {
+        Ok(&mut self.0)
+    }
+}
+
+#[tokio::test]
+async fn only_a_stream_of_exactly_the_listed_size_makes_a_checkout() {
+    let machine = Machine::new(1 << 30);
+    let (root, mut files) = (machine.path("job"), tree(&[("a", "one"), ("c", "two")]));
+    files.insert(b"b".into(), (Mode::Gitlink, vec![b'1'; 40]));
+    let (listing, stream) = (machine.list(&files), format!("one{}twomore", "1".repeat(40)));
+    let fill = |length: usize| {
+        let mut supplier = Faulty(&stream.as_bytes()[..length]);
+        Target::claim(&root)?.fill(&origin(), &listing, Method::Plain, None, &mut supplier)
+    };
+    for length in (0..=stream.len()).filter(|length| *length != 46) {
+        assert!(fill(length).is_err() && !root.exists(), "{length} bytes");
+    }
+    fill(46).unwrap();
+    assert_eq!(read_tree(&root)[&b"c"[..]].1, b"two");
+}
+
+#[tokio::test]
+async fn an_emptied_mount_does_not_pass_for_the_new_one_and_goes_with_the_next_release() {
+    let Some(machine) = machine_with_overlays(1 << 30, 1 << 20).await else { return };
+    let (root, files) = (machine.path("job"), tree(&[("a", "one")]));
+    for _ in 0..2 {
+        machine.checkout(&root, &files, Method::Memory).await.unwrap();
+        fs::remove_dir_all(&root).unwrap_err();
+    }
+    assert!(Target::claim(&root).unwrap().cover(&mut Faulty(&[])).is_err());
+    machine.checkout(&root, &files, Method::Memory).await.unwrap();
+    machine.release(root.clone(), true).unwrap();
+    assert!(!root.exists());
+}
