@@ -1,7 +1,10 @@
+use std::fs::File;
 use std::io::{self, IsTerminal};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use anyhow::Context as _;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use trunkline_cluster::{local, needs_bootstrap, read_node_config};
@@ -61,7 +64,7 @@ pub async fn run(context: &Context, Args { role, config: file }: Args) -> Result
     std::env::set_current_dir(file.parent().unwrap_or(&file))?;
     // The file is never closed, so the lock lasts exactly as long as the process.
     std::mem::forget(local::claim(&file)?);
-    start_logging(context.ui.is_json() || !io::stderr().is_terminal())?;
+    let _flush_on_drop = start_logging(context.ui.is_json() || !io::stderr().is_terminal())?;
     let role_name = format!("{role:?}").to_lowercase();
     tracing::info!(role = role_name, config = %file.display(), version = env!("CARGO_PKG_VERSION"), "starting");
     match role {
@@ -84,16 +87,22 @@ pub async fn run(context: &Context, Args { role, config: file }: Args) -> Result
     Ok(())
 }
 
-fn start_logging(as_json: bool) -> Result {
+/// Lines are dropped while their reader is far behind, because a stalled reader must not stop the node.
+fn start_logging(as_json: bool) -> Result<WorkerGuard> {
+    const WAITING_LINES_MAX: usize = 16_384;
     let filter = std::env::var("TRUNKLINE_LOG").unwrap_or_else(|_| LOG_FILTER.to_owned());
     let filter: Targets = (filter.parse())
         .map_err(|cause| CommandError::usage(format!("TRUNKLINE_LOG is {filter:?}: {cause}")))?;
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+    // A blocked write must not hold the lock of standard error, which a panic needs.
+    let stderr = File::from(io::stderr().as_fd().try_clone_to_owned()?);
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(WAITING_LINES_MAX).finish(stderr);
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
     let lines = if as_json {
         lines.json().flatten_event(true).with_span_list(false).boxed()
     } else {
         lines.boxed()
     };
     tracing_subscriber::registry().with(filter).with(lines).init();
-    Ok(())
+    Ok(guard)
 }

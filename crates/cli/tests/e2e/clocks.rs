@@ -85,3 +85,21 @@ fn a_copy_of_a_cookie_ends_long_before_its_token() {
     set_clock(&cluster, cluster.node("replica-1").pid.unwrap().into(), 13 * 3600);
     assert_eq!(status(), 401);
 }
+
+#[test]
+fn a_deadline_from_a_clock_that_was_ahead_does_not_outlast_its_correction() {
+    if !needs::programs(&["cc"]) {
+        return;
+    }
+    let cluster = with_clocks("--replicas 1 --caches 1 --git-gateways 0");
+    let policy = crate::queue::policy("") + "deadline_seconds = 10";
+    let team = crate::queue::Team::start(&cluster, &[("POLICY", &policy)]);
+    team.prepare("fix", &[("a", "")]);
+    team.land_outside(&[("other", "")]);
+    set_clock(&cluster, cluster.node("replica-1").pid.unwrap().into(), 8 * 3600);
+    team.enqueue(&["fix"]);
+    team.candidate("fix");
+    cluster.stop("replica-1", Signal::KILL);
+    cluster.restart();
+    assert_eq!(team.ejection("fix")["cause"], "deadline");
+}

@@ -1,11 +1,12 @@
 //! Machines that are slow but alive, and regions that are lost.
 
+use std::io::Write;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, Running, wait_until};
 
 /// Lets a node run for only 30 ms in every 300 ms, until `action` is over.
 fn while_starved(cluster: &Cluster, node: &str, action: impl FnOnce() + Send) {
@@ -73,4 +74,18 @@ fn commands_and_gateways_go_on_through_another_region() {
     let clone = format!("export TRUNKLINE_URL={url}; git clone -q \"$(trunkline git-url)\" clone");
     cluster.shell(&clone).ok();
     assert_eq!(cluster.read("clone/second"), "text\n");
+}
+
+#[test]
+fn a_replica_works_while_nobody_reads_its_messages() {
+    let cluster = Cluster::small();
+    cluster.stop("replica-1", Signal::TERM);
+    let (_reader, mut full) = std::os::unix::net::UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let mut serve = cluster.trunkline("serve replica --config cluster/replica-1/node.toml");
+    let _replica = Running::start(serve.stderr(std::os::fd::OwnedFd::from(full)));
+    wait_until("it serves", || cluster.get("replica-1", "/v1/head").status == 200);
+    assert_eq!(cluster.land("First", &[("a", "one")]), 1);
 }

@@ -442,7 +442,9 @@ fn plan(
     } else if will_wait && (terms.is_some() || !needs.is_empty()) {
         refuse_to_displace_submit(caller, &stack.top().record)?;
     }
-    if let Some(retry_id) = target.retry_id.filter(|_| needs.is_empty())
+    // A stack that must be merged cannot land at once, and its retry must name the conflict again.
+    let may_land_now = needs.is_empty() && !stack.needs_rebase();
+    if let Some(retry_id) = target.retry_id.filter(|_| may_land_now)
         && is_attempt_refused(live, attempt_of(context.caller(), retry_id)).map_err(disk_error)?
     {
         return Err(refusal_error(Refusal::RefusedBefore));

@@ -114,3 +114,34 @@ fn the_runs_that_the_queue_asks_for_take_none_of_a_drafts_room() {
     team.ci.check("mine", "test", &team.candidate_after("mine", &candidate), true).ok();
     team.landed("mine");
 }
+
+#[test]
+fn a_failure_without_a_guard_still_suspects_the_entries_in_its_candidate() {
+    let cluster = Cluster::small();
+    let team = Team::start(&cluster, &[("POLICY", &policy(""))]);
+    let pass = |at: &str, guard: &[&str]| {
+        let result = json!({"name": "test", "at": at, "passed": true, "guard": guard});
+        team.ci.act("innocent", "check", result).ok();
+    };
+    team.prepare("culprit", &[("lib/a", "")]);
+    pass(&team.prepare("innocent", &[("app/a", "")]), &["app"]);
+    team.land_outside(&[("app/other", "")]);
+    team.enqueue(&["culprit", "innocent"]);
+    let alone = team.candidate("innocent");
+    pass(&alone, &["app", "lib"]);
+    team.ci.check("innocent", "test", &team.candidate_after("innocent", &alone), false).ok();
+    let draft = team.draft_once("innocent", |draft| draft["queue"]["state"] != "testing");
+    assert_eq!(draft["queue"]["waits_for"], json!(["culprit"]));
+}
+
+#[test]
+fn the_retry_of_a_conflicting_submit_names_the_conflict_again() {
+    let cluster = Cluster::small();
+    let team = Team::start(&cluster, &[("POLICY", &policy(""))]);
+    team.prepare("fix", &[("a", "mine")]);
+    team.land_outside(&[("a", "theirs")]);
+    for wait in [false, false, true, true] {
+        let refusal = team.ada.act("fix", "submit", json!({"wait": wait, "retry_id": "one"}));
+        assert_eq!(refusal.refused(409, "conflict")["paths"], json!(["a"]));
+    }
+}

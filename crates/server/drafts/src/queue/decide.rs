@@ -127,6 +127,11 @@ impl Decision<'_> {
             }
             (true, false) => {}
         }
+        // A clock that was ahead must not lengthen a deadline or a pause.
+        let now = trunkline_auth::now();
+        if entry.candidate_time > now {
+            return self.update(QueueEntry { candidate_time: now, ..entry.clone() }).await;
+        }
         // A result or a policy has changed the guard, and with it those that the entry waits for.
         if (&entry.writes, &entry.guard) != (&terms.writes, &terms.guard) {
             let (writes, guard) = (terms.writes.clone(), terms.guard.clone());
@@ -199,8 +204,11 @@ impl Decision<'_> {
             // So this entry waits for such entries only as long as its own policies let a run take.
             let now = trunkline_auth::now();
             let patience = Timestamp(now.0 + i64::from(terms.longest_deadline_seconds()));
-            let deadline =
-                entry.deadline.filter(|_| entry.state == EntryState::Passed).unwrap_or(patience);
+            let deadline = entry
+                .deadline
+                .filter(|_| entry.state == EntryState::Passed)
+                .unwrap_or(patience)
+                .min(patience);
             next.deadline = Some(deadline);
             let awaited = if now <= deadline { awaited } else { chain.last().map(|it| it.place) };
             return match awaited {

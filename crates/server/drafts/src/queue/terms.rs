@@ -73,7 +73,10 @@ impl Terms {
                 results,
             });
         }
-        let guards = checks.iter().map(|check| &check.guard).chain([&writes]);
+        // A failure has replaced the pass whose guard chose the candidate's entries. Any of them may be its cause.
+        let has_failure = top.candidate_checks().any(|report| !report.result.passed);
+        let tested = top.entry.as_ref().filter(|_| has_failure).map(|entry| &entry.guard);
+        let guards = checks.iter().map(|check| &check.guard).chain([&writes]).chain(tested);
         let guard = guards.flat_map(|guard| guard.paths()).cloned().collect();
         Some(Terms { checks, writes, guard })
     }

@@ -33,7 +33,7 @@ impl Schedule {
     /// Makes those entries due that can take a step without any news.
     pub(super) fn new(line: Line) -> Self {
         let is_idle = |entry: &QueueEntry| {
-            entry.state == EntryState::Testing
+            entry.state == EntryState::Testing && entry.candidate_time <= trunkline_auth::now()
                 || !entry.state.has_place() && line.must_stay_outside(entry)
         };
         let others =
