@@ -125,7 +125,13 @@ pub async fn save(
     refused.map_or(Ok(()), |need| Err(trunkline_policy::Suspect::refusal(need)))?;
     let tombstone_count = host.info().tombstone_count();
     let week = host.stage(context, &stack, objects).await?;
-    keep_versions(host, context, beneath.versions, week).await?;
+    if let Err(refusal) = keep_versions(host, context, beneath.versions, week).await {
+        // Another copy of this request may have come before the cause. The log gives its receipt, or stops it.
+        let (id, refuse) = (&stack[0].change_id, DraftOperation::Refuse);
+        if refusal.is_retryable() || record(host, context, id, retry_id, refuse).await?.is_err() {
+            return Err(refusal);
+        }
+    }
 
     let (mut parent, mut numbers) = (parent, Vec::new());
     for ((changeset, before), replaced) in stack.iter().zip(befores).zip(replaced) {

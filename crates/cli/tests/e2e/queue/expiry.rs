@@ -24,7 +24,11 @@ fn a_version_and_a_candidate_outlive_the_week_of_their_parts() {
     team.prepare("queued", &[("app/old", "queued")]);
 
     stop_time_at(&cluster, 4, WEEK_S);
-    let child = team.ada.save_on(&parent, "child", &[("new", "child")]);
+    let save_child = || {
+        let body = json!({"parent": parent, "base": 1, "retry_id": "once", "replaces": null});
+        team.ada.save_with("child", &[("new", "child")], body).ok()["version"].take()
+    };
+    let child = save_child().as_str().unwrap().to_owned();
     team.land_outside(&[("main", &LINES.replace('i', "I")), ("app/other", "")]);
     team.ada.act("parent", "rebase", Value::Null).ok();
     team.ada.submit("parent").ok();
@@ -36,6 +40,7 @@ fn a_version_and_a_candidate_outlive_the_week_of_their_parts() {
         |cluster: &Cluster| [cat(cluster, &child, "main"), cat(cluster, &candidate, "app/old")];
     assert_eq!(read(&cluster), [edited.as_str(), "queued"]);
     cluster.run("backup safe").ok();
+    assert_eq!(save_child(), child);
     // The replaced parent cannot be renewed any more, so a further version on it would be lost early.
     team.ada
         .save_with("late", &[], json!({"parent": parent, "base": 1, "replaces": null}))
