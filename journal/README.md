@@ -14,9 +14,16 @@ section "What holds today", and leave the rest.
 
 | | Decision |
 |---|---|
+| 270 | [A deleted key is never needed again](270-keys-that-are-never-needed-again.md) |
+| 271 | [The owner of a blob store](271-the-owner-of-a-blob-store.md) |
+| 272 | [Telling a volume from the folder beneath it](272-following-a-volume.md) |
 | 275 | [A backup is one position of the log](275-a-backup-is-one-position-of-the-log.md) |
+| 285 | [Paths that guard](285-paths-that-guard.md) |
+| 286 | [Approvals from another person](286-approvals-from-another-person.md) |
 | 290 | [Checks before the first step](290-checks-before-the-first-step.md) |
 | 291 | [A new machine for a lost disk](291-a-new-machine-for-a-lost-disk.md) |
+| 295 | [A tmpfs for each checkout in memory](295-a-tmpfs-for-each-job.md) |
+| 296 | [`--reuse` keeps nothing but the folder](296-reuse-keeps-nothing.md) |
 
 ## Release 0.2.0
 

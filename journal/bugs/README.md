@@ -6,6 +6,53 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [`(?i)` folded only ASCII](draft-content-guard-ignores-case-only-for-ascii.md)
+- [Zeros hid a key in UTF-16](draft-content-guard-misses-a-key-before-zero-padding.md)
+- [A deadline from a wrong clock held up the queue](draft-deadline-from-a-wrong-clock-holds-up-the-queue.md)
+- [A mistyped guard was weaker than none](draft-guard-that-names-no-file-lands-untested.md)
+- [A pattern or a list in place of a path matched nothing](draft-inputs-with-braces-guard-nothing.md)
+- [TOML turned a requirement into something harmless](draft-policy-key-after-groups-guards-nothing.md)
+- [The queue ejected an entry for the fault of one ahead](draft-queue-ejects-an-entry-for-the-fault-of-an-untested-one.md)
+- [A retried submit hid its conflict](draft-retried-submit-hides-its-conflict.md)
+- [A right that was stored as a name outlived its token](draft-revoked-release-owner-still-backs-a-draft.md)
+- [Revoking `CREATOR/NAME` ended nothing](draft-revoking-the-name-in-the-audit-stream-revokes-nothing.md)
+- [An empty path or an empty list lifted a limit](draft-token-with-an-empty-path-has-no-limit.md)
+- [A token with paths changed branches and tags](draft-token-with-paths-closes-branches-and-makes-tags.md)
+- [`up` in the foreground went by the nodes of its start](foreground-up-forgets-added-nodes.md)
+- [A hanging folder used up a node's threads, or kept it from starting](hanging-folder-uses-up-threads.md)
+- [An emptied mount passed for a new checkout, and mounts piled up](job-checkout-in-memory-succeeds-with-an-empty-folder.md)
+- [A checkout in memory waited twice for the memory](job-checkout-in-memory-waits-twice-for-the-memory.md)
+- [A failed sync left an overlay that blocked `--reuse`](job-failed-sync-leaves-an-overlay-that-blocks-reuse.md)
+- [Later jobs suffered for the sandbox of the job that started the node cache](job-first-jobs-network-ends-and-all-later-jobs-fail.md)
+- [A checkout in memory reached other jobs](job-leftover-overlay-reads-the-next-jobs-files.md)
+- [The node cache kept a replaced CA file](job-node-cache-keeps-a-replaced-ca-file.md)
+- [An overlay's files lacked the group of their folder](job-overlay-lacks-the-group-of-its-folder.md)
+- [`--resume` dropped a purged file in silence](job-resume-drops-a-purged-file-in-silence.md)
+- [`--reuse` removed its folder, or could not enter it](job-reuse-opens-a-private-folder-to-everyone.md)
+- [`--reuse` trusted what the last job had left](job-reuse-writes-through-a-link-in-the-state-folder.md)
+- [A submodule shifted the bytes of every later file](job-submodule-shifts-every-later-file.md)
+- [A late deletion erased the chunks of a landed file](late-deletion-erases-a-returned-chunk.md)
+- [A leader whose messages were not read stopped working](log-leader-whose-messages-are-not-read-stops-the-queue.md)
+- [A checkout failed for good while one of its files was purged](mix-checkout-fails-while-a-file-is-purged.md)
+- [An accepted loss and an added node left no audit event](no-audit-event-for-a-loss-or-a-new-node.md)
+- [An old copy of the blob store took the volume's place](old-copy-takes-the-volumes-place.md)
+- [No alert fired while a cache refused every land](ops-no-alert-when-every-land-is-refused-at-the-caches.md)
+- [The new `init` locked the old program out during an upgrade](ops-renewal-during-an-upgrade-locks-out-the-old-binary.md)
+- [The status was silent about a bucket that refused the key](ops-status-is-silent-about-a-bucket-that-refuses-the-key.md)
+- [The status through a follower said that nothing can land](ops-status-through-a-follower-says-there-is-no-leader.md)
+- [One pattern took 850 MiB to refuse](stress-content-pattern-takes-a-gigabyte-to-refuse.md)
+- [Patterns and deep paths stopped every replica](stress-owner-patterns-and-deep-paths-stop-a-replica.md)
+- [Keys and waiting submits were trusted without an end](trust-without-an-end.md)
+- [Two clusters of one blob store deleted each other's contents](two-clusters-delete-from-one-store.md)
+- [An owner signed in under a spelling that owned nothing](use-capitalised-email-is-not-the-owner.md)
+- [The example runner passed a project that it never tested](use-draft-runner-passes-a-project-that-it-never-tested.md)
+- [`logout` did not end renewals](use-logout-does-not-end-renewals-with-basic-authentication.md)
+- [An author approved their own draft under another name](use-owner-signs-in-and-approves-their-own-draft.md)
+- [A repeated `token bind` was dropped](use-repeated-token-bind-is-dropped.md)
+- [Small oddities of a provider stopped every sign-in](use-rsa-key-with-a-leading-zero-stops-sign-in.md)
+- [An unverified address signed in](use-sign-in-accepts-an-unverified-email-address.md)
+- [A person took the name of a former trust rule](use-sign-in-takes-the-name-of-a-former-trust-rule.md)
+- [A renewal at a bad moment ended a sign-in, or stopped offline work](use-slow-renewal-signs-the-user-out.md)
 - [The loss of the newest record under `positions/` went unnoticed](deleted-newest-record-goes-unnoticed.md)
 - [A block of a draft for the trunk stopped a land on a branch](draft-block-on-the-trunk-stops-a-land-on-a-branch.md)
 - [A check with a new reporter was never run](draft-check-with-a-new-reporter-is-never-run.md)
