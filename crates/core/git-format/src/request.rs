@@ -81,6 +81,11 @@ pub enum Deepen {
     Since(Timestamp),
 }
 
+impl Deepen {
+    /// What `--unshallow` sends. It also covers the client's commits that the request does not want.
+    pub const UNSHALLOW: Deepen = Deepen::Depth(0x7fff_ffff);
+}
+
 /// The filter of a partial clone. The default leaves nothing out.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Filter {

@@ -1,8 +1,9 @@
 //! The *Git index*: what the gateways have derived for the whole trunk's repository, as the replicas keep
 //! it for new gateways. The replicas check none of its ids, so a gateway must check whatever it reads.
 
+use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangesetId, RepoPath, Seq};
+use trunkline_model::{ChangesetId, Layer, RepoPath, Seq};
 
 use crate::Summary;
 
@@ -76,6 +77,34 @@ pub struct GitIndexPage {
     pub objects: Vec<u64>,
 }
 
+/// Says which draft or candidate a Git object belongs to. Nothing else leads from its id to that layer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct LayerObject {
+    /// The object's Git id.
+    #[cbor(n(0), with = "minicbor::bytes")]
+    pub id: [u8; 20],
+    /// What the object is to the layer.
+    #[n(1)]
+    pub role: LayerRole,
+    /// The draft's version, or the candidate.
+    #[n(2)]
+    pub layer: Layer,
+}
+
+/// What a Git object is to a draft or a candidate. The numbers are part of stored keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub enum LayerRole {
+    /// The commit as which a gateway has served the layer.
+    #[n(0)]
+    ServedCommit = 0,
+    /// A tree or a blob that such a commit brings, and that a partial clone may ask for later.
+    #[n(1)]
+    TreeOrBlob = 1,
+    /// The commit that was pushed for review.
+    #[n(2)]
+    PushedCommit = 2,
+}
+
 /// A call about the Git index. Only a gateway's own token may change the index.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub enum GitIndexRequest {
@@ -95,11 +124,19 @@ pub enum GitIndexRequest {
     /// Empties the index if it still has this epoch, because something in it is wrong.
     #[n(4)]
     Clear(#[n(0)] u64),
+    /// Records objects of drafts and candidates.
+    #[n(5)]
+    AddLayerObjects(#[n(0)] Vec<LayerObject>),
+    /// Gives the records of these ids.
+    #[n(6)]
+    FindLayerObjects(#[n(0)] Vec<ByteArray<20>>),
 }
 
 impl GitIndexRequest {
     /// Each range of a search may make the replica read a 768th of all fingerprints.
     pub const RANGES_MAX: usize = 64;
+    /// How many objects of drafts and candidates one call may name, so that they fit in one log entry.
+    pub const LAYER_OBJECTS_MAX: usize = 4096;
 }
 
 /// The reply to a [`GitIndexRequest`].
@@ -114,4 +151,7 @@ pub struct GitIndexReply {
     /// Each commit with its parent and its land, or `None` if there is no such commit.
     #[n(2)]
     pub commits: Vec<Option<(IndexedCommit, Option<IndexedCommit>, Summary)>>,
+    /// The records that were found.
+    #[n(3)]
+    pub layer_objects: Option<Vec<LayerObject>>,
 }

@@ -47,7 +47,9 @@ pub use feed::{
     ChangesPage, FEED_BATCH_BYTES, FEED_BATCH_LANDS_MAX, FeedEvent, Landed, Summary, Uploaded,
 };
 pub use git_head::GitHeadOffer;
-pub use git_index::{GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit};
+pub use git_index::{
+    GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit, LayerObject, LayerRole,
+};
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;
 pub use hook::{FeedPosition, Hook, HookChange, HookList, HookProgress, HookSettings};

@@ -76,7 +76,7 @@ pub enum Durability {
 /// An open database. A table is identified by its number.
 #[async_trait]
 pub trait Engine: Send + Sync {
-    /// The value under a key.
+    /// The value under a key. During a commit, it may show some of that commit's writes without the others.
     fn get(&self, table: usize, key: &[u8]) -> io::Result<Option<Bytes>>;
 
     /// The rows as they are now, whatever is committed while they are being read.

@@ -15,7 +15,9 @@ use trunkline_git_format::GitId;
 use trunkline_model::{
     Change, ChangeId, ChangesetId, Header, Layer, RepoPath, Revision, RevisionName, Seq, Timestamp,
 };
-use trunkline_protocol::{DraftQuery, Error, ErrorCode, QueueQuery, Result, Summary};
+use trunkline_protocol::{
+    DraftQuery, Error, ErrorCode, LayerObject, LayerRole, QueueQuery, Result, Summary,
+};
 
 use crate::derive::hash_contents;
 use crate::lands::Land;
@@ -59,6 +61,12 @@ impl GitGateway {
         };
         let refs = stream::iter(named).map(|layer| derive(layer, u64::MAX));
         let mut refs: Vec<_> = refs.buffered(LAYERS_AT_ONCE).try_collect().await?;
+        let served = refs.iter().flatten().filter_map(|(id, name)| {
+            let layer = Layer::from_git_ref(name)?;
+            Some(LayerObject { id: id.0, role: LayerRole::ServedCommit, layer })
+        });
+        let served = Vec::from_iter(served);
+        self.record_layer_objects(&served).await?;
         for (name, land) in lands {
             refs.push(self.land_commit(payer, repository, land).await?.map(|id| (id, name)));
         }
@@ -90,7 +98,7 @@ impl GitGateway {
     }
 
     /// The result is `None` if there is no such layer, or if its new files have more than `bytes_max`.
-    async fn layer_commit(
+    pub(crate) async fn layer_commit(
         &self,
         payer: &Payer,
         repository: &Arc<Repository>,
@@ -128,7 +136,11 @@ impl GitGateway {
         hash_contents(&repository.store, payer, files).await?;
         let land = Land { summary: summary(payer, layer, base).await?, changes, memory };
         let repository = repository.clone();
-        let id = payer.compute(move || repository.add_layer(tip, land)).await?;
+        let add = move || {
+            repository.store.put_layer(land.summary.id, layer)?;
+            repository.add_layer(tip, land)
+        };
+        let id = payer.compute(add).await?;
         self.layer_commits.insert(key, id);
         Ok(Some(id))
     }

@@ -11,7 +11,7 @@
 //! - `index` shares the whole trunk's commits through the replicas, so that a gateway starts at a recent one.
 //! - `heads` chooses the commit that a fetch gets, also while the gateway is behind.
 //! - `releases` adds the release branches and the tags, and `layers` the drafts and the candidates.
-//!   `line` says where their commits lie.
+//!   `line` says where their commits lie, and `layer_objects` lets any gateway find a draft by a Git id.
 //! - `store` keeps the commits, the trees and the ids of the blobs. It holds no file contents, and
 //!   all of it can be deleted.
 //! - `fetch` makes a pack for each request. `push` turns commits into a land with the pusher's token.
@@ -25,6 +25,7 @@ mod fetch;
 mod heads;
 mod index;
 mod lands;
+mod layer_objects;
 mod layers;
 mod limits;
 mod line;

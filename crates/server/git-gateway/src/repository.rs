@@ -437,6 +437,12 @@ impl Repository {
         }
     }
 
+    /// The tree of the commit before this one, unless this is the first.
+    pub(crate) fn parent_tree(&self, commit: &CommitRecord) -> Result<Option<GitId>> {
+        let parent = Line::of(commit).position(height(commit.position) - 1);
+        (parent > 0).then(|| Ok(self.commit(parent)?.tree)).transpose()
+    }
+
     /// Every position of a commit, in order. So its position on `main` comes first.
     pub(crate) fn positions(&self, id: GitId) -> Result<Vec<u64>> {
         Ok(self

@@ -231,6 +231,7 @@ fn execute(
         Command::OfferGitHead { repository, seq } => git_heads::offer(state, &repository, seq)?,
         Command::AddToGitIndex(page) => git_index::add(state, &page)?,
         Command::ClearGitIndex(epoch) => git_index::clear(state, epoch)?,
+        Command::AddLayerObjects(objects) => crate::git_layers::add(state, &objects)?,
         Command::Noop => {}
     }
     Ok(Ok(Outcome::Done))

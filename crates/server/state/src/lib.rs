@@ -41,6 +41,7 @@ mod drafts;
 mod feature_levels;
 mod git_heads;
 pub mod git_index;
+pub mod git_layers;
 mod history;
 mod history_scan;
 mod hooks;

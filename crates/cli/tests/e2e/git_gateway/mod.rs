@@ -2,6 +2,7 @@
 
 mod behind;
 mod fetching;
+mod forgetting;
 mod ids;
 mod index;
 mod libraries;

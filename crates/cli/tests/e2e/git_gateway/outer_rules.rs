@@ -39,6 +39,7 @@ fn a_new_file_that_a_rule_above_the_folder_ignores_lands_only_on_request() {
     refuse(&cluster, "echo 1 > local", "team/.gitignore");
     // A file stays in the history, even if a later commit deletes it.
     refuse(&cluster, "save .env secret; rm .env", ".env");
+    refuse(&cluster, "mv a .env", ".env");
 
     accept(&cluster, "echo 1 | tee top keep.log old.log");
     accept(&cluster, "git mv old.log moved.log");
@@ -55,6 +56,8 @@ fn a_file_that_attributes_above_the_folder_would_convert_is_refused() {
                       *.psd filter=lfs\n*.raw binary\n";
     let cluster = cluster_with(&[(".gitattributes", attributes), ("team/app/legacy", "old\r\n")]);
     refuse(&cluster, "echo password > new.secret", "the filter `crypt`");
+    refuse(&cluster, "mv a moved.secret", "the filter `crypt`");
+    refuse(&cluster, "cp legacy copy.bat", "LF line ends");
     refuse(&cluster, "echo picture > new.psd", "the filter `lfs`");
     refuse(&cluster, r"printf 'a\r\n' > build.bat", "LF line ends");
     refuse(&cluster, r"printf 'a\r\n' > a", "LF line ends");

@@ -127,6 +127,7 @@ fn an_import_keeps_the_ids_of_branches_and_tags_and_names_what_it_leaves_out() {
         ("--depth 1 --no-single-branch", "git fetch -q --deepen 1"),
         ("--depth 2 --branch release/1", "git fetch -q --deepen 1"),
         ("--depth 1 --no-single-branch", "git fetch -q --unshallow"),
+        ("--depth 1 --branch release/1", "git fetch -q --unshallow origin main:main"),
         ("--shallow-since 1700000150 --branch release/1-lts", "true"),
         ("--single-branch", "git fetch -q origin release/1:release/1"),
         ("--depth 1 --branch v1.1", "git fetch -q origin release/1-lts:lts"),

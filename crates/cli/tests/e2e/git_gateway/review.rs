@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{expect_refusal, small_cluster};
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, Run, wait_until};
 
 /// The folder `app` needs the approval of `admin`, and its clone pushes as `ada`.
 fn cluster_with_policy() -> Cluster {
@@ -307,4 +307,43 @@ fn git_fetches_a_draft_for_a_release_branch() {
     let parent = |clone: &str| cluster.shell(&format!("git -C {clone} rev-parse HEAD^")).ok();
     assert_eq!(parent("job"), parent("app"));
     assert_eq!(cluster.show(parent("job").trim())["seq"], 2);
+}
+
+/// Fetches a version into the clone `app`, amends it with this message, and pushes it for review.
+fn amend_fetched(cluster: &Cluster, version: &str, message: &str, flags: &str) -> Run {
+    cluster.in_app(&format!(
+        "git fetch -q origin refs/drafts/{version}; git checkout -q FETCH_HEAD; echo more >> b
+         git commit -qa --amend -m Amended -m '{message}'; git push origin HEAD:refs/for/main {flags} 2>&1"
+    ))
+}
+
+#[test]
+fn a_fetched_draft_neither_loses_files_in_other_folders_nor_takes_in_the_draft_beneath_it() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let drafts = "git clone -q $GIT/trunk.git ../whole; cd ../whole
+        echo wide > app/a; save other/c wide; git push -q origin HEAD:refs/for/main; git reset -q --hard origin/main
+        save other/c lower; save app/b upper; git push -q origin HEAD:refs/for/main; git reset -q --hard origin/main
+        save app/a lower; save app/b upper; git push -q origin HEAD:refs/for/main";
+    cluster.in_app(drafts).ok();
+    let replace =
+        |version| amend_fetched(&cluster, version, "Why", &format!("-o replace={version}"));
+    expect_refusal(replace("d1"), "other/c");
+    expect_refusal(replace("d3"), "other/c");
+    expect_refusal(replace("d5"), "changes of version d4");
+    replace("d4").ok();
+    cluster.run("submit d2").ok();
+    replace("d3").ok();
+}
+
+#[test]
+fn the_advice_of_a_push_continues_a_draft_that_began_in_a_working_copy() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.shell("trunkline checkout work; cd work; echo 1 > app/a; trunkline commit -m Fix; trunkline draft save").ok();
+    let said = amend_fetched(&cluster, "d1", "Why", "-o replace=d1").ok();
+    let line = said.split('`').find(|words| words.starts_with("Change-Id: ")).unwrap();
+    assert!(amend_fetched(&cluster, "d2", line, "").ok().contains("It replaces version d2."));
+    let said = amend_fetched(&cluster, "d3", "Change-Id: I1", "-o replace=d3").ok();
+    assert!(said.contains("`-o replace=d4`"), "{said}");
 }

@@ -451,7 +451,24 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         ),
         message(
             "GitIndexReply",
-            GitIndexReply { epoch: 1, positions: vec![2], commits: vec![None] },
+            GitIndexReply {
+                epoch: 1,
+                positions: vec![2],
+                commits: vec![None],
+                layer_objects: None,
+            },
+        ),
+        message(
+            "GitIndexRequest::AddLayerObjects",
+            GitIndexRequest::AddLayerObjects(layer_objects()),
+        ),
+        message(
+            "GitIndexRequest::FindLayerObjects",
+            GitIndexRequest::FindLayerObjects(vec![[1; 20].into()]),
+        ),
+        message(
+            "GitIndexReply with layers",
+            GitIndexReply { layer_objects: Some(layer_objects()), ..Default::default() },
         ),
         message("VoidedEventsCall", VoidedEventsCall(Some(ChangeId::new("a").unwrap()))),
         message(
@@ -623,6 +640,11 @@ fn search_page() -> trunkline_protocol::SearchPage {
     let line = FoundLine { number: 3, text: "x".into(), is_context: false, spans: vec![[0, 1]] };
     let file = MatchedFile { path: RepoPath::new("a").unwrap(), lines: vec![line] };
     SearchPage { land: ChangesetId([5; 32]), files: vec![file], next: Some(search_request().after) }
+}
+
+fn layer_objects() -> Vec<LayerObject> {
+    let layer = trunkline_model::Layer::Draft(VersionNumber(2));
+    vec![LayerObject { id: [1; 20], role: LayerRole::TreeOrBlob, layer }]
 }
 
 fn indexed_commit() -> IndexedCommit {

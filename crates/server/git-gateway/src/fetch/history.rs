@@ -113,7 +113,11 @@ impl CommitSelection {
 
         // Deepening chooses a range of commits for each start. All but its oldest get their parents.
         let (mut ends, mut with_parents) = (BTreeSet::new(), Vec::new());
-        let starts = if matches!(deepen, Some(Deepen::Relative(_))) { &shallows } else { wants };
+        let starts = match deepen {
+            Some(Deepen::Relative(_)) => &shallows,
+            Some(Deepen::UNSHALLOW) => &(wants | &shallows),
+            _ => wants,
+        };
         let mut measured = BTreeSet::new();
         for (start, deepen) in starts.iter().filter_map(|start| Some((*start, deepen?))) {
             let (line, whole) = ancestry(start, &BTreeSet::new())?;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future, stream, try_join};
 use trunkline_git_format::GitId;
 use trunkline_git_format::packet::{Band, DELIMITER, FLUSH, put_band, put_bare, put_line};
-use trunkline_git_format::request::{Fetch, ListRefs, Version0};
+use trunkline_git_format::request::{Deepen, Fetch, ListRefs, Version0};
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
 use self::history::{CommitSelection, Positions};
@@ -194,7 +194,7 @@ impl GitGateway {
             self.while_preparing("old commits", self.answer(payer, fetch, token_name, is_current))
                 .await
         };
-        let repository = self.open(payer, name).await?;
+        let mut repository = self.open(payer, name).await?;
         let refs = self.remembered_refs(&repository);
         let Answer { mut opening, pack, newest } =
             match attempt(repository.clone(), refs.clone(), false).await {
@@ -202,10 +202,13 @@ impl GitGateway {
                 Err(error) if error.code == ErrorCode::NotFound => {
                     let catalog = self.catalog(payer).await?;
                     let current = self.open_current(payer, name).await?;
+                    // The trunk's store may have been replaced, and must be the one that lists the pack.
+                    repository = current.clone();
                     let refs = self.release_refs(payer, &current, catalog).await?;
                     match attempt(current.clone(), refs.clone(), true).await {
-                        // A partial clone asks for a draft's trees and blobs without naming the draft.
+                        // A request for a draft's commit, trees or blobs does not name the draft.
                         Err(error) if error.code == ErrorCode::NotFound => {
+                            self.derive_layers_of(payer, &current, &request.wants).await?;
                             self.layer_refs(payer, &current, &[]).await?;
                             attempt(current, refs, true).await?
                         }
@@ -281,6 +284,14 @@ impl GitGateway {
         repository
             .find_old_commits(payer, [&wanted[..], &request.haves, &request.shallows].concat())
             .await?;
+        // Deepening starts from the client's oldest commits, so this gateway must know their branches.
+        if matches!(request.deepen, Some(Deepen::UNSHALLOW | Deepen::Relative(_))) {
+            let catalog = self.catalog(payer).await?;
+            let head = self.trunk.confirmed_head(&payer.client).await?;
+            self.advance(payer, repository, head).await?;
+            self.release_refs(payer, repository, catalog).await?;
+            self.derive_layers_of(payer, repository, &request.shallows).await?;
+        }
         if is_current {
             repository.find_old_objects(payer, wanted).await?;
         }
@@ -294,6 +305,8 @@ impl GitGateway {
             let sent = plan.selection.sent.ranges().iter().cloned().flatten().collect();
             repository.prefetch_commits(payer, sent).await?;
         }
+        let layers = plan.wants.commits.iter().copied().filter(|at| is_of_layer(*at)).collect();
+        self.record_sent_layers(payer, repository, layers, request.filter).await?;
         let (own_payer, token_name) = (payer.clone(), token_name.to_owned());
         payer.compute(move || list_pack(&fetch, &own_payer, &token_name, opening, plan)).await
     }

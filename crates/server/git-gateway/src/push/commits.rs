@@ -7,7 +7,7 @@ use bytes::Bytes;
 use metrics::counter;
 use trunkline_admission::Budget;
 use trunkline_git_format::attributes::ATTRIBUTES_FILE;
-use trunkline_git_format::commit::GitCommit;
+use trunkline_git_format::commit::{GitCommit, person};
 use trunkline_git_format::ignore::IGNORE_FILE;
 use trunkline_git_format::pack::{self, PackObjects};
 use trunkline_git_format::request::RefUpdate;
@@ -19,6 +19,7 @@ use trunkline_model::{
 };
 use trunkline_protocol::{Error, NewChangeset, Result};
 
+use super::foreign_commits::{builds_on_layer, builds_on_other_branch};
 use super::renames::{self, Unpaired};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
@@ -57,6 +58,12 @@ pub(super) struct PushedCommit {
 }
 
 impl PushedCommit {
+    /// Whether the author is written as in a commit that the gateway derives for this token's name.
+    pub(super) fn has_author(&self, name: &str) -> bool {
+        let start = format!("author {} ", person(name));
+        GitCommit::parse(&self.raw).is_ok_and(|it| it.author_line().starts_with(start.as_bytes()))
+    }
+
     pub(super) fn changeset(&self, change_id: ChangeId) -> NewChangeset {
         NewChangeset {
             change_id,
@@ -78,8 +85,10 @@ pub(super) struct WrittenFile {
     pub(super) file: FileEntry,
     /// The version that it replaces.
     pub(super) old: Option<FileEntry>,
-    /// Whether the commit adds the file, and does not only move it unchanged.
+    /// Whether the parent has no file at this path.
     pub(super) is_new: bool,
+    /// Where the parent has the file, if the commit moves it unchanged.
+    pub(super) moved_from: Option<RepoPath>,
 }
 
 /// Git reads no rules through a link, and converts no link.
@@ -183,24 +192,21 @@ fn find_new_commits(
     update: &RefUpdate,
 ) -> Result<(Option<CommitRecord>, Vec<NewCommit>)> {
     let (mut commits, mut next, mut base) = (Vec::new(), Some(update.new), None);
+    let is_on_line = |at: &u64| line.position(height(*at)) == *at;
     while let Some(id) = next {
         let positions = repository.positions(id)?;
-        if let Some(position) = positions.iter().find(|at| line.position(height(**at)) == **at) {
+        if let Some(position) = positions.iter().find(|at| is_on_line(at)) {
             base = Some(repository.commit(*position)?);
             break;
         }
         if id != update.new && positions.first().is_some_and(|at| is_of_layer(*at)) {
-            return Err(Error::invalid(format!(
-                "this push builds on commit {id} of a draft or a candidate; amend that commit \
-                 instead, or `git cherry-pick` your own commits onto the branch"
-            )));
+            return Err(builds_on_layer(id));
         }
         // A fix that was written on `main` would otherwise bring along every land since the release was cut.
-        if id != update.new && !positions.is_empty() {
-            return Err(Error::invalid(format!(
-                "this push builds on commit {id} of another branch, and would bring that branch's changes \
-                 along; switch to the branch that you push to, and `git cherry-pick` the commits that you want"
-            )));
+        let replacements = repository.store.replacements(repository.key, id)?;
+        let is_rebased_elsewhere = !replacements.is_empty() && !replacements.iter().any(is_on_line);
+        if id != update.new && (!positions.is_empty() || is_rebased_elsewhere) {
+            return Err(builds_on_other_branch(id));
         }
         let raw = &match (objects.get(&id), positions.first()) {
             (Some((GitKind::Commit, raw)), _) => raw.clone(),
@@ -328,8 +334,14 @@ impl ChangeReader<'_> {
         let unpaired = renames::mark_unchanged_moves(&mut changes, added, deleted);
         let written = old_files.into_iter().filter_map(|(place, old)| {
             let Change { path, file, copied_from } = &changes[place];
-            let is_new = old.is_none() && copied_from.is_none();
-            Some(WrittenFile { path: path.clone(), file: (*file)?, old: old.flatten(), is_new })
+            let (is_new, moved_from) = (old.is_none(), copied_from.clone());
+            Some(WrittenFile {
+                path: path.clone(),
+                file: (*file)?,
+                old: old.flatten(),
+                is_new,
+                moved_from,
+            })
         });
         let written = written.collect();
         Ok(TreeDifference { changes: Changes::new(changes)?, unpaired, written, rule_files })

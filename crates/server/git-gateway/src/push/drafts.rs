@@ -3,13 +3,15 @@
 //! A commit continues a draft only if it has that draft's change id, or if the push names the draft.
 //! Nothing is guessed from its author, its subject or its files.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Write;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
-use trunkline_model::{ChangeId, DraftVersion, Seq, VersionNumber};
-use trunkline_protocol::{Draft, Error, ErrorCode, Result, SaveRequest, new_retry_id};
+use trunkline_model::{ChangeId, DraftState, DraftVersion, Layer, Seq, VersionNumber};
+use trunkline_protocol::{
+    Draft, Error, ErrorCode, LayerObject, LayerRole, Result, SaveRequest, new_retry_id,
+};
 
 use super::commits::PushedCommit;
 use super::land::PushInProgress;
@@ -23,6 +25,8 @@ struct Target {
     id: ChangeId,
     /// `None` if the draft is new.
     draft: Option<Draft>,
+    /// Whether only `-o replace` leads from the commit to the draft.
+    is_named_by_option: bool,
 }
 
 impl Target {
@@ -37,9 +41,12 @@ impl Target {
 }
 
 impl PushInProgress<'_> {
-    /// Saves one draft for each commit with the pusher's token, and gives the text for the user.
+    /// Saves one draft for each commit with the pusher's token, and gives their records and the text for the user.
     /// A version that somebody else saved is replaced only if it is in `replaceable`.
-    pub(super) async fn save_drafts(&self, replaceable: &[VersionNumber]) -> Result<String> {
+    pub(super) async fn save_drafts(
+        &self,
+        replaceable: &[VersionNumber],
+    ) -> Result<(Vec<LayerObject>, String)> {
         let commits = &self.chain.commits;
         let Some(first) = commits.first() else {
             return Err(Error::invalid("these commits have landed, so there is nothing to review"));
@@ -57,6 +64,7 @@ impl PushInProgress<'_> {
         for (commit, target) in pairs() {
             if let Some(draft) = target.unlanded() {
                 self.check_may_replace(draft, commit, replaceable)?;
+                self.check_keeps_stack(draft, commit, &targets).await?;
             }
         }
         let stack = pairs().map(|(commit, target)| commit.changeset(target.id.clone())).collect();
@@ -81,7 +89,10 @@ impl PushInProgress<'_> {
                 let _ = writeln!(text, "It replaces version {replaced}.");
             }
         }
-        if let Some((commit, target)) = pairs().find(|(commit, _)| commit.change_id.is_none()) {
+        let needs_line = |(commit, target): &(&PushedCommit, &Target)| {
+            commit.change_id.is_none() && fits_in_trailer(&target.id)
+        };
+        if let Some((commit, target)) = pairs().find(needs_line) {
             let _ = writeln!(
                 text,
                 "Commit {:.12} has no `Change-Id:` line, so amending or rebasing it would start a \
@@ -94,7 +105,71 @@ impl PushInProgress<'_> {
         }
         let top =
             versions.last().ok_or_else(|| Error::unavailable("the replica named no version"))?;
-        Ok(format!("{text}Once it is approved, land it with `trunkline submit {top}`.\n"))
+        if pairs().next_back().is_some_and(|last| last.1.is_named_by_option && !needs_line(&last)) {
+            let _ = writeln!(
+                text,
+                "To keep this draft, push its next version with `-o replace={top}`."
+            );
+        }
+        let _ = writeln!(text, "Once it is approved, land it with `trunkline submit {top}`.");
+        let saved = commits.iter().zip(&versions).map(|(commit, version)| LayerObject {
+            id: commit.id.0,
+            role: LayerRole::PushedCommit,
+            layer: Layer::Draft(*version),
+        });
+        Ok((saved.collect(), text))
+    }
+
+    /// Git shows a version as one commit, which lacks all that is outside the clone's folder, and which
+    /// includes the drafts beneath it. Saving that commit must neither drop the first nor take in the second.
+    async fn check_keeps_stack(
+        &self,
+        draft: &Draft,
+        commit: &PushedCommit,
+        targets: &[Target],
+    ) -> Result<()> {
+        let (client, folder) = (&self.payer.client, self.repository.name.folder());
+        let is_fetched = draft.versions.iter().any(|it| commit.has_author(&it.actor.name));
+        if folder.is_root() && !is_fetched {
+            return Ok(());
+        }
+        let pushed: HashSet<_> = commit.changes.iter().map(|change| &change.path).collect();
+        let (replaced, mut version) = (draft.newest().number, draft.newest().clone());
+        loop {
+            let number = version.number;
+            let changes = match client.draft_changes(number).await {
+                // An expired version has no files left to lose.
+                Err(error) if error.code == ErrorCode::NotFound => return Ok(()),
+                changes => changes?,
+            };
+            for path in changes.iter().map(|it| &it.change.path) {
+                if !folder.covers(path) {
+                    return Err(Error::invalid(format!(
+                        "version {replaced} brings a change of {path:?}, which is outside this clone's \
+                         folder and would be dropped; continue the draft in a clone of the whole trunk, \
+                         or in a working copy"
+                    )));
+                }
+                if number != replaced && is_fetched && pushed.contains(path) {
+                    return Err(Error::invalid(format!(
+                        "commit {} also holds the changes of version {number}, which lies beneath \
+                         {replaced}; continue a stacked draft in a working copy, or after {number} has landed",
+                        commit.id
+                    )));
+                }
+            }
+            let Some(parent) = version.parent else { return Ok(()) };
+            version = match client.draft_version(parent).await {
+                Err(error) if error.code == ErrorCode::NotFound => return Ok(()),
+                found => found?,
+            };
+            // A draft that this push saves too is checked in its own turn.
+            if targets.iter().any(|target| target.id == version.draft)
+                || client.draft(version.draft.clone()).await?.state != DraftState::Open
+            {
+                return Ok(());
+            }
+        }
     }
 
     /// One target for each commit, in the order of the chain.
@@ -119,7 +194,7 @@ impl PushInProgress<'_> {
             ));
         }
         if let (Some(id), Some(last)) = (named.pop(), targets.last_mut()) {
-            *last = self.target(id).await?;
+            *last = Target { is_named_by_option: true, ..self.target(id).await? };
         }
         let mut commit_by_draft = HashMap::new();
         for (commit, target) in commits.iter().zip(&targets) {
@@ -165,11 +240,17 @@ impl PushInProgress<'_> {
         )))
     }
 
+    /// Whether the commit has a draft for the branch that is pushed to.
+    pub(super) async fn has_draft(&self, commit: &PushedCommit) -> Result<bool> {
+        Ok(self.find_target(commit, self.base().await?.0).await?.draft.is_some())
+    }
+
     async fn target(&self, id: ChangeId) -> Result<Target> {
-        match self.payer.client.draft(id.clone()).await {
-            Err(error) if error.code == ErrorCode::NotFound => Ok(Target { id, draft: None }),
-            found => Ok(Target { id, draft: Some(found?) }),
-        }
+        let draft = match self.payer.client.draft(id.clone()).await {
+            Err(error) if error.code == ErrorCode::NotFound => None,
+            found => Some(found?),
+        };
+        Ok(Target { id, draft, is_named_by_option: false })
     }
 
     /// An amended commit does not tell whether the pusher has seen a version of somebody else.
@@ -214,11 +295,15 @@ fn names_a_version(id: &str) -> bool {
     id.parse::<VersionNumber>().is_ok()
 }
 
-/// A commit's change id, if it has the form of the draft ids that a push prints.
+/// A commit's change id, if a draft can have it as its id.
 fn as_draft_id(change_id: &[u8]) -> Option<ChangeId> {
     let id = str::from_utf8(change_id).ok()?;
-    let has_form = id.len() == DRAFT_ID_DIGITS && change_id.iter().all(u8::is_ascii_hexdigit);
-    ChangeId::new(id).ok().filter(|_| has_form && !names_a_version(id))
+    ChangeId::new(id).ok().filter(|_| !names_a_version(id))
+}
+
+/// Whether a `Change-Id:` line gives this id back unchanged.
+fn fits_in_trailer(id: &ChangeId) -> bool {
+    id.as_str().trim() == id.as_str() && !id.as_str().contains(char::is_control)
 }
 
 /// Whether the pusher has named this version, or one from which only the server's rebases lead to it.

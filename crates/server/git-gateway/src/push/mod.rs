@@ -6,6 +6,7 @@
 
 mod commits;
 mod drafts;
+mod foreign_commits;
 mod land;
 mod old_objects;
 mod outer_rules;
@@ -149,14 +150,15 @@ impl GitGateway {
         let destination = Destination::of(update)?;
         let is_for_review = matches!(destination, Destination::Review(_));
         let replaceable = replaceable_versions(options, is_for_review)?;
+        let catalog = self.catalog(payer).await?;
         let (repository, branch) = match destination {
-            Destination::Tag(tag) => return self.create_tag(push, tag, update).await,
+            Destination::Tag(tag) => return self.create_tag(push, catalog, tag, update).await,
             Destination::Review(None) => (self.open_recent(payer, name, caller).await?, None),
             // A push that lands must wait for its own commit anyway. If it waits first, a push that
             // runs out of time has landed nothing.
             Destination::Land(None) => (self.open_current(payer, name).await?, None),
             Destination::Land(Some(branch)) | Destination::Review(Some(branch)) => {
-                let known = self.catalog(payer).await?.branch(&branch).cloned();
+                let known = catalog.branch(&branch).cloned();
                 let repository = self.open_current(payer, name).await?;
                 let known = match known {
                     Some(known) => known,
@@ -171,6 +173,8 @@ impl GitGateway {
                 (repository, Some(PushedBranch { known, line, tip: tip.map(|tip| tip.id) }))
             }
         };
+        // A commit of another branch is recognized only once that branch has been derived.
+        self.release_refs(payer, &repository, catalog).await?;
         let line = branch.as_ref().map(|branch| branch.line).unwrap_or_default();
         let read = old_objects::read_commits(payer, &repository, line, &push.objects, update);
         let mut chain = self.while_preparing("old commits", read).await?;
@@ -187,11 +191,13 @@ impl GitGateway {
             chain,
             branch,
         };
+        push.check_commits_of_drafts().await?;
         if options.iter().all(|option| option != SKIP_OPTION) {
             push.check_outer_rules().await?;
         }
         if is_for_review {
-            return push.save_drafts(&replaceable).await;
+            let (saved, text) = push.save_drafts(&replaceable).await?;
+            return self.record_layer_objects(&saved).await.map(|()| text);
         }
         let (seq, text) = push.land().await?;
         // No gateway lists a release branch that is behind, so only `main` needs the record.

@@ -126,9 +126,10 @@ impl PushInProgress<'_> {
             }
             Objection::Unconverted(conversions) => conversions,
         };
-        // A content that did not come with the push is on the trunk already.
-        let Some(bytes) = self.chain.blobs.get(&file.content) else { return Ok(None) };
-        let mut known = Texts::from([(file.content, bytes.clone())]);
+        if old.is_some_and(|old| old.content == file.content) {
+            return Ok(None);
+        }
+        let mut known = Texts::from([(file.content, self.read(*file, texts).await?)]);
         let check = |old: Option<FileEntry>, known: Texts| {
             let (conversions, file) = (conversions.clone(), *file);
             self.payer.compute(move || {
@@ -166,18 +167,23 @@ fn objections(
     let mut on_trunk = Rules::parse(&RepoPath::root(), texts);
     let mut in_clone = Rules::parse(folder, texts);
     let mut found = Vec::new();
-    for (place, WrittenFile { path, file, is_new, .. }) in written.iter().enumerate() {
+    for (place, WrittenFile { path, file, is_new, moved_from, .. }) in written.iter().enumerate() {
         budget.check_cancelled()?;
         let own_path = relative(folder, path);
-        // A file that the clone's own rules ignore was added by force.
+        // A file that the clone's own rules ignore was added by force, and so was one that was ignored
+        // before its move.
         if *is_new
+            && moved_from.as_ref().is_none_or(|source| on_trunk.ignoring_folder(source).is_none())
             && let Some(ignoring_folder) = on_trunk.ignoring_folder(path)
             && in_clone.ignoring_folder(&own_path).is_none()
         {
             found.push((place, Objection::Ignored(ignoring_folder)));
         } else if is_plain(file) {
             let done = in_clone.attributes.of(&own_path).conversions;
-            let missing = on_trunk.attributes.of(path).conversions.without(&done);
+            let mut missing = on_trunk.attributes.of(path).conversions.without(&done);
+            if let Some(source) = moved_from {
+                missing = missing.without(&on_trunk.attributes.of(source).conversions);
+            }
             found.extend((!missing.is_empty()).then_some((place, Objection::Unconverted(missing))));
         }
     }

@@ -11,7 +11,7 @@ use trunkline_protocol::{Error, ReleaseAction, Result};
 use super::ReceivedPush;
 use crate::GitGateway;
 use crate::line::{Line, is_of_layer, is_on_main};
-use crate::releases::KnownBranch;
+use crate::releases::{Catalog, KnownBranch};
 use crate::repository::Repository;
 use crate::store::CommitRecord;
 
@@ -59,14 +59,14 @@ impl GitGateway {
         Ok(format!("Created the branch {name} at trunk {base}.\n"))
     }
 
+    /// The catalog must be newer than the lands of this very push, one of which the tag may name.
     pub(super) async fn create_tag(
         &self,
         push: &ReceivedPush<'_>,
+        catalog: Arc<Catalog>,
         name: RefName,
         update: &RefUpdate,
     ) -> Result<String> {
-        // The tag may name a commit that this very push has landed on a branch.
-        let catalog = self.catalog(push.payer).await?;
         let repository = self.open_current(push.payer, push.name).await?;
         let refs = self.release_refs(push.payer, &repository, catalog.clone()).await?;
         match refs.by_name.get(&*update.name) {

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::{fmt, fs};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::task::spawn_blocking;
@@ -24,7 +24,7 @@ use trunkline_protocol::{Error, Result};
 use crate::limits::FOLDER_CHECK_INTERVAL;
 
 /// Part of the database folder's name. Raise it to discard databases with another layout.
-const LAYOUT_VERSION: u32 = 4;
+const LAYOUT_VERSION: u32 = 5;
 /// This and the main store's generation name the folder of the trunk's stores.
 const TRUNK_FOLDER_PREFIX: &str = "trunk-";
 
@@ -45,6 +45,9 @@ pub(crate) struct Store {
     pub(super) trees: Arc<Cache<(u64, GitId), Bytes, TreeWeight>>,
     /// Held while a row with a list is read and written back.
     pub(super) list_lock: Mutex<()>,
+    /// Keeps reads out of a commit. The database shows a batch row by row, and a reader would take the
+    /// rows that are still to come for lost ones.
+    pub(super) committing: RwLock<()>,
     pub(super) restart: CancellationToken,
     /// Unlike `restart`, this is not cancelled when the gateway is merely stopped.
     discarded: CancellationToken,
@@ -83,6 +86,7 @@ impl Store {
             main: None,
             trunk: Mutex::default(),
             list_lock,
+            committing: RwLock::default(),
             restart,
             discarded,
             data_dir,
@@ -194,6 +198,7 @@ impl Store {
             number: NEXT_NUMBER.fetch_add(1, Ordering::Relaxed),
             trees: self.trees.clone(),
             list_lock: Mutex::default(),
+            committing: RwLock::default(),
             restart: self.restart.clone(),
             discarded: self.discarded.clone(),
             data_dir: self.data_dir.clone(),

@@ -18,7 +18,7 @@ use trunkline_database::Durability;
 use trunkline_git_format::tree::GitTree;
 use trunkline_git_format::{Collision, GitId};
 use trunkline_model::{
-    BranchNumber, ChangesetId, FileEntry, Mode, RepoPath, Seq, Timestamp, codec,
+    BranchNumber, ChangesetId, FileEntry, Layer, Mode, RepoPath, Seq, Timestamp, codec,
 };
 use trunkline_protocol::Result;
 
@@ -42,6 +42,10 @@ enum Row {
     BranchProgress = b'g',
     /// The id of a pushed or imported commit and a repository give the position of its replacement.
     Replaced = b'r',
+    /// Likewise, the positions of its replacements on release branches.
+    ReplacedOnBranches = b'q',
+    /// The stand-in for a land's id in the commit of a draft or a candidate gives that [`Layer`].
+    Layer = b'l',
     /// A repository gives the position of its newest commit.
     Tip = b'h',
     /// A tree id gives a [`StoredTree`].
@@ -194,12 +198,14 @@ fn content_key(file: FileEntry) -> Vec<u8> {
 impl Store {
     pub(crate) fn write(&self, batch: Batch) -> Result<()> {
         let mut writes = batch.0.iter().map(|(key, value)| (TABLE, &key[..], Some(&value[..])));
+        let _committing = self.committing.write();
         self.database()?
             .commit(&mut writes, Durability::Unsynced)
             .map_err(|cause| self.discard(cause))
     }
 
     fn get_bytes(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let _no_commit = self.committing.read();
         self.database()?.get(TABLE, key).map_err(|cause| self.discard(cause))
     }
 
@@ -260,9 +266,13 @@ impl Store {
         batch.put(Row::Commit.key(&repository, &commit.position.to_be_bytes()), &stored);
         if !is_on_main(commit.position) {
             let _lock = self.list_lock.lock();
-            let mut positions = self.branch_positions(repository, commit.id)?;
-            positions.insert(commit.position);
-            batch.put(Row::BranchPositions.key(&commit.id.0, &repository), &positions);
+            let replaced = replaced.map(|id| (Row::ReplacedOnBranches, id));
+            for (row, id) in replaced.into_iter().chain([(Row::BranchPositions, commit.id)]) {
+                let key = row.key(&id.0, &repository);
+                let mut positions: BTreeSet<u64> = self.get(&key)?.unwrap_or_default();
+                positions.insert(commit.position);
+                batch.put(key, &positions);
+            }
             return self.write(batch);
         }
         batch.put(Row::Position.key(&commit.id.0, &repository), &commit.position);
@@ -314,6 +324,22 @@ impl Store {
         id: GitId,
     ) -> Result<BTreeSet<u64>> {
         Ok(self.get(&Row::BranchPositions.key(&id.0, &repository))?.unwrap_or_default())
+    }
+
+    /// The positions at which a pushed or imported commit has landed under another id.
+    pub(crate) fn replacements(&self, repository: RepositoryKey, id: GitId) -> Result<Vec<u64>> {
+        let on_main = self.get(&Row::Replaced.key(&id.0, &repository))?;
+        let on_branches = self.get::<Vec<u64>>(&Row::ReplacedOnBranches.key(&id.0, &repository))?;
+        Ok(on_main.into_iter().chain(on_branches.unwrap_or_default()).collect())
+    }
+
+    pub(crate) fn put_layer(&self, land: ChangesetId, layer: Layer) -> Result<()> {
+        self.put(Row::Layer.key(&land.0, b""), &layer)
+    }
+
+    /// The draft or the candidate that a commit stands for.
+    pub(crate) fn layer_of(&self, commit: &CommitRecord) -> Result<Option<Layer>> {
+        self.get(&Row::Layer.key(&commit.land.0, b""))
     }
 
     pub(crate) fn branch_progress(
@@ -404,6 +430,20 @@ impl Store {
         GitTree::parse(self.required(self.find_tree(id)?)?).map_err(|cause| self.discard(cause))
     }
 
+    /// The ids that the tree `new` has, and that `old` does not have at the same path.
+    pub(crate) fn objects_added(&self, old: Option<GitId>, new: GitId) -> Result<BTreeSet<GitId>> {
+        let (mut ids, mut folders) = (BTreeSet::from([new]), vec![(old, new)]);
+        while let Some((old, new)) = folders.pop() {
+            let (old, new) = (self.tree(old)?, self.tree(Some(new))?);
+            for (old, new) in new.changes_from(&old) {
+                let Some(new) = new else { continue };
+                ids.insert(new.id);
+                folders.extend(new.is_folder().then(|| (old.map(|old| old.id), new.id)));
+            }
+        }
+        Ok(ids)
+    }
+
     /// Stores a tree whose subtrees and blobs are stored already.
     pub(crate) fn put_tree(&self, id: GitId, tree: Bytes) -> Result<()> {
         let [min, mean, max] = TREE_PIECE_BYTES;
@@ -488,6 +528,23 @@ mod tests {
         assert!(rows.map(|row| row.unwrap().1.len()).sum::<usize>() < 2 * tree.len());
         drop(store);
         assert_eq!(open(folder.path()).find_tree(GitId([19; 20])).unwrap().unwrap(), tree);
+    }
+
+    #[test]
+    fn a_reader_that_sees_one_row_of_a_batch_sees_all_of_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = open(folder.path());
+        for round in 0..5 {
+            let keys =
+                Vec::from_iter((0..5000u32).map(|it| Row::Piece.key(&[round], &it.to_be_bytes())));
+            let batch = Batch(keys.iter().map(|key| (key.clone(), vec![1])).collect());
+            let is_stored = |key: &Vec<u8>| store.get_bytes(key).unwrap().is_some();
+            std::thread::scope(|threads| {
+                threads.spawn(|| store.write(batch).unwrap());
+                while !keys.iter().any(is_stored) {}
+                assert!(keys.iter().all(is_stored));
+            });
+        }
     }
 
     #[tokio::test]

@@ -14,7 +14,7 @@ use crate::index::IndexedTips;
 use crate::line::{height, is_on_main};
 
 impl Store {
-    fn put(&self, key: Vec<u8>, value: &impl Encode<()>) -> Result<()> {
+    pub(super) fn put(&self, key: Vec<u8>, value: &impl Encode<()>) -> Result<()> {
         let mut batch = Batch::default();
         batch.put(key, value);
         self.write(batch)

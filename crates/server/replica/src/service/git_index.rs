@@ -7,6 +7,7 @@ use trunkline_protocol::{
     Error, ErrorCode, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary,
 };
 use trunkline_repo::RequestContext;
+use trunkline_state::git_layers::{self, GIT_LAYERS_FEATURE_LEVEL};
 use trunkline_state::{Command, GIT_HEADS_FEATURE_LEVEL, LandRecord, git_index, summary};
 
 use super::git_heads::check_is_gateway;
@@ -23,13 +24,39 @@ pub(super) async fn answer(
 ) -> Result<GitIndexReply> {
     // A gateway takes a commit that is missing for a loss, so no answer may be old.
     replica.confirm().await?;
-    if replica.state.info().feature_level < GIT_HEADS_FEATURE_LEVEL {
+    let (level, object_count) = match &request {
+        GitIndexRequest::AddLayerObjects(objects) => (GIT_LAYERS_FEATURE_LEVEL, objects.len()),
+        GitIndexRequest::FindLayerObjects(ids) => (GIT_LAYERS_FEATURE_LEVEL, ids.len()),
+        _ => (GIT_HEADS_FEATURE_LEVEL, 0),
+    };
+    if object_count > GitIndexRequest::LAYER_OBJECTS_MAX {
+        return Err(Error::too_large("the call names too many objects; send it in parts"));
+    }
+    if replica.state.info().feature_level < level {
         let message = "there is no Git index until all replicas have been upgraded";
         return Err(Error::new(ErrorCode::Unsupported, message));
     }
     let command = match request {
         GitIndexRequest::Add(page) => Command::AddToGitIndex(Box::new(page)),
         GitIndexRequest::Clear(epoch) => Command::ClearGitIndex(epoch),
+        GitIndexRequest::AddLayerObjects(objects) => {
+            check_is_gateway(context)?;
+            // Many jobs fetch one draft, and only the first needs an entry in the log.
+            let find_new = move |_: &Replica, live: &LiveState| {
+                let mut new = Vec::new();
+                for object in objects {
+                    if !git_layers::find(live, object.id).map_err(disk_error)?.contains(&object) {
+                        new.push(object);
+                    }
+                }
+                Ok(new)
+            };
+            let new = replica.compute(&context.budget, find_new).await?;
+            if new.is_empty() {
+                return Ok(GitIndexReply::default());
+            }
+            Command::AddLayerObjects(new)
+        }
         GitIndexRequest::Find(ranges) if ranges.len() > GitIndexRequest::RANGES_MAX => {
             return Err(Error::too_large("the search names too many objects; send it in parts"));
         }
@@ -57,6 +84,11 @@ fn read(live: &LiveState, query: GitIndexRequest) -> io::Result<GitIndexReply> {
                 if bytes >= REPLY_BYTES {
                     break;
                 }
+            }
+        }
+        GitIndexRequest::FindLayerObjects(ids) => {
+            for id in ids {
+                reply.layer_objects.get_or_insert_default().extend(git_layers::find(live, *id)?);
             }
         }
         _ => reply.positions = git_index::tips(live)?,

@@ -261,6 +261,9 @@ pub enum Command {
     /// Empties the Git index if it has this epoch. A duplicate changes nothing.
     #[n(121)]
     ClearGitIndex(#[n(0)] u64),
+    /// Records Git objects of drafts and candidates. A duplicate is as true as the original.
+    #[n(122)]
+    AddLayerObjects(#[n(0)] Vec<trunkline_protocol::LayerObject>),
     /// Changes the hooks. A duplicate names an old version of them, and changes nothing.
     #[n(150)]
     ChangeHooks(#[n(0)] Box<crate::HookCommand>),
@@ -598,6 +601,7 @@ impl Command {
             Command::OfferGitHead { .. }
             | Command::AddToGitIndex(_)
             | Command::ClearGitIndex(_) => GIT_HEADS_FEATURE_LEVEL,
+            Command::AddLayerObjects(_) => crate::git_layers::GIT_LAYERS_FEATURE_LEVEL,
             Command::ChangeHooks(_) | Command::RestoreHooks(_) | Command::RecordHookProgress(_) => {
                 crate::HOOKS_FEATURE_LEVEL
             }
