@@ -1,6 +1,6 @@
 # A restore took the hooks, the audit stream and the voided votes from listings
 
-Found by an independent review of the design, and by an independent test with faulty buckets. Cases: `ops-backup-after-a-restore-keeps-the-old-hooks`, `ops-failed-listing-makes-a-restore-revive-a-voided-approval`.
+Found by an independent review of the design, and by an independent test with faulty buckets. Cases: `ops-backup-after-a-restore-keeps-the-old-hooks`, `ops-failed-listing-makes-a-restore-revive-a-voided-approval`, `ops-verify-passes-a-backup-that-lost-its-voided-votes`.
 
 **How it showed.** The second restore from one destination brought back a removed hook, and lacked the new one. After one failed listing, `restore` exited 0, and a draft then landed on a revoked approval.
 

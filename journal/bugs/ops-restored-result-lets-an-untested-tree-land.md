@@ -1,6 +1,7 @@
 # A backup mixed several moments of its cluster
 
 Found by an independent review of the design. Cases: `ops-restored-result-lets-an-untested-tree-land`, `ops-restored-audit-stream-names-what-the-backup-lacks`.
+An independent test of the operator's tools found `ops-overlapping-backups-drop-a-land-on-a-branch`, which has the same cause: neither of two indexes held the other.
 
 **How it showed.** A backup ended at land 7, and held a result at `8+d1`. After the restore another change became land 8, and the queue landed a tree that nobody had tested. Another restored cluster had 7 tags, and its audit stream recorded 59.
 

@@ -20,7 +20,7 @@ async fn restore(store: BlobStore, index: Vec<u8>) {
     let Ok(backup) = Backup::open(store).await else { return };
     backup.verify(Default::default(), &|_| ()).await.unwrap();
     let mut history = Vec::new();
-    if backup.restore(&self::store(), u64::MAX, &mut history, &|_| ()).await.is_ok() {
+    if backup.restore(&self::store(), None, u64::MAX, &mut history, &|_| ()).await.is_ok() {
         let read = read_history(&history[..]).unwrap().map(Result::unwrap);
         let events = backup.draft_event_count();
         // Events come after an item with their week, and an empty backup has an item that says so.

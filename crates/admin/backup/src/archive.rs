@@ -1,11 +1,12 @@
 //! Opens a backup, and tells what it holds.
 
-use trunkline_model::Seq;
+use trunkline_model::{ObjectId, Seq};
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
 use crate::BackupError;
 use crate::index::Index;
+use crate::named_files::is_live;
 
 /// What a cluster held at one position of its log.
 pub struct Backup {
@@ -13,8 +14,6 @@ pub struct Backup {
     pub(crate) index: Index,
     /// What is wrong with one of the index's two copies, if the other had to serve.
     pub(crate) index_damage: Option<String>,
-    /// An update has found that no index needs the contents of drafts from before this week.
-    pub(crate) first_needed_week: Week,
 }
 
 impl Backup {
@@ -25,10 +24,24 @@ impl Backup {
 
     /// Opens the backup in this store.
     pub async fn open(store: BlobStore) -> Result<Self, BackupError> {
-        let (mut index, index_damage) = Index::load(&store).await?;
-        // Of two runs at once, the one that has copied a repaired content need not be the further.
-        index.lost.recover(&store, index.drafts.week, None, &|| ()).await?;
-        Ok(Backup { store, index, index_damage, first_needed_week: 0 })
+        let (index, index_damage) = Index::load(&store).await?;
+        let mut backup = Backup { store, index, index_damage };
+        if !backup.index.lost.0.is_empty() {
+            // The tombstones say which files are still wanted, and under which keys their chunks are.
+            backup.tombstones().await?;
+            // Of two runs at once, the one that has copied a repaired content need not be the further.
+            let Index { lost, drafts, .. } = &mut backup.index;
+            lost.recover(&backup.store, drafts.week, None, &|| ()).await?;
+        }
+        Ok(backup)
+    }
+
+    /// Tells which contents an update may have deleted by now, because they were purged or have expired.
+    pub(crate) async fn deletable(
+        &self,
+    ) -> Result<impl Fn(ObjectId, Option<Week>) -> bool, BackupError> {
+        let (purged, (index, _)) = futures::try_join!(self.tombstones(), Index::load(&self.store))?;
+        Ok(move |id, week| purged.covers(id) || !is_live(week, index.drafts.week))
     }
 
     /// Like [`Self::open`], but starts an empty backup if there is none.
@@ -37,7 +50,7 @@ impl Backup {
             Err(BackupError::NoBackup) => {
                 let mut index = Index::empty();
                 index.save(&store).await?;
-                Ok(Backup { store, index, index_damage: None, first_needed_week: 0 })
+                Ok(Backup { store, index, index_damage: None })
             }
             opened => opened,
         }

@@ -84,11 +84,43 @@ pub(crate) async fn read_checked<T: for<'a> minicbor::Decode<'a, ()>>(
 
 /// A renewal has the hash of a save, as in the indexes and lists that backups already hold.
 pub(crate) fn event_hash(event: &DraftEvent) -> ContentId {
+    hash_of(&codec::encode(&with_renewal_as_save(event)))
+}
+
+fn with_renewal_as_save(event: &DraftEvent) -> DraftEvent {
     let mut event = event.clone();
     if let DraftEventKind::Renewed { .. } = event.kind {
         event.kind = DraftEventKind::Saved;
     }
-    hash_of(&codec::encode(&event))
+    event
+}
+
+/// Tells an event from all others, without the fields that a backup by an older program may lack.
+pub(crate) fn event_identity(event: &DraftEvent) -> ContentId {
+    let DraftEvent { number, draft, version, actor, time, kind, .. } = event;
+    let (vote, result) = match kind {
+        DraftEventKind::Voted { vote } => (Some(*vote), None),
+        DraftEventKind::Checked(result) => (None, Some((&result.name, result.at, result.passed))),
+        _ => (None, None),
+    };
+    hash_of(&codec::encode(&(number, draft, version, &actor.name, time, vote, result)))
+}
+
+/// Whether a backup's event is the cluster's, apart from the fields that its program did not know.
+pub(crate) fn is_copy_of(stored: &DraftEvent, current: &DraftEvent) -> bool {
+    let [stored, mut current] = [stored, current].map(with_renewal_as_save);
+    current.is_by_administrator = stored.is_by_administrator.and(current.is_by_administrator);
+    match (&stored.kind, &mut current.kind) {
+        (DraftEventKind::Checked(old), DraftEventKind::Checked(new)) if old.guard.is_none() => {
+            new.guard = None
+        }
+        (
+            DraftEventKind::SubmitCancelled { cause: None, .. },
+            DraftEventKind::SubmitCancelled { cause, .. },
+        ) => *cause = None,
+        _ => {}
+    }
+    stored == current
 }
 
 /// Reads the next entries after the event `after`, at most up to `end`.
@@ -162,5 +194,44 @@ impl Backup {
         let is_whole = numbers.eq(after.saturating_add(1)..=segment.through)
             && entries.last().is_some_and(|last| event_hash(&last.event) == segment.last_event);
         is_whole.then_some(entries).ok_or_else(|| damaged("the index differs".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trunkline_model::{
+        Actor, ChangeId, CheckResult, Guard, Revision, Timestamp, VersionNumber,
+    };
+
+    use super::*;
+
+    #[test]
+    fn an_event_is_recognised_without_the_fields_that_an_older_program_has_dropped() {
+        let event = |passed, guard: Option<Guard>| {
+            let (version, is_by_administrator) = (VersionNumber(1), guard.as_ref().map(|_| true));
+            let result = CheckResult {
+                name: "test".into(),
+                at: Revision::Draft(version),
+                passed,
+                link: None,
+                guard,
+            };
+            let (draft, actor) =
+                (ChangeId::new("fix").unwrap(), Actor { name: "ci".into(), acts_for: None });
+            DraftEvent {
+                number: 3,
+                draft,
+                version,
+                actor,
+                time: Timestamp(7),
+                kind: DraftEventKind::Checked(result),
+                is_by_administrator,
+            }
+        };
+        let current = event(true, Some(Guard::from_iter([])));
+        for (stored, is_same) in [(event(true, None), true), (event(false, None), false)] {
+            assert_eq!(is_copy_of(&stored, &current), is_same);
+            assert_eq!(event_identity(&stored) == event_identity(&current), is_same);
+        }
     }
 }

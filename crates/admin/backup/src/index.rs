@@ -12,7 +12,7 @@ use std::fmt;
 use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
-use trunkline_model::{ContentId, EventNumber, Seq};
+use trunkline_model::{ContentId, EventNumber, Seq, TrunkId};
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
@@ -55,6 +55,8 @@ pub(crate) struct Index {
     pub(crate) lost: LostFiles,
     pub(crate) admin: AdminPart,
     pub(crate) voided_lists: BTreeSet<String>,
+    /// The trunk of the last run, and the serial of the newest revocation that those lists reflect.
+    pub(crate) last_revocation: Option<(TrunkId, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +79,7 @@ struct IndexFields {
     admin: AdminPart,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     voided_lists: BTreeSet<String>,
+    last_revocation: Option<(TrunkId, u64)>,
 }
 
 /// How far an index has come. No number of a feed falls while the log grows, so the later of two
@@ -158,6 +161,7 @@ impl IndexCopy {
             mut lost,
             admin,
             voided_lists,
+            last_revocation,
         } = IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
@@ -175,6 +179,7 @@ impl IndexCopy {
             lost,
             admin,
             voided_lists,
+            last_revocation,
         };
         Ok(IndexCopy { index, checksum })
     }
@@ -211,6 +216,7 @@ impl Index {
             lost: LostFiles::default(),
             admin: AdminPart::default(),
             voided_lists: BTreeSet::new(),
+            last_revocation: None,
         }
     }
 
@@ -296,6 +302,7 @@ impl Index {
             lost,
             admin: if is_newest_format { self.admin.clone() } else { AdminPart::default() },
             voided_lists: self.voided_lists.clone(),
+            last_revocation: self.last_revocation,
         };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");

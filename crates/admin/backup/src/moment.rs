@@ -17,8 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Moment {
     pub(crate) position: LogPosition,
-    /// The stored list of the votes and results that were void at that position, if any were.
-    pub(crate) voided_list: Option<String>,
+    /// The votes and results that were void at that position.
+    pub(crate) voided_list: voided::VoidedList,
     /// `None` if the token may read neither the hooks nor the audit stream.
     pub(crate) hooks: Option<HookList>,
 }
@@ -53,7 +53,7 @@ impl Moment {
             }
             hooks => Some(hooks?),
         };
-        let Some((voided_list, page)) = voided::update(store, client).await? else {
+        let Some((voided_list, page)) = voided::of_cluster(store, client).await? else {
             return Ok(None);
         };
         let position = match page.position {
@@ -104,5 +104,6 @@ async fn piece_together(
         },
         tombstone_count: 0,
         feature_level: 0,
+        last_revocation: None,
     }))
 }

@@ -1,6 +1,6 @@
 //! Restores a backup: fills a blob store, and writes the history file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::Arc;
 
@@ -11,8 +11,9 @@ use trunkline_store::BlobStore;
 
 use crate::contents::{ObjectSource, StoreArea};
 use crate::copy::copy_unlisted;
-use crate::drafts::{self, DraftsEnd};
+use crate::drafts::DraftsEnd;
 use crate::history_file::{HistoryWriter, announce_admin_records};
+use crate::late_revocations::LateRevocations;
 use crate::listing::Listing;
 use crate::named_files::{self, Files, by_week};
 use crate::purged_heads::PurgedHeads;
@@ -24,6 +25,8 @@ pub struct Restored {
     pub unread_through: Seq,
     /// Names each purged file that the head of the trunk or of an open branch has.
     pub purged_at_heads: Vec<String>,
+    /// Whose votes and results are void because of a revocation after the backup's last run.
+    pub revoked_names: BTreeSet<String>,
 }
 
 impl Backup {
@@ -31,9 +34,12 @@ impl Backup {
     ///
     /// The contents of the newest `lands_to_read` lands are read from `target`, and replaced if they are
     /// damaged. An older content counts as sound if `target` lists it.
+    ///
+    /// The restore heeds the later purges and revocations of which `target` or `second_store` has a record.
     pub async fn restore(
         &self,
         target: &BlobStore,
+        second_store: Option<&BlobStore>,
         lands_to_read: u64,
         history: &mut impl Write,
         on_progress: OnProgress<'_>,
@@ -41,7 +47,7 @@ impl Backup {
         let (index, tip) = (&self.index, self.index.tip());
         let (last_event, week) = (index.drafts.last_event(), index.drafts.week);
         let drafts = (last_event > 0).then_some(DraftsEnd { last_event, week });
-        self.restore_tombstones(target, history).await?;
+        self.restore_tombstones(target, second_store, history).await?;
         let admin_records = index.admin.read(&self.store).await?;
         announce_admin_records(history, admin_records.len())?;
         let mut history = HistoryWriter::begin(history, tip, index.release_event_count(), drafts)?;
@@ -77,13 +83,21 @@ impl Backup {
             entries.iter().try_for_each(|entry| history.append_event(entry))?;
             entries.iter().for_each(|entry| purged_heads.follow_release(entry));
         }
+        let stores = Vec::from_iter([target].into_iter().chain(second_store));
+        let (revocations, mut revoked_names) =
+            (LateRevocations::read(self, &stores).await?, BTreeSet::new());
         let (mut after, voided) = (0, voided::read(&self.store, &index.voided_lists).await?);
         for segment in &index.drafts.segments {
             let entries = self.read_draft_segment(after, segment).await?;
             let files = by_week(&index.lost.held(named_files::of_drafts(&entries, week)));
             self.restore_contents(files, &Listing::default(), target, &progress).await?;
             for mut entry in entries {
-                entry.is_void = voided.contains(&drafts::event_hash(&entry.event)).then_some(true);
+                if voided::hashes_of(&entry.event).iter().any(|hash| voided.contains(hash)) {
+                    entry.is_void = Some(true);
+                } else if revocations.void(&entry) {
+                    entry.is_void = Some(true);
+                    revoked_names.insert(entry.event.actor.name.clone());
+                }
                 history.append_event(&entry)?;
             }
             after = segment.through;
@@ -93,7 +107,7 @@ impl Backup {
             .try_for_each(|record| history.append_event(&(admin_records.len(), record)))?;
         let receipt = restore_receipt(tip.id, index.release_event_count(), last_event);
         target.put_named(&receipt, Default::default()).await?;
-        Ok(Restored { unread_through, purged_at_heads: purged_heads.names() })
+        Ok(Restored { unread_through, purged_at_heads: purged_heads.names(), revoked_names })
     }
 
     async fn restore_contents(
@@ -108,7 +122,12 @@ impl Backup {
             let [source, target] = [&own, target].map(|store| StoreArea { store, week });
             let (source, on_object) = (ObjectSource::Store(source), || progress.add_object());
             let losses = copy_unlisted(&files, listing, source, target, &on_object).await?;
-            if let Some(why) = losses.into_values().min() {
+            if let Some((id, why)) = losses.into_iter().min() {
+                if self.deletable().await?(id, week) {
+                    let message =
+                        "a run of `backup` has just deleted purged or expired contents; try again";
+                    return Err(trunkline_protocol::Error::unavailable(message).into());
+                }
                 return Err(BackupError::Damaged(why));
             }
         }

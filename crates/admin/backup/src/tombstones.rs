@@ -6,6 +6,7 @@
 use std::io::{self, BufRead, Read, Write};
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use trunkline_client::Client;
 use trunkline_model::{Tombstones, codec};
 use trunkline_protocol::Error;
@@ -26,12 +27,14 @@ impl Backup {
         Ok(self.store.tombstones_in(FOLDER).await.inspect(|own| self.store.learn(own))?)
     }
 
+    /// Stores the tombstones, and deletes their objects. If one stays, the result says why, and the update goes on.
+    ///
     /// Call this only once the backup is known to hold this cluster's history. Another history may need the objects.
     pub(crate) async fn record_purges(
         &self,
         client: &Client,
         count: u64,
-    ) -> Result<(), BackupError> {
+    ) -> Result<Option<trunkline_store::Error>, BackupError> {
         let (own, current) = (self.tombstones().await?, tombstones_of(client, count).await?);
         if !current.includes(&own) {
             return Err(BackupError::OtherPurges);
@@ -43,29 +46,47 @@ impl Backup {
         // The backup has no file yet that needs a newly waived chunk, and perhaps no such file will land.
         // Its old key may go only if the waiver gives it a new one.
         let before_rekeying = current.iter().filter(|record| !record.rekeys()).cloned().collect();
-        self.store.erase(FOLDER, &own.union(&before_rekeying)).await?;
-        self.store.erase(FOLDER, &current).await?;
-        Ok(())
+        let mut refusal = None;
+        for tombstones in [&own.union(&before_rekeying), &current] {
+            self.store.put_tombstones(FOLDER, tombstones).await?;
+            refusal = self.store.delete_purged(tombstones).await.err();
+        }
+        // A bucket without the right to delete also refuses the keys that it does not have.
+        Ok(match refusal.is_some() && self.holds_any(&current).await? {
+            true => refusal,
+            false => None,
+        })
     }
 
-    /// Deletes the contents of expired drafts.
-    pub async fn delete_unwanted(&self) -> Result<(), BackupError> {
-        self.store.delete_staged_before(self.first_needed_week).await?;
-        Ok(())
+    async fn holds_any(&self, purged: &Tombstones) -> Result<bool, BackupError> {
+        let (store, ids) =
+            (self.store.reading_older_keys(), Vec::from_iter(purged.objects().clone()));
+        for area in store.areas().await? {
+            let mut answers = store.get_all_in(area, ids.clone()).flat_map(stream::iter);
+            while let Some((_, answer)) = answers.next().await {
+                if !matches!(answer, Ok(None)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Keeps a restore from putting back what this history has purged, even since the last backup, or
-    /// what has been erased from `target`. The purges of a trial cluster do not count.
+    /// what has been erased from the new cluster's stores. The purges of a trial cluster do not count.
     pub(crate) async fn restore_tombstones(
         &self,
         target: &BlobStore,
+        second_store: Option<&BlobStore>,
         history: &mut impl Write,
     ) -> Result<(), BackupError> {
-        let mut all =
-            self.tombstones().await?.union(&agreed_tombstones(&target.claimants().await?));
-        for name in self.store.list_named(FOLDER).await? {
-            if let Some(Ok(writer)) = name.strip_prefix(WRITER_PREFIX).map(str::parse) {
-                all = all.union(&target.tombstones_of(writer).await?);
+        let (mut all, names) = (self.tombstones().await?, self.store.list_named(FOLDER).await?);
+        for store in [target].into_iter().chain(second_store) {
+            all = all.union(&agreed_tombstones(&store.claimants().await?));
+            for name in &names {
+                if let Some(Ok(writer)) = name.strip_prefix(WRITER_PREFIX).map(str::parse) {
+                    all = all.union(&store.tombstones_of(writer).await?);
+                }
             }
         }
         if !all.is_empty() {

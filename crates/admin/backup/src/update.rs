@@ -26,6 +26,16 @@ use crate::{Backup, BackupError, OnProgress, ProgressCounter, index, standings};
 /// How long an update asks for a content that an earlier one has found to be lost.
 const RETRY_LOST_FOR: Duration = Duration::from_secs(3);
 
+/// What an update has done. It saves everything even if it can delete nothing.
+pub struct Updated {
+    /// How many objects it has copied.
+    pub objects: u64,
+    /// Why the backup still holds a purged content, if it does.
+    pub purged_stay: Option<trunkline_store::Error>,
+    /// Why the contents of expired drafts could not be deleted, if they could not.
+    pub expired_stay: Option<trunkline_store::Error>,
+}
+
 /// What the steps of one update share.
 struct Run<'a> {
     client: &'a Client,
@@ -34,8 +44,8 @@ struct Run<'a> {
 }
 
 impl Backup {
-    /// Adds everything that was acknowledged before the call, and says how many objects it copied. The
-    /// caller must then call [`Self::delete_unwanted`], and report [`Self::lost_files`].
+    /// Adds everything that was acknowledged before the call, and deletes the purged and the expired
+    /// contents. The caller must then report [`Self::lost_files`].
     ///
     /// Histories are compared by hash and not by trunk id, so a cluster that was restored from this
     /// backup can go on with it.
@@ -43,7 +53,7 @@ impl Backup {
         &mut self,
         client: &Client,
         on_progress: OnProgress<'_>,
-    ) -> Result<u64, BackupError> {
+    ) -> Result<Updated, BackupError> {
         loop {
             match self.update_once(client, on_progress).await {
                 // A content was purged while it was being copied.
@@ -62,7 +72,7 @@ impl Backup {
         &mut self,
         client: &Client,
         on_progress: OnProgress<'_>,
-    ) -> Result<u64, BackupError> {
+    ) -> Result<Updated, BackupError> {
         let Moment { position, voided_list, hooks } =
             Moment::read(client, &self.store, self.index.admin.last_audit_event()).await?;
         let (head, start) = (Seq(position.feeds.trunk), self.index.tip());
@@ -73,13 +83,15 @@ impl Backup {
         self.check_same_releases(&release_events)?;
         let drafts_end = DraftsEnd { last_event: position.feeds.drafts, week: position.week };
         self.check_same_drafts(client, drafts_end).await?;
-        self.record_purges(client, position.tombstone_count).await?;
+        let purged_stay = self.record_purges(client, position.tombstone_count).await?;
 
         if position.feature_level >= index::FORMAT_FEATURE_LEVEL {
             self.index.format = index::FORMAT;
         }
         self.index.drafts.week = position.week;
-        self.index.voided_lists.extend(voided_list);
+        self.index.voided_lists.extend(voided_list.store(&self.store).await?);
+        self.index.last_revocation =
+            position.last_revocation.map(|serial| (client.trunk(), serial));
         let progress = ProgressCounter::new(head.0 - start.seq.0, on_progress);
         let mut run = Run { client, branches: BranchNames::default(), progress };
         run.branches.follow(&release_events);
@@ -94,8 +106,11 @@ impl Backup {
         }
         self.index.save(&self.store).await?;
         // An index that is further has a week at least as late, so none needs what had expired by this one.
-        self.first_needed_week = oldest_live_week(position.week);
-        Ok(run.progress.objects_done())
+        let expired_stay = match self.draft_event_count() {
+            0 => None,
+            _ => self.store.delete_staged_before(oldest_live_week(position.week)).await.err(),
+        };
+        Ok(Updated { objects: run.progress.objects_done(), purged_stay, expired_stay })
     }
 
     async fn retry_lost(&mut self, run: &Run<'_>) -> Result<(), BackupError> {
@@ -180,21 +195,19 @@ impl Backup {
     }
 
     async fn check_same_drafts(&self, client: &Client, end: DraftsEnd) -> Result<(), BackupError> {
-        let Some(last) = self.index.drafts.segments.last() else { return Ok(()) };
-        let is_same = last.through <= end.last_event && {
-            let found = client.draft_feed(Some(last.through)).try_next().await?;
-            found.is_some_and(|event| drafts::event_hash(&event) == last.last_event)
+        let Some(last) = self.newest_event(|_| true).await? else { return Ok(()) };
+        let is_in_cluster = async |stored: &DraftEvent| {
+            let found = client.draft_feed(Some(stored.number)).try_next().await?;
+            Ok::<_, BackupError>(found.is_some_and(|event| drafts::is_copy_of(stored, &event)))
         };
-        if !is_same {
-            return Err(BackupError::OtherDrafts(last.through));
+        if last.number > end.last_event || !is_in_cluster(&last).await? {
+            return Err(BackupError::OtherDrafts(last.number));
         }
         // After a loss of data, another version may precede an event that is the same.
-        if let Some(save) = self.newest_save().await?
-            && client
-                .draft_feed(Some(save.number))
-                .try_next()
-                .await?
-                .is_none_or(|it| drafts::event_hash(&it) != drafts::event_hash(&save))
+        let is_save =
+            |kind: &DraftEventKind| matches!(kind, DraftEventKind::Saved | DraftEventKind::Rebased);
+        if let Some(save) = self.newest_event(is_save).await?
+            && !is_in_cluster(&save).await?
         {
             return Err(BackupError::OtherVersion(save.version));
         }
@@ -207,15 +220,16 @@ impl Backup {
         Ok(())
     }
 
-    /// The last event that made a version.
-    async fn newest_save(&self) -> Result<Option<DraftEvent>, BackupError> {
+    /// The backup's last event of such a kind.
+    async fn newest_event(
+        &self,
+        is_wanted: fn(&DraftEventKind) -> bool,
+    ) -> Result<Option<DraftEvent>, BackupError> {
         let mut segments = &self.index.drafts.segments[..];
         while let [earlier @ .., segment] = segments {
             let after = earlier.last().map_or(0, |it| it.through);
             let entries = self.read_draft_segment(after, segment).await?;
-            let is_save =
-                |kind: &_| matches!(kind, DraftEventKind::Saved | DraftEventKind::Rebased);
-            if let Some(entry) = entries.into_iter().rfind(|it| is_save(&it.event.kind)) {
+            if let Some(entry) = entries.into_iter().rfind(|it| is_wanted(&it.event.kind)) {
                 return Ok(Some(entry.event));
             }
             segments = earlier;

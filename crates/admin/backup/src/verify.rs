@@ -15,7 +15,7 @@ use trunkline_state::{PolicyEdit, Week};
 
 use crate::contents::{ObjectSource, chunks_of};
 use crate::named_files::{self, BranchNames, Files, NamedFile};
-use crate::verify_record::{Span, VerifyRecord};
+use crate::verify_record::{Coverage, Span, VerifyRecord};
 use crate::{BackupError, OnProgress, ProgressCounter};
 
 /// With more findings than this, the whole store is probably lost, so no further contents are read.
@@ -69,6 +69,9 @@ pub(crate) struct Verification<'a> {
     unchecked: Vec<String>,
     /// How many of the last reads got no answer.
     unanswered_reads: usize,
+    findings_before_span: usize,
+    /// Set once a replica or a part of the history has been left out. The record then stays where it is.
+    pub(crate) has_left_out: bool,
     pub(crate) record: VerifyRecord,
     /// A purged content is not expected to exist.
     pub(crate) tombstones: Tombstones,
@@ -85,6 +88,8 @@ impl<'a> Verification<'a> {
             damage: Vec::new(),
             unchecked: Vec::new(),
             unanswered_reads: 0,
+            findings_before_span: 0,
+            has_left_out: false,
             tombstones: Tombstones::default(),
             policies_through: record.lands.checked_through,
             record,
@@ -111,15 +116,18 @@ impl<'a> Verification<'a> {
             || self.damage.len() + self.unchecked.len() >= FINDINGS_MAX
     }
 
-    /// The record stops before the first finding, so that every run looks there again.
-    pub(crate) fn save_if_sound(
+    /// Records that a span has been checked. It is sound if it has added no finding.
+    pub(crate) fn end_span(
         &mut self,
-        advance: impl FnOnce(&mut VerifyRecord),
+        span: Span,
+        coverage: fn(&mut VerifyRecord) -> &mut Coverage,
     ) -> io::Result<()> {
-        if !self.damage.is_empty() || !self.unchecked.is_empty() || self.has_given_up() {
+        if self.has_left_out || self.has_given_up() {
             return Ok(());
         }
-        advance(&mut self.record);
+        let findings = self.damage.len() + self.unchecked.len();
+        let is_sound = std::mem::replace(&mut self.findings_before_span, findings) == findings;
+        coverage(&mut self.record).advance(span, is_sound);
         self.record.save()
     }
 
@@ -147,6 +155,7 @@ impl<'a> Verification<'a> {
             Err(Finding::Damaged(line)) => self.damage.push(line),
             Err(unchecked) => self.note("a part of the history", unchecked),
         }
+        self.has_left_out = true;
         None
     }
 

@@ -4,8 +4,7 @@ use std::io;
 
 use crate::chain::ChainEnd;
 use crate::contents::{ObjectSource, StoreArea};
-use crate::index::Index;
-use crate::named_files::{self, BranchNames, NamedFile, is_live};
+use crate::named_files::{self, BranchNames, NamedFile};
 use crate::segments::read_segment;
 use crate::verify::Verification;
 use crate::{Backup, OnProgress, VerifyRecord, VerifyReport, voided};
@@ -53,7 +52,7 @@ impl Backup {
                 }
                 tip = segment.through;
             }
-            check.save_if_sound(|record| record.lands.advance(span))?;
+            check.end_span(span, |record| &mut record.lands)?;
         }
         for segment in &self.index.releases {
             if let Some(entries) = check.read(self.read_release_segment(segment)).await {
@@ -73,7 +72,7 @@ impl Backup {
                 }
                 after = segment.through;
             }
-            check.save_if_sound(|record| record.draft_events.advance(span))?;
+            check.end_span(span, |record| &mut record.draft_events)?;
         }
         check.read(voided::read(&self.store, &self.index.voided_lists)).await;
         check.read(self.index.admin.read(&self.store)).await;
@@ -95,11 +94,8 @@ impl Backup {
         if failures.is_empty() {
             return;
         }
-        // An update may have deleted purged or expired contents since the check began.
-        let news = async { futures::try_join!(self.tombstones(), Index::load(&self.store)) };
-        if let Some((purged, (index, _))) = check.read(news).await {
-            failures
-                .retain(|(it, _)| !purged.covers(it.id()) && is_live(it.week, index.drafts.week));
+        if let Some(is_deletable) = check.read(self.deletable()).await {
+            failures.retain(|(file, _)| !is_deletable(file.id(), file.week));
         }
         check.note_files(failures, branches);
     }

@@ -40,7 +40,7 @@ pub async fn verify_cluster(
         check
             .on_each(&mut replicas, async |client, check| read_lands(client, span, check).await)
             .await;
-        check.save_if_sound(|record| record.lands.advance(span))?;
+        check.end_span(span, |record| &mut record.lands)?;
     }
     let (mut end, mut release_count) = (DraftsEnd::default(), 0);
     while let Some((name, client)) = replicas.first() {
@@ -49,7 +49,7 @@ pub async fn verify_cluster(
                 (end, release_count) = (drafts, events.len() as u64);
                 break;
             }
-            Err(error) => check.note(name, error),
+            Err(error) => check.leave_out(name, error),
         }
         replicas.remove(0);
     }
@@ -64,7 +64,7 @@ pub async fn verify_cluster(
                 read_drafts(client, span, end, check).await
             })
             .await;
-        check.save_if_sound(|record| record.draft_events.advance(span))?;
+        check.end_span(span, |record| &mut record.draft_events)?;
     }
     Ok(check.finish(head))
 }
@@ -181,6 +181,11 @@ async fn read_contents(
 }
 
 impl Verification<'_> {
+    fn leave_out(&mut self, replica: &str, why: BackupError) {
+        self.note(replica, why);
+        self.has_left_out = true;
+    }
+
     /// Reads the same thing from all replicas at once, and compares their answers. Only the first
     /// replica's `read` gets this check. A replica that fails or differs is reported and removed.
     async fn on_each<T: PartialEq>(
@@ -194,7 +199,7 @@ impl Verification<'_> {
             let agreed = match agreed {
                 Ok(agreed) => agreed,
                 Err(error) => {
-                    self.note(first_name, error);
+                    self.leave_out(first_name, error);
                     replicas.extend_from_slice(others);
                     continue;
                 }
@@ -203,10 +208,13 @@ impl Verification<'_> {
             for ((name, client), answer) in others.iter().zip(answers) {
                 match answer {
                     Ok(answer) if answer == agreed => replicas.push((name.clone(), client.clone())),
-                    Ok(_) => self
-                        .damage
-                        .push(format!("{name}: its history differs from that of {first_name}")),
-                    Err(error) => self.note(name, error),
+                    Ok(_) => self.leave_out(
+                        name,
+                        BackupError::Damaged(format!(
+                            "its history differs from that of {first_name}"
+                        )),
+                    ),
+                    Err(error) => self.leave_out(name, error),
                 }
             }
             return;

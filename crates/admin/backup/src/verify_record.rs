@@ -15,7 +15,7 @@ const SPAN_LENGTH: u64 = 20_000;
 const SPANS_MAX: u64 = 10_000;
 
 /// Consecutive lands, or consecutive events of drafts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub(crate) after: u64,
     pub(crate) through: u64,
@@ -37,19 +37,26 @@ impl Span {
     }
 }
 
-/// How much of the lands, or of the events, has been found sound.
+/// How much of the lands, or of the events, has been checked.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Coverage {
     pub(crate) checked_through: u64,
     /// The rechecks go backward, so that a growing history cannot keep them from coming round. The next
     /// one ends here, or at `checked_through` if this is 0.
     recheck_through: u64,
+    /// The spans that were not found sound. Every run checks them again.
+    #[serde(default)]
+    failed: Vec<Span>,
 }
 
 impl Coverage {
-    /// What a run must check if the last number is `end`: all that is new, and then an older part.
+    /// What a run must check if the last number is `end`: all that is new, an older part, and what has failed.
     pub(crate) fn plan(&mut self, end: u64) -> Vec<Span> {
-        if self.checked_through > end || self.recheck_through > self.checked_through {
+        let is_malformed = |span: &Span| span.after > span.through || span.through > end;
+        if self.failed.iter().any(is_malformed)
+            || self.checked_through > end
+            || self.recheck_through > self.checked_through
+        {
             *self = Coverage::default();
         }
         if self.recheck_through == 0 {
@@ -60,14 +67,18 @@ impl Coverage {
         let after = through.saturating_sub(self.checked_through.div_ceil(RECHECK_PARTS));
         let older = Vec::from_iter(Span { after, through }.pieces());
         let new = Span { after: self.checked_through, through: end };
-        new.pieces().chain(older.into_iter().rev()).collect()
+        let mut plan = Vec::from_iter(new.pieces().chain(older.into_iter().rev()));
+        plan.extend(Vec::from_iter(self.failed.iter().filter(|span| !plan.contains(span))));
+        plan
     }
 
-    /// Notes that the plan's next span is sound.
-    pub(crate) fn advance(&mut self, span: Span) {
+    /// Notes that the plan's next span has been checked.
+    pub(crate) fn advance(&mut self, span: Span, is_sound: bool) {
+        self.failed.retain(|other| other.after < span.after || other.through > span.through);
+        self.failed.extend((!is_sound).then_some(span));
         if span.through > self.checked_through {
             self.checked_through = span.through;
-        } else {
+        } else if span.through == self.recheck_through {
             self.recheck_through = span.after;
         }
     }
@@ -134,7 +145,7 @@ mod tests {
             assert!(day == 0 || work <= LANDS_PER_DAY + last_checked.len() / 30);
             for span in plan {
                 last_checked[span.after as usize..span.through as usize].fill(Some(day));
-                coverage.advance(span);
+                coverage.advance(span, true);
             }
             assert!(last_checked.iter().all(|last| last.is_some_and(|last| day - last < 60)));
         }
@@ -144,14 +155,16 @@ mod tests {
     fn old_damage_stays_in_every_plan_while_the_history_grows() {
         for damaged in (1..=3000).step_by(37) {
             let (mut coverage, mut was_found) = (Coverage::default(), false);
-            coverage.plan(3000).into_iter().for_each(|span| coverage.advance(span));
+            coverage.plan(3000).into_iter().for_each(|span| coverage.advance(span, true));
             for day in 1..100 {
                 let plan = coverage.plan(3000 + day * 40);
                 let is_found = plan.iter().any(|span| span.contains(damaged));
                 assert!(is_found || !was_found, "day {day} has forgotten land {damaged}");
                 was_found = is_found;
-                let sound = plan.into_iter().take_while(|span| !span.contains(damaged));
-                sound.for_each(|span| coverage.advance(span));
+                // Other damage must not keep the rechecks from coming round.
+                let is_sound =
+                    |span: Span| ![damaged, 3000, 3001].iter().any(|it| span.contains(*it));
+                plan.into_iter().for_each(|span| coverage.advance(span, is_sound(span)));
             }
             assert!(was_found, "land {damaged} was never checked again");
         }
@@ -161,7 +174,7 @@ mod tests {
     fn an_interrupted_run_goes_on_where_it_stopped() {
         let mut coverage = Coverage::default();
         let plan = coverage.plan(90_000);
-        plan[..2].iter().for_each(|span| coverage.advance(*span));
+        plan[..2].iter().for_each(|span| coverage.advance(*span, true));
         assert_eq!(coverage.plan(90_000)[..3], plan[2..]);
         assert_eq!(
             coverage.plan(7),

@@ -81,6 +81,7 @@ pub async fn restore(
     backup: &Backup,
     dir: &Path,
     store: Option<Config>,
+    second_store: Option<Config>,
     lands_to_read: u64,
     on_progress: OnProgress<'_>,
 ) -> Result<Restored> {
@@ -99,10 +100,13 @@ pub async fn restore(
     if let Some(leftover) = ClusterFolder::find_leftover(dir)? {
         return Err(ClusterError::LeftoverOfCluster(leftover));
     }
+    let second_store = second_store.as_ref().map(connect).transpose()?;
     let restored = RestoredHistory::in_folder(dir);
     let history = restored.begin(store)?;
     let mut writer = BufWriter::new(history.as_file());
-    let outcome = backup.restore(&target, lands_to_read, &mut writer, on_progress).await?;
+    let outcome = backup
+        .restore(&target, second_store.as_ref(), lands_to_read, &mut writer, on_progress)
+        .await?;
     writer.flush()?;
     drop(writer);
     restored.finish(history)?;

@@ -45,6 +45,6 @@ pub use folder::{ClusterFolder, FolderLock, NodeFolder};
 pub use rollout::{Rollout, RolloutReport};
 pub use sign_in_file::read_sign_in;
 pub use status::{ClusterStatus, NodeStatus};
-pub use store_file::{is_of_a_cluster, read_mounted_store, read_store};
+pub use store_file::{is_of_a_cluster, read_mounted_store, read_store, read_used_second_store};
 pub use survey::{SurveyedNode, survey};
 pub use used_store::{check_is_current_store, claimants_of};

@@ -25,6 +25,20 @@ pub fn read_store(path: &Path) -> Result<store::Config> {
     resolve_store_paths(&mut store, path).map(|()| store)
 }
 
+/// The `[second_store]` table of a file, unless it names a folder that no cluster has used.
+pub fn read_used_second_store(path: &Path) -> Result<Option<store::Config>> {
+    #[derive(Deserialize)]
+    struct SecondStoreFile {
+        second_store: Option<store::Config>,
+    }
+    let SecondStoreFile { second_store } = read_toml_checking(path, "second_store.")?;
+    let Some(mut store) = second_store else { return Ok(None) };
+    resolve_store_paths(&mut store, path)?;
+    let is_unused =
+        matches!(&store, store::Config::Folder(it) if !it.join(store::FOUNDERS).is_dir());
+    Ok((!is_unused).then_some(store))
+}
+
 /// Whether a file with a `[store]` table belongs to a cluster that exists already.
 pub fn is_of_a_cluster(path: &Path) -> bool {
     path.with_file_name("keys").is_dir() || path.ends_with("node.toml")

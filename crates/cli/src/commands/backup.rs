@@ -1,8 +1,9 @@
 use std::path::PathBuf;
 
 use serde_json::json;
+use trunkline_backup::Updated;
 
-use crate::backup::progress_bar;
+use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::render::count;
@@ -22,10 +23,24 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let client = context.client()?;
     let mut backup = trunkline_cluster::open_or_create_backup(&args.dest).await?;
     let (before, events_before) = (backup.seq(), backup.draft_event_count());
-    let objects = backup.update(&client, &progress_bar(&context.ui, "Backing up")).await?;
-    backup.delete_unwanted().await?;
+    let Updated { objects, purged_stay, expired_stay } =
+        backup.update(&client, &progress_bar(&context.ui, "Backing up")).await?;
+    if let Some(cause) = expired_stay {
+        context.ui.note(format_args!(
+            "The contents of expired drafts stay in the backup for now: {cause}"
+        ));
+    }
     let (seq, lands) = (backup.seq(), backup.seq().0 - before.0);
     let lost = backup.lost_files();
+    if let Some(cause) = purged_stay {
+        note_lost_files(&context.ui, &backup);
+        let message = format!(
+            "the backup has been brought up to {seq}, but a purged content could not be deleted from it"
+        );
+        return Err(CommandError::failed(message)
+            .with_details(vec![cause.to_string()], json!({"seq": seq, "lost": lost, "holds_purged": true}))
+            .hint("run `backup` once with the right to delete, or back up to a new place and destroy this one"));
+    }
     if !lost.is_empty() {
         let message = format!(
             "the backup holds everything up to {seq}, except these files, whose contents \

@@ -3,7 +3,8 @@ use std::path::PathBuf;
 use serde_json::json;
 use trunkline_backup::Restored;
 use trunkline_cluster::{
-    check_is_current_store, claimants_of, is_of_a_cluster, open_backup, read_mounted_store, restore,
+    check_is_current_store, claimants_of, is_of_a_cluster, open_backup, read_mounted_store,
+    read_used_second_store, restore,
 };
 
 use crate::backup::{note_lost_files, progress_bar};
@@ -36,6 +37,7 @@ pub struct Args {
 pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
     let cluster_file = store.clone().filter(|file| is_of_a_cluster(file));
     let is_repair = cluster_file.is_some();
+    let second_store = store.as_deref().map(read_used_second_store).transpose()?.flatten();
     let store = store.as_deref().map(read_mounted_store).transpose()?;
     let used_store = store.clone();
     let check_store = async || match cluster_file.as_ref().zip(used_store.as_ref()) {
@@ -45,9 +47,15 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
     check_store().await?;
     let backup = open_backup(&src).await?;
     let lands_to_read = if is_repair { u64::MAX } else { RECENT_LANDS };
-    let Restored { unread_through, purged_at_heads } =
-        restore(&backup, &dir, store, lands_to_read, &progress_bar(&context.ui, "Restoring"))
-            .await?;
+    let Restored { unread_through, purged_at_heads, revoked_names } = restore(
+        &backup,
+        &dir,
+        store,
+        second_store,
+        lands_to_read,
+        &progress_bar(&context.ui, "Restoring"),
+    )
+    .await?;
     // The volume may have gone meanwhile.
     check_store().await?;
     if let Some(store) = used_store.as_ref().filter(|_| !is_repair) {
@@ -74,9 +82,15 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
     note_lost_files(&context.ui, &backup);
     if !is_repair {
         context.ui.note(
-            "The backup knows no purge that came after its last run. Before you hand out tokens, check \
-             with `trunkline purge status` that each such purge is there, and repeat it if not.",
+            "The backup knows no purge that came after its last run, and no such revocation. Unless \
+             the blob store had a record of them, repeat them before you hand out tokens.",
         );
+    }
+    for name in revoked_names.iter().filter(|_| !is_repair) {
+        context.ui.note(format_args!(
+            "A token of {name} was revoked after the backup's last run, so the approvals and passed \
+             checks of that name are void on every draft that has not landed."
+        ));
     }
     for file in &purged_at_heads {
         context.ui.note(format_args!(

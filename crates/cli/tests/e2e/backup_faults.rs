@@ -1,12 +1,17 @@
 //! `backup` and `verify` when contents are lost, and when nodes or stores do not answer.
 
 use std::fs;
+use std::sync::Once;
 
 use rustix::process::Signal;
 use serde_json::json;
+use tokio::runtime::Runtime;
+use trunkline_backup::Backup;
+use trunkline_store::{BlobStore, Config};
 
 use crate::backups::{destroy_and_restore, first_object, object_file};
 use crate::harness::Cluster;
+use crate::review::Person;
 
 #[test]
 fn contents_that_are_lost_damaged_or_unreadable_keep_no_later_land_out_of_a_backup() {
@@ -91,4 +96,77 @@ fn a_restore_names_the_purged_files_at_the_head_of_the_trunk_and_of_each_open_br
         "\"second\" on the branch open",
     ];
     assert_eq!(restored["purged"], json!(expected));
+}
+
+#[test]
+fn a_purged_content_that_cannot_be_deleted_keeps_no_later_land_out_of_a_backup() {
+    let cluster = Cluster::small();
+    cluster.land("Leak", &[("key", "secret")]);
+    cluster.land("Clean", &[("key", "clean")]);
+    cluster.run("backup safe").ok();
+    // Nobody can unlink a folder.
+    let stuck = object_file(&cluster, "safe", first_object("secret"));
+    fs::remove_file(&stuck).and_then(|()| fs::create_dir(&stuck)).unwrap();
+    cluster.purge("key", 1);
+    let seq = cluster.land("Later", &[("a", "1")]);
+    let report = cluster.run("backup safe --json").error_json(1);
+    assert!(report["seq"] == seq && report["holds_purged"] == true, "{report}");
+    assert_eq!(cluster.run("restore safe --dir new --json").json()["seq"], seq);
+    fs::remove_dir(stuck).unwrap();
+    cluster.run("backup safe").ok();
+}
+
+#[test]
+fn what_an_update_erases_meanwhile_is_no_damage_to_a_check_or_a_restore() {
+    let cluster = Cluster::small();
+    cluster.land("Leak", &[("first", "read first")]);
+    cluster.run("backup safe").ok();
+    cluster.land("Leak", &[("key", "secret")]);
+    cluster.land("Clean", &[("key", "clean")]);
+    cluster.shell("trunkline backup safe; cp -r safe copy").ok();
+    cluster.purge("key", 2);
+    let open = |name| BlobStore::open(&Config::Folder(cluster.path(name))).unwrap();
+    let update_once = |place: &'static str| {
+        let (once, cluster) = (Once::new(), &cluster);
+        move |_| once.call_once(|| drop(cluster.run(&format!("backup {place}")).ok()))
+    };
+    Runtime::new().unwrap().block_on(async {
+        let backup = Backup::open(open("safe")).await.unwrap();
+        let report = backup.verify(Default::default(), &update_once("safe")).await.unwrap();
+        assert!(report.damage.is_empty() && report.unchecked.is_empty(), "{report:?}");
+        let backup = Backup::open(open("copy")).await.unwrap();
+        let outcome = backup
+            .restore(&open("new"), None, u64::MAX, &mut Vec::new(), &update_once("copy"))
+            .await;
+        assert!(outcome.err().unwrap().to_string().ends_with("try again"));
+    });
+}
+
+#[test]
+fn a_restore_heeds_the_later_purges_and_revocations_in_either_reused_store() {
+    let cluster = Cluster::small();
+    cluster.land("Leak", &[("key", "secret")]);
+    let [ada, olga, _] = ["ada", "olga", "pat"].map(|name| Person::named(&cluster, name));
+    cluster.run("token revoke pat").ok();
+    let pat = Person::named(&cluster, "pat");
+    for id in ["open", "landed"] {
+        let version = ada.save(id, &[(id, id)]);
+        [&olga, &pat].iter().for_each(|voter| drop(voter.vote(id, &version, "approve")));
+    }
+    ada.submit("landed").ok();
+    cluster.land("Clean", &[("key", "clean")]);
+    cluster.shell("trunkline backup safe; trunkline token revoke olga").ok();
+    cluster.purge("key", 1);
+    cluster.wait_until_erased();
+    cluster.shell("trunkline down --dir cluster; cp -a cluster/blobs old").ok();
+
+    cluster.write("second.toml", "[store]\nfolder = 'empty'\n[second_store]\nfolder = 'old'\n");
+    cluster.write("first.toml", "[store]\nfolder = 'old'\n");
+    ["second.toml", "first.toml"].into_iter().fold(cluster, |cluster, file| {
+        let cluster = destroy_and_restore(cluster, &format!("safe --store {file}"));
+        assert_eq!(cluster.run("cat key --at 1 --json").error_json(1)["error"], "purged");
+        let [open, landed] = ["open", "landed"].map(|id| Person::admin(&cluster).draft(id));
+        assert_eq!([&open["reviews"][0]["by"], &landed["reviews"][0]["by"]], ["pat", "olga"]);
+        cluster
+    });
 }

@@ -535,7 +535,12 @@ fn a_restore_that_only_lists_old_contents_still_fills_an_older_copy_of_the_store
         let (backup, store) =
             (trunkline_backup::Backup::open(open("safe")).await.unwrap(), open("older-copy"));
         assert_eq!(
-            backup.restore(&store, 1, &mut Vec::new(), &|_| ()).await.unwrap().unread_through.0,
+            backup
+                .restore(&store, None, 1, &mut Vec::new(), &|_| ())
+                .await
+                .unwrap()
+                .unread_through
+                .0,
             6
         );
         for id in ["one", "later", &large_text()].map(first_object) {

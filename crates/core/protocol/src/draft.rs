@@ -578,4 +578,7 @@ pub struct LogPosition {
     /// The cluster's feature level.
     #[n(6)]
     pub feature_level: u32,
+    /// The highest serial of any revocation, or 0. It is `None` if that is unknown.
+    #[n(7)]
+    pub last_revocation: Option<u64>,
 }

@@ -4,7 +4,7 @@
 use trunkline_model::{ChangeId, codec};
 use trunkline_protocol::{LogPosition, Result, VoidedEvents};
 use trunkline_repo::RequestContext;
-use trunkline_state::{StateInfo, Tables, disk_error, records_after};
+use trunkline_state::{StateInfo, Tables, disk_error, records_after, revocations};
 
 use crate::Host;
 
@@ -24,7 +24,7 @@ pub async fn voided_events(
     let revocations_version = info.revocations_version;
     let mut page = VoidedEvents { revocations_version, ..Default::default() };
     if revocations_version == 0 && info.was_restored.is_none() {
-        return Ok(VoidedEvents { position: Some(position_of(&info)), ..page });
+        return Ok(VoidedEvents { position: Some(position_of(&info, 0)), ..page });
     }
     let read = move |_: &dyn Host, live: &dyn Tables| {
         let mut read_bytes = 0;
@@ -45,13 +45,16 @@ pub async fn voided_events(
                 break;
             }
         }
-        page.position = Some(position_of(&StateInfo::read(live).map_err(disk_error)?));
+        let last_revocation =
+            revocations(live).map_err(disk_error)?.into_values().max().unwrap_or(0);
+        page.position =
+            Some(position_of(&StateInfo::read(live).map_err(disk_error)?, last_revocation));
         Ok(page)
     };
     host.compute(&context.budget, read).await
 }
 
-fn position_of(info: &StateInfo) -> LogPosition {
+fn position_of(info: &StateInfo, last_revocation: u64) -> LogPosition {
     LogPosition {
         feeds: info.feeds_end(),
         week: info.week(),
@@ -60,5 +63,6 @@ fn position_of(info: &StateInfo) -> LogPosition {
         hooks_version: info.hooks_version,
         tombstone_count: info.tombstone_count().unwrap_or(0),
         feature_level: info.feature_level,
+        last_revocation: Some(last_revocation),
     }
 }

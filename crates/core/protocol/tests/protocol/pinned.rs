@@ -491,6 +491,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                     hooks_version: Some(7),
                     tombstone_count: 8,
                     feature_level: 9,
+                    last_revocation: Some(10),
                 }),
                 ..Default::default()
             },

@@ -22,6 +22,11 @@ const DELETES_AT_ONCE: usize = 16;
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
 impl BlobStore {
+    /// The permanent area, and each week of staging that holds anything.
+    pub async fn areas(&self) -> Result<Vec<Area>, Error> {
+        self.list(SingleStore::areas).await
+    }
+
     /// Durably keeps a copy of a tombstone among the named values in `folder`.
     pub async fn put_tombstone(&self, folder: &str, tombstone: &Tombstone) -> Result<(), Error> {
         let (name, bytes) =
@@ -59,12 +64,6 @@ impl BlobStore {
         Ok(found.into_iter().collect())
     }
 
-    /// Runs [`Self::put_tombstones`] and then [`Self::delete_purged`].
-    pub async fn erase(&self, folder: &str, tombstones: &Tombstones) -> Result<(), Error> {
-        self.put_tombstones(folder, tombstones).await?;
-        self.delete_purged(tombstones).await
-    }
-
     /// [Learns](Self::learn) the tombstones, and copies those to `folder` that it lacks.
     pub async fn put_tombstones(&self, folder: &str, tombstones: &Tombstones) -> Result<(), Error> {
         if tombstones.is_empty() {
@@ -92,7 +91,7 @@ impl BlobStore {
         Ok(())
     }
 
-    /// Like [`Self::erase`], for a trunk's store. It succeeds only if each store does.
+    /// Copies a trunk's tombstones to its store, and deletes their objects. It succeeds only if each store does.
     ///
     /// An object is deleted only if every trunk with a claim on the store has purged it. The result names
     /// the trunks for which a content has stayed.
@@ -128,6 +127,12 @@ fn named_content(name: &str) -> Option<ContentId> {
 }
 
 impl SingleStore {
+    async fn areas(&self) -> Result<Vec<Area>, Error> {
+        let weeks = self.list_named(staging::PREFIX).await?;
+        let weeks = weeks.iter().filter_map(|week| week.parse().ok().map(Area::Staging));
+        Ok(weeks.chain([Area::Permanent]).collect())
+    }
+
     /// Deletes the keys that each of these sets has given up for good.
     async fn delete_purged_by_all(&self, sets: &[&Tombstones]) -> Result<(), Error> {
         let mut objects = sets[0].objects().clone();
@@ -138,10 +143,8 @@ impl SingleStore {
         if *self.puts_under_way.read().await != sets[0].len() {
             *self.puts_under_way.write().await = sets[0].len();
         }
-        let weeks = self.list_named(staging::PREFIX).await?;
-        let weeks = weeks.iter().filter_map(|week| week.parse().ok().map(Area::Staging));
         let (objects, mut keys) = (Arc::new(objects), Vec::new());
-        for area in weeks.chain([Area::Permanent]) {
+        for area in self.areas().await? {
             for &id in objects.iter() {
                 let newest = sets.iter().map(|set| set.generation(id)).min().unwrap_or(0);
                 keys.extend((0..=newest).map(|generation| area.key(id, generation)));

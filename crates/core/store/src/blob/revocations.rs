@@ -75,7 +75,7 @@ impl StoredRevocations {
         self.store.put_tombstones(&self.folder, tombstones).await
     }
 
-    /// See [`BlobStore::erase`]. This also fails if a content has stayed for another trunk.
+    /// Stores the tombstones, and deletes their objects. This also fails if a content has stayed for another trunk.
     pub async fn erase(&self, tombstones: &Tombstones) -> Result<(), Error> {
         match self.store.erase_for(self.trunk, tombstones).await?.first() {
             None => Ok(()),
@@ -119,6 +119,13 @@ impl StoredRevocations {
         self.store.put_named(&format!("{}/{CLOSED}", self.folder), Default::default()).await?;
         let keys = self.store.list_named(&self.folder).await?;
         self.read_listed(&keys, known).await
+    }
+
+    /// The names in the stored revocations whose serials are above `serial`.
+    pub async fn names_revoked_after(mut self, serial: u64) -> Result<Vec<String>, Error> {
+        let mut keys = self.store.list_named(&self.folder).await?;
+        keys.retain(|key| key.parse().is_ok_and(|through: u64| through > serial));
+        Ok(self.read_listed(&keys, &Revocations::default()).await?.0.into_keys().collect())
     }
 
     async fn read_listed(

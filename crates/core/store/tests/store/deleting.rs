@@ -32,7 +32,8 @@ async fn no_late_erasure_takes_a_chunk_that_has_returned_and_none_that_is_purged
                 None => purges[number].insert(purge_of(step, chunks)).clone(),
             };
             let known = history[history.len() - 1].union(&Tombstones::from_iter([record]));
-            store.erase("tombstones", &known).await.unwrap();
+            store.put_tombstones("tombstones", &known).await.unwrap();
+            store.delete_purged(&known).await.unwrap();
             store.put(&object(number)).await.unwrap();
             history.push(known);
 
