@@ -143,7 +143,6 @@ def shared_node_cache(it):
         with open(first[1] / path, "r+") as file:
             file.write("changed")
     it.do("token", "revoke", thief)
-    time.sleep(5.5)
     code, top = check_out(thief)
     it.observe(
         "P113 P117",

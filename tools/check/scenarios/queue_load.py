@@ -153,7 +153,7 @@ class QueueLoad(Workload):
 
     def replace_a_token(self) -> None:
         name, events_before = self.rng.choice([*OWNERS, "ci"]), len(self.feed)
-        if self.attempt("token", "revoke", name)[0] == 0:
+        if self.attempt("token", "revoke", name, "--no-wait")[0] == 0:
             self.revocations.append({"name": name, "events_before": events_before, "head_after": self.newest()})
         self.rig.tokens[name] = self.do("token", "create", "--name", name, "--role", "land")["token"]
 

@@ -94,14 +94,14 @@ class Release:
         id, version = self.save(self.stranger)
         for who in self.agent, self.limited, "namesake", self.stranger, self.leaver:
             self.actor.approve(id, version, who)
-        self.actor.do("token", "revoke", self.leaver)
+        self.actor.do("token", "revoke", self.leaver, "--no-wait")
         self.submit(id)
 
     def pass_for_a_former_administrator(self) -> None:
         name = self.actor.person("boss", role="admin")
         id, version = self.save(self.stranger)
         self.actor.approve(id, version, name)
-        self.actor.do("token", "revoke", name)
+        self.actor.do("token", "revoke", name, "--no-wait")
         self.submit(id)
         self.actor.approve(id, version, self.actor.person("boss"))
         self.submit(id)

@@ -18,6 +18,10 @@ use crate::working_copy::{path_text, paths_json};
 /// Covers a heartbeat that was on its way, and the time that a node takes to end open downloads.
 const LEASE_MARGIN: Duration = Duration::from_secs(5);
 
+/// Git gateways, search nodes, node caches and their peers confirm nothing, and follow a regional cache
+/// within this time.
+const DOWNSTREAM_DELAY: Duration = Duration::from_secs(5);
+
 /// The cluster has no record of these tokens, and cannot tell whether any of them is still valid.
 const UNLISTED: &str = "This list leaves out the tokens that `init` and `up` wrote, and any that were \
     created before the cluster reached feature level 2. `token revoke NAME` ends those too.";
@@ -88,8 +92,8 @@ enum Action {
     List,
     /// Revoke every token with a given name, or one token
     ///
-    /// The tokens cannot land from that moment on. The command returns once no replica or regional cache
-    /// can serve their reads, which takes about a minute if one is down or cut off. A token that is created later with the same name is valid.
+    /// The tokens cannot land from that moment on. The command returns once no node
+    /// can serve their reads. That takes 5 seconds, or about a minute more if a node is down or cut off. A token that is created later with the same name is valid.
     Revoke {
         /// The name that the tokens were created with, or `CREATOR/NAME` as reviews and `audit` show it
         #[arg(required_unless_present = "serial")]
@@ -99,7 +103,7 @@ enum Action {
         /// `token list`, `audit` and the nodes' access logs show serial numbers.
         #[arg(long, value_name = "S", conflicts_with = "name")]
         serial: Option<u64>,
-        /// Return even if some nodes have not confirmed the revocation, and name those nodes
+        /// Return while some nodes may still serve reads, and name those that have not confirmed the revocation
         #[arg(long)]
         no_wait: bool,
     },
@@ -192,8 +196,22 @@ async fn revoke(context: &Context, client: &Client, name: &str, no_wait: bool) -
     context.ui.result(&answer, text)
 }
 
-/// Waits until every node has confirmed a revocation, or must have stopped serving for lack of news.
+/// Waits until no node can serve the revoked tokens.
 async fn wait_for_nodes(context: &Context, client: &Client, reply: AdminReply, no_wait: bool) {
+    wait_for_confirmations(context, client, reply, no_wait).await;
+    if !no_wait {
+        sleep(DOWNSTREAM_DELAY).await;
+    }
+}
+
+/// Waits until every replica and regional cache has confirmed a revocation, or must have stopped serving
+/// for lack of news.
+async fn wait_for_confirmations(
+    context: &Context,
+    client: &Client,
+    reply: AdminReply,
+    no_wait: bool,
+) {
     let AdminReply::UninformedNodes { version, names } = reply else {
         return context.ui.note(
             "Warning: until the cluster's upgrade is complete, a node that is cut off can serve the \

@@ -273,8 +273,12 @@ async fn slow_blames(target: &Target) -> Result<Findings> {
     let revoke = async {
         sleep(target.length / 2).await;
         for name in names {
-            trunkline(&target.admin, &target.dir.join("admin-cache"), &["token", "revoke", name])
-                .await?;
+            trunkline(
+                &target.admin,
+                &target.dir.join("admin-cache"),
+                &["token", "revoke", name, "--no-wait"],
+            )
+            .await?;
         }
         anyhow::Ok(())
     };

@@ -9,7 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags, StatVfsMountFlags};
 use rustix::io::Errno;
@@ -162,13 +162,7 @@ fn cached_contents_need_a_token_that_the_cluster_accepts_now() {
     });
     overlay.call(&FetchLayers {}, &[]).unwrap();
     machine.cluster.run("token revoke ci").ok();
-    let deadline = Instant::now() + Duration::from_secs(5);
-    wait_until("the token reads nothing", || {
-        let is_late = Instant::now() > deadline;
-        let is_refused = everything(&machine.token) == [Some(ErrorCode::Unauthenticated); 5];
-        assert!(is_refused || !is_late, "a revoked token read after 5 s");
-        is_refused
-    });
+    assert_eq!(everything(&machine.token), [Some(ErrorCode::Unauthenticated); 5]);
     assert_eq!(
         code(plain.call(&SendContents { kept: None }, &[])),
         Some(ErrorCode::Unauthenticated)

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -156,11 +156,5 @@ fn a_revoked_token_reads_nothing_from_a_peer_five_seconds_later() {
     assert!(runtime.block_on(bytes_from(&peer, &client, &ids[..1])) > 2000);
 
     cluster.run("token revoke ci").ok();
-    let revoked_at = Instant::now();
-    wait_until("the peer refuses the caller", || {
-        let asked_after = revoked_at.elapsed();
-        let is_refused = runtime.block_on(bytes_from(&peer, &client, &ids[..1])) == 0;
-        assert!(is_refused || asked_after < Duration::from_secs(5));
-        is_refused
-    });
+    assert_eq!(runtime.block_on(bytes_from(&peer, &client, &ids[..1])), 0);
 }
