@@ -14,7 +14,9 @@ use crate::{KeyRange, Outcome, Refusal, Reply, Table, Tables, TokenId, TokenReco
 const REVOKED_PREFIX: &[u8] = b"revoked/";
 const INFORMED_PREFIX: &[u8] = b"informed/";
 const RECORD_PREFIX: &[u8] = b"token/";
-/// Each new token removes up to this many expired ones, so the list shrinks faster than it grows.
+/// From this level on, the list keeps expired tokens. Only one replica's clock said that they had expired.
+const LASTING_LIST_FEATURE_LEVEL: u32 = 6;
+/// Below that level, each new token removes up to this many expired ones.
 const EXPIRED_PER_RECORD: usize = 4;
 
 /// The list is sorted by expiry, so that the expired tokens come first.
@@ -34,7 +36,7 @@ pub fn token_records(
 pub(crate) fn record(state: &mut Transaction<'_>, new: &TokenRecord) -> io::Result<()> {
     let oldest = token_records(state, (Timestamp(0), 0)).take(EXPIRED_PER_RECORD);
     for old in oldest.collect::<io::Result<Vec<_>>>()? {
-        if old.expires < new.created {
+        if old.expires < new.created && state.info.feature_level < LASTING_LIST_FEATURE_LEVEL {
             state.set(Table::Metadata, &record_key(old.expires, old.serial), None);
         }
     }

@@ -115,6 +115,11 @@ fn a_new_token_in_the_list_removes_only_those_that_have_expired() {
         |cursor| Vec::from_iter(token_records(&trunk.0, cursor).map(|it| it.unwrap().serial));
     assert_eq!(after((Timestamp(0), 0)), [3, 4, 1]);
     assert_eq!(after((Timestamp(20), 4)), [1]);
+
+    trunk.command(Command::RaiseFeatureLevel(6)).unwrap();
+    trunk.command(record(5, 9000, 9999)).unwrap();
+    let count = token_records(&trunk.0, (Timestamp(0), 0)).count();
+    assert_eq!(count, 4, "a proposer's clock may be ahead, so it removes nothing");
 }
 
 #[test]
