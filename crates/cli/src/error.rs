@@ -67,6 +67,11 @@ impl CommandError {
         CommandError::new(Kind::NothingFound, "nothing matches")
     }
 
+    /// Whether it tells the user to run the command again.
+    pub fn is_temporary(&self) -> bool {
+        self.exit_code() == 75
+    }
+
     /// Whether nothing should be printed about it.
     pub fn is_silent(&self) -> bool {
         matches!(self.kind, Kind::NothingFound)

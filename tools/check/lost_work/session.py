@@ -272,6 +272,10 @@ class Session:
             # A later edit of a conflicted file waits outside the folder, and must return with the abort.
             self.command("pull", "--abort")
             lost -= marks(self.disk().values())
+        elif lost and lost <= marks(edited.get(path) for path in self.status["set_aside"]):
+            # Without a pull to abort, the edit must return when the command is taken back.
+            self.command("undo")
+            lost -= marks(self.disk().values())
         expect(not lost, f"finishing a killed command drops later edits: {words} {lost}")
 
     def recover(self, is_offline: bool) -> None:

@@ -6,7 +6,7 @@ use trunkline_working_copy::MarkerPolicy;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
-use crate::working_copy::{CurrentWorkingCopy, paths_json};
+use crate::working_copy::{CurrentWorkingCopy, end_conflicts_once, paths_json};
 
 /// Mark conflicts as resolved, keeping the files as they are now
 ///
@@ -27,8 +27,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
     let markers = if args.keep_markers { MarkerPolicy::Keep } else { MarkerPolicy::Refuse };
     let mut working_copy = current.open_to_change()?;
-    let paths =
-        working_copy.resolve(&current.select_known(&working_copy, &args.paths)?, markers)?;
+    let selection = current.select_known(&working_copy, &args.paths)?;
+    let paths = end_conflicts_once(&mut working_copy, |it| it.resolve(&selection, markers))?;
     let text = format!("Resolved {}.", count(paths.len(), "conflict"));
     context.ui.result(&json!({"resolved": paths_json(&paths)}), text)
 }

@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::context::Context;
 use crate::error::Result;
 use crate::render::count;
-use crate::working_copy::{CurrentWorkingCopy, paths_json};
+use crate::working_copy::{CurrentWorkingCopy, end_conflicts_once, paths_json};
 
 /// Take back uncommitted changes
 ///
@@ -24,7 +24,8 @@ pub struct Args {
 pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
     let mut working_copy = current.open_to_change()?;
-    let paths = working_copy.revert(&current.select_known(&working_copy, &args.paths)?)?;
+    let selection = current.select_known(&working_copy, &args.paths)?;
+    let paths = end_conflicts_once(&mut working_copy, |it| it.revert(&selection))?;
     current.note_left_out(&working_copy)?;
     let text = format!("Reverted {}.", count(paths.len(), "file"));
     context.ui.result(&json!({"reverted": paths_json(&paths)}), text)

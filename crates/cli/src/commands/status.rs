@@ -79,6 +79,7 @@ pub fn run(context: &Context, args: Args) -> Result {
             "commits": working_copy.stack().into_iter().map(describe).collect::<Value>(),
             "conflicts": paths_json(&Vec::from_iter(unresolved.into_keys())),
             "resolved": paths_json(&resolutions),
+            "set_aside": paths_json(&Vec::from_iter(working_copy.waiting_paths().into_iter().cloned())),
             "land_unsettled": is_cut_short,
             "unfinished_pull": pull.as_ref().map(|pull| json!({
                 "old_base": pull.old_base,

@@ -1,4 +1,5 @@
 use serde_json::json;
+use trunkline_working_copy::{Command, LogEntry};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -17,26 +18,26 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let mut working_copy = current.open_to_change()?;
+    let working_copy = current.open_to_change()?;
     let (number, text) = match args.to {
-        Some(number) => {
-            working_copy.restore(number)?;
-            (number, format!("Went back to before operation {number}."))
-        }
+        Some(number) => (number, format!("Went back to before operation {number}.")),
         None => {
-            let undone = working_copy.undo()?;
-            (
-                undone.number,
-                format!(
-                    "Undid operation {}, {}.",
-                    undone.number,
-                    command_text(undone.command, working_copy.origin())
-                ),
-            )
+            let LogEntry { number, command, .. } = working_copy.next_to_undo()?;
+            let command = command_text(command, working_copy.origin());
+            (number, format!("Undid operation {number}, {command}."))
         }
     };
-    current.note_hidden_files(&working_copy)?;
-    current.note_displaced(working_copy.just_displaced());
-    current.note_conflicts(&working_copy)?;
-    context.ui.result(&json!({"operation": number, "seq": working_copy.origin().base}), text)
+    let mut base = working_copy.base_before(number);
+    let is_final = |command| matches!(command, Command::Undo(_));
+    current.change_once(working_copy, is_final, |working_copy| {
+        match args.to {
+            Some(number) => working_copy.restore(number)?,
+            None => drop(working_copy.undo()?),
+        }
+        base = working_copy.origin().base;
+        current.note_hidden_files(working_copy)?;
+        current.note_displaced(working_copy.just_displaced());
+        current.note_conflicts(working_copy)
+    })?;
+    context.ui.result(&json!({"operation": number, "seq": base}), text)
 }

@@ -4,6 +4,7 @@ mod current_folder;
 mod editor;
 mod global_ignore;
 mod host;
+mod once;
 mod paths;
 mod report;
 
@@ -25,6 +26,7 @@ use crate::render::{count, harmless};
 
 pub use editor::ask_for_message;
 pub use host::NodeHost;
+pub use once::end_conflicts_once;
 pub use paths::{from_here, locate, select};
 pub use report::{
     command_text, commit_json, commit_line, conflicts, doubtful_move_hints, doubtful_move_line,
@@ -203,6 +205,13 @@ impl<'a> CurrentWorkingCopy<'a> {
                 "The machine went down before this checkout was synced, which may be why {} \
                  changed. `trunkline revert` restores one, and `trunkline resolve` keeps the change.",
                 count(uncertain.len(), "file")
+            ));
+        }
+        for path in working_copy.just_set_aside() {
+            self.context.ui.note(format_args!(
+                "An interrupted command has brought a conflict into {}. Your later edit is set \
+                 aside, and comes back when you have resolved that conflict.",
+                path_text(path)
             ));
         }
         if let missing @ 1.. = working_copy.maybe_not_copied().len() {

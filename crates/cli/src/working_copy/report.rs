@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use trunkline_model::{ChangeId, Layer, RepoPath};
 use trunkline_protocol::{ErrorCode, NewChangeset};
 use trunkline_working_copy::{
-    Command, DoubtfulMove, Error, NeededConversion, Origin, UnfinishedPull, short_id,
+    Command, DoubtfulMove, Error, LaterChange, NeededConversion, Origin, UnfinishedPull, short_id,
 };
 
 use crate::error::{CommandError, Result};
@@ -354,7 +354,15 @@ impl From<Error> for CommandError {
                 "make room, allow the write, or end the mount there (`trunkline bypass --undo`); the next command then finishes"
             }
             Error::NotInBase { .. } => "`trunkline pull` brings in newer lands",
-            Error::LostGoingBack(..) => "to look at that number, run `trunkline mount DIR --at N`",
+            Error::LostGoingBack(_, LaterChange::LandAfter(_)) => {
+                "to look at that number, run `trunkline mount DIR --at N`"
+            }
+            Error::LostGoingBack(_, LaterChange::Operation(_)) => {
+                "`trunkline undo --to N` goes back without your edits, and `trunkline undo` then returns to them"
+            }
+            Error::LostGoingBack(_, LaterChange::Commit) => {
+                "nothing was changed; amend that later commit with this file, and name only the other files here"
+            }
             Error::NotSelected(_) => "`trunkline paths` lists them",
             Error::Io { .. }
             | Error::BeyondHead { .. }

@@ -333,6 +333,9 @@ pub(crate) fn displaced_folder(disk: &Disk, base: Seq) -> PathBuf {
 /// The name of a folder of displaced files that a program wrote to just as they were replaced.
 pub(crate) const OVERWRITTEN: &str = "overwritten";
 
+/// The name of a folder of displaced files that hold what lost lands wrote.
+pub(crate) const LOST_BASE: &str = "lost-base";
+
 /// The folders of displaced files that hold the only copy of some work, and that are not empty.
 pub(crate) fn sole_copy_folders(disk: &Disk) -> Result<Vec<PathBuf>> {
     let list = |folder: &Path| match fs::read_dir(folder) {
@@ -345,7 +348,7 @@ pub(crate) fn sole_copy_folders(disk: &Disk) -> Result<Vec<PathBuf>> {
     for base in list(&disk.state_folder().join("displaced"))? {
         for folder in list(&base)? {
             let name = folder.file_name().unwrap_or_default().to_string_lossy();
-            let kinds = ["aborted", "dropped", "replaced", OVERWRITTEN];
+            let kinds = ["aborted", "dropped", "replaced", OVERWRITTEN, LOST_BASE];
             let is_sole = kinds.iter().any(|kind| name.contains(kind));
             if is_sole && !list(&folder)?.is_empty() {
                 folders.push(folder);

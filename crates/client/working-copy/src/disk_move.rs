@@ -14,6 +14,7 @@ use crate::disk::{Disk, DiskEntry, SyncMethod, folders_above};
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::hash_cache::Rechunker;
+use crate::held_open::{self, refuses_lease};
 use crate::parallel;
 use crate::staging::{Slot, Staging, new_file};
 use crate::state::DiskMove;
@@ -128,15 +129,22 @@ impl Mover<'_> {
         Ok(leftovers)
     }
 
-    /// Removes each replaced file right after a last look at it. Gives the steps whose replaced files have
-    /// changed, and so stay in their slots. No saved move may need the slots.
+    /// Removes each replaced file right after a last look at it, unless it is open for writing. Gives the
+    /// steps whose replaced files have changed, and so stay in their slots. No saved move may need the slots.
     pub(crate) fn discard_old_files(&self, steps: &[FileEdit]) -> Result<Vec<FileEdit>> {
         let staging = self.staging(self.operation);
-        let raced =
-            parallel::map(steps, 32, |step| match staging.read(std::slice::from_ref(step))?[..] {
-                [Slot::Changed] => Ok(Some(step.clone())),
-                _ => staging.empty(&[step]).map(|()| None),
-            })?;
+        let raced = parallel::map(steps, 32, |step| {
+            // In the other order, a program could write and close the file between the two looks.
+            let is_open = step.old.is_some()
+                && refuses_lease(&staging.slot(step))
+                && !refuses_lease(&staging.closed_file());
+            match staging.read(std::slice::from_ref(step))?[..] {
+                [Slot::Changed] => return Ok(Some(step.clone())),
+                [Slot::Old] if is_open => held_open::keep(self.disk, step, &staging.slot(step))?,
+                _ => staging.empty(&[step])?,
+            }
+            Ok(None)
+        })?;
         Ok(raced.into_iter().flatten().collect())
     }
 

@@ -102,10 +102,8 @@ pub enum Error {
     },
     /// On an older base, a part of the local work would change nothing, and would be lost on the way
     /// forward again.
-    #[error(
-        "your change to {0} undoes part of a land after {1}, so going back to {1} would lose it"
-    )]
-    LostGoingBack(RepoPath, Seq),
+    #[error("your change to {path} undoes part of {rest}", path = .0, rest = .1.and_its_loss())]
+    LostGoingBack(RepoPath, LaterChange),
     /// A file of ignore rules would take too much memory and time.
     #[error("{0} is larger than {limit} MiB", limit = RULES_BYTES_MAX >> 20)]
     RulesTooLarge(RepoPath),
@@ -238,6 +236,29 @@ pub enum Error {
     /// Only a whole selected path can be removed from a checkout, not a part of it.
     #[error("{0} is not one of the checkout's paths, or a folder above some")]
     NotSelected(RepoPath),
+}
+
+/// A change that the user's work was written on, and that a command would take from beneath that work.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LaterChange {
+    /// A land after this number.
+    LandAfter(Seq),
+    /// The command that `undo` would take back, whose first operation has this number.
+    Operation(u64),
+    /// A commit above the one that would be amended.
+    Commit,
+}
+
+impl LaterChange {
+    fn and_its_loss(self) -> String {
+        match self {
+            Self::LandAfter(seq) => {
+                format!("a land after {seq}, so going back to {seq} would lose it")
+            }
+            Self::Operation(number) => format!("operation {number}, so `undo` would lose it"),
+            Self::Commit => "a later commit, so amending an earlier one would lose it".to_owned(),
+        }
+    }
 }
 
 impl Error {

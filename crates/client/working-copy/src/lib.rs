@@ -18,6 +18,7 @@
 //! | `disk_move` | Moves the working files from one tree to another |
 //! | `scan`, `merge`, `renames`, `lineage`, `patch` | Compare the working files with a tree, and files with each other |
 //! | `moves` | Finds the moves that cross an ignore rule, and those of submodule links |
+//! | `held_open` | Replaced files that a program may still write to |
 //! | `staging` | The new files of a move, and the record of which steps were made |
 //! | `checked_files` | The files that a release may remove |
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
@@ -34,6 +35,7 @@ mod disk_move;
 mod error;
 mod files;
 mod hash_cache;
+mod held_open;
 mod host;
 mod ignores;
 mod limits;
@@ -55,7 +57,7 @@ mod working_copy;
 pub use checked_files::CheckedFiles;
 pub use contents::ContentStore;
 pub use disk::{STATE_FOLDER, SYNC_ATTRIBUTE};
-pub use error::{DoubtfulMove, Error, Result, UnfinishedPull, unless_purged};
+pub use error::{DoubtfulMove, Error, LaterChange, Result, UnfinishedPull, unless_purged};
 pub use files::{FileEdit, Rename};
 pub use host::{ChangedPaths, WorkingCopyHost, edits_between};
 pub use limits::TEXT_BYTES_MAX;

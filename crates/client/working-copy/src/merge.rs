@@ -52,6 +52,26 @@ impl Merger<'_> {
         driver: impl Fn() -> Result<MergeDriver>,
         labels: impl Fn() -> Labels,
     ) -> Result<Merged> {
+        self.merge_resolving(versions, text::Conflict::default(), driver, labels)
+    }
+
+    /// Like [`Self::merge`], but takes our side wherever the two sides conflict.
+    pub(crate) fn merge_preferring_ours(self, versions: Versions) -> Result<Option<FileEntry>> {
+        let (overlaps, driver) = (text::Conflict::ResolveWithOurs, || Ok(MergeDriver::Text));
+        Ok(match self.merge_resolving(versions, overlaps, driver, Labels::default)? {
+            Merged::Clean(file) => file,
+            Merged::Markers(_) | Merged::Impossible => versions.ours,
+        })
+    }
+
+    /// `overlaps` says what the text driver does with lines that both sides have changed.
+    fn merge_resolving(
+        self,
+        versions: Versions,
+        overlaps: text::Conflict,
+        driver: impl Fn() -> Result<MergeDriver>,
+        labels: impl Fn() -> Labels,
+    ) -> Result<Merged> {
         let Versions { ancestor, ours, theirs } = versions;
         if let Some(file) = changed_side(ancestor, ours, theirs) {
             return Ok(Merged::Clean(file));
@@ -75,7 +95,7 @@ impl Merger<'_> {
             return Ok(clean(if id == our_id { our_file } else { their_file }));
         }
         let overlaps = match driver()? {
-            MergeDriver::Text => text::Conflict::default(),
+            MergeDriver::Text => overlaps,
             MergeDriver::Union => text::Conflict::ResolveWithUnion,
             MergeDriver::Manual => return Ok(Merged::Impossible),
         };

@@ -98,6 +98,11 @@ impl Staging<'_> {
         Ok(has(INTACT_MARKER)? || has(ALL_MADE_MARKER)?)
     }
 
+    /// A file beside the slots that no program has open.
+    pub(crate) fn closed_file(self) -> PathBuf {
+        self.folder().join(INTACT_MARKER)
+    }
+
     /// What the slot of each step holds.
     pub(crate) fn read(self, steps: &[FileEdit]) -> Result<Vec<Slot>> {
         let found = parallel::map(steps, 32, |step| identify(&self.slot(step)))?;
@@ -161,7 +166,7 @@ pub(crate) fn new_file(step: &FileEdit) -> Option<FileEntry> {
 }
 
 /// Gives `None` if nothing is in the slot, and `Some(None)` if something other than a file is.
-fn identify(slot: &Path) -> Result<Option<Option<FileEntry>>> {
+pub(crate) fn identify(slot: &Path) -> Result<Option<Option<FileEntry>>> {
     let found = match slot.symlink_metadata() {
         Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
         other => other.at(slot)?,

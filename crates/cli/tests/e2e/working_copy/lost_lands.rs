@@ -145,3 +145,16 @@ fn a_mount_of_a_lost_land_replays_its_work_and_overwrites_nothing_unseen() {
     let landed = cluster.shell("trunkline checkout all >&2; cd all; ls; cat a; xargs < moved").ok();
     assert_eq!(landed, "a\nadded\nmoved\nother\nboth\ntheirs 2 3 4 5 6 7 8 mine\n");
 }
+
+#[test]
+fn a_lost_land_in_a_file_with_later_edits_is_kept_and_stops_a_release() {
+    let mut cluster = before_a_loss();
+    Kind::Plain.make(&cluster, "work");
+    let work = "sed -i s/1/lost/ a; trunkline land -m Lost; sed -i s/9/later/ a";
+    cluster.shell(&format!("cd work; {work}")).ok();
+    cluster.lose_all_but_the_survivor();
+
+    cluster.shell("cd work; trunkline pull --reattach; trunkline land -m Later").ok();
+    assert_eq!(cluster.run("release work").code(), 1);
+    assert!(cluster.read("work/.trunkline/displaced/2/lost-base/a").starts_with("lost\n"));
+}

@@ -26,6 +26,7 @@ mod random;
 mod rebasing;
 mod releasing;
 mod renames;
+mod repeating;
 mod restacking;
 mod restored;
 mod reusing;

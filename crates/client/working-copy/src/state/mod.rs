@@ -55,6 +55,8 @@ pub(crate) struct State {
     unsaved: Option<(Command, Operation)>,
     /// Whether this command has made the newest operation, and `undo` could take that back.
     has_operated: bool,
+    /// The operations that this command has begun to save.
+    pub(crate) attempted: Vec<LogEntry>,
 }
 
 /// What a land asks of the trunk, beside its commits.
@@ -230,7 +232,14 @@ impl State {
         };
         // Joining another trunk changes the origin without an operation.
         let view = View { origin: head.origin.clone(), ..view };
-        Ok(State { stack: view.work.changesets()?, head, view, unsaved, has_operated: false })
+        Ok(State {
+            stack: view.work.changesets()?,
+            head,
+            view,
+            unsaved,
+            has_operated: false,
+            attempted: Vec::new(),
+        })
     }
 
     /// Writes the first operation of a converted state, so that further ones can follow it.
@@ -269,6 +278,7 @@ impl State {
         let fresh = HashSet::<_>::from_iter(files.filter(|file| !known.contains(file)));
         let content_bytes = fresh.iter().map(|file| file.size).sum();
         self.head.append(folder, command, &operation, content_bytes, self.has_operated)?;
+        self.attempted.extend(self.head.log.last());
         self.has_operated = match command {
             Command::LateEdits | Command::Renames => self.has_operated,
             Command::Repair | Command::Landed(_) | Command::Undo(_) => false,

@@ -208,7 +208,10 @@ impl Replay<'_> {
         let target = match (at_old_name, at_new_name) {
             (Some(_), None) => self.merge_edit(to, source.old, at_old_name, target)?,
             // Both sides have moved the file to the same name.
-            (None, Some(_)) => self.merge_edit(to, source.old, at_new_name, target)?,
+            (None, Some(_)) => {
+                let target = self.merge_edit(to, source.old, at_new_name, target)?;
+                return Ok((self.merge_edit(from, source.old, None, source)?, target));
+            }
             (None, None) if target.new.is_none() => target,
             (None, None) => self.oppose(to, target.new, None)?,
             // Another file has our new name, so the halves are merged separately.

@@ -1,6 +1,6 @@
 //! What each command does to the layers. All but [`Work::set_edits`] are followed by a replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{FileEntry, RepoPath, Selection};
 
@@ -151,18 +151,20 @@ impl Work {
     /// files that have landed without the change that was saved.
     ///
     /// What is left of an edit starts from the saved or the landed file, so a later backout of the land
-    /// stays in force. Wherever that cannot be done, only the user can tell what is meant to stay.
+    /// stays in force. Wherever that cannot be done, only the user can tell what is meant to stay. That
+    /// is so for a file that is `maybe_withdrawn`, and lacks something that has landed.
     pub(crate) fn subtract_land(
         &mut self,
         (base, index): (&FileList, usize),
         landed: &Outcomes,
         saved: &Outcomes,
+        maybe_withdrawn: &BTreeSet<RepoPath>,
         merger: &dyn FileMerge,
     ) -> Result<Vec<(RepoPath, FileEntry)>> {
         let (parent, mut replaced) = (self.tree_after(base, index), Vec::new());
         let edits = &mut self.stack[index].edits;
         // An amendment may have taken a file out of the commit, which undoes the saved change.
-        for path in saved.keys().filter(|path| landed.contains_key(*path)) {
+        for path in saved.keys().filter(|path| landed.contains_key(*path)).chain(maybe_withdrawn) {
             edits
                 .entry(path.clone())
                 .or_insert_with(|| Edit::between(parent.get(path), parent.get(path)));
@@ -199,7 +201,9 @@ impl Work {
                         .extend(edit.new.filter(|_| is_replaced).map(|file| (path.clone(), file)));
                     Edit::between(saved, edit.new)
                 }
-                None if is_within(edit.new, theirs)? => continue,
+                None if !maybe_withdrawn.contains(&path) && is_within(edit.new, theirs)? => {
+                    continue;
+                }
                 None if is_within(theirs, edit.new)? => Edit::between(theirs, edit.new),
                 None => Edit::between(theirs, edit.new).disputed(ConflictCause::Unconfirmed),
             };

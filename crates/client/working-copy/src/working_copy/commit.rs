@@ -5,7 +5,7 @@ use trunkline_protocol::{Freshness, NewChangeset};
 
 use super::WorkingCopy;
 use super::transaction::{Transaction, large_new_files};
-use crate::error::{Error, Result};
+use crate::error::{Error, LaterChange, Result};
 use crate::files::FileEdit;
 use crate::ignores::is_rules_path;
 use crate::renames;
@@ -71,7 +71,11 @@ impl WorkingCopy<'_> {
         transaction.after.pull_start = transaction.after.pull_start.or(pull_start);
         let (base, has_edits) = (self.bases(&transaction, [])?.new, !edits.is_empty());
         let mut work = std::mem::take(&mut transaction.after.work);
-        work.amend(&base, index, edits, &self.work_merger(&transaction))?;
+        let merger = self.work_merger(&transaction).going_back_before(Some(LaterChange::Commit));
+        if let Some(check) = merger.round_trip().filter(|_| index + 1 < work.stack.len()) {
+            work.clone().amend(&base, index, edits.clone(), &check)?;
+        }
+        work.amend(&base, index, edits, &merger)?;
         let commit = &mut work.stack[index];
         commit.edits.retain(|_, edit| edit.old != edit.new || !edit.is_plain());
         if has_edits {
@@ -82,6 +86,14 @@ impl WorkingCopy<'_> {
         }
         transaction.after.work = work;
         self.replay(&mut transaction, Renames::new())?;
+        // An amend only moves edits between layers, so nothing but a conflict may change a file.
+        let [before, after] = [&transaction.before.work, &transaction.after.work];
+        if before.is_settled()
+            && after.is_settled()
+            && let Some(lost) = before.shown(&base).edits_to(&after.shown(&base), &[]).pop()
+        {
+            return Err(Error::LostGoingBack(lost.path, LaterChange::Commit));
+        }
         self.finish(Command::Amend, transaction)?;
         if self.state.view.work.conflicts().len() > conflict_count {
             self.refuse_if_conflicted()?;

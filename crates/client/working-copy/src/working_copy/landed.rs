@@ -3,11 +3,12 @@
 //! A commit's change id lands when this working copy lands it, when its draft is submitted, or when a
 //! copy of the working copy lands it. The id says nothing about the files: the commit may have been
 //! amended since, and anyone may have saved another version. So only the commit's difference from the
-//! version that was last sent stays in the stack, under a new change id.
+//! version that was last sent stays in the stack, under a new change id. A draft's record has that
+//! version. For any other commit, the operation log may have it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{Change, ChangeId, Changes, Mode, Seq};
+use trunkline_model::{Change, ChangeId, Changes, Mode, RepoPath, Seq};
 
 use super::WorkingCopy;
 use super::commit::new_change_id;
@@ -17,15 +18,35 @@ use crate::files::FileList;
 use crate::host::edits_between;
 use crate::merge::{Labels, Merged, Versions};
 use crate::state::SavedVersion;
-use crate::work::{Outcomes, Work, short_id};
+use crate::work::{Layer, Outcomes, Work, short_id};
 
 /// The land of a commit's change id.
+#[derive(Default)]
 pub(super) struct Land {
     pub(super) landed: Outcomes,
     /// The files that this working copy last sent under that id, as far as they fit its base.
     pub(super) saved: Outcomes,
+    /// The landed files that may hold something which the user has taken out of the commit, if
+    /// `saved` cannot tell.
+    pub(super) maybe_withdrawn: BTreeSet<RepoPath>,
     /// Whether this working copy has saved or taken the commit's draft.
     pub(super) is_draft: bool,
+}
+
+impl Land {
+    /// The paths that an amendment may have taken out of the commit.
+    pub(super) fn former_paths(&self) -> impl Iterator<Item = &RepoPath> {
+        self.saved.keys().chain(&self.maybe_withdrawn)
+    }
+}
+
+/// What the operation log remembers of one commit.
+#[derive(Default)]
+struct LoggedVersions {
+    /// Each version's base and edits, oldest first.
+    layers: Vec<(Seq, Layer)>,
+    /// Whether the commit is older than the log.
+    lacks_oldest: bool,
 }
 
 impl WorkingCopy<'_> {
@@ -37,7 +58,7 @@ impl WorkingCopy<'_> {
         to: Seq,
     ) -> Result<BTreeMap<ChangeId, Land>> {
         let (mut lands, paths) = (BTreeMap::new(), work.paths());
-        for commit in work.changesets()? {
+        for (commit, local) in work.changesets()?.into_iter().zip(&work.stack) {
             let draft = self.refresh_draft(&commit)?;
             let seq = match &draft {
                 Some(draft) => draft.seq,
@@ -52,19 +73,82 @@ impl WorkingCopy<'_> {
             let is_own_land = record.zip(draft.as_ref()).is_some_and(|(record, draft)| {
                 record.owns_newest(draft) && draft.newest().digest == landed.digest()
             });
+            let mut maybe_withdrawn = BTreeSet::new();
             let mut saved = match record.and_then(|record| record.saved.as_ref()) {
                 // A restored trunk may end before the base of the saved version.
                 Some(SavedVersion { commit, base: Some(written_on), .. }) if *written_on <= to => {
                     self.saved_on(base, outcomes_of(&commit.changes), *written_on)?
                 }
                 _ if is_own_land => self.landed_on(base, outcomes_of(&landed), seq)?,
-                _ => Outcomes::new(),
+                _ if landed.is_empty() => Outcomes::new(),
+                _ => {
+                    let (versions, files) =
+                        (self.logged_versions(&commit.change_id)?, outcomes_of(&landed));
+                    let is_landed = |(written_on, edits): &&(Seq, Layer)| {
+                        let written = edits.iter().map(|(path, edit)| (path, &edit.new));
+                        *written_on < seq && written.eq(&files)
+                    };
+                    match versions.layers.iter().rfind(is_landed) {
+                        Some((written_on, _)) => self.saved_on(base, files, *written_on)?,
+                        None => {
+                            maybe_withdrawn =
+                                self.maybe_withdrawn(&versions, &local.edits, files)?;
+                            Outcomes::new()
+                        }
+                    }
+                }
             };
-            saved.retain(|path, _| self.origin().selection.covers(path) || paths.contains(path));
-            let land = Land { landed: outcomes_of(&landed), saved, is_draft: draft.is_some() };
+            let is_known = |path: &_| self.origin().selection.covers(path) || paths.contains(path);
+            saved.retain(|path, _| is_known(path));
+            maybe_withdrawn.retain(is_known);
+            let land = Land {
+                landed: outcomes_of(&landed),
+                saved,
+                maybe_withdrawn,
+                is_draft: draft.is_some(),
+            };
             lands.insert(commit.change_id, land);
         }
         Ok(lands)
+    }
+
+    fn logged_versions(&self, id: &ChangeId) -> Result<LoggedVersions> {
+        let (head, mut versions) = (&self.state.head, LoggedVersions::default());
+        for entry in &head.log {
+            let view = head.read(&self.disk.state_folder(), entry.number)?.before;
+            let shelved = view.shelves.values().map(|shelf| (shelf.base, &shelf.work));
+            for (base, work) in shelved.chain([(view.origin.base, &view.work)]) {
+                let commit = work.stack.iter().find(|commit| commit.change_id == *id);
+                versions.lacks_oldest |= commit.is_some() && *entry == head.log[0];
+                versions.layers.extend(commit.map(|commit| (base, commit.edits.clone())));
+                versions.layers.dedup();
+            }
+        }
+        Ok(versions)
+    }
+
+    /// The `landed` files that hold a change which an earlier version of the commit had, and which the
+    /// `present` version lacks.
+    fn maybe_withdrawn(
+        &self,
+        versions: &LoggedVersions,
+        present: &Layer,
+        landed: Outcomes,
+    ) -> Result<BTreeSet<RepoPath>> {
+        if versions.lacks_oldest {
+            return Ok(landed.into_keys().collect());
+        }
+        let mut paths = BTreeSet::new();
+        for (path, earlier) in versions.layers.iter().flat_map(|(_, layer)| layer) {
+            let Some(landed) = landed.get(path).filter(|_| earlier.is_plain()) else { continue };
+            let is_within = |outer| -> Result<bool> {
+                let versions = Versions { ancestor: earlier.old, ours: earlier.new, theirs: outer };
+                Ok(self.merger().merge_preferring_ours(versions)? == outer)
+            };
+            let now = present.get(path).map_or(earlier.old, |edit| edit.new);
+            paths.extend((!is_within(now)? && is_within(*landed)?).then(|| path.clone()));
+        }
+        Ok(paths)
     }
 
     /// Takes what has landed out of the transaction's commits, and gives the ids of their remainders.
@@ -80,11 +164,15 @@ impl WorkingCopy<'_> {
         let merger =
             self.work_merger(transaction).for_work_written_on(transaction.after.origin.base);
         for index in (0..work.stack.len()).rev() {
-            let Some(Land { landed, saved, .. }) = lands.get(&work.stack[index].change_id) else {
+            let Some(Land { landed, saved, maybe_withdrawn, .. }) =
+                lands.get(&work.stack[index].change_id)
+            else {
                 continue;
             };
             let folder = format!("{}-replaced", short_id(&work.stack[index].to_changeset()?));
-            for (path, file) in work.subtract_land((base, index), landed, saved, &merger)? {
+            for (path, file) in
+                work.subtract_land((base, index), landed, saved, maybe_withdrawn, &merger)?
+            {
                 replaced.extend((file.mode != Mode::Gitlink).then(|| (folder.clone(), path, file)));
             }
             let commit = &mut work.stack[index];

@@ -188,10 +188,16 @@ impl WorkingCopy<'_> {
         let base = self
             .bases(&transaction, raced.iter().map(|step| &step.path).chain(on_disk.keys()))?
             .new;
-        let merged = transaction.after.work.shown(&base);
-        // A merge into the new version may bring back what the user has removed from it.
-        let doubtful =
-            late_edits.iter().filter(|edit| is_uncertain && merged.get(&edit.path) != edit.new);
+        let (moved_to, merged) =
+            (transaction.before.work.shown(&base), transaction.after.work.shown(&base));
+        let merger = self.work_merger(&transaction).without_needing_the_trunk();
+        let goes_back = self.origin().base < start.origin.base;
+        // A merge into the new version may bring back what the user has removed from it. A merge into an
+        // older version may lose a part of the edit, and it is too late to refuse that.
+        let doubtful = late_edits.iter().filter(|edit| {
+            is_uncertain && merged.get(&edit.path) != edit.new
+                || goes_back && !merger.keeps_whole(edit, moved_to.get(&edit.path))
+        });
         let disputed = Vec::from_iter(doubtful.chain(&raced).map(|edit| edit.path.clone()));
         if !disputed.is_empty() {
             transaction.after.work.dispute(&base, &disputed);
@@ -219,7 +225,19 @@ impl WorkingCopy<'_> {
         if cause.command == Command::Pull && !transaction.after.work.is_settled() {
             transaction.after.pull_start.get_or_insert((cause.number, start.origin.base));
         }
+        let waits = |late: &FileEdit| {
+            let mut edits =
+                transaction.after.work.uncommitted().filter_map(|it| it.get(&late.path));
+            edits.any(|edit| edit.is_waiting && edit.new == late.new)
+        };
+        self.just_set_aside.extend(late_edits.into_iter().filter(waits).map(|edit| edit.path));
         self.append(Command::LateEdits, transaction)
+    }
+
+    /// The files that were edited while a command was bringing a conflict into them. Those edits have
+    /// just left the files, and come back when the conflicts are resolved.
+    pub fn just_set_aside(&self) -> &[RepoPath] {
+        &self.just_set_aside
     }
 
     /// Plans to move the untracked file or folder at `path` out of the way of the `wanted` tree.

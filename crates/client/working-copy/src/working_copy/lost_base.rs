@@ -14,15 +14,13 @@ use trunkline_model::{FileChange, Mode, RepoPath, Selection, Seq, TrunkId};
 
 use super::transaction::Transaction;
 use super::{PullOutcome, WorkingCopy, lock_and_load};
+use crate::contents::LOST_BASE;
 use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::WorkingCopyHost;
 use crate::state::{Command, LandStatus, Origin, State};
 use crate::work::{ConflictCause, Edit, Layer, Renames, Work};
-
-/// The name of the folder of displaced files that holds the lost base's versions.
-const LOST_BASE: &str = "lost-base";
 
 impl State {
     /// A draft's files exist only on its own base.
@@ -113,8 +111,9 @@ impl WorkingCopy<'_> {
     }
 
     fn finish_on_new_trunk(&mut self, mut transaction: Transaction) -> Result<()> {
-        // Nobody has deleted a file that was lost, so moving it only adds a file.
         let (base, work) = (self.bases(&transaction, [])?.new, &mut transaction.after.work);
+        let on_lost_base = work.clone();
+        // Nobody has deleted a file that was lost, so moving it only adds a file.
         let mut lost = BTreeSet::from_iter(work.changed_base_paths());
         lost.retain(|path| base.get(path).is_none());
         for (_, edit) in work.layers_mut().flatten() {
@@ -128,6 +127,13 @@ impl WorkingCopy<'_> {
         self.replay_with(&mut transaction, Renames::new(), |merger| {
             merger.without_needing_the_trunk()
         })?;
+        // A merge takes the lines of the lost lands out of a file that has local work too.
+        let merged = transaction.after.work.shown(&base);
+        for FileEdit { path, old, .. } in on_lost_base.shown(&base).edits_to(&merged, &[]) {
+            if let Some(file) = old.filter(|file| self.contents.is_local(file)) {
+                self.copy_displaced(self.origin().base, LOST_BASE, &path, file)?;
+            }
+        }
         self.finish(Command::Repair, transaction)
     }
 

@@ -1,12 +1,14 @@
 //! How a replay merges the files of one working copy: by their attributes, with labelled markers.
 
 use trunkline_git_format::attributes::MergeDriver;
-use trunkline_model::{FileChange, RepoPath, Seq};
+use trunkline_model::{FileChange, FileEntry, RepoPath, Seq};
 use trunkline_protocol::PathRevision;
 
 use super::WorkingCopy;
+use super::round_trip::RoundTrip;
 use super::transaction::Transaction;
-use crate::error::{Error, Result};
+use crate::error::{Error, LaterChange, Result};
+use crate::files::FileEdit;
 use crate::merge::{Labels, Merged, Versions};
 use crate::work::{FileMerge, Renames, subject};
 
@@ -25,6 +27,8 @@ pub(super) struct WorkMerger<'a> {
     new_base: Seq,
     /// Whether a version that cannot be fetched makes a conflict, and not a failure.
     is_lenient: bool,
+    /// What the files that are merged into lack, if the two bases do not tell.
+    later_change: Option<LaterChange>,
 }
 
 impl WorkingCopy<'_> {
@@ -37,40 +41,14 @@ impl WorkingCopy<'_> {
             old_base: transaction.before.origin.base,
             new_base: transaction.after.origin.base,
             is_lenient: false,
+            later_change: None,
         }
     }
 }
 
 impl FileMerge for WorkMerger<'_> {
     fn merge(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
-        let merger = self.working_copy.merger();
-        let merge = |versions| {
-            merger.merge_with(versions, || self.driver(path), || self.labels(path, label))
-        };
-        let merged = match merge(versions) {
-            // Without its ancestor, the file counts as added on both sides.
-            Err(Error::Trunk(cause)) if self.is_lenient || cause.is_missing_object() => {
-                match merge(Versions { ancestor: None, ..versions }) {
-                    Ok(Merged::Clean(_)) | Err(Error::Trunk(_)) => Merged::Impossible,
-                    other => other?,
-                }
-            }
-            other => other?,
-        };
-        // A merge drops the edits that both sides have made. That is right if they have landed, but on
-        // the way back to an older base it would lose them.
-        if let Merged::Clean(file) = merged
-            && self.new_base < self.old_base
-        {
-            let forward =
-                Versions { ancestor: versions.theirs, ours: file, theirs: versions.ancestor };
-            if let Merged::Clean(restored) = merger.merge(forward, Labels::default)?
-                && restored != versions.ours
-            {
-                return Err(Error::LostGoingBack(path.clone(), self.new_base));
-            }
-        }
-        Ok(merged)
+        self.merge_with_labels(path, versions, || self.labels(path, label))
     }
 
     fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
@@ -90,6 +68,49 @@ impl FileMerge for WorkMerger<'_> {
 }
 
 impl WorkMerger<'_> {
+    pub(super) fn merge_with_labels(
+        &self,
+        path: &RepoPath,
+        versions: Versions,
+        labels: impl Fn() -> Labels,
+    ) -> Result<Merged> {
+        let merger = self.working_copy.merger();
+        let merge = |versions| merger.merge_with(versions, || self.driver(path), &labels);
+        match merge(versions) {
+            // Without its ancestor, the file counts as added on both sides.
+            Err(Error::Trunk(cause)) if self.is_lenient || cause.is_missing_object() => {
+                match merge(Versions { ancestor: None, ..versions }) {
+                    Ok(Merged::Clean(_)) | Err(Error::Trunk(_)) => Ok(Merged::Impossible),
+                    other => other,
+                }
+            }
+            other => other,
+        }
+    }
+
+    /// The check that must pass before these merges, if they lead to older files.
+    pub(super) fn round_trip(&self) -> Option<RoundTrip<'_>> {
+        let of_bases =
+            (self.new_base < self.old_base).then_some(LaterChange::LandAfter(self.new_base));
+        self.later_change.or(of_bases).map(|later_change| self.round_trip_before(later_change))
+    }
+
+    fn round_trip_before(&self, later_change: LaterChange) -> RoundTrip<'_> {
+        RoundTrip { files: self.working_copy.merger(), work: self, later_change }
+    }
+
+    /// Whether `edit` is known to survive a merge into an `older` version of its file.
+    pub(super) fn keeps_whole(&self, edit: &FileEdit, older: Option<FileEntry>) -> bool {
+        let versions = Versions { ancestor: edit.old, ours: edit.new, theirs: older };
+        let check = self.round_trip_before(LaterChange::LandAfter(self.new_base));
+        check.merge(&edit.path, versions, "").is_ok()
+    }
+
+    /// For merges into files that lack a change which the edits were written on.
+    pub(super) fn going_back_before(self, later_change: Option<LaterChange>) -> Self {
+        WorkMerger { later_change, ..self }
+    }
+
     /// For a replay that must succeed although the trunk is unreachable, or lacks the old base.
     pub(super) fn without_needing_the_trunk(self) -> Self {
         WorkMerger { is_lenient: true, base_before_pull: None, old_base: self.new_base, ..self }

@@ -19,6 +19,7 @@ mod overlay_copy;
 mod power_cut;
 mod pull;
 mod release;
+mod round_trip;
 mod storing;
 mod tracking;
 mod transaction;
@@ -35,6 +36,7 @@ use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
 use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{DoubtfulMove, Error, Result, display_path};
 use crate::files::{FileEdit, FileList, Rename};
+use crate::held_open;
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
 use crate::lock::WorkingCopyLock;
@@ -74,6 +76,8 @@ pub struct WorkingCopy<'a> {
     /// The renames that this command has followed in a merge.
     just_followed: BTreeMap<RepoPath, RepoPath>,
     just_left_out: Vec<RepoPath>,
+    /// The files whose late edits this command has had to set aside.
+    just_set_aside: Vec<RepoPath>,
     /// What a blocked move has yet to put at each path.
     unmoved: Outcomes,
     /// See [`Self::promise_snapshot`].
@@ -215,12 +219,14 @@ impl<'a> WorkingCopy<'a> {
             just_added: Vec::new(),
             just_followed: BTreeMap::new(),
             just_left_out: Vec::new(),
+            just_set_aside: Vec::new(),
             unmoved: Outcomes::new(),
             owes_snapshot: false,
         };
         if let Err(error) = working_copy.resume_moving() {
             return working_copy.leave_move_unfinished(error);
         }
+        held_open::review(&working_copy.disk, &working_copy.contents, working_copy.origin().base)?;
         working_copy.remove_expired()?;
         working_copy.anchor()?;
         working_copy.replay_mount_from_lost_base()?;

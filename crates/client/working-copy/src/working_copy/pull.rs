@@ -115,7 +115,7 @@ impl WorkingCopy<'_> {
         let mut remainders = BTreeSet::new();
         if !landed.is_empty() {
             let base =
-                self.bases(&transaction, landed.values().flat_map(|land| land.saved.keys()))?;
+                self.bases(&transaction, landed.values().flat_map(|land| land.former_paths()))?;
             remainders = self.subtract_lands(&mut transaction, &base.old, landed)?;
         }
         self.rebase(&mut transaction)?;

@@ -10,7 +10,9 @@ use super::WorkingCopy;
 use super::transaction::{Bases, Transaction};
 use crate::disk::DiskEntry;
 use crate::error::Result;
+use crate::files::FileEdit;
 use crate::state::Command;
+use crate::work::{Layer, layer_of};
 
 impl WorkingCopy<'_> {
     /// Makes the selected files count as changes although they are ignored, and names those that
@@ -42,8 +44,33 @@ impl WorkingCopy<'_> {
         paths.retain(|path| selection.covers(path));
         self.state.head.newly_ignored.retain(|path| !selection.covers(path));
         let mut transaction = self.begin()?;
+        // `undo` finds the files that it must protect again in the snapshot.
+        let hidden = self.snapshot_of_hidden(&paths)?;
+        transaction.before.work.edits.extend(hidden.clone());
+        transaction.after.work.edits.extend(hidden);
         paths.extend(transaction.after.tracked.extract_if(.., |path| selection.covers(path)));
         self.finish(Command::Track, transaction).map(|()| paths)
+    }
+
+    /// Prepares the `undo` of [`Self::untrack`]. The files that it has hidden are missing from the new
+    /// snapshot, and must not pass for files that the user has deleted.
+    pub(super) fn take_back_untracking(&mut self, undo: &mut Transaction) -> Result<()> {
+        let (ignored, in_snapshot) =
+            (Selection::from(undo.ignored.clone()), undo.before.work.paths());
+        let added = undo.after.work.edits.iter().filter(|(_, edit)| edit.old.is_none());
+        let mut hidden = Vec::from_iter(added.map(|(path, _)| path.clone()));
+        hidden.retain(|path| ignored.covers(path) && !in_snapshot.contains(path));
+        undo.before.work.edits.extend(self.snapshot_of_hidden(&hidden)?);
+        hidden.retain(|path| !undo.after.tracked.contains(path));
+        self.state.head.newly_ignored.extend(hidden);
+        Ok(())
+    }
+
+    /// Stores these ignored files, and gives the edits that add them.
+    fn snapshot_of_hidden(&self, paths: &[RepoPath]) -> Result<Layer> {
+        let unread = |path: &RepoPath| FileEdit { path: path.clone(), old: None, new: None };
+        let stored = self.store_contents(paths.iter().map(unread).collect())?;
+        Ok(layer_of(stored.into_iter().filter(|edit| edit.new.is_some())))
     }
 
     /// Whether a folder at `path` is ignored and holds no tracked file, so that nothing in it can

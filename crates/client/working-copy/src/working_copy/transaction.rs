@@ -23,7 +23,8 @@ use crate::parallel;
 use crate::scan::Differences;
 use crate::staging::new_file;
 use crate::state::{
-    Command, DiskMove, LandStatus, Layout, MountMove, Operation, State, View, state_file_bytes,
+    Command, DiskMove, LandStatus, Layout, LogEntry, MountMove, Operation, State, View,
+    state_file_bytes,
 };
 use crate::work::{Edit, Layer, Outcomes, Renames, Tree, Work, layer_of};
 
@@ -183,6 +184,10 @@ impl WorkingCopy<'_> {
     ) -> Result<()> {
         let merger = adjust(self.work_merger(transaction));
         let mut further = BTreeSet::from_iter(renames.values().cloned());
+        if let Some(check) = merger.round_trip() {
+            let base = self.bases(transaction, &further)?.new;
+            transaction.after.work.clone().replayed(&base, renames.clone(), &check)?;
+        }
         let replayed = loop {
             let base = self.bases(transaction, &further)?.new;
             let replayed =
@@ -315,6 +320,11 @@ impl WorkingCopy<'_> {
     /// The files that this command has not brought back, because an administrator has purged them.
     pub fn just_left_out(&self) -> &[RepoPath] {
         &self.just_left_out
+    }
+
+    /// The operations that this command has begun to save. After a failure, each may have taken effect.
+    pub fn just_attempted(&self) -> &[LogEntry] {
+        &self.state.attempted
     }
 
     /// Makes sure that the log has the working files when this value is dropped, even if the command is

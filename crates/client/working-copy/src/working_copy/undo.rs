@@ -7,7 +7,7 @@ use trunkline_model::{FileChange, RepoPath, Selection, Seq};
 use super::WorkingCopy;
 use super::transaction::Transaction;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, LaterChange, Result};
 use crate::files::{FileEdit, FileList, Rename, is_aside_name};
 use crate::state::{Command, LogEntry, Origin, Shelf, View};
 use crate::work::{Outcomes, Renames, fold, layer_of};
@@ -18,6 +18,17 @@ impl WorkingCopy<'_> {
         &self.state.head.log
     }
 
+    /// The command that [`Self::undo`] would take back.
+    pub fn next_to_undo(&self) -> Result<LogEntry> {
+        Ok(self.last_command()?.0)
+    }
+
+    /// The base that the operation `number` began with, or else the present one.
+    pub fn base_before(&self, number: u64) -> Seq {
+        let operation = self.state.head.read(&self.disk.state_folder(), number);
+        operation.map_or(self.origin().base, |operation| operation.before.origin.base)
+    }
+
     /// Takes back the last command that has not been undone, and names it. The edits that have been made
     /// to the files since that command are kept.
     pub fn undo(&mut self) -> Result<LogEntry> {
@@ -26,7 +37,11 @@ impl WorkingCopy<'_> {
         let read = |number| self.state.head.read(&self.disk.state_folder(), number);
         let mut transaction = self.begin_going_back(entry.number, read(entry.number)?.before)?;
         transaction.untracked = self.untracked_files_merged_by(last_part, &transaction)?;
-        let (mut then, now) = (read(last_part)?.after, &transaction.before.work);
+        let mut then = read(last_part)?.after;
+        if entry.command == Command::Track {
+            self.take_back_untracking(&mut transaction)?;
+        }
+        let now = &transaction.before.work;
         let bases = self.bases(&transaction, &then.work.paths())?;
         if then.lacks_old_files {
             // A converted state had no snapshot, so its edits cannot be told from newer ones.
@@ -64,8 +79,12 @@ impl WorkingCopy<'_> {
         });
         if !since.is_empty() {
             transaction.after.work.add_edits(layer_of(since));
+            // The trunk or the shelf keeps what such a command has brought, and will bring it again.
+            let goes_back = transaction.after.origin.base < transaction.before.origin.base
+                || matches!(entry.command, Command::Unshelve | Command::Paths | Command::Take);
+            let later_change = goes_back.then_some(LaterChange::Operation(entry.number));
             self.replay_with(&mut transaction, Renames::new(), |merger| {
-                merger.without_needing_the_trunk()
+                merger.without_needing_the_trunk().going_back_before(later_change)
             })?;
         }
         self.finish(Command::Undo(entry.number), transaction).map(|()| entry)
@@ -270,7 +289,7 @@ impl WorkingCopy<'_> {
             lands = self.find_lands(&work, base, self.origin().base)?;
         }
         if !lands.is_empty() {
-            let saved = lands.values().flat_map(|land| land.saved.keys()).cloned().collect();
+            let saved = lands.values().flat_map(|land| land.former_paths()).cloned().collect();
             old_base = FileList::of_manifest(self.host.manifest(base, Seq::ZERO, &saved)?.items);
         }
         let mut transaction = self.begin()?;

@@ -2,6 +2,7 @@
 
 mod attributes;
 mod formats;
+mod going_back;
 mod interruptions;
 mod moves;
 mod own_versions;
