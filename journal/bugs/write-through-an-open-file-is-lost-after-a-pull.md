@@ -8,7 +8,7 @@ Tier 1. It has no case.
 
 **Cause.** The pull deleted the replaced file after a last look, although the program still had it open.
 
-**Fix.** The kernel grants no read lease on a file that is open for writing. Such a file stays in `.trunkline/held-open`. A later command moves it to `displaced` if it has changed, and deletes it if it was closed unchanged. Making a conflict at once was rejected: a child process that is just starting also holds the files of its parent for a moment.
+**Fix.** The kernel grants no read lease on a file that is open for writing. Such a file stays in `.trunkline/held-open`. A later command moves it to `displaced` if it has changed, and deletes it if it was closed unchanged. A mount replaces its untouched files by itself, and refuses the first write to such a file with `ESTALE`. Making a conflict at once was rejected: a child process that is just starting also holds the files of its parent for a moment.
 
 **Cost.** Four more system calls for each replaced file. The time was not measured. The gap remains where no lease can be taken: on a network file system, and for another user's file.
 

@@ -51,9 +51,16 @@ fn an_edit_that_a_killed_undo_sets_aside_is_reported_and_comes_back() {
 #[test]
 fn a_write_through_a_file_that_was_open_during_a_pull_is_kept() {
     for kind in Kind::all() {
-        let script = "elsewhere 'echo new > f'; exec 7>> f; quietly pull 7>&-
-            echo late >&7; exec 7>&-; quietly status; cat f .trunkline/displaced/2/overwritten/f";
-        let cluster = kind.in_new_cluster("echo old > f");
-        assert_eq!(printed(&cluster, script), "new\nold\nlate\n", "{kind:?}");
+        let script = "elsewhere 'echo new | tee touched > idle'; touch touched
+            exec 7>> touched 8>> idle; quietly pull 7>&- 8>&-
+            echo late >&7; /bin/echo late >&8 2> /dev/null || echo refused; exec 7>&- 8>&-
+            quietly status; cat idle touched .trunkline/displaced/2/overwritten/*";
+        // A mount replaces an untouched file by itself, and then refuses the write.
+        let expected = match kind {
+            Kind::Mount => "refused\nnew\nnew\nold\nlate\n",
+            _ => "new\nnew\nold\nlate\nold\nlate\n",
+        };
+        let cluster = kind.in_new_cluster("echo old | tee touched > idle");
+        assert_eq!(printed(&cluster, script), expected, "{kind:?}");
     }
 }

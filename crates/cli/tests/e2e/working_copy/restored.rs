@@ -43,7 +43,8 @@ fn local_commits_land_on_the_restored_trunk() {
     // Its base is newer than the backup, so even the ancestor of its edit is lost.
     cluster.shell("trunkline daemon stop; rm -r ${TRUNKLINE_CACHE_DIR:?}").ok();
     assert_eq!(cluster.run_in("ahead", "pull --reattach").code(), 3);
-    assert_eq!(cluster.shell("cat ahead/.trunkline/displaced/2/*/start").ok(), "3\n");
+    // One copy is the commit's, and one is in `lost-base`.
+    assert_eq!(cluster.shell("cat ahead/.trunkline/displaced/2/*/start").ok(), "3\n3\n");
     cluster.shell("cd ahead; echo resolved > start; trunkline land").ok();
     assert_eq!(cluster.run("cat start").ok(), "resolved\n");
     assert_eq!(cluster.run("cat moved").ok(), "lost\n");

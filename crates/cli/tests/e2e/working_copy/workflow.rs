@@ -43,7 +43,7 @@ fn edit_commit_and_land_a_stack() {
     [exit 1]
     $ echo 4 >> src/main.c; chmod +x docs/guide; ln -s main.c src/link; touch src/main.o
     $ trunkline status --json
-    {"base":1,"changes":[{"kind":"modified","path":"docs/guide"},{"kind":"added","path":"src/link"},{"kind":"modified","path":"src/main.c"}],"commits":[],"conflicts":[],"land_unsettled":false,"resolved":[],"unfinished_pull":null}
+    {"base":1,"changes":[{"kind":"modified","path":"docs/guide"},{"kind":"added","path":"src/link"},{"kind":"modified","path":"src/main.c"}],"commits":[],"conflicts":[],"land_unsettled":false,"resolved":[],"set_aside":[],"unfinished_pull":null}
     $ trunkline diff
     diff --git a/docs/guide b/docs/guide
     old mode 100644
@@ -416,7 +416,7 @@ fn large_files_and_odd_names_land() {
     "#), @r#"
     $ head -c 5000000 /dev/urandom > large; : > empty; echo odd > $'caf\xe9\n'
     $ trunkline status --json
-    {"base":1,"changes":[{"kind":"added","path_base64":"Y2Fm6Qo="},{"kind":"added","path":"empty"},{"kind":"added","path":"large"}],"commits":[],"conflicts":[],"land_unsettled":false,"resolved":[],"unfinished_pull":null}
+    {"base":1,"changes":[{"kind":"added","path_base64":"Y2Fm6Qo="},{"kind":"added","path":"empty"},{"kind":"added","path":"large"}],"commits":[],"conflicts":[],"land_unsettled":false,"resolved":[],"set_aside":[],"unfinished_pull":null}
     $ trunkline land -m Large
     New files in this commit:
       caf�\n

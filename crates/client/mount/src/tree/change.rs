@@ -375,6 +375,9 @@ impl MergedTree {
         let kind = if let Ok(path) = self.inodes.path(number) {
             self.copy_up_folder(inode.links[0].0)?;
             self.put_file(&path, file, &copy, time)?
+        } else if inode.is_superseded {
+            // The program has opened the file before a pull, and nobody would ever see this write.
+            return Err(Errno::STALE.into());
         } else {
             // The file was removed or replaced while a program had it open.
             let kind = self.apply_shown_attributes(&copy, file, time)?;

@@ -41,6 +41,8 @@ pub(crate) struct Inode {
     pub links: Vec<(INodeNo, OsString)>,
     /// Whether this file of the base has a stub in the upper layer.
     pub has_stub: bool,
+    /// Whether a move of the base has taken this file's name away.
+    pub is_superseded: bool,
     /// The times of a file of the base.
     pub time: SystemTime,
     /// Keeps a removed file usable for the programs that have it open.
@@ -75,6 +77,7 @@ impl Inode {
             backing,
             links: Vec::new(),
             has_stub: false,
+            is_superseded: false,
             time,
             orphan: None,
             listing: None,

@@ -137,7 +137,9 @@ impl MergedTree {
         // No other inode may get one of these numbers before the kernel has been told of it.
         moved.inodes().for_each(|number| self.inodes.count_lookup(number));
         for (folder, name) in moved.stale_names.keys() {
-            self.inodes.unlink(*folder, name);
+            if let Some(number) = self.inodes.unlink(*folder, name) {
+                self.inodes.get_mut(number)?.is_superseded = true;
+            }
         }
         for folder in &moved.stale_folders {
             let inode = self.inodes.get_mut(*folder)?;
