@@ -178,6 +178,9 @@ fn advice(trouble: ConflictKind) -> &'static str {
         ConflictKind::NotMergedWithMarkers => {
             "the other version is not in it; `revert` it, or remove its older markers and `resolve` it"
         }
+        ConflictKind::Stranded => {
+            "its folder has been renamed; move it too, or `resolve` it where it is"
+        }
         ConflictKind::MovedAside => "it was in the trunk's way; move it, remove it or `resolve` it",
     }
 }

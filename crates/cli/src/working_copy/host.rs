@@ -264,6 +264,11 @@ impl WorkingCopyHost for NodeHost<'_> {
         Ok(self.context.block_on(self.client()?.find_file(at, path))?.is_some())
     }
 
+    fn is_folder(&self, at: Seq, path: &RepoPath) -> Result<bool> {
+        let found = self.context.block_on(self.client()?.find_entry(at, path))?;
+        Ok(found == Some(trunkline_model::PathEntry::Folder))
+    }
+
     fn history(&self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathRevision>> {
         let request = LogRequest { from: at, path: path.clone(), limit };
         Ok(self.context.block_on(self.client()?.revisions(request))?)

@@ -25,8 +25,17 @@ impl Client {
         at: impl Into<Revision>,
         path: &RepoPath,
     ) -> Result<Option<FileEntry>> {
+        Ok(self.find_entry(at, path).await?.and_then(PathEntry::file))
+    }
+
+    /// The file or the folder at a path, if there is one.
+    pub async fn find_entry(
+        &self,
+        at: impl Into<Revision>,
+        path: &RepoPath,
+    ) -> Result<Option<PathEntry>> {
         let view = self.view(at).await?;
-        Ok(resolve(self, |trees| view.find(trees, path)).await?.and_then(PathEntry::file))
+        resolve(self, |trees| view.find(trees, path)).await
     }
 
     /// A file's bytes, in order. Each piece is verified before it is given out.

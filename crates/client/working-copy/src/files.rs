@@ -102,12 +102,6 @@ impl FileList {
     }
 }
 
-/// The name that `path` gets when `from`, which is `path` or a folder above it, moves to `to`.
-pub(crate) fn moved_with(path: &RepoPath, from: &RepoPath, to: &RepoPath) -> Result<RepoPath> {
-    let names = Vec::from_iter(to.elements().chain(path.elements().skip(from.elements().count())));
-    Ok(RepoPath::new(names.join(&b'/'))?)
-}
-
 pub(crate) fn can_be_text(file: &FileEntry) -> bool {
     matches!(file.mode, Mode::File | Mode::Exec) && file.size <= TEXT_BYTES_MAX
 }

@@ -67,6 +67,9 @@ pub trait WorkingCopyHost: Sync {
     /// folder.
     fn is_file(&self, at: Seq, path: &RepoPath) -> Result<bool>;
 
+    /// Whether `path` is a folder at this number.
+    fn is_folder(&self, at: Seq, path: &RepoPath) -> Result<bool>;
+
     /// Up to `limit` lands that touched `path`, newest first, starting at the number `at`.
     fn history(&self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathRevision>>;
 

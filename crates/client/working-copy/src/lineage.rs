@@ -1,157 +1,148 @@
-//! Follows files across the renames that lands and local commits have recorded.
+//! Follows files and folders from one land to another, by the rule of [`follow_file`].
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 
-use trunkline_model::{Change, RepoPath, Seq};
+use trunkline_model::{
+    FileHistory, NewNames, PathVersion, RepoPath, Seq, follow_file, new_names, shared_last_names,
+};
 use trunkline_protocol::NewChangeset;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::host::WorkingCopyHost;
+use crate::work::Departures;
 
 /// How many lands of a file's history are asked for at a time.
 const HISTORY_PAGE_LANDS: u32 = 100;
 
-/// The names that the files at `paths` in the land `from` have in the land `to`, where those differ.
-/// `to` may be the older land.
-pub(crate) fn names_on_trunk<'p>(
-    host: &dyn WorkingCopyHost,
-    paths: impl Iterator<Item = &'p RepoPath>,
-    (from, to): (Seq, Seq),
-) -> Result<BTreeMap<RepoPath, RepoPath>> {
-    let (mut lands, mut names) = (HashMap::new(), BTreeMap::new());
-    for path in paths {
-        let name = match to < from {
-            true => earlier_name(host, path, (from, to))?,
-            false => landed_name(host, &mut lands, path, (from, to))?,
-        };
-        names.extend(name.map(|name| (path.clone(), name)));
-    }
-    Ok(names)
+/// This many files of a folder that is gone are followed, to tell whether the folder has moved.
+const SAMPLED_FILES_MAX: usize = 16;
+
+/// The history of the trunk and its branches, with the lands that have been read so far.
+pub(crate) struct Lineage<'a> {
+    host: &'a dyn WorkingCopyHost,
+    lands: HashMap<Seq, NewNames>,
 }
 
-/// For each file that a land deleted, the name that the land gave it, if any.
-type Deletions = HashMap<RepoPath, Option<RepoPath>>;
+impl FileHistory for Lineage<'_> {
+    type Error = Error;
 
-/// The names that the files at `paths` in the land `since` have now, where the lands up to `at` or the
-/// local commits of `stack` have renamed them.
-pub(crate) fn later_names<'p>(
-    host: &dyn WorkingCopyHost,
-    paths: impl Iterator<Item = &'p RepoPath>,
-    (since, at): (Seq, Seq),
-    stack: &[NewChangeset],
-) -> Result<BTreeMap<RepoPath, RepoPath>> {
-    let local = Vec::from_iter(stack.iter().map(|commit| deletions(&commit.changes)));
-    let (mut lands, mut names) = (HashMap::new(), BTreeMap::new());
-    for path in paths {
-        let landed = landed_name(host, &mut lands, path, (since, at))?.unwrap_or(path.clone());
-        let follow = |name, commit: &Deletions| commit.get(&name).cloned().unwrap_or(Some(name));
-        let name = local.iter().try_fold(landed, follow).filter(|name| name != path);
-        names.extend(name.map(|name| (path.clone(), name)));
+    async fn versions(&mut self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathVersion>> {
+        Ok(self.host.history(path, at, limit)?.iter().map(|it| (it.summary.seq, it.file)).collect())
     }
-    Ok(names)
+
+    async fn new_names(&mut self, land: Seq) -> Result<&NewNames> {
+        Ok(match self.lands.entry(land) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unread) => unread.insert(new_names(&self.host.changes(land)?)),
+        })
+    }
 }
 
-/// Those of `paths` whose file one of the lands in `range` has deleted, under whatever name.
-pub(crate) fn deleted_by_lands<'p>(
-    host: &dyn WorkingCopyHost,
-    paths: impl Iterator<Item = &'p RepoPath>,
-    range: (Seq, Seq),
-) -> Result<Vec<RepoPath>> {
-    let (mut lands, mut deleted) = (HashMap::new(), Vec::new());
-    for path in paths {
-        if surviving_name(host, &mut lands, path, range)?.is_none() {
-            deleted.push(path.clone());
+impl<'a> Lineage<'a> {
+    pub(crate) fn new(host: &'a dyn WorkingCopyHost) -> Self {
+        Lineage { host, lands: HashMap::new() }
+    }
+
+    /// The name that the file at `path` in the land `from` has in the land `to`, if it exists there.
+    /// `to` may be the older land.
+    pub(crate) fn name_at(
+        &mut self,
+        path: &RepoPath,
+        (from, to): (Seq, Seq),
+    ) -> Result<Option<RepoPath>> {
+        if to < from {
+            // History also leads to the source of a copy, and to an earlier file of the same name.
+            let source = self.oldest_source(path, (from, to))?;
+            return Ok(
+                (self.name_at(&source, (to, from))?.as_ref() == Some(path)).then_some(source)
+            );
+        }
+        match pin!(follow_file(self, path, (from, to)))
+            .poll(&mut Context::from_waker(Waker::noop()))
+        {
+            Poll::Ready(name) => name,
+            Poll::Pending => unreachable!("each call to the host blocks until it has its answer"),
         }
     }
-    Ok(deleted)
-}
 
-/// Where the lands in `range` have moved the file at `path`, if it still exists.
-fn landed_name(
-    host: &dyn WorkingCopyHost,
-    lands: &mut HashMap<Seq, Deletions>,
-    path: &RepoPath,
-    range: (Seq, Seq),
-) -> Result<Option<RepoPath>> {
-    Ok(surviving_name(host, lands, path, range)?.filter(|name| name != path))
-}
-
-/// The name of the file at `path` after the lands from `since` up to `at`, unless they delete it.
-fn surviving_name(
-    host: &dyn WorkingCopyHost,
-    lands: &mut HashMap<Seq, Deletions>,
-    path: &RepoPath,
-    (mut since, at): (Seq, Seq),
-) -> Result<Option<RepoPath>> {
-    let mut name = path.clone();
-    loop {
-        // One land often deletes a whole folder, whose files then need no request each.
-        let known = lands.iter().filter(|(seq, it)| **seq > since && it.contains_key(&name));
-        let seq = match known.map(|(seq, _)| *seq).min() {
-            Some(seq) => seq,
-            None => match first_deletion(host, &name, since, at)? {
-                Some(seq) => lands.insert(seq, deletions(&host.changes(seq)?)).map_or(seq, |_| seq),
-                None => return Ok(Some(name)),
-            },
-        };
-        let Some(Some(next)) = lands[&seq].get(&name) else { return Ok(None) };
-        (name, since) = (next.clone(), seq);
+    /// Those of the files at `paths` in the land `since` that the lands up to `at`, or the local commits
+    /// of `stack`, have renamed or deleted. The commits are followed even from the name of a file that a
+    /// land has deleted, because they may have restored it.
+    pub(crate) fn later_names<'p>(
+        &mut self,
+        paths: impl Iterator<Item = &'p RepoPath>,
+        (since, at): (Seq, Seq),
+        stack: &[NewChangeset],
+    ) -> Result<Departures> {
+        let local = Vec::from_iter(stack.iter().map(|commit| new_names(&commit.changes)));
+        let mut names = Departures::new();
+        for path in paths {
+            let landed = self.name_at(path, (since, at.max(since)))?;
+            let follow = |name, commit: &NewNames| commit.get(&name).cloned().unwrap_or(Some(name));
+            let name = local.iter().try_fold(landed.clone().unwrap_or(path.clone()), follow);
+            let name = name.filter(|name| landed.is_some() || name != path);
+            names.extend((name.as_ref() != Some(path)).then(|| (path.clone(), name)));
+        }
+        Ok(names)
     }
-}
 
-/// The name that the file at `path` in `old_base` had at the older number `at`, if that was another.
-fn earlier_name(
-    host: &dyn WorkingCopyHost,
-    path: &RepoPath,
-    (old_base, at): (Seq, Seq),
-) -> Result<Option<RepoPath>> {
-    let (mut name, mut from) = (path.clone(), old_base);
-    while from > at {
-        let page = host.history(&name, from, HISTORY_PAGE_LANDS)?;
-        from = page.last().map_or(at, |oldest| Seq(oldest.summary.seq.0 - 1));
-        for revision in page.into_iter().filter(|it| it.summary.seq > at) {
-            if revision.file.is_none() {
-                return Ok(None);
+    /// Those of the `added` paths that lie in a folder which has moved away between the first and the last
+    /// land of `route`. No request is made for a folder of which the caller knows that it `stays`.
+    pub(crate) fn stranded<'p>(
+        &mut self,
+        added: impl Iterator<Item = &'p RepoPath>,
+        route: &[Seq],
+        stays: impl Fn(&RepoPath) -> bool,
+    ) -> Result<BTreeSet<RepoPath>> {
+        let (mut has_moved, mut stranded) = (HashMap::new(), BTreeSet::new());
+        for path in added.filter(|_| route.first() != route.last()) {
+            for folder in path.parents().filter(|folder| !folder.is_root()) {
+                if !has_moved.contains_key(&folder) {
+                    let verdict = !stays(&folder) && self.has_folder_moved(&folder, route)?;
+                    has_moved.insert(folder.clone(), verdict);
+                }
+                stranded.extend(has_moved[&folder].then(|| path.clone()));
             }
-            name = revision.source.unwrap_or(name);
         }
+        Ok(stranded)
     }
-    // History also follows a copy, whose source is a file of its own.
-    Ok((name != *path && !host.is_file(old_base, &name)?).then_some(name))
-}
 
-fn deletions(changes: &[Change]) -> Deletions {
-    let deleted = changes.iter().filter(|it| it.file.is_none()).map(|it| (it.path.clone(), None));
-    let renamed = changes.iter().rev().filter_map(|change| {
-        Some((rename_source(changes, change)?.path.clone(), Some(change.path.clone())))
-    });
-    deleted.chain(renamed).collect()
-}
-
-/// The first land after `since`, up to `at`, that left no file at `path`.
-fn first_deletion(
-    host: &dyn WorkingCopyHost,
-    path: &RepoPath,
-    since: Seq,
-    mut at: Seq,
-) -> Result<Option<Seq>> {
-    let mut first = None;
-    while at > since {
-        let limit = (at.0 - since.0).min(HISTORY_PAGE_LANDS.into()) as u32;
-        let page = host.history(path, at, limit)?;
-        let Some(oldest) = page.last() else { break };
-        at = Seq(oldest.summary.seq.0 - 1);
-        let deletion = page.iter().rfind(|it| it.summary.seq > since && it.file.is_none());
-        first = deletion.map(|it| it.summary.seq).or(first);
+    /// Whether the folder is gone, and one of its files has the same place in another folder.
+    fn has_folder_moved(&mut self, folder: &RepoPath, route: &[Seq]) -> Result<bool> {
+        let (first, last) = (route[0], route[route.len() - 1]);
+        if !self.host.is_folder(first, folder)? || self.host.is_folder(last, folder)? {
+            return Ok(false);
+        }
+        let files = self.host.manifest(first, Seq::ZERO, &vec![folder.clone()].into())?.items;
+        for file in files.iter().step_by(files.len() / SAMPLED_FILES_MAX + 1) {
+            let mut name = Some(file.path.clone());
+            for [from, to] in route.array_windows() {
+                name = name.map(|name| self.name_at(&name, (*from, *to))).transpose()?.flatten();
+            }
+            let depth = file.path.elements().count() - folder.elements().count();
+            if name.is_some_and(|name| shared_last_names(&file.path, &name) >= depth) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
-    Ok(first)
-}
 
-fn change_at<'c>(changes: &'c [Change], path: &RepoPath) -> Option<&'c Change> {
-    changes.binary_search_by(|change| change.path.cmp(path)).ok().map(|at| &changes[at])
-}
-
-/// The deletion among `changes` that, together with `change`, makes a rename.
-fn rename_source<'c>(changes: &'c [Change], change: &Change) -> Option<&'c Change> {
-    change_at(changes, change.copied_from.as_ref()?).filter(|source| source.file.is_none())
+    /// The name from which the lands after `oldest`, up to `at`, have renamed or copied a file to `path`.
+    fn oldest_source(&self, path: &RepoPath, (mut at, oldest): (Seq, Seq)) -> Result<RepoPath> {
+        let mut name = path.clone();
+        while at > oldest {
+            let page = self.host.history(&name, at, HISTORY_PAGE_LANDS)?;
+            let Some(last) = page.iter().find(|it| it.source.is_some()).or(page.last()) else {
+                break;
+            };
+            if last.summary.seq > oldest && last.file.is_some() {
+                name = last.source.clone().unwrap_or(name);
+            }
+            at = Seq(last.summary.seq.0 - 1);
+        }
+        Ok(name)
+    }
 }

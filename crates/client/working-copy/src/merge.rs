@@ -112,7 +112,7 @@ impl Merger<'_> {
         self.store(&merged, mode).map(Merged::Markers)
     }
 
-    /// Makes one conflict of the whole file, for when exactly one side has the file.
+    /// Makes one conflict of the whole file, for when the two sides have no file in common.
     pub(crate) fn oppose(
         self,
         ours: Option<FileEntry>,

@@ -8,11 +8,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use trunkline_model::{BLOB_BYTES_MAX, Mode, RepoPath};
+use trunkline_model::{BLOB_BYTES_MAX, Mode, RepoPath, shared_last_names};
 
 use crate::disk::{Disk, DiskEntry, folders_above};
 use crate::error::{DoubtfulMove, Result};
-use crate::files::{FileEdit, Rename, moved_with};
+use crate::files::{FileEdit, Rename};
 use crate::ignores::Ignores;
 
 /// The result of a scan, in which to look for moves.
@@ -140,7 +140,7 @@ impl MoveSearch<'_> {
         for path in added.filter(|path| !renamed.contains(path)) {
             for folder in path.parents() {
                 for old_folder in old_names.get(&folder).into_iter().flatten() {
-                    let Ok(from) = moved_with(path, &folder, old_folder) else { continue };
+                    let Ok(from) = path.moved_with(&folder, old_folder) else { continue };
                     if !was_tracked(&from) && self.ignores.is_ignored(&from, false)? {
                         moves.insert(DoubtfulMove::NoLongerIgnored { from, to: path.clone() });
                     }
@@ -157,16 +157,10 @@ impl MoveSearch<'_> {
         source: &RepoPath,
         target: &RepoPath,
     ) -> Option<RepoPath> {
-        let moved = moved_with(path, source, target).ok()?;
+        let moved = path.moved_with(source, target).ok()?;
         // An ignored folder that cannot be read must not keep the user from committing.
         matches!(self.disk.stat(&moved), Ok(Some(DiskEntry::File(_)))).then_some(moved)
     }
-}
-
-/// How many names two paths have in common at their ends.
-fn shared_last_names(one: &RepoPath, other: &RepoPath) -> usize {
-    let names = one.elements().rev().zip(other.elements().rev());
-    names.take_while(|(one, other)| one == other).count()
 }
 
 fn group_by<Key: Eq + std::hash::Hash>(

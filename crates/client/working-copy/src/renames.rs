@@ -2,9 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use trunkline_model::{
-    BLOB_BYTES_MAX, Change, FileEntry, FileLines, RepoPath, pair_equal_files, pair_similar_files,
-};
+use trunkline_model::{BLOB_BYTES_MAX, Change, FileEntry, FileLines, Mode, RenameSearch, RepoPath};
 
 use crate::contents::ContentStore;
 use crate::error::Result;
@@ -22,29 +20,36 @@ pub(crate) fn find(
     contents: &ContentStore<'_>,
     read_new: &ReadNew<'_>,
 ) -> HashMap<RepoPath, RepoPath> {
-    find_if_readable(edits, contents, read_new, |_| true)
+    search_if_readable(edits, contents, read_new, |_| true).finish()
 }
 
 /// Like [`find`], but finds only unchanged files unless `can_read` accepts the deleted files that
 /// would have to be read.
-pub(crate) fn find_if_readable(
+pub(crate) fn search_if_readable(
     edits: &[FileEdit],
     contents: &ContentStore<'_>,
     read_new: &ReadNew<'_>,
     can_read: impl FnOnce(Vec<FileEntry>) -> bool,
-) -> HashMap<RepoPath, RepoPath> {
-    let (mut sources, mut deleted, mut added) = match_equal(edits);
+) -> RenameSearch {
+    let (mut search, mut deleted, mut added) = match_equal(edits);
     for side in [&mut deleted, &mut added] {
         side.retain(|(_, file)| (1..=BLOB_BYTES_MAX as u64).contains(&file.size));
     }
-    if [&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len()))
-        && can_read(deleted.iter().map(|(_, file)| *file).collect())
-    {
-        // A rename is only a hint for history, so a commit does not fail if the old contents cannot
-        // be read.
-        sources.extend(match_similar(&deleted, &added, contents, read_new).unwrap_or_default());
+    let lone_paths = search.lone_moves();
+    let lone = added.iter().filter(|(path, _)| lone_paths.contains(path));
+    let lone = Side::from_iter(lone.take(COMPARED_FILES_MAX).copied());
+    for side in [&mut deleted, &mut added] {
+        let is_unexplained = search.unexplained();
+        side.retain(|(path, _)| is_unexplained(path));
     }
-    sources
+    if [&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len()))
+        && can_read(deleted.iter().chain(&lone).map(|(_, file)| *file).collect())
+    {
+        // A missed rename only makes a conflict, so a commit does not fail if the old contents cannot
+        // be read.
+        let _ = match_similar(&mut search, &deleted, &[added, lone].concat(), contents, read_new);
+    }
+    search
 }
 
 pub(crate) fn as_pairs(sources: HashMap<RepoPath, RepoPath>) -> Vec<Rename> {
@@ -54,6 +59,16 @@ pub(crate) fn as_pairs(sources: HashMap<RepoPath, RepoPath>) -> Vec<Rename> {
 /// The renames among `edits`, judged by their contents. `contents` must reach both sides of each edit.
 pub fn stored_renames(edits: &[FileEdit], contents: &ContentStore<'_>) -> Vec<Rename> {
     as_pairs(find(edits, contents, &|_, file| contents.read(file)))
+}
+
+/// Whether a change that deletes `old` and adds `new` would record a rename.
+pub(crate) fn resembles(
+    (from, old): (&RepoPath, Option<FileEntry>),
+    (to, new): (&RepoPath, Option<FileEntry>),
+    contents: &ContentStore<'_>,
+) -> bool {
+    let deleted = FileEdit { path: from.clone(), old, new: None };
+    !stored_renames(&[deleted, FileEdit { path: to.clone(), old: None, new }], contents).is_empty()
 }
 
 /// The renames that a commit or a land has recorded. If several files come from one deleted file, the
@@ -78,13 +93,12 @@ pub fn recorded_renames(changes: &[Change], edits: &[FileEdit]) -> Vec<Rename> {
         is_added && unpaired.remove(from).is_some() && unpaired.remove(to).is_some()
     });
     let rest = Vec::from_iter(edits.iter().filter(|it| unpaired.contains_key(&it.path)).cloned());
-    renames.extend(as_pairs(match_equal(&rest).0));
+    renames.extend(as_pairs(match_equal(&rest).0.finish()));
     renames
 }
 
-/// Pairs deleted and added files that have equal contents. Also gives the files that are left on
-/// each side.
-fn match_equal(edits: &[FileEdit]) -> (HashMap<RepoPath, RepoPath>, Side<'_>, Side<'_>) {
+/// Pairs deleted and added files that have equal contents. Also gives all files of each side.
+fn match_equal(edits: &[FileEdit]) -> (RenameSearch, Side<'_>, Side<'_>) {
     let (mut deleted, mut added) = (Side::new(), Side::new());
     for edit in edits {
         match (edit.old, edit.new) {
@@ -93,22 +107,29 @@ fn match_equal(edits: &[FileEdit]) -> (HashMap<RepoPath, RepoPath>, Side<'_>, Si
             _ => {}
         }
     }
-    let sources =
-        pair_equal_files(&mut deleted, &mut added, |file| file.content, |file| file.size == 0);
-    (sources, deleted, added)
+    let [old, new] = [&deleted, &added].map(|side| {
+        side.iter().map(|(path, file)| {
+            (*path, (file.size > 0 || file.mode == Mode::Gitlink).then_some(file.content))
+        })
+    });
+    (RenameSearch::new(old, new), deleted, added)
 }
 
 /// Pairs files that were renamed and edited.
 fn match_similar(
+    search: &mut RenameSearch,
     deleted: &Side<'_>,
     added: &Side<'_>,
     contents: &ContentStore<'_>,
     read_new: &ReadNew<'_>,
-) -> Result<HashMap<RepoPath, RepoPath>> {
+) -> Result<()> {
     contents.prefetch(deleted.iter().map(|(_, file)| *file))?;
     let lines_of = |side: &Side<'_>, read: &ReadNew<'_>| -> Result<Vec<_>> {
-        side.iter().map(|(path, file)| Ok(FileLines::new(path, &read(path, file)?))).collect()
+        side.iter()
+            .map(|(path, file)| Ok(((*path).clone(), FileLines::new(&read(path, file)?))))
+            .collect()
     };
     let old_lines = lines_of(deleted, &|_, file| contents.read(file))?;
-    Ok(pair_similar_files(&old_lines, &lines_of(added, read_new)?))
+    search.compare(&old_lines, &lines_of(added, read_new)?);
+    Ok(())
 }

@@ -22,6 +22,7 @@ mod deceptive;
 mod draft;
 mod git_rules;
 mod id;
+mod identity;
 mod literal_path;
 mod object;
 mod overlay;
@@ -30,6 +31,7 @@ mod path;
 mod queue;
 mod ref_name;
 mod release;
+mod renames;
 mod revision;
 mod selection;
 mod seq;
@@ -54,6 +56,7 @@ pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, TreeId, TrunkId,
 };
+pub use identity::{FileHistory, NewNames, PathVersion, follow_file, new_names};
 pub use literal_path::NotLiteral;
 pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
@@ -65,12 +68,13 @@ pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath, shared_prefix_len};
 pub use queue::{Candidate, Ejection, EjectionCause, EntryState, Guard};
 pub use ref_name::{InvalidRefName, RefName};
 pub use release::{Branch, ReleaseEvent, Tag, TagJson};
+pub use renames::{RenameSearch, shared_last_names};
 pub use revision::{
     CandidateNumber, InvalidRevision, Layer, Revision, RevisionName, VersionNumber,
 };
 pub use selection::Selection;
 pub use seq::{BranchNumber, Seq};
-pub use similarity::{FileLines, pair_equal_files, pair_similar_files};
+pub use similarity::FileLines;
 pub use tombstone::{Tombstone, Tombstones};
 pub use tree::{
     DerivedTree, FileVisitor, MissingNodes, TreeEntry, TreeFetcher, TreeItem, TreeLevel, TreeNode,

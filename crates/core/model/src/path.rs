@@ -153,6 +153,12 @@ impl RepoPath {
         std::iter::successors(self.parent(), RepoPath::parent)
     }
 
+    /// The name that this path gets when `from`, which is this path or a folder above it, moves to `to`.
+    pub fn moved_with(&self, from: &RepoPath, to: &RepoPath) -> Result<RepoPath, InvalidPath> {
+        let names = to.elements().chain(self.elements().skip(from.elements().count()));
+        RepoPath::new(Vec::from_iter(names).join(&b'/'))
+    }
+
     /// The last element; `None` for the root.
     pub fn name(&self) -> Option<Name> {
         self.elements().next_back().map(Name::of_element)

@@ -1,88 +1,73 @@
-//! Finds which added files are deleted files that were renamed, with or without an edit.
+//! How much two texts have in common, as far as that shows them to be one file.
+//!
+//! Unrelated files share licence headers, blank lines and braces. So only the lines that have a letter
+//! or a digit, and are no comments, are compared.
 
-use std::collections::{HashMap, HashSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hasher};
 
-use crate::RepoPath;
+/// The start and the end of each kind of comment that can span lines.
+const BLOCK_COMMENTS: [(&[u8], &[u8]); 5] =
+    [(b"/*", b"*/"), (b"<!--", b"-->"), (b"\"\"\"", b"\"\"\""), (b"(* ", b"*)"), (b"{-", b"-}")];
 
-/// Pairs deleted and added files that have equal contents, and takes them out of both lists. The
-/// result maps each new path to its old path.
-///
-/// Empty files are all equal, so they are paired only if they also have the same name.
-pub fn pair_equal_files<File, Content: Eq + Hash>(
-    deleted: &mut Vec<(&RepoPath, File)>,
-    added: &mut Vec<(&RepoPath, File)>,
-    content: impl Fn(&File) -> Content,
-    is_empty: impl Fn(&File) -> bool,
-) -> HashMap<RepoPath, RepoPath> {
-    // Files with the same name are paired first, because a moved folder may hold many equal files.
-    let mut sources = pair_by(deleted, added, |path, file| Some((content(file), path.name())));
-    sources.extend(pair_by(deleted, added, |_, file| (!is_empty(file)).then(|| content(file))));
-    sources
-}
+/// A common beginning is only a header if at least this many other lines follow it in each file.
+const BODY_LINES_MIN: usize = 3;
 
-fn pair_by<File, Key: Eq + Hash>(
-    deleted: &mut Vec<(&RepoPath, File)>,
-    added: &mut Vec<(&RepoPath, File)>,
-    key: impl Fn(&RepoPath, &File) -> Option<Key>,
-) -> HashMap<RepoPath, RepoPath> {
-    let mut by_key: HashMap<_, Vec<_>> = HashMap::new();
-    for (path, file) in deleted.iter().rev() {
-        by_key.entry(key(path, file)).or_default().push(*path);
-    }
-    by_key.remove(&None);
-    let (mut sources, mut used) = (HashMap::new(), HashSet::new());
-    added.retain(|(path, file)| {
-        let Some(source) = by_key.get_mut(&key(path, file)).and_then(Vec::pop) else { return true };
-        sources.insert((*path).clone(), source.clone());
-        used.insert(source);
-        false
-    });
-    deleted.retain(|(path, _)| !used.contains(path));
-    sources
-}
-
-/// A file's path, and the hashes of its distinct lines.
+/// The hashes of the lines by which a file is recognized.
 pub struct FileLines {
-    path: RepoPath,
-    hashes: HashSet<u64>,
+    /// Each line at its first place.
+    in_order: Vec<u64>,
+    distinct: HashSet<u64>,
 }
 
 impl FileLines {
     /// Hashes the lines of `text`.
-    pub fn new(path: &RepoPath, text: &[u8]) -> Self {
-        let hash = |line| {
-            let mut hasher = DefaultHasher::new();
-            hasher.write(line);
-            hasher.finish()
-        };
-        let hashes = text.split_inclusive(|byte| *byte == b'\n').map(hash).collect();
-        FileLines { path: path.clone(), hashes }
+    pub fn new(text: &[u8]) -> Self {
+        let (mut in_order, mut distinct, mut comment_end) = (Vec::new(), HashSet::new(), None);
+        for line in text.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii) {
+            let has_word = line.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii());
+            if !is_comment(line, &mut comment_end) && has_word {
+                let mut hasher = DefaultHasher::new();
+                hasher.write(line);
+                in_order.extend(Some(hasher.finish()).filter(|hash| distinct.insert(*hash)));
+            }
+        }
+        FileLines { in_order, distinct }
     }
 
-    fn shared_percent(&self, other: &FileLines) -> usize {
-        let line_count = self.hashes.len().max(other.hashes.len()).max(1);
-        100 * self.hashes.intersection(&other.hashes).count() / line_count
+    /// Whether the file has no line by which it could be recognized.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.in_order.is_empty()
+    }
+
+    /// How many lines two files share, if that is at least half of each, and more than a header.
+    pub(crate) fn likeness(&self, other: &FileLines) -> Option<usize> {
+        let shared = self.distinct.intersection(&other.distinct).count();
+        let counts = [self.in_order.len(), other.in_order.len()];
+        let leading = self.in_order.iter().zip(&other.in_order).take_while(|(a, b)| a == b).count();
+        // A long file of which only the last few lines have changed is still the same file.
+        let has_own_body = |count: &usize| count - shared >= BODY_LINES_MIN.max(count / 4);
+        let is_only_header = shared == leading && counts.iter().all(has_own_body);
+        let is_half = shared > 0 && counts.iter().all(|count| 2 * shared >= *count);
+        (is_half && !is_only_header).then_some(shared)
     }
 }
 
-/// Pairs files that share at least half their distinct lines, the most alike first. The result maps
-/// each new path to its old path. Every added file is compared with every deleted one.
-pub fn pair_similar_files(
-    deleted: &[FileLines],
-    added: &[FileLines],
-) -> HashMap<RepoPath, RepoPath> {
-    let mut pairs = Vec::new();
-    for old in deleted {
-        let scored = added.iter().map(|new| (old.shared_percent(new), &old.path, &new.path));
-        pairs.extend(scored.filter(|(shared_percent, ..)| *shared_percent >= 50));
+/// `comment_end` holds what ends the comment that an earlier line has begun.
+fn is_comment(mut line: &[u8], comment_end: &mut Option<&'static [u8]>) -> bool {
+    if comment_end.is_none()
+        && let Some((start, end)) = BLOCK_COMMENTS.iter().find(|(start, _)| line.starts_with(start))
+    {
+        (line, *comment_end) = (&line[start.len()..], Some(*end));
     }
-    pairs.sort_unstable();
-    let (mut sources, mut used) = (HashMap::new(), HashSet::new());
-    for (_, from, to) in pairs.into_iter().rev() {
-        if !sources.contains_key(to) && used.insert(from) {
-            sources.insert(to.clone(), from.clone());
-        }
+    if comment_end.is_some() {
+        comment_end.take_if(|end| line.windows(end.len()).any(|window| window == *end));
+        return true;
     }
-    sources
+    match line {
+        // `#define` and `#[test]` are code.
+        [b'#', next, ..] => !next.is_ascii_lowercase() && *next != b'[',
+        [b'/', b'/', ..] | [b';', ..] | [b'-', b'-', b' ', ..] | [b'%', b' ' | b'%', ..] => true,
+        _ => false,
+    }
 }

@@ -10,7 +10,8 @@ use trunkline_admission::{Budget, QuotaPurpose, Workload};
 use trunkline_model::{ObjectId, Seq, TreeId, TreeNode, TreeSource};
 use trunkline_policy::Policies;
 use trunkline_protocol::{
-    Caller, Error, Grant, LandRequest, NewChangeset, PackedObject, Result, Revocations,
+    Caller, Error, Grant, LandRequest, LogRequest, NewChangeset, PackedObject, PathRevision,
+    Result, Revocations,
 };
 use trunkline_repo::{HeldView, RequestContext};
 use trunkline_state::{DraftCommand, Reply, StateInfo, Tables, Week};
@@ -77,6 +78,13 @@ pub trait Host: TreeSource + Send + Sync {
 
     /// The tree at a number of the trunk or of a branch.
     async fn trunk_view(&self, budget: &Budget, at: Seq) -> Result<HeldView>;
+
+    /// The lands that touched a path, newest first.
+    async fn path_revisions(
+        &self,
+        budget: &Budget,
+        request: LogRequest,
+    ) -> Result<Vec<PathRevision>>;
 
     /// The tree nodes that are not in memory.
     async fn tree_nodes(

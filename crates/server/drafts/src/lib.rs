@@ -11,6 +11,7 @@ mod base_tree;
 mod cancel;
 mod conditions;
 mod contents;
+mod departures;
 mod evidence;
 mod host;
 mod line;

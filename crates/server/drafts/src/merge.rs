@@ -21,6 +21,7 @@ use trunkline_state::Tables;
 use crate::Host;
 use crate::base_tree::{files_replaced, find_all, with_changes};
 use crate::contents::read_blobs;
+use crate::departures::Departures;
 use crate::records::CHANGE_MEMORY_BYTES;
 use crate::stack::LoadedVersion;
 
@@ -53,12 +54,20 @@ pub(crate) async fn merge_stack(
     drafts: &[&LoadedVersion],
 ) -> Result<MergedStack> {
     let (objects, merged_paths, unapproved_paths) = Default::default();
-    let mut merger =
-        Merger { host, context, objects, merged_bytes: 0, merged_paths, unapproved_paths };
+    let departures = Departures::up_to(host, &context.budget, onto.seq());
+    let mut merger = Merger {
+        host,
+        context,
+        departures,
+        objects,
+        merged_bytes: 0,
+        merged_paths,
+        unapproved_paths,
+    };
     let (mut merged_tree, mut changesets, mut lists) = (None, Vec::new(), Vec::new());
     for draft in drafts {
         let tree = merged_tree.as_ref().unwrap_or(onto);
-        let list = merger.merge_version(tree, draft).await?;
+        let list = merger.merge_version(tree, draft, &changesets).await?;
         let changes = Changes::new(list.iter().map(|edit| edit.change.clone()).collect())?;
         // The trunk may have put a folder where the draft adds a file, or the reverse.
         files_replaced(host, &context.budget, tree, &changes).await.map_err(|error| {
@@ -80,6 +89,7 @@ pub(crate) async fn merge_stack(
 struct Merger<'a> {
     host: &'a dyn Host,
     context: &'a RequestContext,
+    departures: Departures<'a>,
     objects: Vec<PackedObject>,
     merged_bytes: u64,
     merged_paths: BTreeSet<RepoPath>,
@@ -91,14 +101,16 @@ impl Merger<'_> {
         &mut self,
         tree: &View,
         draft: &LoadedVersion,
+        beneath: &[NewChangeset],
     ) -> Result<Vec<DraftChange>> {
         let find = |trees: &dyn TreeSource, old: &DraftChange| tree.file(trees, &old.change.path);
         let entries = find_all(self.host, &self.context.budget, &draft.changes, find).await?;
+        let departed = self.departures.conflicts(draft, beneath, &entries).await?;
         let changed_by_both =
             draft.changes.iter().zip(&entries).filter(|(old, theirs)| old.before != **theirs);
         let paths = Vec::from_iter(changed_by_both.map(|(old, _)| old.change.path.clone()));
         let unmerged = |old: &DraftChange| DraftChange { unchanged_since: None, ..old.clone() };
-        if paths.is_empty() {
+        if paths.is_empty() && departed.is_empty() {
             return Ok(draft.changes.iter().map(unmerged).collect());
         }
         self.merged_paths.extend(paths.iter().cloned());
@@ -113,7 +125,10 @@ impl Merger<'_> {
         for ((old, touched), theirs) in draft.changes.iter().zip(&draft.reviewed.files).zip(entries)
         {
             let path = &old.change.path;
-            if old.before == theirs {
+            if departed.contains(path) {
+                conflicts.push(path.clone());
+                continue;
+            } else if old.before == theirs {
                 merged.push(unmerged(old));
                 continue;
             }

@@ -116,3 +116,47 @@ fn a_restack_moves_its_own_file_out_of_the_trunks_way() {
     let files = restacked("mkdir n; echo ours > n/1", "echo 22 >> a", "echo 1 > n");
     assert_eq!(files, "3 a b n n~local/1 n~local/1:ours ");
 }
+
+/// The exit code of the server's rebase of the draft that `ours` makes, after the lands of `theirs`.
+fn rebase_on_the_server(ours: &str, theirs: &[&str]) -> String {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > a; echo 1 > other");
+    printed(&cluster, &format!("{ours}; echo 2 > other; quietly draft save -m Ours"));
+    theirs.iter().for_each(|commands| elsewhere(&cluster, commands));
+    printed(&cluster, "code draft rebase d1")
+}
+
+#[test]
+fn the_server_does_not_merge_with_a_file_that_has_left_its_name() {
+    let edit = "sed -i s/20/ours/ a";
+    for (ours, theirs) in [
+        (edit, &["mv a b", "seq 0 20 > a"][..]),
+        (edit, &["mv a b", "seq 20 > a"]),
+        (edit, &["rm a", "seq 0 20 > a"]),
+        ("rm a", &["mv a b"]),
+        ("mv a b", &["rm a"]),
+        ("mv a b", &["mv a c"]),
+    ] {
+        assert_eq!(rebase_on_the_server(ours, theirs), "3\n", "{ours} after {theirs:?}");
+    }
+}
+
+#[test]
+fn the_server_merges_the_same_move_and_a_restored_file() {
+    for (ours, theirs) in [
+        ("rm a", &["rm a"][..]),
+        ("mv a b", &["mv a b"]),
+        ("sed -i s/20/ours/ a", &["rm a", "seq 20 > a", "seq 0 20 > a"]),
+    ] {
+        assert_eq!(rebase_on_the_server(ours, theirs), "0\n", "{ours} after {theirs:?}");
+    }
+}
+
+#[test]
+fn an_edit_stays_with_the_file_that_landed_parents_have_put_under_an_old_name() {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > a");
+    let script = "mv a b; quietly draft save -m Move; seq 0 20 > a; quietly draft save -m Reuse
+        sed -i s/20/ours/ a; quietly draft save -m Edit
+        (cd .. && quietly submit d2); elsewhere 'sed -i s/^0/theirs/ a'
+        code draft rebase d3; code pull; grep -l ours a b";
+    assert_eq!(printed(&cluster, script), "0\n0\na\n");
+}

@@ -19,7 +19,9 @@ use trunkline_protocol::{Authorship, NewChangeset};
 use crate::error::Result;
 use crate::files::{FileEdit, FileList};
 
-pub(crate) use self::replay::{FileMerge, Renames, rename_sources};
+pub(crate) use self::replay::{
+    Departures, FileMerge, NamedFile, Renames, TrunkMoves, rename_sources, renames_among,
+};
 pub(crate) use self::rewrite::{Outcomes, fold};
 
 /// A marker quotes at most this many characters of a message.
@@ -78,7 +80,8 @@ pub(crate) enum ConflictCause {
     /// Markers cannot show the conflict, so the user must confirm a version.
     #[n(1)]
     Unconfirmed,
-    /// The file has a `~local` name, because a file or folder was in its way.
+    /// The user must choose the file's place. It has a `~local` name, because a file or folder was in its
+    /// way, or it is a new file whose folder has moved away.
     #[n(2)]
     MovedAside,
 }
@@ -254,9 +257,16 @@ impl Work {
 
     /// The paths of the base's files that the work changes or deletes.
     pub(crate) fn changed_base_paths(&self) -> Vec<RepoPath> {
+        self.first_edits()
+            .filter(|(_, edit)| edit.old.is_some())
+            .map(|(path, _)| path.clone())
+            .collect()
+    }
+
+    /// The lowest edit of each path.
+    pub(crate) fn first_edits(&self) -> impl Iterator<Item = (&RepoPath, &Edit)> {
         let mut seen = BTreeSet::new();
-        let first_edits = self.layers().flatten().filter(|(path, _)| seen.insert(*path));
-        first_edits.filter(|(_, edit)| edit.old.is_some()).map(|(path, _)| path.clone()).collect()
+        self.layers().flatten().filter(move |(path, _)| seen.insert(*path))
     }
 
     /// The paths at which the last edit leaves a file, whether or not that edit waits.

@@ -9,18 +9,40 @@ use trunkline_model::{FileEntry, RepoPath};
 
 use super::{Conflict, ConflictCause, Edit, FailedMerge, Layer, Tree, Work};
 use crate::error::Result;
-use crate::files::{FileList, aside_name, moved_with};
+use crate::files::{FileList, aside_name};
 use crate::merge::{Merged, Versions};
 
 /// The new name of each file that has been renamed, by its old name.
 pub(crate) type Renames = BTreeMap<RepoPath, RepoPath>;
 
+/// The files that have left their names, each with its new name unless it is gone.
+pub(crate) type Departures = BTreeMap<RepoPath, Option<RepoPath>>;
+
+/// What has happened to the names that some work uses, between its old base and its new one.
+#[derive(Clone, Default)]
+pub(crate) struct TrunkMoves {
+    /// Whatever the new base has under one of these names is another file.
+    pub(crate) departures: Departures,
+    /// The departures that the edits follow.
+    pub(crate) followed: Renames,
+    /// The work's new files whose folders have moved away.
+    pub(crate) stranded: BTreeSet<RepoPath>,
+    /// This many of the lowest layers use the new base's names already.
+    pub(crate) layers_in_place: usize,
+}
+
+/// A path, and the file that one side has there.
+pub(crate) type NamedFile<'a> = (&'a RepoPath, Option<FileEntry>);
+
 /// Merges file contents. `label` names our side in conflict markers.
 pub(crate) trait FileMerge {
     fn merge(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged>;
 
-    /// Makes one conflict of the whole file, which only one side has.
+    /// Makes one conflict of the whole file. One side lacks it, or has another file of that name.
     fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged>;
+
+    /// Whether the contents show that `new` is `old` under another name.
+    fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool;
 }
 
 struct Replay<'a> {
@@ -31,7 +53,10 @@ struct Replay<'a> {
     blocked: BTreeSet<RepoPath>,
     /// The names that no file may be moved aside to.
     taken: BTreeSet<RepoPath>,
+    /// What is left of the three parts of [`TrunkMoves`] for the present layer.
+    departures: Departures,
     renamed_by_trunk: Renames,
+    stranded: BTreeSet<RepoPath>,
     moved_aside: Renames,
     /// Names the present layer in conflict markers.
     label: String,
@@ -42,9 +67,10 @@ impl Work {
     pub(crate) fn replayed(
         mut self,
         base: &FileList,
-        mut renamed_by_trunk: Renames,
+        moves: &TrunkMoves,
         merger: &dyn FileMerge,
     ) -> Result<Work> {
+        let mut renamed_by_trunk = moves.followed.clone();
         let mut taken = self.paths();
         // If local work uses the new name too, the two files meet there in an ordinary merge.
         renamed_by_trunk.retain(|_, to| !overlaps(&taken, to) && taken.insert(to.clone()));
@@ -53,7 +79,9 @@ impl Work {
             tree: Tree::of(base),
             blocked: BTreeSet::new(),
             taken,
-            renamed_by_trunk,
+            departures: Departures::new(),
+            renamed_by_trunk: Renames::new(),
+            stranded: BTreeSet::new(),
             moved_aside: Renames::new(),
             label: String::new(),
         };
@@ -62,7 +90,12 @@ impl Work {
             format!("commit {number} of {total}: {}", super::subject(&commit.message))
         }));
         let mut labels = labels.into_iter();
-        for layer in self.layers_mut() {
+        for (index, layer) in self.layers_mut().enumerate() {
+            if index == moves.layers_in_place {
+                (replay.departures, replay.stranded) =
+                    (moves.departures.clone(), moves.stranded.clone());
+                replay.renamed_by_trunk = std::mem::take(&mut renamed_by_trunk);
+            }
             replay.label = labels.next().unwrap_or_else(|| "not committed".to_owned());
             *layer = replay.replay_layer(std::mem::take(layer))?;
         }
@@ -85,7 +118,9 @@ impl Work {
 }
 
 impl Replay<'_> {
-    fn replay_layer(&mut self, layer: Layer) -> Result<Layer> {
+    fn replay_layer(&mut self, mut layer: Layer) -> Result<Layer> {
+        self.split_renames_of_departed_files(&mut layer)?;
+        self.oppose_successors(&mut layer)?;
         let deleted =
             layer.iter().filter(|(_, edit)| edit.new.is_none() && edit.conflict.is_none());
         let opposed = deleted.filter_map(|(path, _)| self.renamed_by_trunk.get(path).cloned());
@@ -136,12 +171,44 @@ impl Replay<'_> {
         Ok(replayed)
     }
 
+    /// Leaves only the new name of each of our renames whose file has left the old name on the trunk too.
+    fn split_renames_of_departed_files(&mut self, layer: &mut Layer) -> Result<()> {
+        for (to, from) in rename_sources(layer) {
+            let Some(their_name) = self.departures.remove(&from) else { continue };
+            self.renamed_by_trunk.remove(&from);
+            let mut take = |path| layer.remove(path).expect("a rename has two edits");
+            let (source, mut target) = (take(&from), Edit { copied_from: None, ..take(&to) });
+            let theirs = self.tree.get(&to);
+            // A land over the HTTP API moves a file without a record.
+            if their_name.map_or(theirs == source.old, |name| name == to) {
+                target.old = source.old;
+                // The merger may refuse to drop our deletion.
+                self.merge_edit(&from, source.old, None, source)?;
+            } else if theirs.is_none() && target.new.is_some() {
+                // Nothing tells which of two new names is meant, so our rename meets a deleted file.
+                target = self.oppose(&to, target.new, None)?;
+            }
+            layer.insert(to, target);
+        }
+        Ok(())
+    }
+
+    /// Makes a conflict of each edit that cannot follow its file, and finds another under that name.
+    fn oppose_successors(&mut self, layer: &mut Layer) -> Result<()> {
+        for (path, edit) in layer {
+            if !self.renamed_by_trunk.contains_key(path)
+                && self.departures.remove(path).is_some()
+                && edit.old.is_some()
+                && let Some(theirs) = self.tree.get(path).filter(|file| Some(*file) != edit.new)
+            {
+                *edit = self.oppose(path, edit.new, Some(theirs))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Gives each edit the name that its file has now. A file is followed until it is deleted.
     fn follow_names(&mut self, layer: Layer) -> Layer {
-        // Nothing tells which of two new names is meant, so our rename meets a deleted file.
-        for source in rename_sources(&layer).values() {
-            self.renamed_by_trunk.remove(source);
-        }
         let name_now = |path: &RepoPath| {
             let mut name = self.renamed_by_trunk.get(path).unwrap_or(path);
             while let Some(aside) = self.moved_aside.get(name) {
@@ -207,17 +274,16 @@ impl Replay<'_> {
         let (at_old_name, at_new_name) = (self.tree.get(from), self.tree.get(to));
         let target = match (at_old_name, at_new_name) {
             (Some(_), None) => self.merge_edit(to, source.old, at_old_name, target)?,
-            // Both sides have moved the file to the same name.
-            (None, Some(_)) => {
-                let target = self.merge_edit(to, source.old, at_new_name, target)?;
-                return Ok((self.merge_edit(from, source.old, None, source)?, target));
-            }
             (None, None) if target.new.is_none() => target,
             (None, None) => self.oppose(to, target.new, None)?,
-            // Another file has our new name, so the halves are merged separately.
-            (Some(_), Some(_)) => {
-                let target = Edit { copied_from: None, ..target };
-                let target = self.merge_edit(to, None, at_new_name, target)?;
+            // Both sides have moved the file to the same name, or another file has that name.
+            (_, Some(_)) => {
+                let is_same_move = at_old_name.is_none()
+                    && (at_new_name == source.old
+                        || self.merger.is_renamed((from, source.old), (to, at_new_name)));
+                let (ancestor, target) =
+                    (source.old.filter(|_| is_same_move), Edit { copied_from: None, ..target });
+                let target = self.merge_edit(to, ancestor, at_new_name, target)?;
                 return Ok((self.merge_edit(from, source.old, at_old_name, source)?, target));
             }
         };
@@ -279,7 +345,11 @@ impl Replay<'_> {
         aside_names: &mut Renames,
         replayed: &mut Layer,
     ) -> Result<()> {
-        if let Some(obstacle) = edit.new.and_then(|_| self.tree.obstacle(&path)) {
+        let obstacle = edit.new.and_then(|_| self.tree.obstacle(&path));
+        let is_stranded =
+            self.stranded.remove(&path) && edit.new.is_some() && edit.conflict.is_none();
+        let needs_a_place = is_stranded || obstacle.is_some();
+        if let Some(obstacle) = obstacle {
             if !aside_names.contains_key(&obstacle) {
                 let is_free = |name: &RepoPath| {
                     let mut taken_beneath = self.taken.range(name..).take(1);
@@ -289,12 +359,14 @@ impl Replay<'_> {
                 self.taken.insert(name.clone());
                 aside_names.insert(obstacle.clone(), name);
             }
-            let aside = moved_with(&path, &obstacle, &aside_names[&obstacle])?;
+            let aside = path.moved_with(&obstacle, &aside_names[&obstacle])?;
             self.moved_aside.insert(std::mem::replace(&mut path, aside.clone()), aside);
             let merge = edit.conflict.as_ref().and_then(|conflict| conflict.failed_merge);
             let is_plain_copy =
                 merge.filter(|merge| merge.shown == edit.new && edit.copied_from.is_none());
             edit.new = is_plain_copy.and_then(|merge| merge.ours).or(edit.new);
+        }
+        if needs_a_place {
             let theirs = edit.copied_from.as_ref().and_then(|source| replayed.get(source)?.old);
             let conflict =
                 Conflict { cause: ConflictCause::MovedAside, theirs, failed_merge: None };
@@ -335,6 +407,11 @@ pub(crate) fn rename_sources(layer: &Layer) -> Renames {
         (source.conflict.is_none() && used.insert(from.clone())).then(|| (to.clone(), from.clone()))
     };
     layer.iter().filter_map(source_of).collect()
+}
+
+/// The departures that have a new name.
+pub(crate) fn renames_among(departures: &Departures) -> Renames {
+    departures.iter().filter_map(|(from, to)| Some((from.clone(), to.clone()?))).collect()
 }
 
 /// Whether one of `paths` is at, above or beneath `path`.

@@ -1,19 +1,18 @@
 //! Undoing a land, or applying it again, with a new commit.
 
-use std::collections::BTreeMap;
-
 use trunkline_model::{RepoPath, Selection, Seq};
 use trunkline_protocol::NewChangeset;
 
 use super::WorkingCopy;
 use super::commit::new_change_id;
+use crate::disk::folders_above;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::edits_between;
-use crate::lineage::{deleted_by_lands, later_names, names_on_trunk};
+use crate::lineage::Lineage;
 use crate::renames;
 use crate::state::Command;
-use crate::work::{Commit, Renames, layer_of};
+use crate::work::{Commit, Departures, Renames, TrunkMoves, layer_of, renames_among};
 
 impl WorkingCopy<'_> {
     /// Adds a local commit that undoes the land `seq`, merged with whatever has changed since. If that
@@ -28,7 +27,7 @@ impl WorkingCopy<'_> {
         }
         self.state.head.origin.confirm_base(self.host)?;
         let steps = edits_between(self.host, seq, Seq(seq.0 - 1), &Selection::everything())?;
-        self.commit_merged(Command::Backout, steps, seq, message)
+        self.commit_merged(Command::Backout, steps, (seq, seq), message)
     }
 
     /// Adds a local commit that does what the land `seq` did, which may be of another branch. If that
@@ -41,25 +40,35 @@ impl WorkingCopy<'_> {
         self.finish_resolving()?;
         self.state.head.origin.confirm_base(self.host)?;
         let parent = Seq(seq.0 - 1);
-        let mut steps = edits_between(self.host, parent, seq, &Selection::everything())?;
-        // A file that is new since the histories parted may have had another name then.
-        let edited = steps.iter().filter(|step| step.old.is_some()).map(|step| step.path.clone());
-        let since_shared = edits_between(self.host, shared, parent, &edited.collect())?;
-        let added = since_shared.iter().filter(|edit| edit.old.is_none()).map(|edit| &edit.path);
-        rename_steps(&mut steps, &names_on_trunk(self.host, added, (parent, shared))?)?;
-        self.commit_merged(Command::Pick, steps, shared, message)
+        let steps = edits_between(self.host, parent, seq, &Selection::everything())?;
+        self.commit_merged(Command::Pick, steps, (parent, shared), message)
     }
 
-    /// Commits `steps`, whose paths are those of the land `seq`, merged with whatever has changed since.
+    /// Commits `steps`, which change the files of the land `written_on`, merged with whatever differs in
+    /// the tip. `seq` is the newest number in the histories of both that land and the base.
     fn commit_merged(
         &mut self,
         command: Command,
         mut steps: Vec<FileEdit>,
-        seq: Seq,
+        (written_on, seq): (Seq, Seq),
         message: &str,
     ) -> Result<&NewChangeset> {
+        let (mut lineage, mut moves) = (Lineage::new(self.host), TrunkMoves::default());
+        let committed = self.state.stack_changes();
+        let in_use =
+            folders_above(committed.iter().filter(|it| it.file.is_some()).map(|it| &it.path));
+        let added = steps.iter().filter(|step| step.old.is_none()).map(|step| &step.path);
+        let route = [written_on, seq, self.origin().base];
+        moves.stranded = lineage.stranded(added, &route, |folder| in_use.contains(folder))?;
+
+        let successors =
+            self.follow_earlier_renames(&mut lineage, &mut steps, (written_on, seq))?;
         let mut paths = self.select_unedited(&steps)?;
-        if self.follow_later_renames(seq, &mut steps, &paths)? {
+        moves.departures = self.later_departures(&mut lineage, seq, &steps, &successors)?;
+        let names = renames_among(&moves.departures);
+        if !names.is_empty() {
+            rename_steps(&mut steps, &names)?;
+            moves.departures.retain(|_, name| name.is_none());
             paths = self.select_unedited(&steps)?;
         }
         self.refuse_ignored_files_at(&steps, &paths)?;
@@ -68,10 +77,9 @@ impl WorkingCopy<'_> {
         // With the renames known, later edits under an old name move to the new name.
         let mut edits = layer_of(steps);
         self.record_renames(&mut edits);
+        moves.layers_in_place = transaction.after.work.stack.len();
         transaction.after.work.stack.push(Commit::new(new_change_id(), message, edits));
-        self.replay_with(&mut transaction, Renames::new(), |merger| {
-            merger.for_work_written_on(seq)
-        })?;
+        self.replay_with(&mut transaction, &moves, |merger| merger.for_work_written_on(seq))?;
         let commit = transaction.after.work.stack.last_mut().expect("it has just been added");
         if commit.edits.is_empty() {
             return Err(Error::NothingChanged);
@@ -104,45 +112,71 @@ impl WorkingCopy<'_> {
         if in_the_way.is_empty() { Ok(()) } else { Err(Error::IgnoredInTheWay(in_the_way)) }
     }
 
-    /// Moves each step from its name in the land `seq` to the name that its file has now, and
-    /// says whether any has moved.
-    fn follow_later_renames(
+    /// Moves each step from its name in the first land of `range` to its name in the second, older one.
+    /// Gives the paths of the *successors*: the newer files that have taken the name of another.
+    fn follow_earlier_renames(
         &self,
-        seq: Seq,
+        lineage: &mut Lineage<'_>,
         steps: &mut [FileEdit],
-        paths: &Selection,
-    ) -> Result<bool> {
-        let tip = self.tip(paths)?;
-        let changed = steps.iter().filter(|it| it.old.is_some() && tip.get(&it.path) != it.old);
-        let (changed, lands) = (changed.map(|step| &step.path), (seq, self.state.head.origin.base));
-        let mut names = later_names(self.host, changed, lands, &self.state.stack)?;
-        // A rename of the land that has been undone already needs no following.
-        let step_at =
-            |path: &_| steps.binary_search_by(|it| it.path.cmp(path)).map(|at| &steps[at]);
-        names.retain(|from, to| {
-            !(step_at(from).is_ok_and(|it| it.new.is_none())
-                && step_at(to).is_ok_and(|it| it.old.is_none()))
-        });
-        // Once a land has deleted a file, a local commit may have renamed another file of that name.
-        // Only the content tells whether it is the deleted file, restored.
-        let committed = FileList::of_manifest(self.state.stack_changes());
-        let local = names.iter().filter(|(_, to)| committed.get(to).is_some());
-        for from in deleted_by_lands(self.host, local.map(|(from, _)| from), lands)? {
-            let (old, to) = (step_at(&from).ok().and_then(|step| step.old), names[&from].clone());
-            let new = committed.get(&to);
-            // The comparison finds no rename if it cannot read a file.
-            self.contents.prefetch(old.into_iter().chain(new))?;
-            let deleted = FileEdit { path: from.clone(), old, new: None };
-            let added = FileEdit { path: to, old: None, new };
-            if renames::stored_renames(&[deleted, added], &self.contents).is_empty() {
-                names.remove(&from);
+        range @ (newer, older): (Seq, Seq),
+    ) -> Result<Vec<RepoPath>> {
+        let (mut names, mut successors) = (Renames::new(), Vec::new());
+        if newer != older {
+            let edited = steps.iter().filter(|it| it.old.is_some()).map(|step| step.path.clone());
+            for FileEdit { path, old, .. } in
+                edits_between(self.host, older, newer, &edited.collect())?
+            {
+                match lineage.name_at(&path, range)? {
+                    Some(name) => drop(names.insert(path, name)),
+                    None => successors.extend(old.map(|_| path)),
+                }
             }
         }
-        rename_steps(steps, &names).map(|()| !names.is_empty())
+        rename_steps(steps, &names).map(|()| successors)
+    }
+
+    /// The steps' files that have left the names which they have in the land `seq`.
+    fn later_departures(
+        &self,
+        lineage: &mut Lineage<'_>,
+        seq: Seq,
+        steps: &[FileEdit],
+        successors: &[RepoPath],
+    ) -> Result<Departures> {
+        let tip = self.tip(&steps.iter().map(|step| step.path.clone()).collect())?;
+        let changed = steps.iter().filter(|it| it.old.is_some() && tip.get(&it.path) != it.old);
+        let (changed, lands) = (changed.map(|step| &step.path), (seq, self.state.head.origin.base));
+        let mut names = lineage.later_names(changed.clone(), lands, &self.state.stack)?;
+        // The tip has a successor only if the older file has left that name here too.
+        for path in changed.filter(|path| successors.binary_search(path).is_ok()) {
+            if names.remove(path).is_none() {
+                names.insert(path.clone(), None);
+            }
+        }
+        let step_at =
+            |path: &_| steps.binary_search_by(|it| it.path.cmp(path)).map(|at| &steps[at]);
+        let committed = FileList::of_manifest(self.state.stack_changes());
+        for (from, to) in renames_among(&names) {
+            let (step, new) =
+                (step_at(&from).expect("only steps are followed"), committed.get(&to));
+            if step.new.is_none() && step_at(&to).is_ok_and(|it| it.old.is_none()) {
+                // A rename of the land that has been undone already needs no following.
+                names.remove(&from);
+            } else if new.is_some() && lineage.name_at(&from, lands)?.is_none() {
+                // Once a land has deleted a file, a local commit may have renamed another file of that
+                // name. Only the content tells whether it is the deleted file, restored. The comparison
+                // finds no rename if it cannot read a file.
+                self.contents.prefetch(step.old.into_iter().chain(new))?;
+                if !renames::resembles((&from, step.old), (&to, new), &self.contents) {
+                    names.insert(from, None);
+                }
+            }
+        }
+        Ok(names)
     }
 }
 
-fn rename_steps(steps: &mut [FileEdit], names: &BTreeMap<RepoPath, RepoPath>) -> Result<()> {
+fn rename_steps(steps: &mut [FileEdit], names: &Renames) -> Result<()> {
     for step in steps.iter_mut() {
         step.path = names.get(&step.path).unwrap_or(&step.path).clone();
     }

@@ -10,7 +10,7 @@ use crate::files::FileEdit;
 use crate::ignores::is_rules_path;
 use crate::renames;
 use crate::state::Command;
-use crate::work::{Commit, Layer, Renames, file_edits, short_id};
+use crate::work::{Commit, Layer, file_edits, short_id};
 
 impl WorkingCopy<'_> {
     /// The new files that this command has committed, leaving out renamed ones.
@@ -85,7 +85,7 @@ impl WorkingCopy<'_> {
             commit.message = message.to_owned();
         }
         transaction.after.work = work;
-        self.replay(&mut transaction, Renames::new())?;
+        self.replay(&mut transaction)?;
         // An amend only moves edits between layers, so nothing but a conflict may change a file.
         let [before, after] = [&transaction.before.work, &transaction.after.work];
         if before.is_settled()
@@ -117,7 +117,7 @@ impl WorkingCopy<'_> {
         let commit = self.state.stack.last().cloned().ok_or(Error::NoCommit)?;
         let mut transaction = self.begin()?;
         transaction.after.work.drop_commit();
-        self.replay(&mut transaction, Renames::new())?;
+        self.replay(&mut transaction)?;
         // `release` removes the log, so a committed version that the file no longer holds gets a copy.
         for change in commit.changes.iter() {
             let is_edited = transaction.before.work.edits.contains_key(&change.path);
@@ -186,7 +186,8 @@ impl WorkingCopy<'_> {
     ) {
         let read = |_: &RepoPath, file: &FileEntry| self.contents.read(file);
         let mut sources =
-            renames::find_if_readable(&file_edits(layer), &self.contents, &read, can_read);
+            renames::search_if_readable(&file_edits(layer), &self.contents, &read, can_read)
+                .finish();
         layer.iter_mut().for_each(|(path, edit)| edit.copied_from = sources.remove(path));
     }
 
@@ -254,7 +255,7 @@ impl WorkingCopy<'_> {
         };
         let mut transaction = self.begin_with(found, selection)?;
         transaction.after.work.revert(selection);
-        self.replay(&mut transaction, Renames::new())?;
+        self.replay(&mut transaction)?;
         self.finish(Command::Revert, transaction)
     }
 }

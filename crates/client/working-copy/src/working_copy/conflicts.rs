@@ -16,7 +16,7 @@ use crate::limits::TEXT_BYTES_MAX;
 use crate::merge::count_markers;
 use crate::parallel;
 use crate::state::Command;
-use crate::work::{ConflictCause, Renames, Work};
+use crate::work::{ConflictCause, Work};
 
 /// What the user must do to resolve a conflict.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,6 +33,8 @@ pub enum ConflictKind {
     /// The file was in the way of the trunk's files, and has been given a name that ends in
     /// `~local`.
     MovedAside,
+    /// The file is new, and the other side has moved its folder away.
+    Stranded,
 }
 
 /// What `resolve` does about a file that still holds markers.
@@ -90,7 +92,7 @@ impl WorkingCopy<'_> {
         let resolved =
             BTreeSet::from_iter(conflicts.filter(|path| is_resolved(path)).cloned().chain(marked));
         transaction.after.work.resolve(is_resolved);
-        self.replay(&mut transaction, Renames::new())?;
+        self.replay(&mut transaction)?;
         self.finish(Command::Resolve, transaction).map(|()| Vec::from_iter(resolved))
     }
 
@@ -141,6 +143,9 @@ impl WorkingCopy<'_> {
                 (has_markers && !head.allowed_markers.contains(&file.content))
                     .then_some(ConflictKind::Markers)
             }
+            (ConflictCause::MovedAside, _) if !crate::files::is_aside_name(path) => {
+                self.disk.stat(path)?.map(|_| ConflictKind::Stranded)
+            }
             (ConflictCause::MovedAside, _) => {
                 self.disk.stat(path)?.map(|_| ConflictKind::MovedAside)
             }
@@ -181,7 +186,7 @@ impl WorkingCopy<'_> {
             return Err(if open.is_empty() { unclear } else { self.refusal_for(open) });
         }
         work.resolve(|path| open.binary_search(path).is_err());
-        self.replay(&mut transaction, Renames::new())?;
+        self.replay(&mut transaction)?;
         transaction.after.pull_start.take_if(|_| transaction.after.work.is_settled());
         self.finish(Command::Resolve, transaction)?;
         if !open.is_empty() {

@@ -14,10 +14,10 @@ use super::WorkingCopy;
 use crate::disk::folders_above;
 use crate::error::{Error, Result};
 use crate::files::FileList;
-use crate::lineage::later_names;
+use crate::lineage::Lineage;
 use crate::renames::stored_renames;
 use crate::state::{Command, SavedDraft, View};
-use crate::work::{Commit, Edit, Renames, Work};
+use crate::work::{Commit, Edit, Renames, TrunkMoves, Work, renames_among};
 
 /// How to save the stack as drafts.
 #[derive(Debug, Clone, Copy, Default)]
@@ -307,8 +307,19 @@ impl WorkingCopy<'_> {
         let renames = self.follow_changes_beneath(&paths, (parent, parent_base), &old_files)?;
         let mut transaction = self.begin()?;
         moving.rename(&renames, &self.work_merger(&transaction))?;
+        // Another file may have taken a name. The replay of a lower draft has settled that for its paths.
+        let (tip, settled) = (self.tip(&paths)?, transaction.after.work.paths());
+        let mut contested = moving.changed_base_paths();
+        contested.retain(|path| {
+            let versions = tip.get(path).zip(old_files.get(path));
+            !settled.contains(path) && versions.is_some_and(|(new, old)| new != old)
+        });
+        let range = (parent_base, self.origin().base);
+        let departures = Lineage::new(self.host).later_names(contested.iter(), range, &[])?;
+        let layers_in_place = transaction.after.work.stack.len();
         transaction.after.work.stack.extend(moving.stack);
-        self.replay(&mut transaction, Renames::new())?;
+        let moves = TrunkMoves { departures, layers_in_place, ..TrunkMoves::default() };
+        self.replay_with(&mut transaction, &moves, |merger| merger)?;
         for (commit, number) in drafts {
             self.draft_entry(&commit.change_id).record(*number, commit.clone(), parent_base);
         }
@@ -327,7 +338,9 @@ impl WorkingCopy<'_> {
         let (tip, base) = (self.tip(own)?, self.origin().base);
         let absent = || own.paths().iter().filter(|path| tip.get(path).is_none());
         let gone = || absent().filter(|path| old_files.get(path).is_some());
-        let mut names = later_names(self.host, gone(), (parent_base, base), &self.state.stack)?;
+        let names =
+            Lineage::new(self.host).later_names(gone(), (parent_base, base), &self.state.stack);
+        let mut names = renames_among(&names?);
         // No record leads from one version of a lower draft to the next, so their contents decide.
         let unnamed = gone().filter(|path| !names.contains_key(path));
         let mut edits =
@@ -376,7 +389,7 @@ impl WorkingCopy<'_> {
         taken.anchor(&self.bases(&transaction, &taken.paths())?.new);
         transaction.after.work.stack = taken.stack;
         if !transaction.after.work.edits.is_empty() {
-            self.replay(&mut transaction, Renames::new())?;
+            self.replay(&mut transaction)?;
         }
         for (commit, _) in drafts {
             self.state.head.drafts.remove(&commit.change_id);

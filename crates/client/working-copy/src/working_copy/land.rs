@@ -187,7 +187,7 @@ impl WorkingCopy<'_> {
             let files = outcomes_of(&commit.changes);
             (
                 commit.change_id.clone(),
-                Land { landed: files.clone(), saved: files, ..Land::default() },
+                Land { seq, landed: files.clone(), saved: files, ..Land::default() },
             )
         };
         let landed = self.sent().stack.iter().map(land_of).collect();

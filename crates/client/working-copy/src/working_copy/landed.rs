@@ -23,6 +23,8 @@ use crate::work::{Layer, Outcomes, Work, short_id};
 /// The land of a commit's change id.
 #[derive(Default)]
 pub(super) struct Land {
+    /// The number of that land, or of the last commit that landed together with it.
+    pub(super) seq: Seq,
     pub(super) landed: Outcomes,
     /// The files that this working copy last sent under that id, as far as they fit its base.
     pub(super) saved: Outcomes,
@@ -102,6 +104,7 @@ impl WorkingCopy<'_> {
             saved.retain(|path, _| is_known(path));
             maybe_withdrawn.retain(is_known);
             let land = Land {
+                seq,
                 landed: outcomes_of(&landed),
                 saved,
                 maybe_withdrawn,

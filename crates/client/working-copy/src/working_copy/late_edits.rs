@@ -16,7 +16,7 @@ use crate::files::{FileEdit, FileList, aside_name};
 use crate::ignores::is_rules_path;
 use crate::limits::FILE_ATTEMPTS_MAX;
 use crate::state::{Command, DiskMove, Layout, MountMove, State, replace_state_file};
-use crate::work::{ConflictCause, Edit, Outcomes, Renames, Tree, layer_of};
+use crate::work::{ConflictCause, Edit, Outcomes, Tree, TrunkMoves, layer_of};
 
 impl WorkingCopy<'_> {
     pub(super) fn mover(&self, operation: u64) -> Mover<'_> {
@@ -180,7 +180,7 @@ impl WorkingCopy<'_> {
         if !late_edits.is_empty() {
             transaction.after.work.add_edits(layer_of(late_edits.clone()));
             // A move must be able to finish without the trunk, and a conflict loses nothing.
-            self.replay_with(&mut transaction, Renames::new(), |merger| {
+            self.replay_with(&mut transaction, &TrunkMoves::default(), |merger| {
                 merger.without_needing_the_trunk()
             })?;
         }
@@ -201,7 +201,7 @@ impl WorkingCopy<'_> {
         let disputed = Vec::from_iter(doubtful.chain(&raced).map(|edit| edit.path.clone()));
         if !disputed.is_empty() {
             transaction.after.work.dispute(&base, &disputed);
-            self.replay(&mut transaction, Renames::new())?;
+            self.replay(&mut transaction)?;
         }
 
         // A late edit may be what is in the way, and its replay then makes room.

@@ -20,7 +20,7 @@ use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::WorkingCopyHost;
 use crate::state::{Command, LandStatus, Origin, State};
-use crate::work::{ConflictCause, Edit, Layer, Renames, Work};
+use crate::work::{ConflictCause, Edit, Layer, TrunkMoves, Work};
 
 impl State {
     /// A draft's files exist only on its own base.
@@ -124,7 +124,7 @@ impl WorkingCopy<'_> {
         for shelf in transaction.after.shelves.values_mut() {
             shelf.base = transaction.after.origin.base;
         }
-        self.replay_with(&mut transaction, Renames::new(), |merger| {
+        self.replay_with(&mut transaction, &TrunkMoves::default(), |merger| {
             merger.without_needing_the_trunk()
         })?;
         // A merge takes the lines of the lost lands out of a file that has local work too.
@@ -197,7 +197,7 @@ impl WorkingCopy<'_> {
             }
         }
         transaction.after.work.add_edits(rescued);
-        self.replay_with(&mut transaction, Renames::new(), |merger| {
+        self.replay_with(&mut transaction, &TrunkMoves::default(), |merger| {
             merger.without_needing_the_trunk()
         })?;
         Ok(transaction)

@@ -14,7 +14,6 @@ use super::WorkingCopy;
 use super::transaction::Transaction;
 use crate::disk::DiskEntry;
 use crate::error::Result;
-use crate::files::moved_with;
 use crate::ignores::{Ignores, OuterFiles};
 use crate::state::Command;
 
@@ -74,7 +73,7 @@ impl WorkingCopy<'_> {
         let find = || -> Result<Vec<RepoPath>> {
             let counted = self.files_within(vec![path.clone()], Some(&mut self.ignores()))?;
             let all = self.files_within(vec![path.clone()], None)?;
-            all.difference(&counted).map(|file| moved_with(file, path, aside)).collect()
+            all.difference(&counted).map(|file| Ok(file.moved_with(path, aside)?)).collect()
         };
         // If the folder cannot be read now, it is hidden as a whole.
         let hidden = find().unwrap_or_else(|_| vec![aside.clone()]);

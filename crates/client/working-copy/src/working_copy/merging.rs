@@ -10,7 +10,7 @@ use super::transaction::Transaction;
 use crate::error::{Error, LaterChange, Result};
 use crate::files::FileEdit;
 use crate::merge::{Labels, Merged, Versions};
-use crate::work::{FileMerge, Renames, subject};
+use crate::work::{FileMerge, NamedFile, Renames, subject};
 
 /// A marker names at most this many lands.
 const LABEL_LANDS_MAX: usize = 4;
@@ -49,6 +49,10 @@ impl WorkingCopy<'_> {
 impl FileMerge for WorkMerger<'_> {
     fn merge(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
         self.merge_with_labels(path, versions, || self.labels(path, label))
+    }
+
+    fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool {
+        crate::renames::resembles(old, new, &self.working_copy.contents)
     }
 
     fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {

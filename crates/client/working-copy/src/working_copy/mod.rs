@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use trunkline_model::{FileEntry, RepoPath, Selection, Seq, TrunkId};
+use trunkline_model::{FileEntry, RenameSearch, RepoPath, Selection, Seq, TrunkId};
 use trunkline_protocol::NewChangeset;
 
 use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
@@ -291,7 +291,10 @@ impl<'a> WorkingCopy<'a> {
             ignores: self.ignores(),
             edits: &found.edits,
             ignored: &found.ignored,
-            find_renames: &|edits| self.renames_without_waiting(edits),
+            // A move that is only likely may uncover an ignored file too.
+            find_renames: &|edits| {
+                renames::as_pairs(self.search_renames_without_waiting(edits).guess())
+            },
         };
         let mut moves = search.doubtful_moves()?;
         // The user has already asked for such a new file.
@@ -486,9 +489,13 @@ impl<'a> WorkingCopy<'a> {
 
     /// Like [`Self::renames`], but leaves out the edited files if the trunk does not answer soon.
     pub fn renames_without_waiting(&self, edits: &[FileEdit]) -> Vec<Rename> {
+        renames::as_pairs(self.search_renames_without_waiting(edits).finish())
+    }
+
+    fn search_renames_without_waiting(&self, edits: &[FileEdit]) -> RenameSearch {
         let read = |path: &RepoPath, file: &FileEntry| self.read_working_file(path, file);
         let can_read = |files| self.contents.prefetch_soon(files);
-        renames::as_pairs(renames::find_if_readable(edits, &self.contents, &read, can_read))
+        renames::search_if_readable(edits, &self.contents, &read, can_read)
     }
 
     fn save(&mut self) -> Result<()> {

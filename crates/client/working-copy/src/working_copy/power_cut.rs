@@ -27,7 +27,6 @@ use crate::files::FileEdit;
 use crate::hash_cache;
 use crate::host::ChangedPaths;
 use crate::state::Command;
-use crate::work::Renames;
 
 /// The marker is a symlink to the boot id. A short target is stored in the inode, so a power cut
 /// cannot keep the name and lose the target.
@@ -136,7 +135,7 @@ impl WorkingCopy<'_> {
     ) -> Result<()> {
         let base = self.bases(&transaction, paths)?.new;
         transaction.after.work.dispute(&base, paths);
-        self.replay(&mut transaction, Renames::new())?;
+        self.replay(&mut transaction)?;
         self.finish(Command::Repair, transaction)?;
         for path in paths {
             self.state.head.reported.insert(path.clone(), self.disk.file(path)?);

@@ -1,17 +1,19 @@
 //! Changing the base under the local work: pulling, and changing a checkout's paths.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use trunkline_model::{ChangeId, FileChange, RepoPath, Selection, Seq};
 use trunkline_protocol::Freshness;
 
 use super::WorkingCopy;
+use super::landed::Land;
 use super::transaction::Transaction;
 use crate::disk::folders_above;
 use crate::error::{Error, Result, UnfinishedPull};
-use crate::lineage::names_on_trunk;
+use crate::files::FileList;
+use crate::lineage::Lineage;
 use crate::state::{Command, Layout, Origin};
-use crate::work::{Edit, Renames};
+use crate::work::{Departures, Edit, Renames, TrunkMoves, renames_among};
 
 /// The outcome of a pull.
 #[derive(Debug, Clone, Default)]
@@ -100,7 +102,7 @@ impl WorkingCopy<'_> {
         &mut self,
         command: Command,
         to: Seq,
-        landed: &BTreeMap<ChangeId, super::landed::Land>,
+        landed: &BTreeMap<ChangeId, Land>,
     ) -> Result<PullOutcome> {
         let from = self.origin().clone();
         let (manifest, changes_outer_rules) = match from.layout {
@@ -118,7 +120,7 @@ impl WorkingCopy<'_> {
                 self.bases(&transaction, landed.values().flat_map(|land| land.former_paths()))?;
             remainders = self.subtract_lands(&mut transaction, &base.old, landed)?;
         }
-        self.rebase(&mut transaction)?;
+        self.rebase(&mut transaction, landed)?;
         let stack = &mut transaction.after.work.stack;
         let may_stay_empty =
             |id: &ChangeId| command != Command::Landed(to) && !remainders.contains(id);
@@ -134,7 +136,11 @@ impl WorkingCopy<'_> {
     }
 
     /// Replays the transaction's work on its new base, following the renames of both sides.
-    fn rebase(&mut self, transaction: &mut Transaction) -> Result<()> {
+    fn rebase(
+        &mut self,
+        transaction: &mut Transaction,
+        landed: &BTreeMap<ChangeId, Land>,
+    ) -> Result<()> {
         let bases = self.bases(transaction, [])?;
         let is_incoming = |path: &RepoPath| bases.old.get(path) != bases.new.get(path);
         let work = &mut transaction.after.work;
@@ -148,7 +154,7 @@ impl WorkingCopy<'_> {
         let contested = bases.edits.iter().filter(|edit| paths.contains(&edit.path));
         self.contents
             .prefetch_unless_purged(contested.flat_map(|edit| [edit.old, edit.new]).flatten())?;
-        self.replay_across_renames(transaction, transaction.before.origin.base)
+        self.replay_across_renames(transaction, transaction.before.origin.base, landed)
     }
 
     /// Replays work that was written on `old_base`, and notes the renames that its merges follow.
@@ -156,6 +162,7 @@ impl WorkingCopy<'_> {
         &mut self,
         transaction: &mut Transaction,
         old_base: Seq,
+        landed: &BTreeMap<ChangeId, Land>,
     ) -> Result<()> {
         let (base, work) = (self.bases(transaction, [])?.new, &transaction.after.work);
         let (written, mut ours) = (work.written_paths(), work.names_in_base());
@@ -164,33 +171,77 @@ impl WorkingCopy<'_> {
             base.get(from).is_some_and(|theirs| Some(theirs) != renamed)
         });
 
-        let renames = self.follow_trunk_renames(transaction, old_base)?;
-        self.replay_with(transaction, renames.clone(), |merger| {
-            merger.for_work_written_on(old_base)
-        })?;
+        let mut moves = self.trunk_moves(transaction, &base, old_base, landed)?;
+        moves.followed = self.follow_trunk_renames(transaction, old_base, &moves.departures)?;
+        self.replay_with(transaction, &moves, |merger| merger.for_work_written_on(old_base))?;
         let (paths, conflicts) =
             (transaction.after.work.paths(), transaction.after.work.conflicts());
         ours.retain(|to, _| written.covers(to) || conflicts.contains_key(to));
         let mut followed = Renames::from_iter(ours.into_iter().map(|(to, from)| (from, to)));
         followed.extend(
-            renames.into_iter().filter(|(from, to)| paths.contains(to) && !paths.contains(from)),
+            moves
+                .followed
+                .into_iter()
+                .filter(|(from, to)| paths.contains(to) && !paths.contains(from)),
         );
         self.just_followed.extend(followed);
         Ok(())
     }
 
-    /// Finds the files of the transaction's work that the trunk has renamed since `old_base`. A checkout
-    /// grows to include their new names.
-    pub(super) fn follow_trunk_renames(
+    /// Finds out what has become of the files and folders of the transaction's work, between `old_base`
+    /// and the new `base`. The work builds on the `landed` commits, which have been taken out of it.
+    fn trunk_moves(
+        &self,
+        Transaction { before, after, base_changes, .. }: &Transaction,
+        base: &FileList,
+        old_base: Seq,
+        landed: &BTreeMap<ChangeId, Land>,
+    ) -> Result<TrunkMoves> {
+        let (mut lineage, mut moves) = (Lineage::new(self.host), TrunkMoves::default());
+        let (work, new_base) = (&after.work, after.origin.base);
+        let mut arrivals = HashMap::<_, Vec<_>>::new();
+        for FileChange { path, file } in base_changes.iter().filter(|_| !work.is_empty()) {
+            arrivals.entry(*file).or_default().push(path);
+        }
+        for (path, edit) in work.first_edits().filter(|(_, edit)| edit.old.is_some()) {
+            // A file that seems unchanged may be an equal one in the place of a renamed one.
+            let has_twin = arrivals.get(&edit.old).is_some_and(|paths| paths[..] != [path]);
+            if base.get(path) != edit.old || has_twin {
+                let own = landed.values().filter(|it| matches!(it.landed.get(path), Some(Some(_))));
+                let since = own.map(|land| land.seq).max().unwrap_or(old_base);
+                let name = lineage.name_at(path, (since, new_base))?;
+                moves
+                    .departures
+                    .extend((name.as_ref() != Some(path)).then(|| (path.clone(), name)));
+            }
+        }
+
+        let deleted = base_changes.iter().filter(|change| change.file.is_none());
+        let shrunk = folders_above(deleted.map(|change| &change.path));
+        let own = landed.values().flat_map(|land| &land.landed).filter(|(_, file)| file.is_none());
+        let (left_by_user, written) =
+            (folders_above(own.map(|(path, _)| path)), work.written_paths());
+        let stays = |folder: &RepoPath| {
+            base.has_folder(folder)
+                || left_by_user.contains(folder)
+                || old_base == before.origin.base && !shrunk.contains(folder)
+        };
+        let added =
+            work.first_edits().filter(|(path, it)| it.old.is_none() && written.covers(path));
+        moves.stranded =
+            lineage.stranded(added.map(|(path, _)| path), &[old_base, new_base], stays)?;
+        Ok(moves)
+    }
+
+    /// Those of the `departures` that the transaction's work can follow. A checkout grows to include
+    /// their new names.
+    fn follow_trunk_renames(
         &self,
         transaction: &mut Transaction,
         old_base: Seq,
+        departures: &Departures,
     ) -> Result<Renames> {
-        let (base, work) = (self.bases(transaction, [])?.new, &transaction.after.work);
-        let changed = work.changed_base_paths();
-        let gone = changed.iter().filter(|path| base.get(path).is_none());
-        let mut renames =
-            names_on_trunk(self.host, gone, (old_base, transaction.after.origin.base))?;
+        let (mut renames, work) = (renames_among(departures), &transaction.after.work);
         let local = Selection::from_iter(work.paths());
         renames.retain(|_, to| !local.overlaps(to));
 
@@ -278,7 +329,7 @@ impl WorkingCopy<'_> {
         let base_changes = self.origin().fetch_base(self.host, &new)?;
         let mut transaction = Transaction { base_changes, ..self.begin()? };
         transaction.after.origin.selection = [old.paths(), new.paths()].concat().into();
-        self.replay(&mut transaction, Renames::new())?;
+        self.replay(&mut transaction)?;
         self.finish(Command::Paths, transaction)
     }
 

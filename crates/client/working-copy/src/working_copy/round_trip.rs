@@ -10,7 +10,7 @@ use trunkline_model::RepoPath;
 use super::merging::WorkMerger;
 use crate::error::{Error, LaterChange, Result};
 use crate::merge::{Merged, Merger, Versions};
-use crate::work::FileMerge;
+use crate::work::{FileMerge, NamedFile};
 
 /// Merges only to find out whether each edit survives, and fails for the first that does not.
 ///
@@ -42,6 +42,10 @@ impl RoundTrip<'_> {
 impl FileMerge for RoundTrip<'_> {
     fn merge(&self, path: &RepoPath, versions: Versions, _: &str) -> Result<Merged> {
         self.there_and_back(path, versions)
+    }
+
+    fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool {
+        self.work.is_renamed(old, new)
     }
 
     fn oppose(&self, _: &RepoPath, _: Versions, _: &str) -> Result<Merged> {

@@ -26,7 +26,7 @@ use crate::state::{
     Command, DiskMove, LandStatus, Layout, LogEntry, MountMove, Operation, State, View,
     state_file_bytes,
 };
-use crate::work::{Edit, Layer, Outcomes, Renames, Tree, Work, layer_of};
+use crate::work::{Edit, Layer, Outcomes, Tree, TrunkMoves, Work, layer_of};
 
 /// Most file systems give a file its room in blocks of this size.
 const BLOCK_BYTES: u64 = 4096;
@@ -170,28 +170,27 @@ impl WorkingCopy<'_> {
         self.host.touched()?.roots(&self.disk, &FileList::default())
     }
 
-    /// Replays the transaction's work on its new base, in which the trunk has made these renames.
-    pub(super) fn replay(&self, transaction: &mut Transaction, renames: Renames) -> Result<()> {
-        self.replay_with(transaction, renames, |merger| merger)
+    /// Replays the transaction's work on its new base, in which its files have kept their names.
+    pub(super) fn replay(&self, transaction: &mut Transaction) -> Result<()> {
+        self.replay_with(transaction, &TrunkMoves::default(), |merger| merger)
     }
 
-    /// Like [`Self::replay`], with a merger that `adjust` has changed.
+    /// Like [`Self::replay`], across these `moves`, and with a merger that `adjust` has changed.
     pub(super) fn replay_with(
         &self,
         transaction: &mut Transaction,
-        renames: Renames,
+        moves: &TrunkMoves,
         adjust: impl for<'m> FnOnce(WorkMerger<'m>) -> WorkMerger<'m>,
     ) -> Result<()> {
         let merger = adjust(self.work_merger(transaction));
-        let mut further = BTreeSet::from_iter(renames.values().cloned());
+        let mut further = BTreeSet::from_iter(moves.followed.values().cloned());
         if let Some(check) = merger.round_trip() {
             let base = self.bases(transaction, &further)?.new;
-            transaction.after.work.clone().replayed(&base, renames.clone(), &check)?;
+            transaction.after.work.clone().replayed(&base, moves, &check)?;
         }
         let replayed = loop {
             let base = self.bases(transaction, &further)?.new;
-            let replayed =
-                transaction.after.work.clone().replayed(&base, renames.clone(), &merger)?;
+            let replayed = transaction.after.work.clone().replayed(&base, moves, &merger)?;
             // A mount's base is known only near the work, so a name for moving a file aside may be taken.
             let names = replayed.paths().into_iter().filter(is_aside_name);
             let top = |name: RepoPath| name.parents().filter(is_aside_name).last().unwrap_or(name);

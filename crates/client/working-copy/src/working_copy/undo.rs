@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, HashSet};
 use trunkline_model::{FileChange, RepoPath, Selection, Seq};
 
 use super::WorkingCopy;
-use super::transaction::Transaction;
+use super::transaction::{Bases, Transaction};
 
 use crate::error::{Error, LaterChange, Result};
 use crate::files::{FileEdit, FileList, Rename, is_aside_name};
-use crate::state::{Command, LogEntry, Origin, Shelf, View};
-use crate::work::{Outcomes, Renames, fold, layer_of};
+use crate::lineage::Lineage;
+use crate::state::{Command, Layout, LogEntry, Origin, Shelf, View};
+use crate::work::{Departures, Outcomes, TrunkMoves, fold, layer_of};
 
 impl WorkingCopy<'_> {
     /// The operations that can be gone back to, oldest first.
@@ -78,16 +79,46 @@ impl WorkingCopy<'_> {
             !(is_disputed_deletion && old.is_some_and(|old| self.contents.is_purged(&old)))
         });
         if !since.is_empty() {
+            let departures = self.departures_by_undo(&transaction, &bases, &since);
+            let layers_in_place = transaction.after.work.layers().count();
+            let moves = TrunkMoves { departures, layers_in_place, ..TrunkMoves::default() };
             transaction.after.work.add_edits(layer_of(since));
             // The trunk or the shelf keeps what such a command has brought, and will bring it again.
             let goes_back = transaction.after.origin.base < transaction.before.origin.base
                 || matches!(entry.command, Command::Unshelve | Command::Paths | Command::Take);
             let later_change = goes_back.then_some(LaterChange::Operation(entry.number));
-            self.replay_with(&mut transaction, Renames::new(), |merger| {
+            self.replay_with(&mut transaction, &moves, |merger| {
                 merger.without_needing_the_trunk().going_back_before(later_change)
             })?;
         }
         self.finish(Command::Undo(entry.number), transaction).map(|()| entry)
+    }
+
+    /// Those of the `edited` files whose names belong to other files in the base that `undo` goes back to.
+    ///
+    /// A checkout's `undo` works offline, so it asks the trunk only about a file of which one base has a
+    /// version under another name. A file about which the trunk does not answer is in doubt.
+    fn departures_by_undo(
+        &self,
+        undo: &Transaction,
+        bases: &Bases,
+        edited: &[FileEdit],
+    ) -> Departures {
+        let range = (undo.before.origin.base, undo.after.origin.base);
+        let leaving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.old));
+        let arriving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.new));
+        let may_have_moved = |path: &&RepoPath| {
+            let (old, new) = (bases.old.get(path), bases.new.get(path));
+            old.zip(new).is_some_and(|(old, new)| old != new)
+                && (self.origin().layout == Layout::Mount
+                    || leaving.contains(&new)
+                    || arriving.contains(&old))
+        };
+        let mut lineage = Lineage::new(self.host);
+        let has_left =
+            |path: &&RepoPath| lineage.name_at(path, range).ok().flatten().as_ref() != Some(path);
+        let paths = edited.iter().map(|edit| &edit.path).filter(may_have_moved).filter(has_left);
+        paths.map(|path| (path.clone(), None)).collect()
     }
 
     /// Brings back the base, the commits and the files exactly as the operation `number` found them.
@@ -305,7 +336,7 @@ impl WorkingCopy<'_> {
             self.record_renames(&mut transaction.after.work.edits);
             transaction.after.work.add_edits(own.edits);
             let remainders = self.subtract_lands(&mut transaction, &old_base, &lands)?;
-            self.replay_across_renames(&mut transaction, base)?;
+            self.replay_across_renames(&mut transaction, base, &lands)?;
             let stack = &mut transaction.after.work.stack;
             stack.retain(|commit| {
                 !commit.edits.is_empty() || !remainders.contains(&commit.change_id)

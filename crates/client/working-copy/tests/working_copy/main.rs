@@ -3,6 +3,7 @@
 mod attributes;
 mod formats;
 mod going_back;
+mod identity;
 mod interruptions;
 mod moves;
 mod own_versions;

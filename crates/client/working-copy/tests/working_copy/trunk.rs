@@ -201,6 +201,10 @@ impl WorkingCopyHost for MemoryTrunk {
         Ok(self.call()?.tree(at).contains_key(path))
     }
 
+    fn is_folder(&self, at: Seq, path: &RepoPath) -> Result<bool> {
+        Ok(self.call()?.tree(at).keys().any(|file| file != path && path.covers(file)))
+    }
+
     fn history(&self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathRevision>> {
         let revision = |(summary, changes): &(Summary, Changes)| {
             let Change { file, copied_from, .. } =

@@ -8,8 +8,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use trunkline_git_format::{GitId, GitKind};
 use trunkline_model::{
-    Change, Changes, ContentId, FileEntry, FileLines, Mode, RepoPath, pair_equal_files,
-    pair_similar_files,
+    Change, Changes, ContentId, FileEntry, FileLines, Mode, RenameSearch, RepoPath,
 };
 use trunkline_protocol::Result;
 
@@ -24,6 +23,7 @@ const MEMORY_PER_BYTE: usize = 8;
 /// The added and the deleted files of a commit that have no equal file on the other side.
 #[derive(Default)]
 pub(super) struct Unpaired {
+    search: RenameSearch,
     added: Vec<(RepoPath, FileEntry)>,
     deleted: Vec<(RepoPath, GitId)>,
 }
@@ -32,23 +32,32 @@ pub(super) struct Unpaired {
 pub(super) fn mark_unchanged_moves(
     changes: &mut [Change],
     added: Vec<(usize, GitId)>,
-    deleted: Vec<(RepoPath, GitId)>,
+    mut deleted: Vec<(RepoPath, GitId)>,
 ) -> Unpaired {
     let empty = GitId::of(GitKind::Blob, b"").ok();
-    let mut deleted = Vec::from_iter(deleted.iter().map(|(path, id)| (path, *id)));
-    let mut new = Vec::from_iter(added.iter().map(|(place, id)| (&changes[*place].path, *id)));
-    let mut sources = pair_equal_files(&mut deleted, &mut new, |id| *id, |id| Some(*id) == empty);
-    let deleted = deleted.into_iter().map(|(path, id)| (path.clone(), id)).collect();
-    let mut unpaired = Unpaired { added: Vec::new(), deleted };
+    let content = |id: &GitId| Some(*id).filter(|id| Some(*id) != empty);
+    let search = RenameSearch::new(
+        deleted.iter().map(|(path, id)| (path, content(id))),
+        added.iter().map(|(place, id)| (&changes[*place].path, content(id))),
+    );
+    let mut sources = search.clone().finish();
+    let mut comparable = Vec::new();
     for (place, _) in added {
         let change = &mut changes[place];
         change.copied_from = sources.remove(&change.path);
-        let file = change.file.filter(|file| change.copied_from.is_none() && is_comparable(file));
-        unpaired.added.extend(file.map(|file| (change.path.clone(), file)));
+        comparable
+            .extend(change.file.filter(is_comparable).map(|file| (change.path.clone(), file)));
     }
-    let counts = [unpaired.added.len(), unpaired.deleted.len()];
-    let is_worth_comparing = counts.iter().all(|count| (1..=SIMILAR_FILES_MAX).contains(count));
-    if is_worth_comparing { unpaired } else { Unpaired::default() }
+    let (is_unexplained, lone_paths) = (search.unexplained(), search.lone_moves());
+    deleted.retain(|(path, _)| is_unexplained(path));
+    let (mut added, mut lone): (Vec<_>, Vec<_>) =
+        comparable.into_iter().partition(move |(path, _)| is_unexplained(path));
+    if ![added.len(), deleted.len()].iter().all(|count| (1..=SIMILAR_FILES_MAX).contains(count)) {
+        return Unpaired::default();
+    }
+    lone.retain(|(path, _)| lone_paths.contains(path));
+    added.extend(lone.into_iter().take(SIMILAR_FILES_MAX));
+    Unpaired { search, added, deleted }
 }
 
 fn is_comparable(file: &FileEntry) -> bool {
@@ -62,7 +71,7 @@ pub(super) async fn pair_edited_files(
     chain: &mut Chain,
 ) -> Result<()> {
     for commit in &mut chain.commits {
-        let Unpaired { added, deleted } = std::mem::take(&mut commit.unpaired);
+        let Unpaired { mut search, added, deleted } = std::mem::take(&mut commit.unpaired);
         if added.is_empty() {
             continue;
         }
@@ -96,11 +105,13 @@ pub(super) async fn pair_edited_files(
                 texts.insert(file.content, text);
             }
             let [deleted, added] = [deleted, added].map(|side| {
-                let lines = side.iter().map(|(path, it)| FileLines::new(path, &texts[&it.content]));
+                let lines =
+                    side.into_iter().map(|(path, it)| (path, FileLines::new(&texts[&it.content])));
                 Vec::from_iter(lines)
             });
-            let mut sources = pair_similar_files(&deleted, &added);
-            for change in changes.iter_mut().filter(|change| change.copied_from.is_none()) {
+            search.compare(&deleted, &added);
+            let mut sources = search.finish();
+            for change in &mut changes {
                 change.copied_from = sources.remove(&change.path);
             }
             Ok(Changes::new(changes)?)

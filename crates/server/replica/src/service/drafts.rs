@@ -15,9 +15,9 @@ use trunkline_model::{
 };
 use trunkline_policy::Policies;
 use trunkline_protocol::{
-    Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Grant, LandRequest,
-    NewChangeset, ObjectRequester, PackedObject, QueuePage, QueueQuery, Result, Revocations,
-    SaveRequest, SubmitRequest, Submitted, VoidedEvents,
+    Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Grant, LandRequest, LogRequest,
+    NewChangeset, ObjectRequester, PackedObject, PathRevision, QueuePage, QueueQuery, Result,
+    Revocations, SaveRequest, SubmitRequest, Submitted, VoidedEvents,
 };
 use trunkline_repo::{DraftService, HeldView, RequestContext};
 use trunkline_state::{DraftCommand, Reply, StateInfo, Tables, Week};
@@ -167,6 +167,14 @@ impl Host for Replica {
 
     async fn trunk_view(&self, budget: &Budget, at: Seq) -> Result<HeldView> {
         views::view(self, budget, at).await
+    }
+
+    async fn path_revisions(
+        &self,
+        budget: &Budget,
+        request: LogRequest,
+    ) -> Result<Vec<PathRevision>> {
+        super::history::revisions(self, budget, request).await
     }
 
     async fn tree_nodes(

@@ -1,0 +1,206 @@
+//! An edit stays with its own file, whatever other files have its name or its content.
+
+use std::fs;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use trunkline_model::{Selection, Seq};
+use trunkline_working_copy::{ConflictKind, Error};
+
+use crate::sandbox::{Sandbox, numbers};
+
+/// All such files are similar enough to merge.
+fn settings_of(owner: &str) -> String {
+    format!("for {owner}\n{}", numbers(1))
+}
+
+fn rename(sandbox: &Sandbox, from: &str, to: &str) {
+    fs::create_dir_all(sandbox.path(to).parent().unwrap()).unwrap();
+    fs::rename(sandbox.path(from), sandbox.path(to)).unwrap();
+}
+
+fn land_rename(sandbox: &Sandbox, from: &str, to: &str) {
+    let head = sandbox.trunk.history().head();
+    let text = sandbox.trunk.texts_at(head)[from].clone();
+    sandbox.trunk.land_texts(&[(from, None, None), (to, Some(&text), Some(from))]);
+}
+
+/// The renames that a commit records if it replaces the files `old` by the files `new`.
+fn recorded(old: &[(&str, &str)], new: &[(&str, &str)]) -> Vec<String> {
+    let sandbox = Sandbox::new(old);
+    old.iter().for_each(|(path, _)| fs::remove_file(sandbox.path(path)).unwrap());
+    new.iter().for_each(|(path, text)| sandbox.write(path, text));
+    sandbox.commit("Replace");
+    let changes = sandbox.open().stack()[0].changes.to_vec();
+    changes.into_iter().filter_map(|it| Some(format!("{} {}", it.copied_from?, it.path))).collect()
+}
+
+#[test]
+fn equal_or_alike_files_go_with_their_folders_or_are_no_renames() {
+    for owners in [["all"; 4], ["prod", "test", "live", "dev"]] {
+        let [prod, test, live, dev] = owners.map(settings_of);
+        let old = [("prod/conf", &*prod), ("test/conf", &test), ("prod/x", "p"), ("test/x", "t")];
+        let new = [("live/conf", &*live), ("dev/conf", &dev), ("live/x", "p"), ("dev/x", "t")];
+        let expected =
+            ["test/conf dev/conf", "test/x dev/x", "prod/conf live/conf", "prod/x live/x"];
+        assert_eq!(recorded(&old, &new), expected);
+        assert_eq!(recorded(&old[..2], &new[..2]), [""; 0]);
+    }
+    let moved = recorded(&[("a/x/f", "1"), ("a/y/f", "1")], &[("b/x/f", "1"), ("b/y/f", "1")]);
+    assert_eq!(moved, ["a/x/f b/x/f", "a/y/f b/y/f"]);
+}
+
+#[test]
+fn an_empty_file_or_a_header_is_no_rename_by_itself() {
+    let licence = numbers(1).replace('\n', ". clause\n");
+    let commented = format!("/*\n{licence}*/\n");
+    for init in ["", &commented] {
+        let old = [("a/init", init), ("a/code", &numbers(10))];
+        assert_eq!(recorded(&old, &[("b/init", init), ("b/code", &numbers(20))]), [""; 0]);
+        let moved = recorded(&old, &[("b/init", init), ("b/code", &numbers(11))]);
+        assert_eq!(moved, ["a/code b/code", "a/init b/init"]);
+    }
+    for (header, old, new) in [(&commented, "a\n", "b\n"), (&licence, "a\nb\nc\n", "d\ne\nf\n")] {
+        let [old, new] = [old, new].map(|body| format!("{header}{body}"));
+        assert_eq!(recorded(&[("tax", &old)], &[("rank", &new)]), [""; 0]);
+    }
+}
+
+/// Renames, deletes or adds a file, among so few names that each is used again.
+fn land_at_random(sandbox: &Sandbox, random: &mut StdRng) {
+    let head = sandbox.trunk.history().head();
+    let (files, name) =
+        (sandbox.trunk.texts_at(head), *["a", "b", "c", "d"].choose(random).unwrap());
+    match files.keys().choose(random).filter(|_| random.random_bool(0.6)) {
+        _ if files.contains_key(name) => sandbox.trunk.land_texts(&[(name, None, None)]),
+        Some(from) => land_rename(sandbox, from, name),
+        None => sandbox.trunk.land_texts(&[(name, Some(&settings_of(&head.to_string())), None)]),
+    }
+}
+
+#[test]
+fn no_edit_reaches_another_file_without_a_conflict() {
+    let (mut followed_count, mut conflict_count) = (0, 0);
+    for seed in 0..std::env::var("TRUNKLINE_STEPS").map_or(300, |count| count.parse().unwrap()) {
+        let (random, way) = (&mut StdRng::seed_from_u64(seed), seed % 3);
+        let sandbox = Sandbox::new(&[("a", &settings_of("a")), ("b", &settings_of("b"))]);
+        (0..random.random_range(1..7)).for_each(|_| land_at_random(&sandbox, random));
+        if way == 2 {
+            sandbox.open().pull().unwrap();
+        }
+        let edited = sandbox.texts().into_iter().choose_multiple(random, seed as usize % 2 + 1);
+        for (path, text) in &edited {
+            sandbox.write(path, &format!("{text}edit {}\n", text.lines().next().unwrap()));
+            if random.random_bool(0.3) {
+                sandbox.commit("Edit");
+            }
+            if random.random_bool(0.3) && !sandbox.path("d").exists() {
+                rename(&sandbox, path, "d");
+            }
+        }
+        let before = sandbox.texts();
+        let outcome = match way {
+            1 if !edited.is_empty() => {
+                sandbox.open().shelve("task").unwrap();
+                sandbox.open().pull().unwrap();
+                sandbox.open().unshelve("task")
+            }
+            _ => sandbox.open().pull_to((way == 2).then_some(Seq(1))).map(|it| it.unresolved),
+        };
+        let conflicts = match outcome {
+            Err(Error::LostGoingBack(..)) => continue,
+            other => other.unwrap(),
+        };
+        let mut edit_count = 0;
+        for (path, text) in sandbox.texts().into_iter().filter(|(_, text)| text.contains("edit ")) {
+            if !conflicts.contains(&path.parse().unwrap()) {
+                let own_edit = format!("9\nedit {}\n", text.lines().next().unwrap());
+                assert!(text.ends_with(&own_edit), "seed {seed}: {path} has {text}");
+                followed_count += usize::from(!before.contains_key(&path));
+            }
+            edit_count += 1;
+        }
+        assert!(edit_count == edited.len() || !conflicts.is_empty(), "seed {seed}");
+        conflict_count += conflicts.len();
+    }
+    assert!(followed_count > 10 && conflict_count > 10, "{followed_count} {conflict_count}");
+}
+
+#[test]
+fn a_renamed_file_conflicts_with_another_file_of_its_new_name() {
+    let sandbox = Sandbox::new(&[("old", &settings_of("us"))]);
+    rename(&sandbox, "old", "new");
+    sandbox.commit("Rename");
+    sandbox.trunk.land_texts(&[("old", None, None)]);
+    sandbox.trunk.land_texts(&[("new", Some(&settings_of("them")), None)]);
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    assert!(sandbox.texts()["new"].contains("for us"));
+}
+
+/// Land 2 renames `a` to `b`, and land 3 adds another `a`.
+fn with_a_reused_name(new_owner: &str) -> Sandbox {
+    let sandbox = Sandbox::new(&[("a", &settings_of("billing"))]);
+    land_rename(&sandbox, "a", "b");
+    sandbox.trunk.land_texts(&[("a", Some(&settings_of(new_owner)), None)]);
+    sandbox
+}
+
+#[test]
+fn an_edit_follows_its_file_although_an_equal_one_has_taken_its_place() {
+    let sandbox = with_a_reused_name("billing");
+    sandbox.replace("a", "9", "edit");
+    sandbox.open().pull().unwrap();
+    assert!(sandbox.texts()["b"].contains("edit") && !sandbox.texts()["a"].contains("edit"));
+}
+
+#[test]
+fn neither_a_pick_nor_an_undo_puts_an_edit_into_an_earlier_file_of_that_name() {
+    let sandbox = with_a_reused_name("search");
+    sandbox.trunk.land_texts(&[("a", Some(&settings_of("search").replace('9', "fix")), None)]);
+    assert!(matches!(sandbox.open().pick(Seq(4), Seq(1), "Fix"), Err(Error::Unresolved(..))));
+    sandbox.open().undo().unwrap();
+    for land in 2..=4 {
+        sandbox.open().pick(Seq(land), Seq(1), "Pick").unwrap();
+    }
+    assert_eq!(sandbox.texts(), sandbox.trunk.texts_at(Seq(4)));
+
+    let sandbox = with_a_reused_name("search");
+    sandbox.open().pull().unwrap();
+    sandbox.replace("a", "9", "edit");
+    sandbox.open().undo().unwrap();
+    assert_eq!(sandbox.open().unresolved().unwrap().len(), 1);
+}
+
+#[test]
+fn a_file_whose_deletion_was_backed_out_is_still_the_same_file() {
+    let sandbox = Sandbox::new(&[("a", &numbers(1))]);
+    sandbox.replace("a", "9", "ours");
+    for text in [None, Some(&*numbers(1)), Some(&*numbers(1).replace('1', "theirs"))] {
+        sandbox.trunk.land_texts(&[("a", text, None)]);
+    }
+    assert_eq!(sandbox.open().pull().unwrap().unresolved, []);
+}
+
+#[test]
+fn a_new_file_in_a_folder_that_has_moved_is_a_conflict_until_it_moves_too() {
+    for (is_picked, stranded, wanted) in
+        [(false, "old/added", "new/added"), (true, "new/added", "old/added")]
+    {
+        let sandbox = Sandbox::new(&[("old/main", "main\n")]);
+        land_rename(&sandbox, "old/main", "new/main");
+        if is_picked {
+            sandbox.trunk.land_texts(&[(stranded, Some("added\n"), None)]);
+            assert!(sandbox.open().pick(Seq(3), Seq(1), "Add").is_err());
+        } else {
+            sandbox.write(stranded, "added\n");
+            sandbox.commit("Add");
+            sandbox.open().pull().unwrap();
+        }
+        let conflicts = sandbox.open().status(&Selection::everything()).unwrap().unresolved;
+        assert_eq!(conflicts, [(stranded.parse().unwrap(), ConflictKind::Stranded)].into());
+        rename(&sandbox, stranded, wanted);
+        sandbox.open().continue_pull().unwrap();
+        assert_eq!(sandbox.open().stack()[0].changes[0].path.to_string(), wanted);
+    }
+}
