@@ -33,6 +33,7 @@ class Contents:
     unsynced: list[tuple[float, str, bytes | None]] = field(default_factory=list)
     # For each port, the status and the code with which it refuses every request.
     refusals: dict[int, tuple[int, str] | None] = field(default_factory=dict)
+    upload_keys: dict[str, str] = field(default_factory=dict)
     may_delete: bool = True
     lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -165,8 +166,13 @@ class Handler(BaseHTTPRequestHandler):
 
     def multipart(self, key: str, query: dict[str, str], body: bytes) -> Answer:
         parts = self.contents.parts
+        if "uploads" in query and self.command == "GET":
+            keys = self.contents.upload_keys
+            items = [f"<Upload><Key>{escape(keys[id])}</Key><UploadId>{id}</UploadId></Upload>" for id in parts]
+            return xml("ListMultipartUploadsResult", "".join(items))
         if "uploads" in query:
             parts[upload := os.urandom(8).hex()] = {}
+            self.contents.upload_keys[upload] = key
             return xml("InitiateMultipartUploadResult", f"<UploadId>{upload}</UploadId>")
         if (upload := query["uploadId"]) not in parts:
             return error(404, "NoSuchUpload")

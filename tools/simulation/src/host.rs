@@ -147,6 +147,7 @@ impl Host {
             Replica::start(ReplicaComponents {
                 sign_in: Default::default(),
                 git_gateways: Vec::new(),
+                caching_nodes: Vec::new(),
                 member_urls: Default::default(),
                 name: self.config.me.name.clone(),
                 limits: self.limits,

@@ -137,13 +137,7 @@ mod tests {
     fn every_cut_and_every_flipped_bit_of_the_tombstones_is_noticed() {
         let (content, path, chunks) =
             (ContentId([1; 32]), "key".parse().unwrap(), vec![ObjectId([2; 32])]);
-        let all = Tombstones::from_iter([Tombstone {
-            content,
-            path,
-            git_blob: None,
-            chunks,
-            waives: None,
-        }]);
+        let all = Tombstones::from_iter([Tombstone { chunks, ..Tombstone::new(content, path) }]);
         let encoded = codec::encode(&all).to_vec();
         let line = format!("{LABEL} {} {}", encoded.len(), hash_of(&encoded));
         assert_eq!(read_from_history(&line, &mut &encoded[..]).unwrap(), Some(all));

@@ -5,18 +5,20 @@
 //! why a client does it. The log accepts the tombstone only if nothing that was written since could
 //! need its objects. The nodes then erase those objects by themselves.
 
+mod versions;
+
 use std::collections::{BTreeSet, HashSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
 use trunkline_git_format::{GitKind, ObjectHasher};
 use trunkline_model::{
     Content, ContentId, FileEntry, Mode, ObjectId, ObjectKind, RepoPath, Revision, Selection, Seq,
-    Tombstone, Tombstones, TrunkId,
+    Tombstone, Tombstones, TrunkId, pack_content,
 };
 use trunkline_protocol::{
     AdminReply, AdminRequest, Error, ErrorCode, Freshness, HistoryPosition, NewPurge, PurgeRequest,
-    PurgeStatus, Result, WrittenFile,
+    PurgeStatus, Result, WrittenFile, WrittenFiles,
 };
 
 const READS_AT_ONCE: usize = 32;
@@ -37,19 +39,41 @@ pub async fn forget_trunk(client: &Client, trunk: TrunkId) -> Result<()> {
     ask(client, PurgeRequest::ForgetTrunk(trunk)).await.map(drop)
 }
 
-/// Purges the content of a file. Doing so again changes nothing.
+/// Purges the content of a file. Doing so again has every node erase it again, together with those of
+/// its chunks that no other file has by then.
 pub async fn purge(client: &Client, path: &RepoPath, at: Revision, reason: &str) -> Result<Purge> {
-    let (mut purge, mut attempts) = (Purge::begin(client, path, at).await?, 0);
+    carry_out(|| Purge::begin(client, path, at), reason).await
+}
+
+/// Like [`purge`], for a content that no revision needs to have, such as a refused upload.
+pub async fn purge_bytes(
+    client: &Client,
+    path: &RepoPath,
+    bytes: &[u8],
+    reason: &str,
+) -> Result<Purge> {
+    let (file, mut blobs) = pack_content(bytes, Mode::File);
+    blobs.retain(|object| object.kind() == ObjectKind::Blob);
+    let pieces = || stream::iter(&blobs).map(|blob| Ok(blob.unpack().plain));
+    carry_out(|| Purge::of_pieces(client, path, file, pieces()), reason).await
+}
+
+async fn carry_out<F>(begin: impl Fn() -> F, reason: &str) -> Result<Purge>
+where
+    F: Future<Output = Result<Purge>>,
+{
+    let (mut purge, mut attempts) = (begin().await?, 0);
     loop {
         purge.check_history().await?;
         attempts += 1;
         match purge.record(reason).await {
             Err(error) if error.code == ErrorCode::Stale && attempts < ATTEMPTS_MAX => {}
-            outcome => return outcome.map(|()| purge),
+            Err(error) => return Err(error),
+            Ok(()) => return purge.list_versions_under_other_names().await.map(|()| purge),
         }
         // Two purges must not each spare a chunk for the other's file.
-        if client.tombstones().await?.len() > purge.earlier.len() {
-            purge = Purge::begin(client, path, at).await?;
+        if purge.client.tombstones().await?.len() > purge.earlier.len() {
+            purge = begin().await?;
         }
     }
 }
@@ -58,7 +82,7 @@ pub async fn purge(client: &Client, path: &RepoPath, at: Revision, reason: &str)
 pub struct Purge {
     /// The file.
     pub file: FileEntry,
-    /// The other contents that the path has had, each as it was first written.
+    /// The other contents that the file has had, each as it was first written.
     pub other_versions: Vec<WrittenFile>,
     /// The files for which some chunks of the purged file stay.
     pub sharing_chunks: Vec<WrittenFile>,
@@ -84,6 +108,15 @@ impl Purge {
                 "there is no file {path:?} at {at}; name a revision that has the secret"
             )));
         };
+        Self::of_pieces(client, path, file, client.read_file(file)).await
+    }
+
+    async fn of_pieces(
+        client: &Client,
+        path: &RepoPath,
+        file: FileEntry,
+        mut pieces: impl Stream<Item = Result<impl std::ops::Deref<Target = [u8]>>> + Unpin,
+    ) -> Result<Self> {
         // No empty file could ever land again.
         if file.size == 0 {
             return Err(Error::invalid(format!(
@@ -92,9 +125,13 @@ impl Purge {
         }
         let (earlier, mut chunks) = (client.tombstones().await?, BTreeSet::new());
         let mut git_blob = None;
-        if !earlier.covers(file.content) {
-            let (mut pieces, mut hasher) =
-                (client.read_file(file), ObjectHasher::new(GitKind::Blob, file.size));
+        if earlier.covers(file.content) {
+            // The file for which a chunk was kept or waived may have expired, or may never have landed.
+            let first = earlier.get(file.content).into_iter();
+            chunks.extend(first.flat_map(|it| it.kept_chunks.iter().flatten().chain(&it.chunks)));
+            chunks.retain(|chunk| !earlier.covers(*chunk));
+        } else {
+            let mut hasher = ObjectHasher::new(GitKind::Blob, file.size);
             while let Some(piece) = pieces.try_next().await? {
                 hasher.update(&piece);
                 // A run of one byte holds no secret, and unrelated files will want that chunk too.
@@ -115,7 +152,7 @@ impl Purge {
             chunks,
             shared_chunks: BTreeSet::new(),
             paths: BTreeSet::new(),
-            listed_versions: HashSet::new(),
+            listed_versions: HashSet::from([file.content]),
             compared_contents: HashSet::new(),
             checked: HistoryPosition::default(),
         })
@@ -126,14 +163,12 @@ impl Purge {
         let objects = Vec::from_iter(self.chunks.iter().copied().chain([self.file.content.into()]));
         let (mut must_check_heads, mut has_reached_end) = (false, false);
         loop {
-            let scan = PurgeRequest::Scan {
+            let request = PurgeRequest::Scan {
                 after: self.checked,
                 path: self.path.clone(),
                 objects: objects.clone(),
             };
-            let AdminReply::WrittenFiles(page) = ask(&self.client, scan).await? else {
-                return Err(unexpected_reply());
-            };
+            let page = scan(&self.client, request).await?;
             let (own, others): (Vec<_>, Vec<_>) = page
                 .files
                 .into_iter()
@@ -156,12 +191,16 @@ impl Purge {
 
     /// Logs the tombstone. This fails as `stale` if [`Self::check_history`] has more to look at.
     pub async fn record(&self, reason: &str) -> Result<()> {
+        let is_repeated = self.earlier.covers(self.file.content);
         let tombstone = Tombstone {
             content: self.file.content,
             path: self.path.clone(),
             git_blob: self.git_blob,
             chunks: self.chunks.difference(&self.shared_chunks).copied().collect(),
             waives: None,
+            kept_chunks: (!is_repeated && !self.shared_chunks.is_empty())
+                .then(|| self.shared_chunks.iter().copied().collect()),
+            repeats: is_repeated.then_some(self.file.content),
         };
         let earlier_count = self.earlier.len() as u64;
         let purge =
@@ -169,12 +208,27 @@ impl Purge {
         ask(&self.client, PurgeRequest::Record(purge)).await.map(drop)
     }
 
+    async fn list_versions_under_other_names(&mut self) -> Result<()> {
+        let names = self.paths.iter().chain([&self.path]).cloned().collect();
+        match versions::under_all_names(&self.client, names).await {
+            // Release 0.2.0 can list only the versions at the path itself, which are known already.
+            Err(error) if error.code == ErrorCode::Unsupported => {}
+            versions => self.list_versions(versions?.iter()),
+        }
+        Ok(())
+    }
+
+    fn list_versions<'a>(&mut self, versions: impl Iterator<Item = &'a WrittenFile>) {
+        let is_new = |WrittenFile { file, .. }: &&WrittenFile| {
+            !self.earlier.covers(file.content) && self.listed_versions.insert(file.content)
+        };
+        self.other_versions.extend(versions.filter(is_new).cloned());
+    }
+
     async fn compare_with(&mut self, mut files: Vec<WrittenFile>) -> Result<()> {
         files.retain(|written| !self.earlier.covers(written.file.content));
-        let versions = files.iter().filter(|written| written.path == self.path);
-        self.other_versions.extend(
-            versions.filter(|written| self.listed_versions.insert(written.file.content)).cloned(),
-        );
+        let path = self.path.clone();
+        self.list_versions(files.iter().filter(|written| written.path == path));
         files.retain(|written| self.compared_contents.insert(written.file.content));
         let client = &self.client;
         let read =
@@ -233,7 +287,7 @@ impl Purge {
     }
 }
 
-fn refuse_unerasable(WrittenFile { at, path, file }: &WrittenFile) -> Result<()> {
+fn refuse_unerasable(WrittenFile { at, path, file, .. }: &WrittenFile) -> Result<()> {
     let holder = match at.landed() {
         Some(land) if path.is_policy_file() && !land.is_on_branch() => {
             "the text of a policy is part of its changeset"
@@ -253,6 +307,13 @@ async fn blobs_of(client: &Client, file: FileEntry) -> Result<Vec<ObjectId>> {
         return Ok(list.0.iter().map(|chunk| chunk.blob).collect());
     }
     Ok(vec![file.content.into()])
+}
+
+async fn scan(client: &Client, request: PurgeRequest) -> Result<WrittenFiles> {
+    match ask(client, request).await? {
+        AdminReply::WrittenFiles(page) => Ok(page),
+        _ => Err(unexpected_reply()),
+    }
 }
 
 async fn ask(client: &Client, request: PurgeRequest) -> Result<AdminReply> {

@@ -34,8 +34,11 @@ pub struct Args {
     #[arg(required = true)]
     path: Option<PathBuf>,
     /// A revision in which the file has the secret, such as `41` or `d7`
-    #[arg(long, value_name = "REV", required = true)]
+    #[arg(long, value_name = "REV", required_unless_present = "local")]
     at: Option<RevisionName>,
+    /// Take the content from this file instead of a revision, such as after a refused upload
+    #[arg(long, value_name = "FILE", conflicts_with = "at")]
+    local: Option<PathBuf>,
     /// Why, for the audit stream
     #[arg(long, value_name = "TEXT", required = true)]
     reason: Option<String>,
@@ -56,7 +59,7 @@ enum Action {
     },
 }
 
-pub async fn run(context: &Context, Args { action, path, at, reason }: Args) -> Result {
+pub async fn run(context: &Context, Args { action, path, at, local, reason }: Args) -> Result {
     let (ui, client) = (&context.ui, context.client()?);
     if let Some(Action::ForgetTrunk { id }) = action {
         trunkline_purge::forget_trunk(&client, id).await?;
@@ -68,9 +71,21 @@ pub async fn run(context: &Context, Args { action, path, at, reason }: Args) -> 
     let (None, Some(path), Some(reason)) = (action, path, reason) else {
         return status(context, trunkline_purge::status(&client).await?);
     };
-    let (path, at) = (locate(&path)?, flags::resolve(at, &client).await?);
+    let (path, reason) = (locate(&path)?, reason.trim());
     let spinner = ui.progress("Searching the history", None);
-    let purge = trunkline_purge::purge(&client, &path, at, reason.trim()).await?;
+    let purge = match local {
+        Some(file) => {
+            let bytes = anyhow::Context::context(
+                std::fs::read(&file),
+                format!("cannot read {}", file.display()),
+            )?;
+            trunkline_purge::purge_bytes(&client, &path, &bytes, reason).await?
+        }
+        None => {
+            trunkline_purge::purge(&client, &path, flags::resolve(at, &client).await?, reason)
+                .await?
+        }
+    };
     drop(spinner);
     let content = purge.file.content;
     let mut text = format!(
@@ -120,6 +135,9 @@ fn status(context: &Context, purges: Vec<PurgeStatus>) -> Result {
         true => "Nothing has been purged.".into(),
         false => format!("{}\n{OTHER_COPIES}", table(&Vec::from_iter(purges.iter().map(row)))),
     };
+    if let Some(problem) = purges.iter().find_map(|purge| purge.problem.as_ref()) {
+        text += &format!("\nThe last erasure has failed: {}", harmless(problem));
+    }
     let awaited = BTreeSet::from_iter(purges.iter().flat_map(|purge| &purge.waiting_for));
     for trunk in awaited.iter().filter_map(|name| name.strip_prefix(PurgeStatus::TRUNK_PREFIX)) {
         text += &format!(

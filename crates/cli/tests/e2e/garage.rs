@@ -470,3 +470,22 @@ fn a_purge_deletes_landed_and_staged_objects_from_a_bucket() {
     cluster.wait_until_erased();
     assert_eq!(copy_count(), 0);
 }
+
+#[tokio::test]
+async fn a_purge_aborts_the_unfinished_uploads_of_its_content() {
+    let (garage, objects) = (Garage::start(), objects(0..2));
+    let ask = |method: &str, target: &str| {
+        let script = r#"value() { grep "^$1" garage/store.toml | cut -d'"' -f2; }
+            secret=$(file=$(value secret_key_file); cd garage; cat "$file")
+            curl -sf --noproxy '*' --aws-sigv4 "aws:amz:$(value region):s3" -u "$(value access_key_id):$secret" \
+                -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$(value endpoints)/$(value bucket)"#;
+        garage.sandbox.shell(&format!(r#"{script}{target}" -X {method}"#)).ok()
+    };
+    let keys = [0, 1].map(|index| BlobStore::key(objects[index].id()));
+    keys.iter().for_each(|key| drop(ask("POST", &format!("/{key}?uploads="))));
+    let content = trunkline_model::ContentId(objects[0].id().0);
+    let tombstone = trunkline_model::Tombstone::new(content, "key".parse().unwrap());
+    garage.store().delete_purged(&[tombstone].into_iter().collect()).await.unwrap();
+    let uploads = ask("GET", "?uploads=");
+    assert_eq!(keys.map(|key| uploads.contains(&key)), [false, true]);
+}

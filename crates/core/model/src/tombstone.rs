@@ -29,9 +29,35 @@ pub struct Tombstone {
     /// Of a waiver: the content whose tombstone no longer covers `chunks`.
     #[n(4)]
     pub waives: Option<ContentId>,
+    /// Of a large file: the chunks that stayed for other files. A repetition looks at them again.
+    #[n(5)]
+    pub kept_chunks: Option<Vec<ObjectId>>,
+    /// Of a repetition: the content that was purged again. Like a waiver, it has a hash of its own.
+    #[n(6)]
+    pub repeats: Option<ContentId>,
 }
 
 impl Tombstone {
+    /// The tombstone of a small file whose Git id is unknown.
+    pub fn new(content: ContentId, path: RepoPath) -> Self {
+        let (git_blob, chunks, waives, kept_chunks, repeats) = Default::default();
+        Tombstone { content, path, git_blob, chunks, waives, kept_chunks, repeats }
+    }
+
+    /// The record of purging this content again, after `earlier_count` records. Every node then erases
+    /// again, and the record can take chunks that no file needs any longer.
+    #[must_use]
+    pub fn into_repetition(self, earlier_count: u64) -> Tombstone {
+        let named = crate::codec::encode(&(self.content, earlier_count));
+        let content = ContentId(blake3::derive_key("trunkline repeated purge", &named));
+        Tombstone { content, repeats: Some(self.content), ..self }
+    }
+
+    /// The content that an administrator has purged with this record.
+    pub fn purged_content(&self) -> ContentId {
+        self.repeats.unwrap_or(self.content)
+    }
+
     /// The content and the chunks.
     pub fn objects(&self) -> impl Iterator<Item = ObjectId> {
         self.chunks.iter().copied().chain([self.content.into()])
@@ -56,11 +82,9 @@ impl Tombstone {
     fn waiver_of_kind(&self, kind: &str, chunks: Vec<ObjectId>) -> Tombstone {
         let content = waiver_id(kind, self.content, &chunks);
         Tombstone {
-            content,
-            path: RepoPath::root(),
-            git_blob: None,
             chunks,
             waives: Some(self.content),
+            ..Tombstone::new(content, RepoPath::root())
         }
     }
 }

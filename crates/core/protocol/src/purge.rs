@@ -32,6 +32,16 @@ pub enum PurgeRequest {
     /// Says that another trunk which has used the blob store will never run again.
     #[n(3)]
     ForgetTrunk(#[n(0)] TrunkId),
+    /// Asks for the next files that were written at these paths, or were copied or renamed from them.
+    #[n(4)]
+    ScanPaths {
+        /// The `next` of the page before.
+        #[n(0)]
+        after: HistoryPosition,
+        /// The paths.
+        #[n(1)]
+        paths: Vec<RepoPath>,
+    },
 }
 
 /// A tombstone, and what its maker knew.
@@ -80,6 +90,9 @@ pub struct WrittenFile {
     /// The file.
     #[n(2)]
     pub file: FileEntry,
+    /// Where the file was copied or renamed from.
+    #[n(3)]
+    pub copied_from: Option<RepoPath>,
 }
 
 /// The answer to [`PurgeRequest::Scan`].
@@ -112,6 +125,10 @@ pub struct PurgeStatus {
     /// is another trunk that uses the same blob store, and has not purged the content.
     #[n(3)]
     pub waiting_for: Vec<String>,
+    /// Why the last erasure has failed on the replica that answers, if the purge is not done.
+    #[n(4)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub problem: Option<String>,
 }
 
 impl PurgeStatus {

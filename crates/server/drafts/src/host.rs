@@ -96,6 +96,9 @@ pub trait Host: TreeSource + Send + Sync {
     /// Fails as retryable until a new file may have these chunks, which a purge may have erased.
     async fn admit_chunks(&self, budget: &Budget, chunks: Vec<ObjectId>) -> Result<()>;
 
+    /// Whether [`Self::admit_chunks`] would have anything to do.
+    async fn bars_chunks(&self, budget: &Budget, chunks: Vec<ObjectId>) -> Result<bool>;
+
     /// Reads contents from wherever the cluster has them.
     async fn read_objects(
         &self,

@@ -98,6 +98,7 @@ pub struct PolicyGate {
     content_rules_digest: u64,
     /// What that search has found.
     refused_content: Option<Need>,
+    is_unsearched: bool,
 }
 
 impl PolicyGate {
@@ -135,6 +136,7 @@ impl PolicyGate {
             proved: None,
             content_rules_digest: policies.content_rules_digest(),
             refused_content: None,
+            is_unsearched: false,
         };
         if !request.unchanged.is_empty() {
             let (budget, problem) = (&context.budget, "`unchanged` would guard nothing");
@@ -172,6 +174,18 @@ impl PolicyGate {
             }
         }
         if gate.override_reason.is_none() {
+            let needs_waiver = refused_content::needs_waiver(
+                host,
+                context,
+                &policies,
+                &request.stack,
+                &request.objects,
+            );
+            // The search meets any other failure again.
+            if Box::pin(needs_waiver).await == Ok(true) {
+                gate.is_unsearched = true;
+                return Ok(Arc::new(gate));
+            }
             let search =
                 refused_content::find(host, context, policies, &request.stack, &request.objects);
             match search.await {
@@ -182,6 +196,12 @@ impl PolicyGate {
             }
         }
         Ok(Arc::new(gate))
+    }
+
+    /// Whether the search for refused contents had to be left out, because a land must pass its other checks
+    /// before the chunks of a purged file are waived for it. This attempt must then not be accepted.
+    pub fn is_unsearched(&self) -> bool {
+        self.is_unsearched
     }
 
     /// Adds to the header of the changeset at this place what the history must record.

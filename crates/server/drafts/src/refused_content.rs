@@ -39,6 +39,29 @@ pub(crate) fn is_refusal(error: &Error) -> bool {
     error.needs.iter().flat_map(|needs| &needs.0).any(|need| need.kind == NeedKind::OtherContent)
 }
 
+/// Whether [`find`] could read a stack's files only after it has had the chunks of a purged file waived.
+pub(crate) async fn needs_waiver(
+    host: &dyn Host,
+    context: &RequestContext,
+    policies: &Policies,
+    stack: &[NewChangeset],
+    inline: &[PackedObject],
+) -> Result<bool> {
+    if policies.content_rules_digest() == 0 || host.info().tombstone_count().is_none() {
+        return Ok(false);
+    }
+    let files = stack.iter().flat_map(|it| it.changes.iter()).filter_map(|change| change.file);
+    for file in Vec::from_iter(files.filter(|file| file.is_chunked())) {
+        if let Some((_, Content::Chunked(list))) =
+            read_contents(host, context, &[file], inline).await?.pop()
+            && host.bars_chunks(&context.budget, list.0.iter().map(|it| it.blob).collect()).await?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Finds the first file of a stack that the policies refuse. A long search fails as retryable, and
 /// the same request then continues it.
 pub(crate) async fn find(

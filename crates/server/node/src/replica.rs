@@ -88,6 +88,9 @@ pub struct ReplicaConfig {
     /// The URLs of the cluster's Git gateways, which it tells to clients.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub git_gateways: Vec<String>,
+    /// The token names of the caches and search nodes, for which every purge waits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub caching_nodes: Vec<String>,
     /// Who may get a token without an administrator.
     #[serde(default, skip_serializing_if = "SignInConfig::is_empty")]
     pub sign_in: SignInConfig,
@@ -225,6 +228,7 @@ pub async fn run_replica(
     let (replica, mut tasks) = Replica::start(ReplicaComponents {
         name: config.name.clone(),
         git_gateways: config.git_gateways.clone(),
+        caching_nodes: config.caching_nodes.clone(),
         member_urls: MemberUrls::new(config.server.tls.is_some(), config.client_ports.clone()),
         limits: config.limits,
         background: server.background_priority(),

@@ -8,15 +8,15 @@
 //! [last batch](trunkline_state::RetainedTotals::last_single_copy) that the comparison has covered.
 //! While both stamps name the state's batch, every content is on the replicas or in both stores.
 //!
-//! An older copy of a store has a good stamp too. So each store also has a *horizon*, a batch that is
-//! never behind those that the replicas have dropped. A store whose horizon is behind loses its stamp.
+//! An older copy of a store has a good stamp too. So each store also has a *horizon*, the last batch that
+//! was read back from it. A store whose horizon is behind loses its stamp.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, try_join};
+use futures::future::{join, ready, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::{Gauge, counter, gauge};
 use tokio::time::sleep;
@@ -37,6 +37,12 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// Together these bound a comparison to 256 objects of up to 1 MiB in memory.
 const SECTIONS_AT_ONCE: usize = 4;
 const BATCH_OBJECTS: usize = 64;
+
+/// A repeated put may arrive after a later one. So a horizon is kept under one of several names, which its
+/// batch chooses.
+const HORIZON_NAMES: u64 = 64;
+/// A section that cannot be completed is tried again after pauses that double up to this.
+const SECTION_PAUSE_MAX: Duration = Duration::from_secs(8);
 
 type Pair = [BlobStore; 2];
 
@@ -129,7 +135,7 @@ async fn check(
     let (week_name, week) = (format!("{name}.week"), replica.state.info().week().to_string());
     let is_due = pair[0].get_named(&week_name).await?.is_none_or(|compared_in| compared_in != week);
     if are_matched && is_due {
-        are_matched = compare(replica, pair, OnDifference::Stop).await? != Pass::Different;
+        are_matched = are_equal(replica, pair).await?;
         copies.report(are_matched);
     }
     if !are_matched {
@@ -139,7 +145,7 @@ async fn check(
     }
     copy_records(replica, pair).await?;
     if !are_matched {
-        copy_objects_until_equal(replica, pair).await?;
+        copy_objects_until_equal(replica, pair).await;
         for store in pair {
             if read_stamp(replica, store).await?.is_none() {
                 return Err(Error::unavailable("a blob store has gone back during the comparison"));
@@ -174,15 +180,15 @@ pub(crate) async fn raise_horizon(
     wanted: RetainedNumber,
 ) -> Result<()> {
     let dropped = replica.state.info().retained().released_through;
-    let name = format!("{}.horizon", stamp_name(replica));
-    let text = store.get_named(&name).await?.unwrap_or_default();
-    let horizon: RetainedNumber = String::from_utf8_lossy(&text).parse().unwrap_or(0);
-    if horizon < dropped {
+    let name_for = |batch| format!("{}.horizon-{}", stamp_name(replica), batch % HORIZON_NAMES);
+    let text = store.get_named(&name_for(dropped)).await?.unwrap_or_default();
+    let is_behind = String::from_utf8_lossy(&text).parse().unwrap_or(0) < dropped;
+    if is_behind {
         store.delete_named(&stamp_name(replica)).await?;
     }
-    if horizon < wanted.max(dropped) {
-        let newest = replica.state.info().retained().last;
-        store.put_named(&name, newest.to_string().into()).await?;
+    if is_behind || wanted > dropped {
+        let horizon = wanted.max(dropped);
+        store.put_named(&name_for(horizon), horizon.to_string().into()).await?;
     }
     Ok(())
 }
@@ -247,21 +253,43 @@ fn differences<T: Ord + Clone>(
     })
 }
 
-/// A store may lose what it has just acknowledged, also to an earlier leader. So the last pass is one
-/// that begins well after every copy, and finds nothing to do.
-async fn copy_objects_until_equal(replica: &Replica, pair: &Pair) -> Result<()> {
-    if compare(replica, pair, OnDifference::Copy).await? == Pass::BothEmpty {
-        return Ok(());
-    }
+/// A store may lose what it has just acknowledged, also to an earlier leader. So a section is finished
+/// by a pass that begins well after every copy, and finds nothing to do. A failure or a difference has
+/// only its own section compared again, or else a busy cluster might never get through all of them.
+async fn copy_objects_until_equal(replica: &Replica, pair: &Pair) {
+    let mut unfinished =
+        Vec::from_iter(sections(replica).into_iter().map(|section| (section, false)));
+    let mut pause = Duration::ZERO;
     loop {
-        sleep(read_back::sync_time(replica)).await;
-        if compare(replica, pair, OnDifference::Copy).await? != Pass::Different {
-            return Ok(());
+        let compare = |(section, was_compared)| async move {
+            match compare_section(replica, pair, section, OnDifference::Copy).await {
+                Ok(Pass::BothEmpty) => None,
+                Ok(Pass::Equal) if was_compared => None,
+                Ok(_) => Some((section, true)),
+                Err(cause) => {
+                    tracing::debug!(%cause, ?section, "cannot compare a section; trying again");
+                    Some((section, was_compared))
+                }
+            }
+        };
+        let passes = stream::iter(unfinished).map(compare).buffer_unordered(SECTIONS_AT_ONCE);
+        unfinished = passes.filter_map(ready).collect().await;
+        if unfinished.is_empty() {
+            return;
         }
+        sleep(read_back::sync_time(replica).max(pause)).await;
+        pause = (2 * pause).clamp(RETRY_PAUSE / 4, SECTION_PAUSE_MAX);
+        // A damaged content keeps this loop going until an operator has repaired it.
+        copy_records(replica, pair).await.ok();
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+fn sections(replica: &Replica) -> Vec<Section> {
+    let staging = replica.state.info().open_weeks().map(Section::Staging);
+    (0..=u8::MAX).map(Section::Permanent).chain(staging).collect()
+}
+
+#[derive(Clone, Copy, PartialEq)]
 enum Pass {
     BothEmpty,
     Equal,
@@ -274,19 +302,12 @@ enum OnDifference {
     Stop,
 }
 
-async fn compare(replica: &Replica, pair: &Pair, on_difference: OnDifference) -> Result<Pass> {
-    let staging = replica.state.info().open_weeks().map(Section::Staging);
-    let sections = Vec::from_iter((0..=u8::MAX).map(Section::Permanent).chain(staging));
-    let mut passes = stream::iter(sections)
-        .map(|section| compare_section(replica, pair, section, on_difference))
-        .buffer_unordered(SECTIONS_AT_ONCE);
-    let mut worst = Pass::BothEmpty;
-    while (worst, on_difference) != (Pass::Different, OnDifference::Stop)
-        && let Some(pass) = passes.try_next().await?
-    {
-        worst = worst.max(pass);
-    }
-    Ok(worst)
+async fn are_equal(replica: &Replica, pair: &Pair) -> Result<bool> {
+    stream::iter(sections(replica))
+        .map(|section| compare_section(replica, pair, section, OnDifference::Stop))
+        .buffer_unordered(SECTIONS_AT_ONCE)
+        .try_all(|pass| ready(pass != Pass::Different))
+        .await
 }
 
 async fn compare_section(
@@ -313,7 +334,7 @@ async fn compare_section(
                 match answer {
                     Ok(object) => objects.extend(object),
                     // The store's client has logged and counted the damage, and only a restore repairs it.
-                    Err(store::Error::Damaged(_)) => {}
+                    Err(store::Error::Damaged(_)) => pass = Pass::Different,
                     Err(cause) => return Err(cause.into()),
                 }
             }

@@ -212,13 +212,11 @@ impl CheckedStore {
             report_repair(replica, count);
             finding = Finding::Repaired;
         }
-        if finding == Finding::Intact && self.horizon < through && replica.store.each().len() > 1 {
-            // With the newest batch, this is needed only once in `stored_keep_s`.
-            let newest = replica.state.info().retained().last;
-            if mirror::raise_horizon(replica, &self.store, newest).await.is_err() {
+        if finding == Finding::Intact && self.horizon != through && replica.store.each().len() > 1 {
+            if mirror::raise_horizon(replica, &self.store, through).await.is_err() {
                 return Ok(self.fail());
             }
-            self.horizon = newest;
+            self.horizon = through;
         }
         self.failing_since = None;
         Ok(finding)

@@ -13,8 +13,8 @@ use std::io;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use trunkline_model::{FileEntry, ObjectId, RepoPath, Timestamp, Tombstone, Tombstones};
-use trunkline_protocol::{AuditEntry, AuditKind, NewPurge};
+use trunkline_model::{ObjectId, Timestamp, Tombstone, Tombstones};
+use trunkline_protocol::{AuditEntry, AuditKind, NewPurge, WrittenFile};
 
 use crate::tables::{decode, read};
 use crate::transaction::Transaction;
@@ -113,8 +113,9 @@ pub(crate) fn purge(
         return Ok(Ok(Outcome::Done));
     }
     let objects = BTreeSet::from_iter(tombstone.objects());
-    let may_need =
-        |_: &RepoPath, file: FileEntry| file.is_chunked() || objects.contains(&file.content.into());
+    let may_need = |WrittenFile { file, .. }: &WrittenFile| {
+        file.is_chunked() || objects.contains(&file.content.into())
+    };
     let later = written_files(state, &state.info, checked, UNCHECKED_ROWS_MAX, may_need)?;
     if !later.is_complete
         || !later.files.is_empty()
@@ -123,7 +124,7 @@ pub(crate) fn purge(
     {
         return Ok(Err(Refusal::PurgeOutdated));
     }
-    let (content, path) = (tombstone.content.to_string(), tombstone.path.to_string());
+    let (content, path) = (tombstone.purged_content().to_string(), tombstone.path.to_string());
     let kind = AuditKind::Purged { content, path, reason };
     audit::append(state, AuditEntry { time, by: token.actor_name(), kind });
     add(state, &tombstone).map(|()| Ok(Outcome::Done))

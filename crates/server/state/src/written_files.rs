@@ -2,9 +2,7 @@
 
 use std::io;
 
-use trunkline_model::{
-    Change, DraftEventKind, FileEntry, Layer, ReleaseEvent, RepoPath, Revision, Seq,
-};
+use trunkline_model::{Change, DraftEventKind, Layer, ReleaseEvent, RepoPath, Revision, Seq};
 use trunkline_protocol::{HistoryPosition, WrittenFile, WrittenFiles};
 
 use crate::tables::damaged;
@@ -20,7 +18,7 @@ pub fn written_files(
     info: &StateInfo,
     mut next: HistoryPosition,
     rows_max: u64,
-    is_wanted: impl Fn(&RepoPath, FileEntry) -> bool,
+    is_wanted: impl Fn(&WrittenFile) -> bool,
 ) -> io::Result<WrittenFiles> {
     let mut scan = Scan { tables, is_wanted: &is_wanted, files: Vec::new(), rows: 0 };
     while scan.rows < rows_max {
@@ -48,18 +46,17 @@ pub fn written_files(
 
 struct Scan<'a> {
     tables: &'a dyn Tables,
-    is_wanted: &'a dyn Fn(&RepoPath, FileEntry) -> bool,
+    is_wanted: &'a dyn Fn(&WrittenFile) -> bool,
     files: Vec<WrittenFile>,
     rows: u64,
 }
 
 impl Scan<'_> {
     fn add(&mut self, at: Revision, changes: impl IntoIterator<Item = Change>) {
-        for Change { path, file, .. } in changes {
+        for Change { path, file, copied_from } in changes {
             self.rows += 1;
-            if let Some(file) = file.filter(|file| (self.is_wanted)(&path, *file)) {
-                self.files.push(WrittenFile { at, path, file });
-            }
+            let written = file.map(|file| WrittenFile { at, path, file, copied_from });
+            self.files.extend(written.filter(self.is_wanted));
         }
     }
 

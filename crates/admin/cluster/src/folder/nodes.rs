@@ -180,6 +180,9 @@ fn write_replica(
         store: install_store(cluster, &folder, &cluster.description.store, STORE_KEY)?,
         second_store: install_second_store(cluster, &folder, true)?,
         git_gateways: cluster.description.git_gateway_urls(None),
+        caching_nodes: (cluster.description.caches.iter().map(|it| cache_token_name(&it.name)))
+            .chain(cluster.description.search_nodes().iter().map(|it| search_token_name(&it.name)))
+            .collect(),
         sign_in: install_sign_in(cluster, &folder)?,
         limits: cluster.description.limits,
         admission: cluster.description.admission,

@@ -1,6 +1,7 @@
 //! `purge`: the secret goes from every file, nothing else goes with it, and nothing brings it back.
 
 mod erasing;
+mod leftovers;
 mod old_revisions;
 mod sharing;
 

@@ -19,8 +19,11 @@ fn records() -> impl Strategy<Value = Vec<Tombstone>> {
             let pairs = purges.into_iter().zip(100..).map(
                 |((path, [purged, waived], git_blob), number)| {
                     let content = ContentId([number; 32]);
-                    let tombstone =
-                        Tombstone { content, path, git_blob, chunks: chunks(purged), waives: None };
+                    let tombstone = Tombstone {
+                        git_blob,
+                        chunks: chunks(purged),
+                        ..Tombstone::new(content, path)
+                    };
                     [tombstone.clone(), tombstone.waiver(chunks(purged & waived))]
                 },
             );
@@ -66,7 +69,7 @@ proptest! {
         }
         let next = HistoryPosition { land: Seq(number), ..Default::default() };
         let purge = NewPurge { tombstone: records[0].clone(), reason: "leak".into(), checked: next, earlier_count: number };
-        let files = vec![WrittenFile { at: Seq(number).into(), path, file }];
+        let files = vec![WrittenFile { at: Seq(number).into(), path, file, copied_from: None }];
         check!(PurgeRequest, PurgeRequest::Record(purge));
         check!(WrittenFiles, WrittenFiles { files, next, is_complete: true });
         check!(Revocations, Revocations(Default::default(), records.into_iter().collect()));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::client::HttpConnector;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Error;
 use super::checked_http::CheckingConnector;
 use super::folder::{self, Folder};
+use super::hidden_copies::BucketClient;
 
 /// In TOML, `[store]` with `folder = "..."`, or a table `[store.s3]`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +68,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store's endpoints and concurrency limits.
 pub(super) struct Backend {
     pub(super) endpoints: Vec<Arc<dyn ObjectStore>>,
+    pub(super) bucket_clients: Vec<Arc<BucketClient>>,
     pub(super) reads_max: usize,
     pub(super) writes_max: usize,
     pub(super) folder: Option<Folder>,
@@ -102,17 +105,22 @@ impl Config {
             Config::S3(s3) if s3.endpoints.is_empty() || s3.requests_max == 0 => {
                 Err(Error::Config("give at least one endpoint, and requests_max above 0".into()))
             }
-            Config::S3(s3) => Ok(Backend {
-                endpoints: s3.endpoints.iter().map(|url| s3.open(url)).collect::<Result<_, _>>()?,
-                reads_max: s3.requests_max,
-                writes_max: s3.requests_max,
-                folder: None,
-                plain_put_bytes_max: if s3.atomic_puts {
-                    usize::MAX
-                } else {
-                    GARAGE_INLINE_BYTES_MAX
-                },
-            }),
+            Config::S3(s3) => {
+                s3.endpoints.iter().map(|url| s3.open(url)).collect::<Result<_, _>>().map(
+                    |(endpoints, bucket_clients)| Backend {
+                        endpoints,
+                        bucket_clients,
+                        reads_max: s3.requests_max,
+                        writes_max: s3.requests_max,
+                        folder: None,
+                        plain_put_bytes_max: if s3.atomic_puts {
+                            usize::MAX
+                        } else {
+                            GARAGE_INLINE_BYTES_MAX
+                        },
+                    },
+                )
+            }
         }
     }
 }
@@ -127,6 +135,7 @@ fn folder_backend(folder: Folder) -> io::Result<Backend> {
     }
     Ok(Backend {
         endpoints,
+        bucket_clients: Vec::new(),
         reads_max: folder::READ_THREADS,
         writes_max: folder::THREADS,
         folder: Some(folder),
@@ -173,7 +182,7 @@ impl S3Config {
             .fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
     }
 
-    fn open(&self, endpoint: &str) -> Result<Arc<dyn ObjectStore>, Error> {
+    fn open(&self, endpoint: &str) -> Result<(Arc<dyn ObjectStore>, Arc<BucketClient>), Error> {
         let is_plain = endpoint.starts_with("http://");
         if !(endpoint.starts_with("https://") || is_plain && self.allow_http) {
             return Err(Error::Config(format!(
@@ -187,6 +196,8 @@ impl S3Config {
             .with_allow_http(is_plain)
             .with_no_system_certificates(is_plain)
             .with_connect_timeout(CONNECT_TIMEOUT);
+        let wrong = |cause: object_store::Error| Error::Config(cause.to_string());
+        let http = CheckingConnector.connect(&client).map_err(wrong)?;
         let mut builder = self
             .credentials_from(std::env::vars_os())
             .with_client_options(client)
@@ -208,7 +219,10 @@ impl S3Config {
             })?;
             builder = builder.with_secret_access_key(secret.trim());
         }
-        Ok(Arc::new(builder.build().map_err(|cause| Error::Config(cause.to_string()))?))
+        let store = builder.build().map_err(wrong)?;
+        let bucket_url = format!("{}/{}", endpoint.trim_end_matches('/'), self.bucket);
+        let (credentials, region) = (store.credentials().clone(), self.region.clone());
+        Ok((Arc::new(store), Arc::new(BucketClient { http, credentials, region, bucket_url })))
     }
 }
 

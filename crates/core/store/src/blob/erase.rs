@@ -11,7 +11,7 @@ use trunkline_model::{ContentId, Object, ObjectId, Tombstone, Tombstones, TrunkI
 
 use super::folder::{THREADS, delete_file, if_present, temporary_folder};
 use super::single::SingleStore;
-use super::{Area, BlobStore, Error, revocations, staging};
+use super::{Area, BlobStore, Error, hidden_copies, revocations, staging};
 
 /// How the name of a tombstone's copy begins. The content's id follows.
 const TOMBSTONE_PREFIX: &str = "purged-";
@@ -109,7 +109,7 @@ impl BlobStore {
             others.retain(|_, purged| {
                 tombstones
                     .iter()
-                    .any(|it| tombstones.covers(it.content) && !purged.covers(it.content))
+                    .any(|it| tombstones.covers(it.content) && !purged.covers(it.purged_content()))
             });
             Ok(Vec::from_iter(others.into_keys()))
         };
@@ -152,10 +152,13 @@ impl SingleStore {
         }
         let Some(folder) = &self.folder else {
             let delete = |key: String| async move { self.delete_named(&key).await };
-            return stream::iter(keys)
+            // A missing right for the hidden copies must not keep the visible ones.
+            let aborted = hidden_copies::abort_uploads(&self.bucket_clients, &keys).await;
+            stream::iter(keys.clone())
                 .map(Ok)
                 .try_for_each_concurrent(DELETES_AT_ONCE, delete)
-                .await;
+                .await?;
+            return aborted.and(hidden_copies::delete_versions(&self.bucket_clients, &keys).await);
         };
         // The temporary files go first, because a put that is still under way renames one.
         let temporary = Vec::from_iter((0..THREADS).map(|number| vec![(number, objects.clone())]));

@@ -16,6 +16,7 @@ mod erase;
 mod failure;
 mod folder;
 mod health;
+mod hidden_copies;
 mod keys;
 mod lane;
 mod listing;

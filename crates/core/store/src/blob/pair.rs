@@ -1,5 +1,6 @@
 //! Sends a request to one store or to both, and combines their answers.
 
+use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 
 use super::health::{self, Health};
@@ -16,6 +17,25 @@ pub(super) struct Member {
 type Answer<T> = Result<Option<T>, Error>;
 
 impl Member {
+    /// Like [`Self::unless_down`], but also gives up on a store that only answers reads.
+    async fn write<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let Some(health) = &self.health else { return request.await };
+        let doubt_if_late = async {
+            loop {
+                tokio::time::sleep(health::LATE_AFTER).await;
+                health.doubt_writes();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = health.until_only_partner_takes_writes() => {
+                Err(Error::Unavailable(format!("the {} store takes no writes", health.name())))
+            }
+            answer = self.unless_down(request.inspect_err(|_| health.doubt_writes())) => answer,
+            never = doubt_if_late => never,
+        }
+    }
+
     /// Gives a request up once the store is down, unless its partner is no better.
     async fn unless_down<T>(
         &self,
@@ -59,7 +79,7 @@ impl BlobStore {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let writes = self.members.iter().map(|member| member.unless_down(request(&member.store)));
+        let writes = self.members.iter().map(|member| member.write(request(&member.store)));
         let writes = join_all(Vec::from_iter(writes));
         writes.await.into_iter().reduce(Result::or).expect("there is a store")
     }
@@ -190,6 +210,25 @@ mod tests {
             timeout(Duration::from_millis(200), requests).await.unwrap();
             sleep(Duration::from_millis(500)).await;
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_only_answers_reads_holds_up_no_write_and_is_written_again_once_it_can() {
+        let (store, [_, second]) = pair();
+        store.each()[1].put_named("old", "".into()).await.unwrap();
+        second.config_mut(|config| config.wait_put_per_call = Duration::from_secs(3600));
+        let writes = async {
+            for _ in 0..100 {
+                store.put_named("name", "".into()).await.unwrap();
+            }
+        };
+        timeout(Duration::from_secs(5), writes).await.unwrap();
+        assert!(store.get_named("old").await.unwrap().is_some());
+
+        delay(&second, Duration::ZERO);
+        sleep(Duration::from_secs(30)).await;
+        store.put_named("new", "".into()).await.unwrap();
+        assert!(store.each()[1].get_named("new").await.unwrap().is_some());
     }
 
     #[tokio::test]

@@ -13,6 +13,7 @@ use super::circuit_breaker::CircuitBreaker;
 use super::config::Backend;
 use super::endpoints::EndpointPool;
 use super::folder::Folder;
+use super::hidden_copies::BucketClient;
 use super::keys::KnownTombstones;
 use super::transfer::{FIRST_WINDOW, Transfer};
 use super::window::Window;
@@ -34,6 +35,7 @@ pub(super) struct SingleStore {
     probes: Arc<RequestPool>,
     pub(super) circuit_breaker: Option<Arc<CircuitBreaker>>,
     pub(super) folder: Option<Arc<Folder>>,
+    pub(super) bucket_clients: Arc<[Arc<BucketClient>]>,
     pub(super) known_tombstones: Arc<parking_lot::RwLock<KnownTombstones>>,
     pub(super) reads_older_keys: bool,
     /// Each put holds this for reading, so that an erasure can wait for the puts that began before it.
@@ -75,6 +77,7 @@ impl SingleStore {
         let concurrency = S3Config::default_requests_max();
         Self::new(Backend {
             endpoints,
+            bucket_clients: Vec::new(),
             reads_max: concurrency,
             writes_max: concurrency,
             folder: None,
@@ -112,6 +115,7 @@ impl SingleStore {
             probes: pool(1, 1),
             circuit_breaker: (!is_transfer).then(|| Arc::new(CircuitBreaker::new())),
             folder: backend.folder.map(Arc::new),
+            bucket_clients: backend.bucket_clients.into(),
             known_tombstones: Arc::default(),
             reads_older_keys: false,
             puts_under_way: Arc::default(),

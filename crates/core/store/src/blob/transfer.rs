@@ -83,6 +83,7 @@ mod tests {
         let endpoints = vec![Arc::new(InMemory::new()) as _];
         let backend = Backend {
             endpoints,
+            bucket_clients: Vec::new(),
             reads_max: 128,
             writes_max: 128,
             folder: None,

@@ -1,6 +1,6 @@
 //! What the answers of an S3 server mean. No real server gives these answers on demand.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 
 use trunkline_store::{BlobStore, Config, Error};
@@ -19,8 +19,13 @@ fn serve(answer: impl Fn(usize, &str) -> (u16, String) + Send + 'static) -> Stri
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for (number, mut link) in listener.incoming().flatten().enumerate() {
-            let head = BufReader::new(&link).lines().map_while(Result::ok);
+            let mut reader = BufReader::new(&link);
+            let head = (&mut reader).lines().map_while(Result::ok);
             let head = Vec::from_iter(head.take_while(|line| !line.is_empty()));
+            // Closing a connection with unread bytes would reset it.
+            let length =
+                head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+            reader.read_exact(&mut vec![0; length.unwrap_or(0)]).ok();
             let (status, body) = answer(number, head.first().map_or("", String::as_str));
             let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
             write!(link, "HTTP/1.1 {status} Refused\r\n{headers}\r\n\r\n{body}").ok();
@@ -85,4 +90,33 @@ async fn a_404_without_a_reason_counts_only_if_a_listing_lacks_the_key_too() {
     let without_route = bucket(&[serve(|_, _| (404, String::new()))]);
     assert!(without_route.get_named("notes/absent").await.is_err());
     assert!(without_route.delete_named("notes/present").await.is_err());
+}
+
+#[tokio::test]
+async fn a_purge_aborts_the_unfinished_uploads_and_deletes_the_old_versions_of_its_keys_only() {
+    use trunkline_model::{ContentId, ObjectId, Tombstone, Tombstones};
+    let [purged, other] = [1, 2].map(|byte| BlobStore::key(ObjectId([byte; 32])));
+    let expected =
+        ["uploadId", "versionId"].map(|id| format!("DELETE /b/{purged}?{id}=7 HTTP/1.1"));
+    let (sender, deletions) = std::sync::mpsc::channel();
+    let store = bucket(&[serve(move |_, request| {
+        let item = |kind, key| format!("<{kind}><Key>{key}</Key><{kind}Id>7</{kind}Id></{kind}>");
+        let next_page = "<IsTruncated>true</IsTruncated><NextKeyMarker>next</NextKeyMarker>";
+        let answers = [
+            ("list-type", "ListBucketResult", String::new()),
+            ("key-marker=next", "ListMultipartUploadsResult", item("Upload", &purged)),
+            ("uploads", "ListMultipartUploadsResult", item("Upload", &other) + next_page),
+            ("versioning", "VersioningConfiguration", "<Status>Enabled</Status>".into()),
+            ("versions", "ListVersionsResult", item("Version", &purged) + &item("Version", &other)),
+            ("", "DeleteResult", format!("<Deleted><Key>{purged}</Key></Deleted>")),
+        ];
+        if request.starts_with("DELETE") {
+            sender.send(request.to_owned()).unwrap();
+        }
+        let (_, root, inner) = answers.into_iter().find(|it| request.contains(it.0)).unwrap();
+        (200, format!("<{root}>{inner}</{root}>"))
+    })]);
+    let tombstone = Tombstone::new(ContentId([1; 32]), "key".parse().unwrap());
+    store.delete_purged(&Tombstones::from_iter([tombstone])).await.unwrap();
+    assert_eq!(Vec::from_iter(deletions.try_iter()), expected);
 }

@@ -12,7 +12,7 @@ use crate::object;
 
 fn purge_of(content: u8, chunks: Vec<ObjectId>) -> Tombstone {
     let (content, path) = (ContentId([content; 32]), "file".parse().unwrap());
-    Tombstone { content, path, git_blob: None, chunks, waives: None }
+    Tombstone { chunks, ..Tombstone::new(content, path) }
 }
 
 /// After each purge or waiver, an erasure from any earlier time is carried out again.

@@ -76,6 +76,7 @@ impl Cluster {
                 client_ports: Default::default(),
                 lost_disks: Vec::new(),
                 git_gateways: Vec::new(),
+                caching_nodes: Vec::new(),
                 name: name.clone(),
                 data_dir: folder.path().join(name),
                 signing_key: signing_key.clone(),

@@ -8,7 +8,7 @@ use trunkline_model::{ObjectId, Seq};
 use trunkline_protocol::{AdminRequest, ErrorCode, LandRequest, ObjectRequester};
 use trunkline_store::{BlobStore, Config};
 
-use crate::contents::writer;
+use crate::contents::{incompressible, writer};
 use crate::harness::{Cluster, cat, request, settled, until};
 
 /// Three replicas that drop each content as soon as they may.
@@ -22,6 +22,12 @@ async fn cluster_with_room(backlog_bytes_max: u64) -> Cluster {
 
 /// Restarts the replicas in turn with a second store, and waits until that is filled.
 async fn add_second_store(cluster: &mut Cluster) -> PathBuf {
+    let second = restart_with_second_store(cluster).await;
+    until(async || stamp(&second)).await;
+    second
+}
+
+async fn restart_with_second_store(cluster: &mut Cluster) -> PathBuf {
     let second = cluster.store_folder().with_extension("second");
     fs::create_dir_all(second.join("founders")).unwrap();
     for at in 0..3 {
@@ -29,7 +35,6 @@ async fn add_second_store(cluster: &mut Cluster) -> PathBuf {
         cluster.stop(at).await;
         cluster.start_all().await;
     }
-    until(async || stamp(&second)).await;
     second
 }
 
@@ -235,4 +240,49 @@ async fn a_purge_is_done_only_once_both_stores_have_lost_the_content() {
     fs::rename(&away, &stores[1]).unwrap();
     until(async || is_done().await.then_some(())).await;
     assert_eq!(holders(), [false, false]);
+}
+
+#[tokio::test]
+async fn a_content_that_was_damaged_while_a_store_was_filled_is_copied_once_it_is_repaired() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    let ids = [stage(&cluster, "damaged").await.1, stage(&cluster, "sound").await.1];
+    wait_until_dropped(&cluster, ids[1]).await;
+    let [damaged, sound] = ids.map(|id| format!("staging/0/{id}"));
+    let (first, second) = (cluster.store_folder(), cluster.store_folder().with_extension("second"));
+    let intact = fs::read(first.join(&damaged)).unwrap();
+    fs::write(first.join(&damaged), "damage").unwrap();
+    restart_with_second_store(&mut cluster).await;
+    until(async || second.join(&sound).exists().then_some(())).await;
+    // Only a comparison that has not ended copies a content again and again.
+    for name in ["later", "last"] {
+        wait_until_dropped(&cluster, stage(&cluster, name).await.1).await;
+        fs::remove_file(second.join(&sound)).unwrap();
+        until(async || second.join(&sound).exists().then_some(())).await;
+    }
+    assert_eq!(stamp(&second), None);
+
+    fs::write(first.join(&damaged), intact).unwrap();
+    until(async || stamp(&second)).await;
+    assert!(second.join(&damaged).exists());
+}
+
+#[tokio::test]
+async fn a_horizon_names_no_batch_that_is_still_to_be_read_back() {
+    let mut cluster = cluster_with_room(100_000).await;
+    cluster.configs.iter_mut().for_each(|config| config.limits.stored_keep_s = 3600);
+    let second = add_second_store(&mut cluster).await;
+    // The two together crowd the replicas, which then drop only the first.
+    for (name, bytes) in ["a", "b"].into_iter().zip(incompressible("unused", 0)[0].1.chunks(30_000))
+    {
+        let land = request(name, 0, &[(name, bytes)]);
+        let id = land.objects[0].id;
+        cluster.client.land(land).await.unwrap();
+        cluster.wait_until_left_to_store(id).await;
+    }
+    let horizon = || {
+        let mut files = fs::read_dir(second.join("mirror")).unwrap().flatten();
+        let file = files.find(|file| file.file_name().to_string_lossy().contains("horizon"))?;
+        fs::read_to_string(file.path()).ok()
+    };
+    assert_eq!(until(async || horizon()).await, "1");
 }

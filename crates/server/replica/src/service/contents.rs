@@ -204,6 +204,11 @@ impl Contents {
         Ok(self.sought.is_empty())
     }
 
+    /// Whether [`Self::find_in_store`] may have the chunks of a purged file waived.
+    pub(super) fn may_need_waiver(&self) -> bool {
+        !self.to_waive.is_empty()
+    }
+
     /// Whether [`Self::check_reused`] has anything to do.
     pub(super) fn has_unchecked_reuse(&self) -> bool {
         !self.reused.is_empty()

@@ -185,6 +185,10 @@ impl Host for Replica {
         views::trees(self, budget, ids).await
     }
 
+    async fn bars_chunks(&self, budget: &Budget, chunks: Vec<ObjectId>) -> Result<bool> {
+        Ok(!super::waivers::barred(self, budget, chunks.into_iter().collect()).await?.is_empty())
+    }
+
     async fn admit_chunks(&self, budget: &Budget, chunks: Vec<ObjectId>) -> Result<()> {
         super::waivers::admit(self, budget, chunks.into_iter().collect()).await
     }

@@ -29,7 +29,9 @@ pub(super) async fn keep_erasing(replica: Replica) {
     let (mut interval, mut retry_pause) = (FIRST_REPEAT_AFTER, SETTLING_TIME);
     replica.state.reach(|info| info.purges.is_some()).await;
     loop {
-        match erase_and_report(&replica).await {
+        let outcome = erase_and_report(&replica).await;
+        *replica.erasure_problem.lock() = outcome.as_ref().err().map(|error| error.message.clone());
+        match outcome {
             Ok(erased) => {
                 let more = replica.state.reach(move |info| info.purges > Some(erased));
                 retry_pause = SETTLING_TIME;

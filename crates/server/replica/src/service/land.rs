@@ -64,6 +64,8 @@ impl Candidate {
 struct Ready {
     entries: LandEntries,
     has_contents: bool,
+    /// False if the log is asked only for the wording of its refusal.
+    may_be_accepted: bool,
 }
 
 impl Ready {
@@ -174,6 +176,10 @@ async fn decide(
     loop {
         let candidate = match step {
             Step::Landed(seq) => return Ok(seq),
+            Step::Ready(ready) if ready.may_be_accepted && gate.is_unsearched() => {
+                let message = "the contents can only now be searched; send the request again";
+                return Err(Error { made_progress: Some(true), ..Error::unavailable(message) });
+            }
             Step::Ready(ready) => {
                 budget.charge_rows(cost.rows as usize + asserted_rows).await?;
                 let bytes = ready.logged_bytes();
@@ -296,17 +302,18 @@ fn header(Caller { grant, issuer, .. }: &Caller, draft: &mut NewChangeset) -> He
 }
 
 fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> Result<Step> {
-    let ready = |proposal: Proposal, objects: Vec<InlineObject>| {
+    let ready = |proposal: Proposal, objects: Option<Vec<InlineObject>>| {
+        let (may_be_accepted, objects) = (objects.is_some(), objects.unwrap_or_default());
         let has_contents = !objects.is_empty();
         let entries = proposal.into_entries_of(objects, replica.entry_bytes);
-        Step::Ready(Box::new(Ready { entries, has_contents }))
+        Step::Ready(Box::new(Ready { entries, has_contents, may_be_accepted }))
     };
     match candidate.proposal.settled_by_ids(live).map_err(disk_error)? {
         Some(Ok(seq)) => return Ok(Step::Landed(seq)),
         // One of the change ids has landed already, so this stack cannot be accepted as new, and
         // its base and contents do not matter. The log must still give the verdict, because the
         // rest of the stack may be landing right now.
-        Some(Err(_)) => return Ok(ready(candidate.proposal, Vec::new())),
+        Some(Err(_)) => return Ok(ready(candidate.proposal, None)),
         None => {}
     }
     let has_base =
@@ -320,6 +327,10 @@ fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> R
     if !has_base {
         return Ok(Step::Unresolved(Box::new(candidate)));
     }
+    // A waiver would let the next attempt bring a purged secret back, although nothing lands.
+    if candidate.contents.may_need_waiver() && is_sure_to_be_refused(&candidate.proposal, live) {
+        return Ok(ready(candidate.proposal, None));
+    }
     if are_all_found && candidate.contents.has_unchecked_reuse() {
         return Ok(Step::Unchecked(Box::new(candidate)));
     }
@@ -331,7 +342,7 @@ fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> R
     let inline_bytes_max = if are_all_found { replica.entry_bytes } else { MOVE_BATCH_BYTES / 8 };
     if contents.inline_bytes() > inline_bytes_max || !to_store.is_empty() {
         return Ok(match is_sure_to_be_refused(&candidate.proposal, live) {
-            true => ready(candidate.proposal, Vec::new()),
+            true => ready(candidate.proposal, None),
             false => Step::Oversized(Box::new(candidate)),
         });
     }
@@ -341,7 +352,7 @@ fn next_step(replica: &Replica, live: &LiveState, mut candidate: Candidate) -> R
     let Candidate { proposal, mut contents, .. } = candidate;
     assert!(!contents.has_unsettled_uploads(), "settling stops early only with a full batch");
     let inline = contents.take_inline().into_iter().map(InlineObject::from).collect();
-    Ok(ready(proposal.with_uploads(Vec::from_iter(contents.uploads)), inline))
+    Ok(ready(proposal.with_uploads(Vec::from_iter(contents.uploads)), Some(inline)))
 }
 
 /// Whether the log will refuse a land whose base exists, so that its contents need not be sent.
@@ -365,7 +376,7 @@ fn is_sure_to_be_refused(proposal: &Proposal, live: &LiveState) -> bool {
 
 /// Proposes all of a land but its last entry, and returns that entry.
 async fn propose_ahead(replica: &Replica, context: &RequestContext, ready: Ready) -> Result<Bytes> {
-    let Ready { entries, has_contents } = ready;
+    let Ready { entries, has_contents, .. } = ready;
     if has_contents {
         check_backlog(replica, context.caller())?;
     }

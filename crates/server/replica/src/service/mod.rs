@@ -88,6 +88,8 @@ pub struct ReplicaComponents {
     pub name: String,
     /// The URLs of the cluster's Git gateways.
     pub git_gateways: Vec<String>,
+    /// The token names of the caches and search nodes, for which every purge waits.
+    pub caching_nodes: Vec<String>,
     /// Gives the URLs of the replicas.
     pub member_urls: MemberUrls,
     /// The replica's configured limits.
@@ -124,6 +126,9 @@ pub struct Replica(Arc<ReplicaInner>);
 pub struct ReplicaInner {
     name: String,
     git_gateways: Vec<String>,
+    caching_nodes: Vec<String>,
+    /// Why the last erasure of purged contents has failed.
+    erasure_problem: parking_lot::Mutex<Option<String>>,
     member_urls: MemberUrls,
     pub(crate) limits: Limits,
     entry_bytes: usize,
@@ -209,6 +214,7 @@ impl Replica {
         let ReplicaComponents {
             name,
             git_gateways,
+            caching_nodes,
             member_urls,
             limits,
             background,
@@ -240,6 +246,8 @@ impl Replica {
             derived,
             store,
             stored_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
+            caching_nodes,
+            erasure_problem: Default::default(),
             spread_tombstones: Default::default(),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             paused_searches: lost_contents::PausedSearches::default(),

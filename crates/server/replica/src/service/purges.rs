@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use trunkline_drafts::is_one_line;
-use trunkline_model::{ContentId, FileEntry, RepoPath, codec};
+use trunkline_model::{ContentId, codec};
 use trunkline_protocol::{
-    AdminReply, AuditKind, Caller, Error, Grant, NewPurge, PurgeRequest, PurgeStatus, Result,
+    AdminReply, AuditKind, Caller, Error, Grant, HistoryPosition, NewPurge, PurgeRequest,
+    PurgeStatus, Result, WrittenFile,
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
@@ -22,12 +23,17 @@ use crate::state::LiveState;
 /// One page of a scan reads about this many changes, in well under a second.
 const SCAN_ROWS: u64 = 50_000;
 
+/// From this level on, a tombstone names the chunks that it keeps, and a purge can be repeated.
+const REPETITION_FEATURE_LEVEL: u32 = 6;
+
 const REASON_BYTES_MAX: usize = 1024;
 
 const STORE_WAIT: Duration = Duration::from_secs(2);
 
 /// All tombstones travel in one message with the revocations, which may have 4 MiB.
-pub(super) const TOMBSTONES_BYTES_MAX: usize = 2 << 20;
+const TOMBSTONES_BYTES_MAX: usize = 2 << 20;
+/// The bound with waivers and repetitions.
+pub(super) const RECORDS_BYTES_MAX: usize = 3 << 20;
 
 pub(super) async fn answer(
     replica: &Replica,
@@ -37,14 +43,17 @@ pub(super) async fn answer(
     match request {
         PurgeRequest::Scan { after, path, objects } => {
             let objects = BTreeSet::from_iter(objects);
-            let is_wanted = move |written: &RepoPath, file: FileEntry| {
-                file.is_chunked() || *written == path || objects.contains(&file.content.into())
+            let is_wanted = move |it: &WrittenFile| {
+                it.file.is_chunked() || it.path == path || objects.contains(&it.file.content.into())
             };
-            let scan = move |replica: &Replica, live: &LiveState| {
-                written_files(live, &replica.state.info(), after, SCAN_ROWS, is_wanted)
-                    .map_err(disk_error)
+            scan(replica, context, after, is_wanted).await
+        }
+        PurgeRequest::ScanPaths { after, paths } => {
+            let paths = BTreeSet::from_iter(paths);
+            let is_wanted = move |it: &WrittenFile| {
+                it.copied_from.iter().chain([&it.path]).any(|path| paths.contains(path))
             };
-            replica.compute(&context.budget, scan).await.map(AdminReply::WrittenFiles)
+            scan(replica, context, after, is_wanted).await
         }
         PurgeRequest::Record(purge) => record(replica, context, purge).await,
         PurgeRequest::Status => {
@@ -68,6 +77,18 @@ pub(super) async fn answer(
     }
 }
 
+async fn scan(
+    replica: &Replica,
+    context: &RequestContext,
+    after: HistoryPosition,
+    is_wanted: impl Fn(&WrittenFile) -> bool + Send + 'static,
+) -> Result<AdminReply> {
+    let read = move |replica: &Replica, live: &LiveState| {
+        written_files(live, &replica.state.info(), after, SCAN_ROWS, is_wanted).map_err(disk_error)
+    };
+    replica.compute(&context.budget, read).await.map(AdminReply::WrittenFiles)
+}
+
 /// This only explains why the replicas have not finished, so a blob store that is down may stay silent.
 async fn name_other_trunks(replica: &Replica, statuses: &mut [PurgeStatus]) {
     let copies = stored_revocations::copies(replica);
@@ -83,20 +104,28 @@ async fn name_other_trunks(replica: &Replica, statuses: &mut [PurgeStatus]) {
 async fn record(
     replica: &Replica,
     context: &RequestContext,
-    purge: NewPurge,
+    mut purge: NewPurge,
 ) -> Result<AdminReply> {
     if !is_one_line(&purge.reason, REASON_BYTES_MAX) {
         return Err(Error::invalid("the reason must be one line of 1 to 1,024 bytes"));
     }
     let (content, known) = (purge.tombstone.content, replica.state.tombstones());
     let bytes = codec::encoded_len(&known) + codec::encoded_len(&purge.tombstone);
-    if bytes > TOMBSTONES_BYTES_MAX && !known.covers(content) {
+    // Repetitions have some room beyond the tombstones' own.
+    let is_repeated = purge.tombstone.repeats.take().is_some() && known.covers(content);
+    if bytes > TOMBSTONES_BYTES_MAX && !known.covers(content) || bytes > RECORDS_BYTES_MAX {
         return Err(Error::too_large(
             "the tombstones of a trunk may have 2 MiB, which is about 15,000 files or 30 GB of large \
              files; replace the secret instead",
         ));
     }
     replica.reach_feature_level(PURGE_FEATURE_LEVEL).await?;
+    if replica.state.info().feature_level < REPETITION_FEATURE_LEVEL {
+        purge.tombstone.kept_chunks = None;
+    } else if is_repeated {
+        purge.tombstone = purge.tombstone.into_repetition(purge.earlier_count);
+    }
+    let content = purge.tombstone.content;
     let (token, time) = (token_id(context.caller()), trunkline_auth::now());
     replica.propose(Command::Purge { token, time, purge: Box::new(purge) }.encode()).await?;
     replica.confirm().await?;
@@ -124,12 +153,19 @@ pub(super) fn awaited_reports(
 }
 
 fn status(replica: &Replica, live: &LiveState) -> std::io::Result<Vec<PurgeStatus>> {
-    let reports = awaited_reports(replica, live)?;
+    let mut reports = awaited_reports(replica, live)?;
+    // A node that has never reported may have a disk from before an upgrade or a restore.
+    let revoked = &replica.state.progress().revocations.0;
+    for name in replica.caching_nodes.iter().filter(|name| !revoked.contains_key(*name)) {
+        reports.entry(name.clone()).or_default();
+    }
     let late_entries = replica.state.info().purges.unwrap_or_default().late_entries;
     let is_replica = |name: &str| name.starts_with(REPLICA_PREFIX);
-    let purges =
-        tombstones(live)?.into_iter().zip(1..).filter(|(record, _)| record.waives.is_none());
-    let statuses = purges.map(|(tombstone, number)| {
+    let mut purges = tombstones(live)?;
+    let last_numbers = BTreeMap::from_iter(purges.iter().map(|it| it.purged_content()).zip(1..));
+    purges.retain(|record| record.waives.is_none() && record.repeats.is_none());
+    let statuses = purges.into_iter().map(|tombstone| {
+        let number = last_numbers[&tombstone.content];
         let (finished, waiting): (Vec<_>, Vec<_>) = reports.iter().partition(|(name, erased)| {
             erased.tombstones >= number
                 && (!is_replica(name) || erased.late_entries >= late_entries)
@@ -140,7 +176,9 @@ fn status(replica: &Replica, live: &LiveState) -> std::io::Result<Vec<PurgeStatu
             waiting_for.insert(0, "blob-store".into());
         }
         let (content, path) = (tombstone.content, tombstone.path.to_string());
-        PurgeStatus { content, path, done: waiting_for.is_empty(), waiting_for }
+        let done = waiting_for.is_empty();
+        let problem = replica.erasure_problem.lock().clone().filter(|_| !done);
+        PurgeStatus { content, path, done, waiting_for, problem }
     });
     Ok(statuses.collect())
 }

@@ -20,7 +20,7 @@ use trunkline_protocol::{Error, ErrorCode, Result};
 use trunkline_state::{Command, disk_error, tombstones};
 
 use super::Replica;
-use super::purges::{TOMBSTONES_BYTES_MAX, awaited_reports};
+use super::purges::{RECORDS_BYTES_MAX, awaited_reports};
 use crate::state::LiveState;
 
 /// From this level on, every replica reads a waived chunk under its new key.
@@ -103,7 +103,7 @@ pub(super) async fn admit(
             false => tombstone.waiver(chunks),
         };
         // Waivers have some room beyond the tombstones' own.
-        if codec::encoded_len(&known) + codec::encoded_len(&waiver) > TOMBSTONES_BYTES_MAX * 3 / 2 {
+        if codec::encoded_len(&known) + codec::encoded_len(&waiver) > RECORDS_BYTES_MAX {
             return Err(Error::too_large(
                 "a file shares chunks with a purged file, and the trunk's records of purges are full; \
                  compress the file, or take it out of the change",

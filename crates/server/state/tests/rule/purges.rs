@@ -7,8 +7,7 @@ use trunkline_state::{Command, KeyRange, Outcome, PurgeTotals, Refusal, Table, T
 use crate::support::{Trunk, file, path, proposal, token};
 
 fn purge(content: trunkline_model::ContentId, checked_land: u64, earlier_count: u64) -> Command {
-    let tombstone =
-        Tombstone { content, path: path("key"), git_blob: None, chunks: Vec::new(), waives: None };
+    let tombstone = Tombstone::new(content, path("key"));
     let checked = HistoryPosition { land: Seq(checked_land), ..Default::default() };
     let purge = Box::new(NewPurge { tombstone, reason: "leak".into(), checked, earlier_count });
     Command::Purge { token: token(0), time: Timestamp(0), purge }

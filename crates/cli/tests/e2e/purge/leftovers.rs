@@ -1,0 +1,106 @@
+//! A secret that has come back, or that no revision names, is found and erased too.
+
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::runtime::Runtime;
+use trunkline_client::{Client, Config};
+use trunkline_model::{Mode, pack_content};
+use trunkline_protocol::PackedObject;
+
+use super::{Secret, text};
+use crate::harness::{Cluster, wait_until};
+
+#[test]
+fn a_refused_land_brings_no_purged_chunk_back() {
+    for policy in ["", "refuse_content = ['hunter2']"] {
+        let (cluster, secret) = (Cluster::small(), Secret::within(1, 4_000_000));
+        cluster.land("Leak", &[("dump", &secret.text), ("POLICY", policy)]);
+        cluster.shell("trunkline checkout work --method plain; echo more >> work/dump").ok();
+        cluster.land("Clean", &[("dump", &text(1, 4_000_000))]);
+        cluster.purge("dump", 1);
+        cluster.wait_until_erased();
+        assert_ne!(cluster.run_in("work", "land -m More").code(), 0);
+        secret.expect_gone(&cluster, "cluster/*");
+    }
+}
+
+#[test]
+fn a_repeated_purge_names_the_same_files_and_erases_what_has_come_back() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 4_000_000));
+    cluster.land("Leak", &[("dump", &secret.text)]);
+    cluster.land("Clean", &[("dump", &text(1, 4_000_000))]);
+    let first = cluster.purge("dump", 1);
+    assert_eq!(first["sharing_chunks"], json!([{"at": "2", "path": "dump"}]));
+    cluster.wait_until_erased();
+
+    // A writer has the secret's chunk waived, uploads it, and gives up.
+    let (runtime, client) = connect(&cluster);
+    let changes = json!([{"path": "other", "text": secret.text.clone() + "more"}]);
+    let land = json!({"change_id": "other", "base": 2, "message": "Other", "changes": changes});
+    cluster.write("land.json", land.to_string());
+    assert_eq!(cluster.curl("replica-1", "/v1/land", &["--json", "@land.json"]).status, 503);
+    let objects = pack(&(secret.text.clone() + "more"));
+    wait_until("the secret is back", || {
+        runtime.block_on(client.upload(objects.clone())).unwrap();
+        !secret.holders(&cluster, "cluster/*").is_empty()
+    });
+    assert_eq!(cluster.purge("dump", 1), first);
+    cluster.wait_until_erased();
+    secret.expect_gone(&cluster, "cluster/*");
+    assert_eq!(cluster.run("purge status --json").json()["purges"].as_array().unwrap().len(), 1);
+    cluster.run("verify").ok();
+}
+
+fn pack(text: &str) -> Vec<PackedObject> {
+    pack_content(text.as_bytes(), Mode::File).1.into_iter().map(Into::into).collect()
+}
+
+fn connect(cluster: &Cluster) -> (Runtime, Client) {
+    let manifest = cluster.manifest();
+    let config = Config::new(&manifest.url, &manifest.token);
+    (Runtime::new().unwrap(), Client::new(config).unwrap())
+}
+
+#[test]
+fn an_upload_that_no_revision_names_is_purged_by_a_local_copy() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 3_000_000));
+    let (runtime, client) = connect(&cluster);
+    runtime.block_on(client.upload_for_draft(pack(&secret.text))).unwrap();
+    wait_until("it is staged", || !secret.holders(&cluster, "cluster/blobs").is_empty());
+    cluster.write("copy", &secret.text);
+    cluster.run("purge dump --local copy --reason refused").ok();
+    cluster.wait_until_erased();
+    secret.expect_gone(&cluster, "cluster/*");
+}
+
+#[test]
+fn the_versions_under_a_files_earlier_and_later_names_are_listed() {
+    let cluster = Cluster::small();
+    cluster.land("Leak", &[("first", &text(1, 2000))]);
+    let rename = "trunkline checkout work --method plain; cd work; old=first
+        for new in second third fourth; do
+            mv $old $new; echo $new >> $new; trunkline land -m Rename; old=$new
+        done";
+    cluster.shell(rename).ok();
+    let listed = cluster.purge("third", 3)["other_versions"].clone();
+    let mut paths = Vec::from_iter(listed.as_array().unwrap().iter().map(|it| it["path"].as_str()));
+    paths.sort();
+    assert_eq!(paths, ["first", "fourth", "second"].map(Some));
+}
+
+#[test]
+fn a_purge_waits_for_a_cache_that_has_never_reported_and_says_why_the_store_fails() {
+    let cluster = Cluster::small();
+    cluster.land("Leak", &[("key", "secret")]);
+    cluster.land("Clean", &[("key", "none")]);
+    cluster.stop("replica-1", Signal::TERM);
+    let describe = r#"sed -i 's/"cache:cache-1"/&, "cache:away"/' cluster/replica-1/node.toml"#;
+    cluster.shell(&format!("{describe}; echo damage > cluster/blobs/claims")).ok();
+    let _replica = cluster.start_alone("replica-1");
+    cluster.purge("key", 1);
+    wait_until("the cause is named", || cluster.run("purge status").ok().contains("is damaged"));
+    cluster.shell("rm cluster/blobs/claims").ok();
+    wait_until("only the cache is awaited", || {
+        cluster.unfinished_nodes() == ["cache:away".into()].into()
+    });
+}
