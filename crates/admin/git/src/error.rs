@@ -64,6 +64,12 @@ pub enum GitError {
         /// The trunk's head.
         head: Seq,
     },
+    /// An earlier import has landed commits after the one at which the history now ends.
+    #[error(
+        "land {0} is an imported commit that this Git history does not have, so the trunk's files would \
+         not equal Git's; check --ref, or import into a new cluster or with another --prefix"
+    )]
+    Ahead(Seq),
     /// The folder to import into was there before the import.
     #[error("the trunk already has {0:?}; choose another --prefix, or delete that path first")]
     PrefixTaken(RepoPath),

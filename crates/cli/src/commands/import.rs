@@ -63,7 +63,8 @@ enum System {
         /// Also bring each branch that matches this shell pattern as a release branch; repeat it for more
         ///
         /// A branch starts at the last commit that its first parents share with the trunk. The branches
-        /// of the remote `origin` count too.
+        /// of the remote `origin` count too. If a local branch differs from that of `origin`, the one
+        /// that includes the other is taken.
         #[arg(long, value_name = "GLOB", conflicts_with = "prefix")]
         branches: Vec<String>,
         /// Also bring the tags. A tag on no imported branch gets the closed branch `tagged/NAME`

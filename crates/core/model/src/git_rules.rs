@@ -9,6 +9,9 @@ use crate::{InvalidPath, Mode, RepoPath};
 /// The length of a Git commit id in a submodule link: a SHA-1 hash in hexadecimal.
 pub const GIT_COMMIT_ID_BYTES: usize = 40;
 
+/// Linux takes paths of 4,096 bytes, including the NUL at their end.
+const CHECKED_OUT_PATH_BYTES_MAX: usize = 4095;
+
 /// A file whose text `git fsck` reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum CheckedByGit {
@@ -99,9 +102,12 @@ impl RepoPath {
         Ok(())
     }
 
-    /// Fails for the further paths that `git fsck` refuses, and tells whether it reads the file's text.
+    /// Fails for the further paths that Git refuses, and tells whether `git fsck` reads the file's text.
     pub fn check_for_fsck(&self, mode: Mode) -> Result<Option<CheckedByGit>, InvalidPath> {
         let refuse = |reason| Err(InvalidPath::new(self.as_bytes(), reason));
+        if self.as_bytes().len() > CHECKED_OUT_PATH_BYTES_MAX {
+            return refuse("Git cannot check out a path of over 4,095 bytes");
+        }
         let (mut elements, mut checked) = (self.elements().peekable(), None);
         while let Some(element) = elements.next() {
             if DOT_GIT.is_seen_by_fsck_in(element) {
@@ -140,6 +146,13 @@ pub fn is_git_commit_id(content: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_path_that_linux_cannot_open_stays_readable_but_cannot_land() {
+        let path = |bytes| RepoPath::new(format!("{:f<bytes$}", "d/".repeat(2000))).unwrap();
+        assert!(path(4095).check_for_fsck(Mode::File).is_ok());
+        assert!(path(4096).check_for_fsck(Mode::File).is_err());
+    }
 
     /// Never change this hash. It records what `check_for_git` said at commit a0f6f1e about every
     /// name of up to four of these pieces, and existing Git ids depend on those verdicts.

@@ -30,7 +30,8 @@ impl ChangeId {
     /// The longest change id.
     pub const BYTES_MAX: usize = 128;
 
-    /// Accepts any text of 1 to [`Self::BYTES_MAX`] bytes.
+    /// Accepts any text of 1 to [`Self::BYTES_MAX`] bytes. Stored ids are decoded by this rule, so it can
+    /// never get stricter.
     pub fn new(text: impl Into<String>) -> Result<Self, InvalidId> {
         let text = text.into();
         match text.len() {

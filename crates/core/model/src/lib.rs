@@ -24,6 +24,7 @@ mod git_rules;
 mod id;
 mod identity;
 mod literal_path;
+mod lowercase;
 mod object;
 mod overlay;
 mod patch;
@@ -58,6 +59,7 @@ pub use id::{
 };
 pub use identity::{FileHistory, NewNames, PathVersion, follow_file, new_names};
 pub use literal_path::NotLiteral;
+pub use lowercase::stable_lowercase;
 pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
     PACKED_HEADER_BYTES, UnpackedObject,

@@ -1,4 +1,7 @@
 //! Paths and their elements. They are bytes, and valid by construction.
+//!
+//! Stored paths are decoded by the rules in this file, so those rules can never get stricter. A rule for
+//! new files belongs in [`RepoPath::check_for_fsck`].
 
 use std::cmp::Ordering;
 use std::fmt;

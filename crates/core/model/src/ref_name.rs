@@ -1,4 +1,7 @@
 //! The names of release branches and tags.
+//!
+//! Decoding checks only the length, so that a stored name stays readable whatever rules come later.
+//! Parsing must accept every name that may exist. A new rule belongs in [`RefName::check_new`].
 
 use std::fmt;
 use std::str::FromStr;
@@ -12,12 +15,16 @@ const NAME_BYTES_MAX: usize = 200;
 /// The Git gateway and its clones give these names, and all beneath them, a meaning of their own.
 const RESERVED_BY_GATEWAY: [&str; 5] = ["main", "land", "review", "origin", "refs"];
 
-/// The name of a release branch or of a tag. Git accepts it, and it cannot be read as another revision.
+/// A clone keeps `origin/HEAD` as a file, and gets the notices of a late gateway beneath the second name.
+const CLASHING_IN_CLONES: [&str; 2] = ["HEAD", "gateway-is-behind"];
+
+/// The name of a release branch or of a tag. When it was created, Git accepted it, and it could not be
+/// read as another revision.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[serde(transparent)]
 pub struct RefName(String);
 
-encode_as!(RefName, |name| &name.0, |text: String| text.parse::<RefName>());
+encode_as!(RefName, |name| &name.0, |text: String| RefName::stored(text));
 
 /// Text that no branch or tag can have as its name.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -29,7 +36,39 @@ pub struct InvalidRefName {
     reason: String,
 }
 
+impl InvalidRefName {
+    fn new(text: &str, reason: String) -> Self {
+        InvalidRefName { name: format!("{text:.NAME_BYTES_MAX$}"), reason }
+    }
+}
+
 impl RefName {
+    fn stored(text: String) -> Result<Self, InvalidRefName> {
+        match text.len() {
+            1..=NAME_BYTES_MAX => Ok(RefName(text)),
+            _ => Err(InvalidRefName::new(
+                &text,
+                format!("a name must have 1 to {NAME_BYTES_MAX} bytes"),
+            )),
+        }
+    }
+
+    /// Applies every rule for the name of a new branch or tag. The replica that proposes it calls this.
+    pub fn check_new(&self) -> Result<(), InvalidRefName> {
+        let reason = objection(&self.0).or_else(|| self.clashing_element().map(reserved));
+        reason.map_or(Ok(()), |reason| Err(InvalidRefName::new(&self.0, reason)))
+    }
+
+    /// Whether a branch of this name would make Git's fetches fail. Older versions created such branches.
+    pub fn clashes_in_clones(&self) -> bool {
+        self.clashing_element().is_some()
+    }
+
+    fn clashing_element(&self) -> Option<&str> {
+        let first = self.0.split('/').next();
+        first.filter(|first| CLASHING_IN_CLONES.iter().any(|it| it.eq_ignore_ascii_case(first)))
+    }
+
     /// The name as its creator wrote it.
     pub fn as_str(&self) -> &str {
         &self.0
@@ -46,19 +85,12 @@ impl FromStr for RefName {
     type Err = InvalidRefName;
 
     fn from_str(text: &str) -> Result<Self, InvalidRefName> {
-        match objection(text) {
-            None => Ok(RefName(text.into())),
-            Some(reason) => {
-                Err(InvalidRefName { name: format!("{text:.NAME_BYTES_MAX$}"), reason })
-            }
-        }
+        let name = RefName::stored(text.into())?;
+        objection(text).map_or(Ok(name), |reason| Err(InvalidRefName::new(text, reason)))
     }
 }
 
 fn objection(text: &str) -> Option<String> {
-    if !(1..=NAME_BYTES_MAX).contains(&text.len()) {
-        return Some(format!("a name must have 1 to {NAME_BYTES_MAX} bytes"));
-    }
     let lowercase = text.to_lowercase();
     let first_element = lowercase.split('/').next().unwrap_or_default();
     let is_invisible =
@@ -70,12 +102,16 @@ fn objection(text: &str) -> Option<String> {
     } else if looks_like_revision(&lowercase) {
         Some("it could be read as another revision".into())
     } else if RESERVED_BY_GATEWAY.contains(&first_element) {
-        Some(format!("`{first_element}` and the names beneath it are reserved"))
+        Some(reserved(first_element))
     } else {
         let full_name = format!("refs/heads/{text}");
         let cause = gix_validate::reference::name(full_name.as_str().into()).err()?;
         Some(format!("Git does not allow it ({cause})"))
     }
+}
+
+fn reserved(first_element: &str) -> String {
+    format!("`{first_element}` and the names beneath it are reserved")
 }
 
 fn looks_like_revision(text: &str) -> bool {
@@ -102,6 +138,14 @@ mod tests {
             ["release/1.56", "v1", "1.0.0", "v1.0+build5", "parser@1.2.3", "mainline", "größe"]
         {
             assert_eq!(text.parse::<RefName>().unwrap().as_str(), text);
+        }
+    }
+
+    #[test]
+    fn a_name_that_cannot_be_created_can_still_be_decoded() {
+        for text in ["HEAD/fix", "head/x", "gateway-is-behind", "a..b", "main", "v 1"] {
+            let name: RefName = crate::codec::decode(&crate::codec::encode(&text)).unwrap();
+            assert!(name.check_new().is_err(), "{text}");
         }
     }
 

@@ -30,8 +30,13 @@ pub(crate) async fn take_ids_from_tombstones(
 }
 
 /// Tells a Git user how to fetch without a purged blob.
+pub(crate) fn refusal() -> Error {
+    let advice = "this fetch needs a file that an administrator has purged; in an existing clone, run \
+                  `git fetch --filter=blob:none` and then `git pull --rebase`; make a new clone with \
+                  `--depth 1` or `--filter=blob:none`";
+    Error::new(ErrorCode::Purged, advice)
+}
+
 pub(crate) fn with_advice(error: Error) -> Error {
-    let advice = "this fetch needs a file that an administrator has purged; leave the old versions \
-                  out with `--depth 1` or `--filter=blob:none`";
-    if error.code == ErrorCode::Purged { Error::new(error.code, advice) } else { error }
+    if error.code == ErrorCode::Purged { refusal() } else { error }
 }

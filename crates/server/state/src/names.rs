@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use minicbor::{Decode, Encode};
+use trunkline_model::stable_lowercase;
 use trunkline_protocol::{AuditEntry, AuditKind, Identity};
 
 use crate::tables::{decode, encode, read};
@@ -25,7 +26,7 @@ struct PersonRow(#[n(0)] String);
 
 /// Names that differ only in letter case have one holder, because readers would confuse them.
 fn name_key(name: &str) -> Vec<u8> {
-    [&b"name/"[..], blake3::hash(name.to_lowercase().as_bytes()).as_bytes()].concat()
+    [&b"name/"[..], blake3::hash(stable_lowercase(name).as_bytes()).as_bytes()].concat()
 }
 
 fn person_key(identity: &Identity) -> Vec<u8> {

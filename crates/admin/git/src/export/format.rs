@@ -11,6 +11,7 @@ use trunkline_model::{FileEntry, Header, RefName, RepoPath, Tag};
 /// Makes Git refuse a stream that was cut short, instead of importing a part of it.
 pub(super) const START: &[u8] = b"feature done\n";
 pub(super) const END: &[u8] = b"done\n";
+const UTC_LINE_END: &[u8] = b"+0000\n";
 
 /// Later commands can name the commit by its `mark`.
 pub(super) fn commit(
@@ -39,7 +40,11 @@ pub(super) fn tag(out: &mut impl Write, tag: &Tag, mark: u64) -> io::Result<()> 
     };
     let annotation = GitTag::parse(&annotation).map_err(io::Error::other)?;
     writeln!(out, "tag {name}\nfrom :{mark}")?;
-    out.write_all(annotation.tagger_line())?;
+    // `git fsck` accepts any time zone of four digits, but `git fast-import` none beyond 14 hours.
+    let line = annotation.tagger_line();
+    let (start, zone) = line.split_at(line.len() - UTC_LINE_END.len());
+    out.write_all(start)?;
+    out.write_all(if zone[1..] > b"1400\n"[..] { UTC_LINE_END } else { zone })?;
     writeln!(out, "data {}\n{}", annotation.message().len(), annotation.message())
 }
 

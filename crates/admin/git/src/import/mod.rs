@@ -88,6 +88,22 @@ pub enum ImportWarning {
         /// What is special about the tag.
         reason: String,
     },
+    /// The user has named a local branch that is out of date.
+    #[error(
+        "Warning: origin/{branch} has commits that {branch} lacks. Import them with `--ref origin/{branch}`."
+    )]
+    BehindOrigin {
+        /// The branch that becomes the trunk.
+        branch: String,
+    },
+    /// A ref that names an imported commit is not in the repository, which may have deleted it.
+    #[error(
+        "Warning: the cluster has {name} at an imported commit, but this repository has no such ref."
+    )]
+    OnlyInCluster {
+        /// The ref's full name in Git.
+        name: String,
+    },
     /// The trunk refuses a file, and the import goes on without it.
     #[error("The invalid file {path:?} of commit {commit} is left out.")]
     Skipped {
@@ -199,6 +215,9 @@ pub async fn import(
         ids: &ids,
         listeners: (on_progress, on_warning),
     };
+    if let Some(branch) = block_in_place(|| repository.behind_origin(&options.reference, tip))? {
+        run.warn(&mut report, ImportWarning::BehindOrigin { branch });
+    }
     if start.commits < history.len() {
         report.head = run.land_history(&history, start, &mut report).await?;
     }
@@ -219,6 +238,11 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
+    fn warn(&self, report: &mut ImportReport, warning: ImportWarning) {
+        (self.listeners.1)(&warning);
+        report.warnings.push(warning);
+    }
+
     /// Lands the commits after `start`, on the trunk or on the branch that `start` is on. Gives the last number.
     async fn land_history(
         &self,

@@ -32,7 +32,14 @@ pub(super) async fn find_position(
             None => unlanded = middle,
         }
     }
-    let Some(next) = history.get(position.commits) else { return Ok(position) };
+    let Some(next) = history.get(position.commits) else {
+        return match check_lands(client, &ids.prefix, (position.seq, head), |_, id| !ids.is_own(id))
+            .await
+        {
+            Err(GitError::PrefixChanged(_, seq)) => Err(GitError::Ahead(seq)),
+            checked => checked.map(|()| position),
+        };
+    };
 
     let first_land = match find(ids.of_part(&history[0], 1)).await? {
         None => find(ids.of_commit(&history[0])).await?,

@@ -8,7 +8,7 @@ use trunkline_git_format::tag::GitTag;
 use trunkline_model::{Branch, BranchNumber, RefName, RepoPath, Seq};
 use trunkline_protocol::{Error, ErrorCode, LogRequest, ReleaseAction, ReleaseQuery};
 
-use super::repository::{GitId, ObjectReader};
+use super::repository::{GitId, ObjectReader, Repository};
 use super::resume::Position;
 use super::{ImportReport, ImportWarning, Run};
 use crate::GitError;
@@ -74,13 +74,17 @@ pub(super) async fn import(
         trunk: trunk.iter().collect(),
         branch_of: HashMap::new(),
     };
-    for (name, tip) in
+    for (name, tips) in
         block_in_place(|| repository.branches(&options.branches, &options.reference))?
     {
-        let outcome = importer.import_branch(&name, &tip).await;
+        let outcome = match block_in_place(|| newest_tip(repository, &tips)) {
+            Ok(tip) => importer.import_branch(&name, tip).await,
+            Err(error) => Err(error),
+        };
         importer.report.refs.branches +=
             u64::from(importer.unless_left_out("heads", &name, outcome)?.is_some());
     }
+    importer.name_deleted_refs().await?;
     if !options.tags {
         return Ok(());
     }
@@ -97,6 +101,20 @@ pub(super) async fn import(
             u64::from(importer.unless_left_out("tags", tag.name.as_str(), outcome)?.is_some());
     }
     Ok(())
+}
+
+/// Of a local branch and that of `origin`, the commit that includes the other.
+fn newest_tip<'a>(repository: &Repository, tips: &'a [GitId]) -> Result<&'a GitId, GitError> {
+    let (remote, local) = (&tips[0], &tips[tips.len() - 1]);
+    if repository.includes(remote, local)? {
+        Ok(remote)
+    } else if repository.includes(local, remote)? {
+        Ok(local)
+    } else {
+        Err(refusal(
+            "the local branch and that of origin have diverged; delete or update the wrong one",
+        ))
+    }
 }
 
 /// The id on the first line of an object's header that starts with this word.
@@ -134,6 +152,31 @@ impl RefImporter<'_> {
                 Ok(None)
             }
         }
+    }
+
+    /// Warns of the refs that an earlier import may have brought, and that the repository no longer has.
+    async fn name_deleted_refs(&mut self) -> Result<(), GitError> {
+        let &Run { client, repository, options, ids, .. } = self.run;
+        let mut absent = Vec::new();
+        if !options.branches.is_empty() {
+            let own = block_in_place(|| repository.branches(&["*".into()], &options.reference))?;
+            let open = client.branches().await?.into_iter().filter(|it| !it.is_closed);
+            let others = open.filter(|it| !own.contains_key(it.name.as_str()));
+            absent.extend(others.map(|it| (format!("refs/heads/{}", it.name), it.head)));
+        }
+        if options.tags {
+            let own = block_in_place(|| repository.tags())?;
+            let others =
+                client.tags().await?.into_iter().filter(|it| !own.contains_key(it.name.as_str()));
+            absent.extend(others.map(|it| (format!("refs/tags/{}", it.name), it.at)));
+        }
+        for (name, from) in absent {
+            let lands = client.log(LogRequest { from, path: RepoPath::root(), limit: 1 }).await?;
+            if lands.iter().any(|land| ids.is_own(&land.header.change_id)) {
+                self.run.warn(self.report, ImportWarning::OnlyInCluster { name });
+            }
+        }
+        Ok(())
     }
 
     fn chain(&mut self, tip: &GitId) -> Result<Chain, GitError> {
@@ -204,7 +247,15 @@ impl RefImporter<'_> {
         }
         let mut position = Position { commits: shared, seq: branch.number.at(0) };
         for (seq, id) in lands.into_iter().rev() {
-            let Some(commit) = commits.get(position.commits) else { break };
+            let Some(commit) = commits.get(position.commits) else {
+                if self.run.ids.is_own(&id) {
+                    return Err(refusal(format!(
+                        "the cluster's branch keeps the imported commit {}{seq}, which Git's branch no longer has",
+                        branch.name
+                    )));
+                }
+                break;
+            };
             if id == self.run.ids.of_commit(commit) {
                 position = Position { commits: position.commits + 1, seq };
             } else if !self.run.ids.is_part_of(&id, commit) {
@@ -243,18 +294,29 @@ impl RefImporter<'_> {
         SourceTag { name, commit, annotation }: &SourceTag,
     ) -> Result<(), GitError> {
         let client = self.run.client;
+        let (message, git_tag, flaw) =
+            match annotation.as_deref().map(|raw| (raw, GitTag::parse(raw))) {
+                None => (String::new(), None, None),
+                Some((raw, Ok(tag))) => (tag.message().into_owned(), Some(raw.to_vec()), None),
+                Some((raw, Err(reason))) => {
+                    let text = String::from_utf8_lossy(raw).replace('\0', "");
+                    (text.split_once("\n\n").unwrap_or_default().1.to_owned(), None, Some(reason.0))
+                }
+            };
         match client.releases(ReleaseQuery::Named(name.clone(), None)).await {
             Err(error) if error.code == ErrorCode::NotFound => {}
             found => {
-                let request =
-                    LogRequest { from: found?.into_tag()?.at, path: RepoPath::root(), limit: 1 };
+                let tag = found?.into_tag()?;
+                let request = LogRequest { from: tag.at, path: RepoPath::root(), limit: 1 };
                 let is_same = client
                     .log(request)
                     .await?
                     .iter()
                     .any(|land| land.header.change_id == self.run.ids.of_commit(commit));
-                return if is_same {
+                return if is_same && (tag.message, tag.git_tag) == (message, git_tag) {
                     Ok(())
+                } else if is_same {
+                    Err(refusal("the cluster has a tag of that name with another annotation"))
                 } else {
                     Err(refusal("the cluster has a tag of that name at another commit"))
                 };
@@ -264,17 +326,9 @@ impl RefImporter<'_> {
             let branch = self.import_branch(&format!("{TAG_BRANCH_PREFIX}{name}"), commit).await?;
             client.update_releases(ReleaseAction::CloseBranch(branch)).await?;
         }
-        let (message, git_tag) = match annotation.as_deref().map(|raw| (raw, GitTag::parse(raw))) {
-            None => (String::new(), None),
-            Some((raw, Ok(tag))) => (tag.message().into_owned(), Some(raw.to_vec())),
-            Some((raw, Err(reason))) => {
-                let warning = ImportWarning::NewTagId { tag: name.to_string(), reason: reason.0 };
-                (self.run.listeners.1)(&warning);
-                self.report.warnings.push(warning);
-                let text = String::from_utf8_lossy(raw).replace('\0', "");
-                (text.split_once("\n\n").unwrap_or_default().1.to_owned(), None)
-            }
-        };
+        if let Some(reason) = flaw {
+            self.run.warn(self.report, ImportWarning::NewTagId { tag: name.to_string(), reason });
+        }
         let at = self.number_of(commit).await?;
         client
             .update_releases(ReleaseAction::CreateTag { name: name.clone(), at, message, git_tag })

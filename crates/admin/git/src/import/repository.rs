@@ -75,25 +75,19 @@ impl Repository {
         Ok(String::from_utf8_lossy(&output.stdout).lines().map(|line| GitId(line.into())).collect())
     }
 
-    /// The commit of each branch that matches a pattern, except the branch that `reference` names. An
-    /// ordinary clone has most branches only as those of `origin`, so they count too.
+    /// The commits of each branch that matches a pattern, except the branch that `reference` names. An
+    /// ordinary clone has most branches only as those of `origin`, so they count too, and come first.
     pub(super) fn branches(
         &self,
         patterns: &[String],
         reference: &str,
-    ) -> io::Result<BTreeMap<String, GitId>> {
-        let imported = self.output(&[
-            "rev-parse",
-            "--symbolic-full-name",
-            "--verify",
-            "--end-of-options",
-            reference,
-        ])?;
-        let (mut branches, mut trunk) = (BTreeMap::new(), None);
+    ) -> io::Result<BTreeMap<String, Vec<GitId>>> {
+        let imported = self.full_name(reference)?;
+        let (mut branches, mut trunk) = (BTreeMap::<String, Vec<GitId>>::new(), None);
         for (flag, folder, remote) in
             [("--remotes", "refs/remotes/origin/", "origin/"), ("--list", "refs/heads/", "")]
         {
-            trunk = trunk.or(imported.trim().strip_prefix(folder));
+            trunk = trunk.or(imported.strip_prefix(folder));
             for pattern in patterns {
                 let pattern = format!("{remote}{pattern}");
                 let listing = self.output(&[
@@ -106,13 +100,38 @@ impl Repository {
                     &pattern,
                 ])?;
                 let refs = listing.lines().filter_map(|line| line.split_once(' '));
-                branches.extend(refs.filter_map(|(id, name)| {
-                    Some((name.strip_prefix(folder)?.to_owned(), GitId(id.into())))
-                }));
+                for (id, name) in
+                    refs.filter_map(|(id, name)| Some((id, name.strip_prefix(folder)?)))
+                {
+                    branches.entry(name.to_owned()).or_default().push(GitId(id.into()));
+                }
             }
         }
         branches.retain(|name, _| name != "HEAD" && Some(name.as_str()) != trunk);
         Ok(branches)
+    }
+
+    fn full_name(&self, reference: &str) -> io::Result<String> {
+        let arguments =
+            ["rev-parse", "--symbolic-full-name", "--verify", "--end-of-options", reference];
+        Ok(self.output(&arguments)?.trim().to_owned())
+    }
+
+    /// Whether `other` is `commit` or one of its ancestors.
+    pub(super) fn includes(&self, commit: &GitId, other: &GitId) -> io::Result<bool> {
+        Ok(commit == other
+            || self.output(&["rev-list", "-1", &format!("{commit}..{other}"), "--"])?.is_empty())
+    }
+
+    /// The name of the local branch `reference`, if `origin` has commits on that branch which `tip` lacks.
+    pub(super) fn behind_origin(&self, reference: &str, tip: &GitId) -> io::Result<Option<String>> {
+        let full_name = self.full_name(reference)?;
+        let Some(name) = full_name.strip_prefix("refs/heads/") else { return Ok(None) };
+        let branches = self.branches(&[name.to_owned()], &tip.0)?;
+        let Some(remote) = branches.get(name).and_then(|tips| tips.first()) else {
+            return Ok(None);
+        };
+        Ok((!self.includes(tip, remote)?).then(|| name.to_owned()))
     }
 
     /// The object that each tag names, by the tag's name.

@@ -70,12 +70,14 @@ impl ChangeIds {
     }
 
     pub(super) fn is_own(&self, id: &ChangeId) -> bool {
-        id.as_str().starts_with(NewChangeset::GIT_ID_PREFIX) && id.as_str().contains(&self.suffix)
+        let id = id.as_str();
+        id.starts_with(NewChangeset::GIT_ID_PREFIX)
+            && if self.prefix.is_root() { !id.contains('@') } else { id.contains(&self.suffix) }
     }
 }
 
 /// Compares every land from number 1 with the history. Fails if the history has more commits to
-/// land and the trunk holds a land that did not come from this history.
+/// land and the trunk holds a land that did not come from this history, or if an earlier import went further.
 ///
 /// A change id alone proves nothing, because older servers let any writer use the `git:` prefix.
 /// Only an administrator could ever set the author and the time, so those are compared too.
@@ -92,9 +94,11 @@ pub(super) async fn find_position(
     });
     let mut position = Position::default();
     for seq in (1..=head.0).map(Seq) {
-        let Some(commit) = history.get(position.commits) else { break };
         let landed = lands.try_next().await?.expect("the feed ends only with an error");
         let Header { change_id, author, time, .. } = &landed.summary.header;
+        let Some(commit) = history.get(position.commits) else {
+            return if ids.is_own(change_id) { Err(GitError::Ahead(seq)) } else { Ok(position) };
+        };
         let (authorship, ..) = tokio::task::block_in_place(|| read_metadata(&mut objects, commit))?;
         let is_by_author = authorship == Authorship { author: author.clone(), time: *time };
         if is_by_author && *change_id == ids.of_commit(commit) {

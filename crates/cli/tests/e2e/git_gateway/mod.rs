@@ -1,6 +1,7 @@
 //! Unmodified Git clients against the Git gateway of a real cluster.
 
 mod behind;
+mod boundaries;
 mod fetching;
 mod forgetting;
 mod ids;

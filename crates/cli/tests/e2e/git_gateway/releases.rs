@@ -156,3 +156,65 @@ fn an_import_keeps_the_ids_of_branches_and_tags_and_names_what_it_leaves_out() {
     let merged = "git clone -q $GIT/trunk.git; git -C trunk fsck --strict; git -C trunk rev-parse origin/release/1";
     assert_eq!(cluster.shell(merged).ok(), cluster.shell("git -C source rev-parse release/1").ok());
 }
+
+#[test]
+fn a_name_that_would_clash_in_a_clone_is_refused() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    for name in ["HEAD/fix", "head/fix", "gateway-is-behind"] {
+        expect_refusal(cluster.run(&format!("branch create {name}")), "are reserved");
+        expect_refusal(
+            cluster.in_app(&format!("git push origin main:refs/heads/{name}")),
+            "are reserved",
+        );
+    }
+    cluster.run("tag create ΑΣ").ok();
+    expect_refusal(cluster.run("tag create ασ"), "only in letter case");
+}
+
+#[test]
+fn a_repeated_import_names_all_that_git_has_dropped() {
+    let cluster = small_cluster();
+    cluster.shell(SOURCE).ok();
+    let import = |flags: &str| cluster.shell(&format!("trunkline import git source {flags} 2>&1"));
+    let all_flags = ["--branches 'release/*' --tags", "--prefix copy"];
+    all_flags.into_iter().for_each(|flags| drop(import(flags).ok()));
+    cluster
+        .shell(
+            "cd source; git branch -f release/1 release/1~; git tag -fam Again v1.1 'v1.1^{}'
+        git tag -d v0; git branch -D release/1-lts",
+        )
+        .ok();
+    let said = import(all_flags[0]).ok();
+    for words in
+        ["commit release/1@2", "another annotation", "refs/tags/v0 ", "refs/heads/release/1-lts "]
+    {
+        assert!(said.contains(words), "{words} in {said}");
+    }
+    cluster.shell("git -C source reset -q --hard HEAD~").ok();
+    for flags in all_flags {
+        expect_refusal(import(flags), "that this Git history does not have");
+    }
+}
+
+#[test]
+fn an_import_takes_the_newer_of_a_local_branch_and_that_of_origin() {
+    let cluster = small_cluster();
+    cluster.shell(SOURCE).ok();
+    let import = "git clone -q source copy; cd copy; git reset -q --hard HEAD~
+        git branch release/1 origin/release/1~; git branch -q release/1-lts origin/release/1
+        trunkline import git . --branches 'release/*' 2>&1";
+    let said = cluster.shell(import).ok();
+    assert!(said.contains("have diverged") && said.contains("--ref origin/master"), "{said}");
+    assert_eq!(cluster.cat("more --at release/1"), "more\n");
+}
+
+#[test]
+fn git_accepts_the_export_of_a_tag_with_any_time_zone() {
+    let cluster = small_cluster();
+    let export = "git init -q source; cd source; touch a; git add a; git commit -qm One
+        for zone in +1400 +1800 -1401; do GIT_COMMITTER_DATE=\"1300000000 $zone\" git tag -am Tag v${zone}x; done
+        trunkline import git . --tags >&2; git init -q ../out; cd ../out
+        trunkline export git | git fast-import --quiet; git tag --format='%(taggerdate:format:%z)'";
+    assert_eq!(cluster.shell(export).ok(), "+1400\n+0000\n+0000\n");
+}

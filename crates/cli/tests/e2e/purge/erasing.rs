@@ -72,7 +72,7 @@ fn no_server_node_cache_or_backup_keeps_the_secret_and_git_ids_stay() {
     cluster.shell("trunkline verify; trunkline verify --backup backup").ok();
     assert_eq!(cluster.shell(&clone("--filter=blob:none")).ok(), commits);
     assert!(commits.starts_with(&cluster.shell(&clone("--depth 1")).ok()));
-    cluster.expect_failure(&clone(""), "`--depth 1` or `--filter=blob:none`");
+    assert_eq!(cluster.shell(&clone("")).ok().trim(), commits.lines().next().unwrap());
     Person::admin(&cluster).land("again", &[("again", &small.text)]).refused(410, "purged");
     Person::admin(&cluster).land("again", &[("again", &large.text)]).refused(410, "purged");
     Person::admin(&cluster).submit("leak").refused(410, "purged");

@@ -14,7 +14,7 @@ use crate::line::{Line, height, is_on_main};
 use crate::repository::Repository;
 
 /// A set of positions, as sorted ranges that neither overlap nor touch.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Positions(Vec<Range<u64>>);
 
 impl Positions {
@@ -89,12 +89,14 @@ impl CommitSelection {
         self.sent.ranges().iter().map(to_run).collect()
     }
 
-    /// Follows the rules of `git upload-pack`. All arguments are positions.
+    /// Follows the rules of `git upload-pack`. All arguments are positions. The history also ends at
+    /// each of `forced_ends`.
     pub(super) fn new(
         repository: &Repository,
         wants: &BTreeSet<u64>,
         haves: &[u64],
         shallows: BTreeSet<u64>,
+        forced_ends: &BTreeSet<u64>,
         deepen: Option<Deepen>,
         commits_max: u64,
     ) -> Result<Self> {
@@ -158,7 +160,7 @@ impl CommitSelection {
             ));
         }
         let had = Positions::new(had);
-        let all_ends = ends.union(&shallows).copied().collect();
+        let all_ends = ends.union(&shallows).chain(forced_ends).copied().collect();
         let mut newest_sent = wants.clone();
         for &at in unshallowed.iter().filter(|at| height(**at) > 1) {
             newest_sent.insert(line_of(at)?.position(height(at) - 1));
@@ -170,12 +172,14 @@ impl CommitSelection {
         let ranges = wanted.iter().flat_map(|(line, heights)| line.positions(heights.clone()));
         let sent = Positions::new(ranges.collect()).without(&had);
 
+        // Git fails on a boundary whose commit it does not get.
+        ends.retain(|end| forced_ends.is_empty() || sent.contains(*end));
         for oldest in wanted
             .iter()
             .map(|(line, heights)| line.position(heights.start))
             .filter(|at| sent.contains(*at))
         {
-            if repository.commit(oldest)?.boundary == oldest {
+            if forced_ends.contains(&oldest) || repository.commit(oldest)?.boundary == oldest {
                 ends.insert(oldest);
             }
         }

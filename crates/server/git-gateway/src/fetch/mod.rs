@@ -2,7 +2,9 @@
 //!
 //! `history` works out which commits the client lacks, `objects` lists their trees and blobs, and
 //! `send` writes the pack. This file lists the refs, and answers each round of the negotiation.
+//! `boundaries` deals with a history that cannot be sent whole.
 
+mod boundaries;
 mod history;
 mod objects;
 mod send;
@@ -16,6 +18,7 @@ use futures::{StreamExt, future, stream, try_join};
 use trunkline_git_format::GitId;
 use trunkline_git_format::packet::{Band, DELIMITER, FLUSH, put_band, put_bare, put_line};
 use trunkline_git_format::request::{Deepen, Fetch, ListRefs, Version0};
+use trunkline_model::FileEntry;
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
 use self::history::{CommitSelection, Positions};
@@ -26,7 +29,7 @@ use crate::line::{branch_bits, is_of_layer, is_on_main};
 use crate::releases::ReleaseRefs;
 use crate::repository::{MAIN_BRANCH, Repository, RepositoryName};
 use crate::store::CommitRecord;
-use crate::{FetchLimits, GitGateway, Payer};
+use crate::{FetchLimits, GitGateway, Payer, purged};
 
 pub(crate) const AGENT: &str = concat!("agent=trunkline/", env!("CARGO_PKG_VERSION"));
 
@@ -38,6 +41,9 @@ const VERSION_0_CAPABILITIES: &str = "multi_ack_detailed side-band-64k ofs-delta
 const BOUNDARY_NOTE: &str = "The history ends at an imported merge, so this clone becomes shallow.\n\
     If Git rejects that, fetch with --update-shallow. For a history without merges,\n\
     use the URL that ends in /trunk.git:/.git, where commits have other ids.\n";
+
+const PURGE_NOTE: &str = "Older commits have a file that was purged, so this clone becomes shallow.\n\
+    For the whole history, clone with --filter=blob:none.\n";
 
 const SUBMODULE_NOTE: &str = "This folder holds a submodule, but no .gitmodules file of its own, so Git \
     lacks the submodule's URL.\nCopy its entry from the .gitmodules above into one in this folder, \
@@ -70,28 +76,6 @@ struct Answer {
 }
 
 impl GitGateway {
-    /// Whether a client that knows protocol version 2 must be answered in version 0.
-    ///
-    /// Git accepts a shallow boundary that it did not ask for only in a clone or with
-    /// `--update-shallow`, and a request shows neither. Any other fetch leaves its refs as they
-    /// are. It fails in version 0, but exits 0 in version 2.
-    pub(crate) async fn needs_version_0(
-        &self,
-        payer: &Payer,
-        name: &RepositoryName,
-        caller: &Caller,
-        client: GitClient,
-    ) -> Result<bool> {
-        // A folder's repository has no boundary.
-        if *name != RepositoryName::Trunk || client == GitClient::Library {
-            return Ok(false);
-        }
-        let (repository, catalog) =
-            try_join!(self.open_recent(payer, name, caller), self.catalog(payer))?;
-        Ok(repository.tip().is_some_and(|tip| tip.boundary > 0)
-            || !self.release_refs(payer, &repository, catalog).await?.boundaries.is_empty())
-    }
-
     /// The head, the branches and the tags for a listing.
     async fn offer_refs(
         &self,
@@ -147,6 +131,12 @@ impl GitGateway {
         let is_wanted = |name: &str| {
             request.prefixes.is_empty() || request.prefixes.iter().any(|it| name.starts_with(it))
         };
+        // Git looks for a name from its command line in every folder of refs. A clone does not.
+        let fetcher = (name.key(), caller.grant.name.clone());
+        match request.prefixes.iter().any(|prefix| prefix == "refs/HEAD") {
+            true => self.head_fetchers.insert(fetcher, ()),
+            false => drop(self.head_fetchers.remove(&fetcher)),
+        }
         let notice =
             if is_wanted(Lag::BRANCH_PREFIX) { LagNotice::InBranch } else { LagNotice::InPack };
         let (OfferedHead { repository, tip, lag }, releases) =
@@ -190,6 +180,10 @@ impl GitGateway {
                 refs,
                 request: request.clone(),
                 limits: self.fetch_limits,
+                forced_ends: BTreeSet::new(),
+                has_named_head: self
+                    .head_fetchers
+                    .contains_key(&(name.key(), token_name.to_owned())),
             };
             self.while_preparing("old commits", self.answer(payer, fetch, token_name, is_current))
                 .await
@@ -252,11 +246,16 @@ fn put_release_refs(out: &mut Vec<u8>, refs: &ReleaseRefs, request: ListRefs) {
 }
 
 /// One request of a fetch.
+#[derive(Clone)]
 struct FetchRound {
     repository: Arc<Repository>,
     refs: Arc<ReleaseRefs>,
     request: Arc<Fetch>,
     limits: FetchLimits,
+    /// The commits whose parents have a purged file.
+    forced_ends: BTreeSet<u64>,
+    /// Whether the listing was for a command such as `git fetch URL HEAD main`, which wants what a clone wants.
+    has_named_head: bool,
 }
 
 /// What a negotiation has come to.
@@ -298,6 +297,9 @@ impl GitGateway {
         let own = fetch.clone();
         let (opening, plan) = payer.compute(move || negotiate(&own)).await?;
         let Some(plan) = plan else { return Ok(Answer { opening, pack: None, newest: None }) };
+        if plan.has_unasked_boundary && fetch.forced_ends.is_empty() {
+            fetch.check_takes_boundary(payer, token_name).await?;
+        }
         for range in plan.trees_needed.ranges() {
             self.build_trees(payer, repository, range.clone()).await?;
         }
@@ -307,14 +309,41 @@ impl GitGateway {
         }
         let layers = plan.wants.commits.iter().copied().filter(|at| is_of_layer(*at)).collect();
         self.record_sent_layers(payer, repository, layers, request.filter).await?;
-        let (own_payer, token_name) = (payer.clone(), token_name.to_owned());
-        payer.compute(move || list_pack(&fetch, &own_payer, &token_name, opening, plan)).await
+        let (own, own_payer, own_name) = (fetch.clone(), payer.clone(), token_name.to_owned());
+        let sent = plan.selection.sent.clone();
+        let answer =
+            payer.compute(move || list_pack(&own, &own_payer, &own_name, opening, plan)).await?;
+
+        // An existing clone must keep its history connected, or `git pull` would replay landed commits.
+        let is_empty = request.haves.is_empty() && request.shallows.is_empty();
+        let may_end_early = fetch.is_clone()
+            || is_empty && (request.deepen.is_some() || request.version_0.is_some());
+        if !may_end_early || sent.ranges().is_empty() || !fetch.forced_ends.is_empty() {
+            return Ok(answer);
+        }
+        let tombstones = payer.client.tombstones().await?;
+        let is_purged = |file: &FileEntry| tombstones.covers_file(Some(*file));
+        if !answer.pack.as_ref().is_some_and(|pack| pack.blobs.iter().any(is_purged)) {
+            return Ok(answer);
+        }
+        if request.version_0.is_some() {
+            fetch.note_needs_version_2(payer, token_name).await?;
+            return Err(purged::refusal());
+        }
+        let own = repository.clone();
+        let find = move || boundaries::commits_after_purged_files(&own, &sent, &tombstones);
+        let forced_ends = payer.compute(find).await?;
+        if forced_ends.is_empty() {
+            return Err(purged::refusal());
+        }
+        let shorter = FetchRound { forced_ends, ..FetchRound::clone(&fetch) };
+        Box::pin(self.answer(payer, shorter, token_name, is_current)).await
     }
 }
 
 /// Gives the start of the response, and the plan for a pack if the negotiation is over.
 fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
-    let FetchRound { repository, refs, request, limits } = fetch;
+    let FetchRound { repository, refs, request, limits, forced_ends, .. } = fetch;
     let wants = Wants::find(repository, refs, &request.wants)?;
     let (mut common, mut haves, mut shallows) = (Vec::new(), Vec::new(), BTreeSet::new());
     for &id in &request.haves {
@@ -330,6 +359,7 @@ fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
         &wants.commits,
         &haves,
         shallows,
+        forced_ends,
         request.deepen,
         limits.objects_max,
     )?;
@@ -358,13 +388,6 @@ fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
              or use the URL that ends in /trunk.git:/.git, where commits have other ids"
         )));
     }
-    // The merge has landed since the version was chosen, or an older gateway has chosen it.
-    if has_unasked_boundary && request.is_from_git {
-        return Err(Error::invalid(
-            "this history has an imported merge, which needs version 0 of Git's protocol; \
-             try again, or run Git with -c protocol.version=0",
-        ));
-    }
     if request.wants.is_empty() {
         return Err(Error::invalid("the fetch names no object that it wants"));
     }
@@ -379,7 +402,7 @@ fn list_pack(
     mut opening: Vec<u8>,
     plan: PackPlan,
 ) -> Result<Answer> {
-    let FetchRound { repository, refs, request, limits } = fetch;
+    let FetchRound { repository, refs, request, limits, forced_ends, .. } = fetch;
     let PackPlan { wants, haves, selection, has_unasked_boundary, .. } = plan;
     let mut pack =
         PackList::new(repository, &payer.budget, *limits, &wants, &selection, request.filter)?;
@@ -396,7 +419,9 @@ fn list_pack(
         )?;
     }
     let has_side_band = request.version_0.is_none_or(|client| client.has_side_band);
-    if has_side_band && has_unasked_boundary {
+    if has_side_band && !forced_ends.is_empty() {
+        put_band(&mut opening, Band::Message, PURGE_NOTE.as_bytes());
+    } else if has_side_band && has_unasked_boundary {
         put_band(&mut opening, Band::Message, BOUNDARY_NOTE.as_bytes());
     }
     // A shallow clone also lacks the files that were left out before its oldest commit.
@@ -455,6 +480,11 @@ fn negotiate_in_version_2(
     }
     if request.deepen.is_some() || !selection.new_shallows.is_empty() {
         put_line(out, "shallow-info");
+        // After an `unshallow` line, Git takes all boundaries as if it had asked for them.
+        if request.deepen.is_none() && boundaries::is_from_shallow_git(request) {
+            put_bare(out, &format!("unshallow {}", request.shallows[0]));
+            put_bare(out, &format!("shallow {}", request.shallows[0]));
+        }
         put_shallow_changes(out, selection);
         out.extend(DELIMITER);
     }

@@ -326,8 +326,15 @@ mod tests {
         let repository = repository_of(folder.path(), &files);
         let fetch = |id, filter| {
             let wants = Wants::find(&repository, &ReleaseRefs::default(), &[id])?;
-            let commits =
-                CommitSelection::new(&repository, &wants.commits, &[], BTreeSet::new(), None, 9)?;
+            let commits = CommitSelection::new(
+                &repository,
+                &wants.commits,
+                &[],
+                BTreeSet::new(),
+                &BTreeSet::new(),
+                None,
+                9,
+            )?;
             let (budget, limits) = (Budget::unlimited(), FetchLimits::default());
             let list = PackList::new(&repository, &budget, limits, &wants, &commits, filter)?;
             Ok(Vec::from_iter(list.crafted.into_iter().map(stand_in::id)))

@@ -119,7 +119,7 @@ impl GitGateway {
             for (KnownBranch { number, name, .. }, tip) in tips {
                 refs.pending_branches.remove(&number);
                 refs.tips.insert(number, tip);
-                if let Some(tip) = tip {
+                if let Some(tip) = tip.filter(|_| !name.clashes_in_clones()) {
                     refs.add(
                         &repository,
                         format!("{BRANCH_PREFIX}{name}"),

@@ -215,6 +215,26 @@ fn check_release_owner(replica: &Replica, caller: &Caller, verb: &str) -> Result
     )))
 }
 
+/// The rules for names that may change from one version to the next, and so cannot be applied by the log.
+fn check_new_name(live: &LiveState, name: &RefName) -> Result<()> {
+    name.check_new()?;
+    if name.as_str().is_ascii() {
+        return Ok(());
+    }
+    // The log compares lowercase names, but some letters have two lowercase forms, such as σ and ς.
+    let folded = |name: &RefName| name.as_str().to_lowercase().to_uppercase();
+    let (own, branches) = (folded(name), branches_after(live, None).map(|it| it.map(|it| it.name)));
+    for other in branches.chain(tags_after(live, None).map(|it| it.map(|it| it.name))) {
+        let other = other.map_err(disk_error)?;
+        if other != *name && folded(&other) == own {
+            let message =
+                format!("{name} differs from {other} only in letter case; choose another name");
+            return Err(Error::new(trunkline_protocol::ErrorCode::Conflict, message));
+        }
+    }
+    Ok(())
+}
+
 /// A command about something that does not exist yet must stay out of the log, where a late copy could succeed.
 fn event_of(
     live: &LiveState,
@@ -230,6 +250,7 @@ fn event_of(
     };
     Ok(match action {
         ReleaseAction::CreateBranch(name, base) => {
+            check_new_name(live, &name)?;
             check_exists(base)?;
             ReleaseEvent::BranchCreated(name, base)
         }
@@ -240,6 +261,7 @@ fn event_of(
             holder(live, &name).map(|_| ReleaseEvent::TagDeleted(name))?
         }
         ReleaseAction::CreateTag { name, at, message, git_tag } => {
+            check_new_name(live, &name)?;
             check_exists(at)?;
             if message.len() > TAG_MESSAGE_BYTES_MAX
                 || git_tag.as_ref().map_or(0, Vec::len) > GIT_TAG_BYTES_MAX

@@ -3,7 +3,7 @@
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{Branch, BranchNumber, RefName, ReleaseEvent, Tag};
+use trunkline_model::{Branch, BranchNumber, RefName, ReleaseEvent, Tag, stable_lowercase};
 
 use crate::tables::{damaged, decode, read};
 use crate::{KeyRange, Table, Tables};
@@ -33,7 +33,7 @@ pub(super) enum NameKind {
 impl NameKind {
     /// Names that differ only in letter case share a key, as their files do in many Git clones.
     pub(super) fn key(self, name: &str) -> Vec<u8> {
-        [&[b'r', self as u8], name.to_lowercase().as_bytes()].concat()
+        [&[b'r', self as u8], stable_lowercase(name).as_bytes()].concat()
     }
 
     fn keys_after(self, after: Option<&RefName>) -> KeyRange {

@@ -1,0 +1,68 @@
+//! Histories that must end at an imported merge or after a purged file.
+
+use super::{expect_refusal, small_cluster};
+use crate::harness::{Cluster, wait_until};
+
+/// The lands 2 and 4 of 5 are imported merges.
+fn cluster_with_merges() -> Cluster {
+    let cluster = small_cluster();
+    let import = "git init -q -b main source; cd source; mkdir app
+        save() { echo $1 > app/$1; git add -A; git commit -qm $1; }; save start
+        for topic in one two; do
+            git switch -qc $topic; save $topic; git switch -q main; git merge -q --no-ff --no-edit $topic; save after-$topic
+        done; trunkline import git .";
+    cluster.shell(import).ok();
+    cluster
+}
+
+#[test]
+fn a_clone_goes_on_pulling_when_a_new_ref_ends_at_an_older_merge() {
+    let cluster = cluster_with_merges();
+    cluster.shell("git clone -q $GIT/trunk.git; cp -r trunk second; git clone -q --filter=blob:none $GIT/trunk.git partial").ok();
+    cluster.run("branch create old --at 3").ok();
+    cluster.land("Later", &[("new", "new\n")]);
+    let pull = |clone: &str| {
+        cluster.shell(&format!(
+            "cd {clone}; git pull -q --rebase; git fsck --strict; git rev-list --count HEAD; git rev-list --count origin/old"
+        ))
+    };
+    cluster.shell("git clone -q $GIT/trunk.git new").ok();
+    for clone in ["trunk", "partial", "new"] {
+        assert_eq!(pull(clone).ok(), "3\n2\n");
+    }
+
+    // Each of these needs the other version of the protocol, and gets it at its second attempt.
+    let single = || cluster.shell("git clone -q --single-branch -b old $GIT/trunk.git single");
+    expect_refusal(single(), "try again");
+    single().ok();
+    assert_ne!(pull("second").code(), 0);
+    assert_eq!(pull("second").ok(), "3\n2\n");
+}
+
+#[test]
+fn after_a_purge_a_new_clone_works_and_the_advice_brings_an_old_one_up_to_date() {
+    let cluster = cluster_with_merges();
+    cluster.shell("git clone -q $GIT/trunk.git:/app.git; git clone -q $GIT/trunk.git").ok();
+    cluster.run("tag create before").ok();
+    cluster.land("Leak", &[("app/key", "secret\n")]);
+    cluster.land("Clean", &[("app/key", "none\n")]);
+    cluster.land("Later", &[("app/later", "1\n")]);
+    cluster.run("purge app/key --at 6 --reason Leak").ok();
+    wait_until("the purge is done", || cluster.run("purge status").to_string().contains("done"));
+    for (url, flags) in
+        [("trunk.git", ""), ("trunk.git:/app.git", ""), ("trunk.git:/app.git", "--depth 4")]
+    {
+        let clone = format!(
+            "rm -rf new; git clone -q {flags} $GIT/{url} new; cd new; git fsck --strict; git log --format=%s"
+        );
+        assert_eq!(cluster.shell(&clone).ok(), "Later\nClean\n");
+    }
+    cluster.shell("cd new; echo 2 > later; git commit -qam Pushed; git push -q; git pull -q").ok();
+
+    expect_refusal(
+        cluster.in_app("save mine 1; git pull --rebase"),
+        "`git fetch --filter=blob:none`",
+    );
+    let advice = "git fetch -q --filter=blob:none; git pull -q --rebase; git log -2 --format=%s";
+    assert_eq!(cluster.in_app(advice).ok(), "Write mine\nPushed\n");
+}

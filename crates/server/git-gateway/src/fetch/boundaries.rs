@@ -1,0 +1,157 @@
+//! Gets Git to accept a *boundary* that it did not ask for: an imported merge, or the commit that
+//! removed a purged file, at which its history must end.
+//!
+//! | The client | Version 0 of the protocol | Version 2 |
+//! |---|---|---|
+//! | Clones, or has `--update-shallow` | Accepts the boundaries that were listed with the refs | Accepts any |
+//! | Is shallow already | Fails, even for its other refs | Accepts any that comes with an `unshallow` line |
+//! | Is neither | Fails | Ignores the ref and exits 0, so the gateway must refuse it |
+//!
+//! The version is chosen before the client has said anything. Version 0 is the default, and a token gets
+//! version 2 once there may be boundaries that its clones lack. A wrong choice fails the fetch, and
+//! is corrected for the next attempt.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::try_join;
+use trunkline_git_format::request::{Fetch, Filter};
+use trunkline_model::Tombstones;
+use trunkline_protocol::{Caller, Error, Result};
+
+use super::FetchRound;
+use super::history::Positions;
+use crate::heads::GitClient;
+use crate::line::{Line, height};
+use crate::releases::ReleaseRefs;
+use crate::repository::{Repository, RepositoryName};
+use crate::{GitGateway, Payer};
+
+impl GitGateway {
+    /// Whether a client that knows protocol version 2 must be answered in version 0.
+    pub(crate) async fn needs_version_0(
+        &self,
+        payer: &Payer,
+        name: &RepositoryName,
+        caller: &Caller,
+        client: GitClient,
+    ) -> Result<bool> {
+        // A folder's repository has no imported merge.
+        if *name != RepositoryName::Trunk || client == GitClient::Library {
+            return Ok(false);
+        }
+        let (repository, catalog) =
+            try_join!(self.open_recent(payer, name, caller), self.catalog(payer))?;
+        let refs = self.release_refs(payer, &repository, catalog).await?;
+        let merges = count_merges(payer, &repository, &refs).await?;
+        if merges == 0 {
+            return Ok(false);
+        }
+        let purges = payer.client.tombstones().await?.len();
+        let token_name = caller.grant.name.clone();
+        let known = payer.compute(move || repository.store.main().known_boundaries(&token_name));
+        Ok(known.await?.unwrap_or(merges) >= merges + purges)
+    }
+}
+
+/// At how many imported merges the histories of the refs end.
+async fn count_merges(
+    payer: &Payer,
+    repository: &Arc<Repository>,
+    refs: &ReleaseRefs,
+) -> Result<usize> {
+    let Some(position) = repository.tip().map(|tip| tip.boundary).filter(|at| *at > 0) else {
+        return Ok(refs.boundaries.len());
+    };
+    let repository = repository.clone();
+    let of_main = payer.compute(move || repository.commit(position)).await?.id;
+    Ok(refs.boundaries.len() + usize::from(!refs.boundaries.contains(&of_main)))
+}
+
+/// Whether the answer must repeat one of the client's boundaries, so that it accepts the new ones.
+pub(super) fn is_from_shallow_git(request: &Fetch) -> bool {
+    request.is_from_git && !request.shallows.is_empty()
+}
+
+impl FetchRound {
+    /// A clone first wants `HEAD`, and so names that commit once more often than there are refs to it.
+    /// A clone of a single other branch is not recognized.
+    pub(super) fn is_clone(&self) -> bool {
+        let Fetch { wants, haves, shallows, .. } = &*self.request;
+        let Some(head) = wants.first().filter(|_| haves.is_empty() && shallows.is_empty()) else {
+            return false;
+        };
+        let release_count = self.refs.by_name.values().filter(|named| named.id == *head).count();
+        !self.has_named_head
+            && wants.iter().filter(|want| *want == head).count() > 1 + release_count
+    }
+
+    /// Refuses a pack with an unasked boundary if Git would report a success that is none.
+    pub(super) async fn check_takes_boundary(&self, payer: &Payer, token_name: &str) -> Result<()> {
+        let request = &self.request;
+        if request.version_0.is_some() && request.shallows.is_empty() {
+            self.note_knows_boundaries(payer, token_name, usize::min).await?;
+        } else if request.version_0.is_some() {
+            self.note_needs_version_2(payer, token_name).await?;
+            // With a filter, Git misses no parent until somebody reads the history.
+            if request.filter != Filter::default() {
+                return Err(Error::invalid(
+                    "a new ref ends at an imported merge that this clone lacks; try again",
+                ));
+            }
+        } else if request.is_from_git && !is_from_shallow_git(request) && !self.is_clone() {
+            self.note_knows_boundaries(payer, token_name, usize::max).await?;
+            return Err(Error::invalid(
+                "this history has an imported merge, which needs version 0 of Git's protocol; \
+                 try again, or run Git with -c protocol.version=0",
+            ));
+        }
+        Ok(())
+    }
+
+    /// `choose` gets the count that was noted before, and the present one.
+    async fn note_knows_boundaries(
+        &self,
+        payer: &Payer,
+        token_name: &str,
+        choose: fn(usize, usize) -> usize,
+    ) -> Result<()> {
+        let merges = count_merges(payer, &self.repository, &self.refs).await?;
+        let present = merges + payer.client.tombstones().await?.len();
+        let (store, name) = (self.repository.store.clone(), token_name.to_owned());
+        let note = move || {
+            let count = choose(store.main().known_boundaries(&name)?.unwrap_or(present), present);
+            store.main().put_known_boundaries(&name, count)
+        };
+        payer.compute(note).await
+    }
+
+    pub(super) async fn note_needs_version_2(&self, payer: &Payer, token_name: &str) -> Result<()> {
+        let (store, name) = (self.repository.store.clone(), token_name.to_owned());
+        payer.compute(move || store.main().put_known_boundaries(&name, 0)).await
+    }
+}
+
+/// Those of the commits that remove or replace a purged file of a parent which is among them too. This blocks.
+pub(super) fn commits_after_purged_files(
+    repository: &Repository,
+    commits: &Positions,
+    tombstones: &Tombstones,
+) -> Result<BTreeSet<u64>> {
+    let mut found = BTreeSet::new();
+    for position in commits.ranges().iter().cloned().flatten() {
+        let commit = repository.commit(position)?;
+        let parent = Line::of(&commit).position(height(position) - 1);
+        if !commits.contains(parent) {
+            continue;
+        }
+        for id in
+            repository.store.objects_added(Some(commit.tree), repository.commit(parent)?.tree)?
+        {
+            found.extend(
+                tombstones.covers_file(repository.store.find_blob(id)?).then_some(position),
+            );
+        }
+    }
+    Ok(found)
+}
