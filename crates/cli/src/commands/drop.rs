@@ -12,7 +12,9 @@ pub struct Args {}
 
 pub fn run(context: &Context, _args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let working_copy = current.open_settled()?;
+    let mut working_copy = current.open_to_change()?;
+    working_copy.withdraw_land_of_newest_commit()?;
+    let working_copy = current.settled(working_copy)?;
     let mut commit = working_copy.stack().pop().cloned();
     let is_final = |command| command == Command::Drop;
     current.change_once(working_copy, is_final, |working_copy| {

@@ -27,7 +27,8 @@ pub struct Args {
     #[command(flatten)]
     draft: DraftArg,
     /// If the draft does not meet the policy yet, have the server land it once it does. The command
-    /// returns at once, and another save cancels the request. Under a merge queue, this enters the queue
+    /// returns at once, and another save cancels the request. So does amending, dropping, shelving or undoing
+    /// the commit in this working copy. Under a merge queue, this enters the queue
     #[arg(long)]
     wait: bool,
     /// Like --wait, but return only when the draft has landed or the request has been cancelled
@@ -46,6 +47,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     let (id, mut version) = (named.draft.id.clone(), named.version().number);
     if args.cancel {
         let draft = named.update(context, DraftAction::CancelSubmit)?;
+        // A note that stays only makes a later command ask the cluster.
+        let _ = note_waiting_submit(context, &id, None);
         return ui.result(&draft, format_args!("{version} will not land by itself."));
     }
     let trusted = match args.override_reason {
@@ -64,6 +67,9 @@ pub fn run(context: &Context, args: Args) -> Result {
         version = own_landed_version(context)?;
     }
     let wait = args.wait || args.follow;
+    if wait {
+        note_waiting_submit(context, &id, Some(version))?;
+    }
     let rebase_hint = format!("`trunkline draft rebase {version}` merges it onto the head");
     let request = SubmitRequest {
         version: Some(version),
@@ -115,6 +121,12 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     let land = NamedRevision::new(seq, named.draft.branch.as_ref());
     ui.result(&land.add_to(serde_json::json!({})), format_args!("Landed as {}.", land.text()))
+}
+
+/// Lets the current working copy, if there is one, cancel the submit when the user takes the commit back.
+fn note_waiting_submit(context: &Context, id: &ChangeId, version: Option<VersionNumber>) -> Result {
+    let Ok(current) = CurrentWorkingCopy::here(context) else { return Ok(()) };
+    Ok(current.open_to_read()?.note_waiting_submit(id, version)?)
 }
 
 /// The version in which this working copy saved a draft that has landed. The server then tells

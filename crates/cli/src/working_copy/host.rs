@@ -19,11 +19,11 @@ use trunkline_model::{
 };
 use trunkline_policy::Suspect;
 use trunkline_protocol::{
-    Draft, ErrorCode, Freshness, LandRequest, LogRequest, Manifest, NewChangeset, PackedObject,
-    PathRevision, SaveRequest,
+    Draft, DraftAction, ErrorCode, Freshness, LandRequest, LogRequest, Manifest, NewChangeset,
+    PackedObject, PathRevision, SaveRequest,
 };
 use trunkline_working_copy::{
-    ChangedPaths, Error, FileEdit, Layout, Origin, Result, WorkingCopyHost,
+    ChangedPaths, Error, FileEdit, Layout, Notice, Origin, Result, WorkingCopyHost,
 };
 
 use super::report::NOTED_PATHS_MAX;
@@ -337,6 +337,18 @@ impl WorkingCopyHost for NodeHost<'_> {
             Err(error) if error.code == ErrorCode::NotFound => Ok(None),
             other => Ok(Some(other?)),
         }
+    }
+
+    fn cancel_submit(&self, id: &ChangeId) -> Result<()> {
+        let client = self.client()?;
+        Ok(self
+            .context
+            .block_on(client.update_draft(id.clone(), DraftAction::CancelSubmit))
+            .map(drop)?)
+    }
+
+    fn tell(&self, notice: Notice) {
+        self.context.ui.note(super::notices::text(&notice));
     }
 
     fn require_policies(&self) -> Result<()> {

@@ -4,6 +4,7 @@ mod current_folder;
 mod editor;
 mod global_ignore;
 mod host;
+mod notices;
 mod once;
 mod paths;
 mod report;
@@ -15,7 +16,7 @@ use trunkline_daemon::Failure;
 use trunkline_model::{RepoPath, Selection, TrunkId};
 use trunkline_mount::CoveredFolder;
 use trunkline_working_copy::{
-    Error as WorkingCopyError, LandStatus, Layout, Origin, PowerCutRecovery, WorkingCopy,
+    Error as WorkingCopyError, LandStatus, Layout, Notice, Origin, PowerCutRecovery, WorkingCopy,
 };
 
 use self::current_folder::{check_not_covered, current_folder};
@@ -226,17 +227,20 @@ impl<'a> CurrentWorkingCopy<'a> {
 
     /// Opens it, and finds out what became of a land that was cut short.
     pub fn open_settled(&self) -> Result<WorkingCopy<'_>> {
-        let mut working_copy = self.open_to_change()?;
+        self.settled(self.open_to_change()?)
+    }
+
+    /// Finds out what became of a land that was cut short.
+    pub fn settled<'w>(&self, mut working_copy: WorkingCopy<'w>) -> Result<WorkingCopy<'w>> {
         if matches!(
             working_copy.land_status(),
             LandStatus::Unanswered | LandStatus::Acknowledged(_)
         ) {
             let why = "an earlier `land` was cut short, and must be settled with the trunk first";
             self.context.ui.note(match working_copy.settle_land() {
-                Ok(Some(seq)) => format!(
-                    "The land that was cut short has landed as {}.",
-                    working_copy.origin().number_text(seq)
-                ),
+                Ok(Some(seq)) => notices::text(&Notice::EarlierLandFinished(
+                    working_copy.origin().number_text(seq),
+                )),
                 Ok(None) => "The land that was cut short has not landed.".to_owned(),
                 Err(refused @ WorkingCopyError::ResentLandRefused(_)) => {
                     format!("warning: {}", harmless(&refused.to_string()))

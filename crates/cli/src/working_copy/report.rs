@@ -193,6 +193,15 @@ impl From<Error> for CommandError {
                     "the land that was cut short had `--unchanged`; pass that again when you land",
                 );
             }
+            Error::SubmitMayWait(_, cause) => {
+                return CommandError::from(trunkline_protocol::Error { message, ..cause })
+                    .hint("your commits are unchanged");
+            }
+            Error::Abandoned(_) => {
+                return CommandError::failed(message)
+                    .hint("to leave it out, run `trunkline drop` until the commit is gone, and `trunkline revert` its files")
+                    .hint("to go on with it, run `trunkline draft save --committed --reopen`");
+            }
             Error::Host(cause) => {
                 return cause.downcast().map_or_else(CommandError::failed, |ours| *ours);
             }
@@ -222,7 +231,9 @@ impl From<Error> for CommandError {
                     format!("`trunkline backout {branch}{seq}` makes a commit that reverses it");
                 return CommandError::failed(message).hint(hint);
             }
-            Error::UndoOfLand(None) => "run `trunkline land` to find out whether it has landed",
+            Error::UndoOfLand(None) => {
+                "`trunkline land` finishes it, and `trunkline drop` withdraws it unless it has landed"
+            }
             Error::NoSuchShelf(_) => "`trunkline shelve --list` lists the shelves",
             Error::ShelfExists(_) => "choose another name, as in `trunkline shelve NAME`",
             Error::WorkInTheWay => "put them away first with `trunkline shelve NAME`",

@@ -14,8 +14,8 @@ use trunkline_protocol::wire::{
     VERSION_HEADER,
 };
 use trunkline_protocol::{
-    AdminRequest, DraftUpdate, Error, ErrorBody, ErrorCode, LandRequest, RequestId, Result,
-    SaveRequest, SubmitRequest, VersionRange,
+    AdminRequest, DraftUpdate, Error, ErrorBody, ErrorCode, LandRequest, ReleaseUpdate, RequestId,
+    Result, SaveRequest, SubmitRequest, VersionRange,
 };
 
 use crate::Client;
@@ -29,6 +29,8 @@ const OPEN_ROUTE_TIMEOUT: Duration = Duration::from_secs(5);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A large request gets more time, as if it moved at this rate.
 const BYTES_PER_S_MIN: usize = 64 << 10;
+const MUST_STAY_IN_ORDER: [&str; 4] =
+    [AdminRequest::ROUTE, DraftUpdate::ROUTE, SaveRequest::ROUTE, SubmitRequest::ROUTE];
 
 /// A call, encoded once for all its attempts.
 #[derive(Clone)]
@@ -68,9 +70,13 @@ impl EncodedCall {
     /// then carry it out after the caller's next call, which would undo that call if both change
     /// the same thing.
     pub(crate) fn may_be_hedged(&self) -> bool {
-        const MUST_STAY_IN_ORDER: [&str; 4] =
-            [AdminRequest::ROUTE, DraftUpdate::ROUTE, SaveRequest::ROUTE, SubmitRequest::ROUTE];
         !self.is_large() && !self.is_never_hedged && !MUST_STAY_IN_ORDER.contains(&self.route)
+    }
+
+    /// Whether an attempt without an answer may have changed something that the caller must know of.
+    pub(crate) fn has_effect(&self) -> bool {
+        [LandRequest::ROUTE, ReleaseUpdate::ROUTE].contains(&self.route)
+            || MUST_STAY_IN_ORDER.contains(&self.route)
     }
 
     pub(crate) fn never_hedged(self) -> Self {

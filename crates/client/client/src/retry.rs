@@ -25,6 +25,17 @@ pub(crate) fn is_long_refusal(error: &Error) -> bool {
     error.retry_after_s.is_some_and(|seconds| u64::from(seconds) > PAUSE_MAX.as_secs())
 }
 
+/// Whether a refusal speaks only for the node or the proxy that has sent it, although another attempt
+/// has failed without a verdict or is still running.
+fn leaves_outcome_open(refusal: &Error, has_other_failed: bool, is_other_running: bool) -> bool {
+    match refusal.code {
+        ErrorCode::WrongTrunk => has_other_failed || is_other_running,
+        // A node that is merely down must not hide that a token has ended, or that a request is too large.
+        ErrorCode::Unauthenticated | ErrorCode::TooLarge => is_other_running,
+        _ => false,
+    }
+}
+
 /// Decides whether and when to try again.
 pub(crate) struct Backoff {
     retry_policy: RetryPolicy,
@@ -193,6 +204,14 @@ impl Client {
                     let error = match outcome {
                         Err(error) if error.is_retryable() => error,
                         Err(error) if error.code == ErrorCode::Unsupported => error,
+                        Err(error) if encoded.has_effect()
+                            && leaves_outcome_open(&error, best_error.is_some(), !running.is_empty()) =>
+                        {
+                            Error::unavailable(format!(
+                                "an earlier attempt may still take effect, and {} refuses the request: {error}",
+                                self.nodes[at].url()
+                            ))
+                        }
                         settled => return settled,
                     };
                     tracing::debug!(url = self.nodes[at].url(), %error, "an attempt failed");

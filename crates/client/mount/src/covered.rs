@@ -25,8 +25,8 @@ use trunkline_working_copy::{MOUNT_UPPER, STATE_FOLDER, WorkingCopyLock, is_rele
 
 use crate::error::{Error, Result};
 use crate::limits::{SERVER_END_POLL_INTERVAL, SERVER_END_WAIT};
-use crate::migration;
 use crate::mount_point::is_mounted;
+use crate::{copies, migration};
 
 const SERVING_LOCK: &str = "serving";
 
@@ -63,7 +63,9 @@ impl CoveredFolder {
             std::thread::sleep(SERVER_END_POLL_INTERVAL);
         }
         let covered = CoveredFolder { root: File::open(root)?, serving_lock };
+        copies::refuse_copy(root)?;
         migration::finish(root, SERVING_LOCK)?;
+        copies::mark_as_mounted(root);
         Ok((covered, lock))
     }
 

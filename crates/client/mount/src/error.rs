@@ -25,6 +25,9 @@ pub enum Error {
     /// The folder is the private one in which a mount keeps its local work.
     #[error("{} holds only the changed files of a mount", .0.display())]
     UpperFolder(PathBuf),
+    /// The folder was copied through a running mount.
+    #[error("{} is a copy of a mount, and lacks the list of the files that were deleted there", .0.display())]
+    CopyOfMount(PathBuf),
     /// The local work in this folder could not be moved into the private folder.
     #[error("cannot move the files in {} to {MOUNT_UPPER}: {}", .0.display(), .1)]
     CannotMove(PathBuf, io::Error),

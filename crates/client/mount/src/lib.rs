@@ -30,6 +30,7 @@
 
 mod busy_poll;
 mod bypass;
+mod copies;
 mod covered;
 mod error;
 mod fuse;

@@ -20,7 +20,7 @@ use trunkline_protocol::PackedObject;
 use crate::disk::{Disk, SyncMethod, sync_path};
 use crate::error::{Error, Result, WithPath, display_path, unless_purged};
 use crate::host::WorkingCopyHost;
-use crate::parallel;
+use crate::{parallel, private_files};
 
 /// How many small files are read from the node cache in one call.
 const BATCH_FILES: usize = 48;
@@ -142,6 +142,11 @@ impl<'a> ContentStore<'a> {
         fs::create_dir_all(self.folder()).at(self.folder())
     }
 
+    /// Closes the local contents to the users who may not read a file with these permissions.
+    pub(crate) fn keep_as_private_as(&self, bits: u32) -> Result<()> {
+        private_files::close_for_copy(self.folder(), bits)
+    }
+
     /// Stores a content locally. The content is durable once [`Self::sync`] has returned.
     pub(crate) fn store(
         &self,
@@ -249,6 +254,8 @@ impl<'a> ContentStore<'a> {
         let file = FileEntry { mode: Mode::File, ..file };
         self.prepare(disk)?;
         let staged = self.stage_all(disk, &[file])?;
+        // The working file may have been a private one.
+        private_files::narrow(&staged[0], 0o700)?;
         disk.sync_staged(&staged, SyncMethod::EachFile)?;
         move_to_displaced(disk, base, commit, path, &staged[0])
     }

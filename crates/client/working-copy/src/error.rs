@@ -7,6 +7,7 @@ use rustix::io::Errno;
 use trunkline_git_format::attributes::NeededConversion;
 use trunkline_model::{
     ChangeId, DraftVersion, InvalidChanges, InvalidPath, Layer, RefName, RepoPath, Seq,
+    VersionNumber,
 };
 use trunkline_protocol::NewChangeset;
 
@@ -192,6 +193,12 @@ pub enum Error {
         /// The highest draft of the stack, if the version belongs to a draft beneath it.
         above: Option<ChangeId>,
     },
+    /// The stack holds the commit of an abandoned draft, whose newest version this is.
+    #[error("the draft {0} was abandoned, and its commit is still in your stack")]
+    Abandoned(VersionNumber),
+    /// The command would take back a commit whose submit could not be cancelled.
+    #[error("the submit of {0} may still land, and could not be cancelled: {1}")]
+    SubmitMayWait(VersionNumber, trunkline_protocol::Error),
     /// Taking a draft would lose changes or local commits.
     #[error("this working copy holds work that has neither landed nor been saved as a draft")]
     UnsavedWork,

@@ -27,6 +27,28 @@ pub enum ChangedPaths {
     Within(Selection),
 }
 
+/// Something that the user must know about work that may land, or will not land after all.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Notice {
+    /// The command has changed or removed a commit that an earlier land had sent.
+    ChangedAfterLand {
+        /// Whether that land is known to have succeeded.
+        is_acknowledged: bool,
+    },
+    /// Before its own land, the command has finished an earlier land with this number, as users write it.
+    EarlierLandFinished(String),
+    /// The command has cancelled the waiting submit of this version.
+    SubmitCancelled(VersionNumber),
+    /// It was too late to cancel the submit of this version.
+    SubmitHasLanded(VersionNumber),
+    /// The commit of this version has left the stack, and its draft is unchanged.
+    DraftStays(VersionNumber),
+    /// A save has reopened the abandoned draft of this version.
+    Reopened(VersionNumber),
+    /// This new commit holds how a commit differs from its land, at these paths.
+    Remainder(Box<NewChangeset>, Vec<RepoPath>),
+}
+
 /// A working copy's access to the trunk, and to its mount if it is one. Every call ends in bounded
 /// time.
 pub trait WorkingCopyHost: Sync {
@@ -117,6 +139,9 @@ pub trait WorkingCopyHost: Sync {
     /// The draft with this change id, if there is one, as a quorum confirms it.
     fn draft(&self, id: &ChangeId) -> Result<Option<Draft>>;
 
+    /// Takes back the waiting submit of a draft.
+    fn cancel_submit(&self, id: &ChangeId) -> Result<()>;
+
     /// The number that a change landed as, confirmed by a quorum.
     fn find_change(&self, id: &ChangeId) -> Result<Option<Seq>>;
 
@@ -150,6 +175,9 @@ pub trait WorkingCopyHost: Sync {
     fn global_ignore_rules(&self) -> Result<Vec<u8>> {
         Ok(Vec::new())
     }
+
+    /// Passes a notice on to the user.
+    fn tell(&self, notice: Notice);
 
     /// Reports that one more of `total` items of a long task is done.
     fn progress(&self, label: &'static str, total: usize);

@@ -15,6 +15,10 @@ pub(crate) const RULES_BYTES_MAX: u64 = 16 << 20;
 /// this on either side, only files with equal contents count as renamed.
 pub(crate) const COMPARED_FILES_MAX: usize = 200;
 
+/// `status` looks for a deleted file among about this many ignored ones, so that a large build folder
+/// does not slow it down. A commit looks at them all.
+pub(crate) const STATUS_IGNORED_FILES_MAX: usize = 10_000;
+
 /// How long a command waits for another. This covers an ordinary land or pull, and still reports a
 /// command that is stuck.
 pub(crate) const LOCK_WAIT_MAX: Duration = Duration::from_secs(60);

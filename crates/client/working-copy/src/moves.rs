@@ -6,14 +6,15 @@
 //! the doubtful cases, and the user decides.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use trunkline_model::{BLOB_BYTES_MAX, Mode, RepoPath, shared_last_names};
 
-use crate::disk::{Disk, DiskEntry, folders_above};
+use crate::disk::{Disk, DiskEntry, Stat, folders_above};
 use crate::error::{DoubtfulMove, Result};
 use crate::files::{FileEdit, Rename};
 use crate::ignores::Ignores;
+use crate::limits::COMPARED_FILES_MAX;
 
 /// The result of a scan, in which to look for moves.
 pub(crate) struct MoveSearch<'a> {
@@ -22,6 +23,8 @@ pub(crate) struct MoveSearch<'a> {
     pub(crate) edits: &'a [FileEdit],
     /// The files and folders that the scan has left out.
     pub(crate) ignored: &'a [RepoPath],
+    /// The search enters no more ignored folders once it has found this many files.
+    pub(crate) ignored_files_max: usize,
     /// Finds the renames among some edits.
     pub(crate) find_renames: &'a dyn Fn(&[FileEdit]) -> Vec<Rename>,
 }
@@ -37,14 +40,16 @@ impl MoveSearch<'_> {
         }
         let mut hidden = self.moved_under_the_same_name(&deleted);
         hidden.extend(self.folders_renamed_in_place(&deleted, &gone_folders));
-        hidden.extend(self.files_renamed_under_a_rule(&deleted)?);
-        if hidden.is_empty() && gone_folders.is_empty() {
+        if deleted.is_empty() || self.ignored.is_empty() && gone_folders.is_empty() {
             return Ok(Vec::new());
         }
         let renames = (self.find_renames)(self.edits);
-        for (from, _) in &renames {
-            hidden.remove(from);
-        }
+        let renamed = HashSet::<_>::from_iter(renames.iter().map(|(from, _)| from));
+        hidden.retain(|from, _| !renamed.contains(from));
+        let is_missing =
+            |it: &&FileEdit| !renamed.contains(&it.path) && !hidden.contains_key(&it.path);
+        let missing = Vec::from_iter(deleted.into_iter().filter(is_missing).cloned());
+        hidden.extend(self.moved_with_their_contents(missing));
         let hidden = hidden.into_iter().map(|(from, to)| DoubtfulMove::NowIgnored { from, to });
         Ok(hidden.chain(self.uncovered_files(&renames, &gone_folders)?).collect())
     }
@@ -91,28 +96,66 @@ impl MoveSearch<'_> {
         moves
     }
 
-    /// The deleted files that were tracked despite a rule, and resemble an ignored file beside them, or
-    /// equal one anywhere. Other files are left out, because editors and builds make ignored copies.
-    fn files_renamed_under_a_rule(&mut self, deleted: &[&FileEdit]) -> Result<Vec<Rename>> {
-        let (mut edits, mut sizes, mut folders) = (Vec::new(), HashSet::new(), HashSet::new());
-        for edit in deleted.iter().filter(|_| !self.ignored.is_empty()) {
-            if self.ignores.is_ignored(&edit.path, false)? {
-                edits.push((*edit).clone());
-                sizes.extend(edit.old.map(|file| file.size).filter(|size| *size > 0));
-                folders.insert(edit.path.parent());
-            }
+    /// The deleted files that equal an ignored file anywhere, or resemble one that has the same name or
+    /// lies in the same folder.
+    fn moved_with_their_contents(&self, mut deleted: Vec<FileEdit>) -> Vec<Rename> {
+        deleted.retain(|edit| edit.old.is_some_and(|file| file.size > 0));
+        if deleted.is_empty() {
+            return Vec::new();
         }
-        for path in self.ignored.iter().filter(|_| !folders.is_empty()) {
+        let sizes = HashSet::<_>::from_iter(deleted.iter().filter_map(|edit| Some(edit.old?.size)));
+        let names = HashSet::<_>::from_iter(deleted.iter().map(|edit| edit.path.name()));
+        let folders = HashSet::<_>::from_iter(deleted.iter().map(|edit| edit.path.parent()));
+        let (mut by_content, mut similar) = (HashMap::new(), Vec::new());
+        for (path, stat) in self.ignored_files() {
             // A large file is recognized only if it is unchanged.
-            if let Some(DiskEntry::File(stat)) = self.disk.stat(path)?
-                && (sizes.contains(&stat.size)
-                    || stat.size <= BLOB_BYTES_MAX as u64 && folders.contains(&path.parent()))
-                && let Ok(file) = self.disk.identify(path, stat.mode)
+            let may_be_edited = stat.size <= BLOB_BYTES_MAX as u64
+                && (names.contains(&path.name()) || folders.contains(&path.parent()));
+            // Editors leave a backup with this ending beside every file.
+            if !path.as_bytes().ends_with(b"~")
+                && (may_be_edited || sizes.contains(&stat.size))
+                && let Ok(file) = self.disk.identify(&path, stat.mode)
             {
-                edits.push(FileEdit { path: path.clone(), old: None, new: Some(file) });
+                by_content.entry(file.content).or_insert_with(|| path.clone());
+                similar.extend(may_be_edited.then_some(FileEdit {
+                    path,
+                    old: None,
+                    new: Some(file),
+                }));
             }
         }
-        Ok((self.find_renames)(&edits))
+        let mut moves = Vec::new();
+        deleted.retain(|edit| {
+            let equal = edit.old.and_then(|file| by_content.get(&file.content));
+            moves.extend(equal.map(|to| (edit.path.clone(), to.clone())));
+            equal.is_none()
+        });
+        similar.truncate(COMPARED_FILES_MAX);
+        deleted.extend(similar);
+        deleted.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        moves.extend((self.find_renames)(&deleted));
+        moves
+    }
+
+    /// The ignored files, with those in ignored folders last.
+    fn ignored_files(&self) -> Vec<(RepoPath, Stat)> {
+        // What cannot be read must not keep the user from committing.
+        let look_at = |path: &RepoPath| (path.clone(), self.disk.stat(path).ok().flatten());
+        let (mut left, mut files) =
+            (VecDeque::from_iter(self.ignored.iter().map(look_at)), Vec::new());
+        while let Some((path, found)) = left.pop_front() {
+            match found {
+                Some(DiskEntry::File(stat)) => files.push((path, stat)),
+                Some(DiskEntry::Folder)
+                    if files.len() + left.len() < self.ignored_files_max
+                        && !self.disk.is_working_copy(&path) =>
+                {
+                    left.extend(self.disk.entries(&path).unwrap_or_default());
+                }
+                _ => {}
+            }
+        }
+        files
     }
 
     /// The new files in moved folders that a rule hid under their old names.

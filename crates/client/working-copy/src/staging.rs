@@ -18,7 +18,7 @@ use crate::disk::{Disk, SyncMethod, slot_folder, sync_path};
 use crate::error::{Result, WithPath};
 use crate::files::FileEdit;
 use crate::hash_cache::Rechunker;
-use crate::parallel;
+use crate::{parallel, private_files};
 
 /// An empty slot means that a step was made, unless somebody has emptied the folder. This file shows
 /// that nobody has.
@@ -76,6 +76,7 @@ impl Staging<'_> {
             fs::rename(file, slot).at(slot)?;
         }
         File::create(folder.join(INTACT_MARKER)).at(&folder)?;
+        private_files::keep_private(self, steps)?;
         self.disk.sync_staged(&slots, self.disk.sync_method_for(steps.len()))?;
         sync_path(&folder).and_then(|()| sync_path(&self.disk.state_folder()))
     }

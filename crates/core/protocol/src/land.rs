@@ -34,6 +34,12 @@ impl LandRequest {
     /// The most paths that a land may assert to be unchanged.
     pub const UNCHANGED_MAX: usize = 1000;
 
+    /// A request with an empty stack withdraws the land that has the same `retry_id`. The request is refused as
+    /// `invalid`, and that refusal holds for every copy of the land that the log has not taken yet.
+    pub fn withdrawn_attempt(&self) -> Option<RetryId> {
+        self.retry_id.filter(|_| self.stack.is_empty())
+    }
+
     /// About how much memory its lists take, beside the texts and contents that they hold.
     pub fn list_bytes(&self) -> usize {
         let changes: usize = self.stack.iter().map(|draft| draft.changes.len()).sum();

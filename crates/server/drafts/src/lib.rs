@@ -46,7 +46,7 @@ pub use conditions::is_one_line;
 pub use host::{Condition, Host, Work};
 pub use list::list;
 pub use named_paths::refuse_patterns;
-pub use policy_gate::{Judgement, PolicyGate, refuse_for_good};
+pub use policy_gate::{Judgement, PolicyGate, refuse_for_good, withdraw_land};
 pub use queue::{LayerParts, queue};
 pub use queue_index::QueueIndex;
 pub use read::{changes, draft, events, version};

@@ -285,9 +285,11 @@ impl PolicyGate {
         reads_drafts: bool,
     ) -> Result<(Judgement, Result<()>)> {
         let (policy_version, policies) = host.policies();
-        // The log records the refusal of a direct land only if a policy has refused it.
+        // Until a land can be withdrawn, the log records its refusal only if a policy has refused it.
+        let may_be_withdrawn = host.info().feature_level >= WITHDRAWALS_FEATURE_LEVEL;
         let is_direct = matches!(self.subjects[..], [Subject::Direct { .. }, ..]);
-        let attempt = self.attempt.filter(|_| policy_version.is_some() || !is_direct);
+        let attempt =
+            self.attempt.filter(|_| may_be_withdrawn || policy_version.is_some() || !is_direct);
         if !reads_drafts && self.is_quick_to_judge(&policies) {
             let judgement = Judgement { policy_version, drafts_revision: None, attempt };
             return Ok((judgement, self.verdict(&policies, &DraftsOfLand::new())));
@@ -468,6 +470,18 @@ pub async fn refuse_for_good(host: &dyn Host, budget: &Budget, attempt: RetryId)
     let command = Command::RefuseAttempt(attempt).encode();
     host.propose_entry(budget, command).await?.map_err(refusal_error)?;
     host.confirm().await
+}
+
+/// From this level on, the entry of every land names its attempt, so that the attempt can be refused.
+const WITHDRAWALS_FEATURE_LEVEL: u32 = 6;
+
+/// Keeps every later copy of the caller's land with this `retry_id` from taking effect.
+pub async fn withdraw_land(
+    host: &dyn Host,
+    context: &RequestContext,
+    retry_id: RetryId,
+) -> Result<()> {
+    refuse_for_good(host, &context.budget, attempt_of(context.caller(), retry_id)).await
 }
 
 /// For each `POLICY` file of a stack: its changeset's place, its folder, and its new entry.

@@ -26,6 +26,9 @@ pub struct Args {
     /// Also replace versions that were saved from other working copies
     #[arg(long)]
     force: bool,
+    /// Also reopen abandoned drafts that lie beneath another commit
+    #[arg(long)]
+    reopen: bool,
     /// Ask this person to review each of the drafts; repeat the flag for each person
     #[arg(long, value_name = "NAME")]
     reviewer: Vec<String>,
@@ -39,6 +42,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         message: message.as_deref(),
         is_committed_only: args.committed,
         is_forced: args.force,
+        reopens_all: args.reopen,
     };
     let saved = working_copy.save_drafts(options);
     current.note_paths("New files in this commit:", working_copy.just_added())?;

@@ -296,6 +296,9 @@ fn what_a_commit_gained_after_its_last_save_survives_the_land_of_its_draft() {
     Hint: if the commit has landed as a draft, `trunkline pull` keeps what you have added to it
     [exit 1]
     $ echo edited > b; trunkline pull; trunkline status; trunkline diff --stack --stat
+    Your commit differs from what has landed. The new commit <id> holds the difference:
+      a
+      c
     1 commit has landed through review, and left your stack.
     At trunk 2; 2 files changed.
     Based on trunk 2.

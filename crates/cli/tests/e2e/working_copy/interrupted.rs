@@ -271,6 +271,8 @@ fn what_is_added_to_the_commit_of_an_unanswered_land_lands_separately() {
     cluster.signal("replica-1", Signal::CONT);
     cluster.restart();
 
+    // The amendment would withdraw a request that the restart has dropped, so a copy sends it again.
+    cluster.shell("cp -a work copy && cd copy && trunkline land").ok();
     cluster.run_in("work", "commit --amend").ok();
     assert_eq!(cluster.run_in("work", "land -m Second --json").json()["seq"], 3);
     assert_eq!([2, 3].map(|at| cluster.run(&format!("cat file --at {at}")).ok()), ["1", "2"]);

@@ -15,7 +15,7 @@ fn in_work(cluster: &Cluster, commands: &str) -> String {
     cluster.shell(&format!("{ELSEWHERE}\nset -e; cd work; {commands}")).ok()
 }
 
-fn commit_count(cluster: &Cluster) -> usize {
+pub(super) fn commit_count(cluster: &Cluster) -> usize {
     cluster.run_in("work", "status --json").json()["commits"].as_array().unwrap().len()
 }
 
@@ -381,4 +381,21 @@ fn a_land_of_half_of_a_rename_neither_copies_nor_deletes_the_file() {
     assert_eq!(trunk_after_landing(&cluster), "b: b c: five\n");
     let cluster = another_version_lands("mv a c", "true", "cp a c", BACK_OUT);
     assert_eq!(cluster.run_in("work", "pull --json").error_json(3)["paths"], json!(["a", "c"]));
+}
+
+#[test]
+fn a_reattached_mount_merges_an_edit_that_only_status_has_seen() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster(TWO_FILES);
+    cluster.run("backup safe").ok();
+    in_work(
+        &cluster,
+        "elsewhere 'echo lost > b'; trunkline pull; echo mine >> a; trunkline status",
+    );
+    cluster.run("daemon stop").ok();
+    let cluster = destroy_and_restore(cluster, "safe");
+    cluster.run_in("work", "pull --reattach").ok();
+    assert_eq!(in_work(&cluster, "tail -2 a"), "20\nmine\n");
 }

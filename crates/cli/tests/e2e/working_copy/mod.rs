@@ -35,6 +35,7 @@ mod typed_files;
 mod uncommitted;
 mod undoing;
 mod watching;
+mod withdrawing;
 mod workflow;
 
 use crate::harness::{Cluster, needs};

@@ -63,6 +63,8 @@ fn a_lower_draft_is_amended_and_the_stack_is_shelved() {
     Saved d3 One
     Saved d4 Five
     $ echo built > a.o; echo edit > b; trunkline shelve task; echo $(cat a b a.o); trunkline shelve --list
+    The draft d3 is unchanged, and a submit can still land it.
+    The draft d4 is unchanged, and a submit can still land it.
     Shelved your work as "task".
     1 2 3 4 5 6 7 8 9 old built
     task

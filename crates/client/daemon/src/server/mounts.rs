@@ -319,6 +319,9 @@ impl From<Error> for Failure {
             Error::UpperFolder(_) => {
                 "run `trunkline mount` with the folder that holds this `.trunkline`"
             }
+            Error::CopyOfMount(_) => {
+                "your files are intact: copy your edits to a new working copy, or run `trunkline daemon stop` before you copy a mount"
+            }
             Error::CannotMove(..) => "nothing is lost; put that right, and run the command again",
             Error::Io(_) | Error::State(_) => "",
         };

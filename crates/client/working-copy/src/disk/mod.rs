@@ -179,6 +179,16 @@ impl Disk {
         }
     }
 
+    /// The permission bits of the regular file at `path`, if there is one.
+    pub(crate) fn permissions(&self, path: &RepoPath) -> Result<Option<u32>> {
+        let Some((folder, name)) = self.open_parent(path)? else { return Ok(None) };
+        let mode = match fs::statat(&folder.fd, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => return Ok(None),
+            other => other.at(self.display_path(path))?.st_mode,
+        };
+        Ok((FileType::from_raw_mode(mode) == FileType::RegularFile).then_some(mode & 0o777))
+    }
+
     /// A file's bytes, or a symlink's target.
     pub(crate) fn reader(&self, path: &RepoPath, mode: Mode) -> Result<Box<dyn Read>> {
         let (folder, name) =

@@ -156,7 +156,11 @@ impl<'a> Ignores<'a> {
                 Err(Error::RulesTooLarge(path.clone()))
             }
             Some(DiskEntry::File(stat)) if stat.mode != Mode::Symlink => {
-                self.disk.read(path, stat.mode)
+                // Outside a checkout's paths the user has never seen the base's rules, and so has not
+                // removed them. A new file there only adds to them.
+                let (outer, own) = (self.outer.text(path), self.disk.read(path, stat.mode)?);
+                Ok([&outer, &b"\n"[..], own.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&own)]
+                    .concat())
             }
             _ => Ok(self.outer.text(path)),
         }

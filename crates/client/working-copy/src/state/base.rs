@@ -236,7 +236,13 @@ mod tests {
 
     fn save_changing_base(state: &mut State, folder: &Path, changes: Vec<FileChange>) {
         let (before, after) = (state.view.clone(), state.view.clone());
-        let operation = Operation { before, after, base_edits: None, asides: Vec::new() };
+        let operation = Operation {
+            before,
+            after,
+            base_edits: None,
+            asides: Vec::new(),
+            replaced_drafts: None,
+        };
         state.begin_log(folder).unwrap();
         state.append(folder, Command::Pull, operation, changes).unwrap();
     }

@@ -3,9 +3,14 @@
 //! A restore or an accepted loss of data can take versions away, and their numbers may be given out
 //! again. A record therefore counts only while the draft has the same files under the same number.
 
+use std::collections::BTreeMap;
+
 use minicbor::{Decode, Encode};
-use trunkline_model::{Changes, ChangesDigest, DraftVersion, Seq, VersionNumber};
+use trunkline_model::{ChangeId, Changes, ChangesDigest, DraftVersion, Seq, VersionNumber};
 use trunkline_protocol::{Draft, NewChangeset};
+
+/// The record of each draft, by its change id.
+pub(crate) type DraftRecords = BTreeMap<ChangeId, SavedDraft>;
 
 /// What the working copy knows of the draft that has a commit's change id.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
@@ -57,6 +62,16 @@ impl SavedDraft {
         held.push(HeldVersion { number, digest: commit.changes.digest() });
         self.saved = Some(SavedVersion { number, commit, base: Some(base) });
         self.unanswered = None;
+    }
+
+    /// The record as it was when `commit` was saved, if `commit` has the files of an earlier version.
+    pub(crate) fn as_of(&self, commit: NewChangeset, base: Seq) -> Option<Self> {
+        let (held, digest) = (self.held.as_ref()?, commit.changes.digest());
+        let place =
+            held.iter().rposition(|it| it.digest == digest).filter(|at| at + 1 < held.len())?;
+        let mut earlier = SavedDraft { held: Some(held[..place].to_vec()), ..Self::default() };
+        earlier.record(held[place].number, commit, base);
+        Some(earlier)
     }
 
     /// The newest version that this working copy has saved or taken, and that is not known to be lost.
@@ -134,7 +149,7 @@ impl SavedDraft {
 
 #[cfg(test)]
 mod tests {
-    use trunkline_model::{Actor, Change, ChangeId, DraftState, Timestamp, codec};
+    use trunkline_model::{Actor, Change, DraftState, Timestamp, codec};
 
     use super::*;
 

@@ -34,7 +34,7 @@ use crate::host::WorkingCopyHost;
 use crate::lock::is_released;
 use crate::work;
 
-pub(crate) use self::drafts::{SavedDraft, SavedVersion};
+pub(crate) use self::drafts::{DraftRecords, SavedDraft, SavedVersion};
 pub use self::operation_log::{Command, LogEntry};
 pub(crate) use self::operation_log::{
     DiskMove, Head, MountMove, Operation, SentLand, Shelf, View, replace_state_file,

@@ -11,13 +11,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{
-    ChangeId, ChangesetId, ContentId, FileChange, FileEntry, RepoPath, RetryId, Seq,
-};
+use trunkline_model::{ChangesetId, ContentId, FileChange, FileEntry, RepoPath, RetryId, Seq};
 use trunkline_protocol::NewChangeset;
 
 use super::base::BaseFiles;
-use super::{LandConditions, LandStatus, Layout, Origin, STATE_FILE, SavedDraft, file};
+use super::{DraftRecords, LandConditions, LandStatus, Layout, Origin, STATE_FILE, file};
 use crate::disk::{sync_path, write_durably};
 use crate::error::{Error, Result, WithPath, display_path};
 use crate::files::{FileEdit, Rename};
@@ -58,6 +56,9 @@ pub(crate) struct Shelf {
     /// See [`View::tracked`].
     #[n(2)]
     pub(crate) tracked: Option<BTreeSet<RepoPath>>,
+    /// The records of the commits' drafts when they were shelved. Later versions are no part of this work.
+    #[n(3)]
+    pub(crate) drafts: Option<DraftRecords>,
 }
 
 /// The command that made an operation.
@@ -141,6 +142,9 @@ pub(crate) struct Operation {
     /// The untracked files and folders that were in the way, and where they went.
     #[n(3)]
     pub(crate) asides: Vec<Rename>,
+    /// The earlier form of each record of a draft that the operation has replaced.
+    #[n(4)]
+    pub(crate) replaced_drafts: Option<DraftRecords>,
 }
 
 /// One line of `op log`.
@@ -184,7 +188,7 @@ pub(crate) struct Head {
     #[n(5)]
     pub(crate) sent: Option<SentLand>,
     #[n(6)]
-    pub(crate) drafts: BTreeMap<ChangeId, SavedDraft>,
+    pub(crate) drafts: DraftRecords,
     /// New files that counted as changes when a command brought other ignore rules.
     #[n(7)]
     pub(crate) newly_ignored: BTreeSet<RepoPath>,
@@ -239,7 +243,7 @@ pub(crate) struct MountMove {
     pub(crate) previous_state: Option<Vec<u8>>,
 }
 
-/// A land that the base has yet to move past. It is sent again as it is, whatever becomes of the stack.
+/// A land that the base has yet to move past. It is sent again as it is, unless it is withdrawn.
 #[derive(Debug, Clone, Encode, Decode)]
 pub(crate) struct SentLand {
     #[n(0)]
@@ -255,6 +259,9 @@ pub(crate) struct SentLand {
     /// The newest operation at the time of sending, which `undo` must not take back.
     #[n(5)]
     pub(crate) operation: u64,
+    /// Set once the user has changed or removed one of the commits.
+    #[n(6)]
+    pub(crate) is_withdrawn: Option<bool>,
 }
 
 impl View {

@@ -261,6 +261,7 @@ impl StoredState {
         let is_landing =
             matches!(self.land_status, LandStatus::Unanswered | LandStatus::Acknowledged(_));
         let sent = is_landing.then(|| SentLand {
+            is_withdrawn: None,
             base: self.origin.base,
             base_id: self.origin.base_id,
             stack: self.stack.into_iter().filter(|commit| !commit.changes.is_empty()).collect(),
@@ -288,7 +289,11 @@ impl StoredState {
             has_lost_base: self.lost_base_id.is_some(),
             substitute_base: None,
         };
-        (head, command, Operation { before, after, base_edits: None, asides })
+        (
+            head,
+            command,
+            Operation { before, after, base_edits: None, asides, replaced_drafts: None },
+        )
     }
 }
 

@@ -9,6 +9,7 @@
 
 mod replay;
 mod rewrite;
+mod taken_back;
 
 use std::collections::{BTreeMap, BTreeSet};
 

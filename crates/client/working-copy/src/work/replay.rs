@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{FileEntry, RepoPath};
 
+use super::taken_back::TakenBack;
 use super::{Conflict, ConflictCause, Edit, FailedMerge, Layer, Tree, Work};
 use crate::error::Result;
 use crate::files::{FileList, aside_name};
@@ -58,6 +59,7 @@ struct Replay<'a> {
     renamed_by_trunk: Renames,
     stranded: BTreeSet<RepoPath>,
     moved_aside: Renames,
+    taken_back: TakenBack,
     /// Names the present layer in conflict markers.
     label: String,
 }
@@ -83,6 +85,7 @@ impl Work {
             renamed_by_trunk: Renames::new(),
             stranded: BTreeSet::new(),
             moved_aside: Renames::new(),
+            taken_back: TakenBack::default(),
             label: String::new(),
         };
         let total = self.stack.len();
@@ -126,6 +129,8 @@ impl Replay<'_> {
         let opposed = deleted.filter_map(|(path, _)| self.renamed_by_trunk.get(path).cloned());
         let opposed = BTreeSet::from_iter(opposed);
         let mut left = self.follow_names(layer);
+        let is_blocked = |path: &RepoPath| overlaps(&self.blocked, path);
+        self.taken_back.dispute(&mut left, &self.tree, self.merger, is_blocked)?;
         let (mut replayed, mut sources) = (Layer::new(), rename_sources(&left));
         for edit in left.values_mut() {
             let is_lost = |source: &mut RepoPath| {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{FileEntry, RepoPath, Selection};
+use trunkline_model::{FileChange, FileEntry, RepoPath, Selection};
 
 use super::replay::{rename_sources, shown_conflict};
 use super::{ConflictCause, Edit, FileMerge, Layer, Renames, Tree, Work};
@@ -156,6 +156,7 @@ impl Work {
     pub(crate) fn subtract_land(
         &mut self,
         (base, index): (&FileList, usize),
+        new_base: &FileList,
         landed: &Outcomes,
         saved: &Outcomes,
         maybe_withdrawn: &BTreeSet<RepoPath>,
@@ -178,9 +179,11 @@ impl Work {
         for (path, edit) in std::mem::take(edits) {
             let is_half = halved.iter().any(|(to, from)| [to, from].contains(&&path));
             let Some(theirs) = landed.get(&path).copied().filter(|_| !is_half) else {
-                // The change may have landed in one of those other files, and been backed out since.
-                let is_in_doubt =
-                    is_half || has_other_files && (saved.is_empty() || saved.contains_key(&path));
+                // Somebody has taken the change out of what landed. Or it has landed in one of those
+                // other files, and may have been backed out since.
+                let is_left_out = !landed.is_empty() && new_base.get(&path) != edit.new;
+                let may_have_been_sent = saved.is_empty() || saved.contains_key(&path);
+                let is_in_doubt = is_half || may_have_been_sent && (is_left_out || has_other_files);
                 edits.insert(
                     path,
                     if is_in_doubt { edit.disputed(ConflictCause::Unconfirmed) } else { edit },
@@ -223,6 +226,20 @@ impl Work {
             disputed.insert(path.clone(), edit.disputed(ConflictCause::Unconfirmed));
         }
         self.held.extend([std::mem::take(&mut self.edits), disputed]);
+    }
+
+    /// Makes a conflict of each committed file that equals one of the base's `unseen` files. Otherwise
+    /// the user would go on taking that file for their own, and might delete it.
+    pub(crate) fn dispute_equal_additions(&mut self, unseen: &[FileChange]) {
+        for FileChange { path, file } in unseen {
+            let mut edits = self.layers_mut().filter_map(|layer| layer.get_mut(path));
+            // A replay makes a conflict of a later deletion.
+            if let Some(first) = edits.next().filter(|edit| edit.old.is_none() && edit.new == *file)
+                && edits.all(|later| later.new.is_some())
+            {
+                *first = Edit::between(*file, *file).disputed(ConflictCause::Unconfirmed);
+            }
+        }
     }
 
     /// Moves the edits of renamed files to their new names, unless the work uses those names too.

@@ -7,16 +7,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{ChangeId, FileChange, Revision, Selection, Seq, VersionNumber};
+use trunkline_model::{ChangeId, DraftState, FileChange, Revision, Selection, Seq, VersionNumber};
 use trunkline_protocol::{Draft, NewChangeset, Resends, SaveRequest, new_retry_id};
 
 use super::WorkingCopy;
 use crate::disk::folders_above;
 use crate::error::{Error, Result};
 use crate::files::FileList;
+use crate::host::Notice;
 use crate::lineage::Lineage;
 use crate::renames::stored_renames;
-use crate::state::{Command, SavedDraft, View};
+use crate::state::{Command, DraftRecords, SavedDraft, View};
 use crate::work::{Commit, Edit, Renames, TrunkMoves, Work, renames_among};
 
 /// How to save the stack as drafts.
@@ -28,6 +29,8 @@ pub struct SaveOptions<'a> {
     pub is_committed_only: bool,
     /// Also replaces versions that were saved from other working copies.
     pub is_forced: bool,
+    /// Also reopens abandoned drafts that lie beneath another commit.
+    pub reopens_all: bool,
 }
 
 /// The outcome of saving the stack as drafts.
@@ -84,6 +87,15 @@ impl WorkingCopy<'_> {
         self.finish_resolving()?;
         // This comes before the edits are committed, so that a refusal changes nothing.
         let replaces = self.versions_to_replace(options.is_forced)?;
+        let abandoned = self.abandoned_commits()?;
+        if let Some((lowest, version)) = abandoned.first().filter(|_| !options.reopens_all) {
+            let adds_commit = options.message.is_some()
+                && !self.amends_for_save(options)
+                && !self.edits(&Selection::everything())?.is_empty();
+            if adds_commit || Some(lowest) != self.state.commits_to_land().last() {
+                return Err(Error::Abandoned(*version));
+            }
+        }
         self.prefetch_attributes();
         let (amended_count, left_out_count) = self.commit_for_save(options)?;
         self.select_committed_paths()?;
@@ -101,7 +113,25 @@ impl WorkingCopy<'_> {
         let drafts = Vec::from_iter(stack.into_iter().zip(versions));
         self.record_versions(&drafts);
         self.save()?;
+        abandoned.iter().for_each(|(_, version)| self.host.tell(Notice::Reopened(*version)));
         Ok(SaveOutcome { drafts, amended_count, left_out_count })
+    }
+
+    /// The commits whose drafts have been abandoned, oldest first, each with its draft's newest version.
+    pub(super) fn abandoned_commits(&self) -> Result<Vec<(NewChangeset, VersionNumber)>> {
+        let mut abandoned = Vec::new();
+        for commit in self.state.commits_to_land().filter(|commit| self.was_sent(commit)) {
+            let draft = self.host.draft(&commit.change_id)?;
+            let draft = draft.filter(|draft| draft.state == DraftState::Abandoned);
+            abandoned.extend(draft.map(|draft| (commit.clone(), draft.newest().number)));
+        }
+        Ok(abandoned)
+    }
+
+    fn amends_for_save(&self, options: SaveOptions<'_>) -> bool {
+        self.state.stack.last().is_some_and(|newest| {
+            self.was_sent(newest) && options.message.is_none_or(|it| it == newest.message)
+        })
     }
 
     fn upload_and_save(
@@ -159,9 +189,7 @@ impl WorkingCopy<'_> {
     /// Commits or amends the edits, and counts those that were amended and those that were left out.
     fn commit_for_save(&mut self, options: SaveOptions<'_>) -> Result<(usize, usize)> {
         let everything = Selection::everything();
-        let amends = self.state.stack.last().is_some_and(|newest| {
-            self.was_sent(newest) && options.message.is_none_or(|it| it == newest.message)
-        });
+        let amends = self.amends_for_save(options);
         if options.is_committed_only || !amends && options.message.is_none() {
             return Ok((0, self.edits(&everything)?.len()));
         }
@@ -234,9 +262,8 @@ impl WorkingCopy<'_> {
         Ok(draft)
     }
 
-    /// Keeps the commits that were saved, and that a pull has replayed without conflict, counting as
-    /// saved. Call this before the `replayed` view takes effect.
-    pub(super) fn follow_replay_of_saved_commits(&mut self, replayed: &View) -> Result<()> {
+    /// The records by which the saved commits that a pull has `replayed` without conflict still count as saved.
+    pub(super) fn follow_replay_of_saved_commits(&self, replayed: &View) -> Result<DraftRecords> {
         // A commit above an unsaved one may hold that commit's edits in a file that both touch.
         let is_saved = |commit: &&NewChangeset| {
             self.draft_record(&commit.change_id).is_some_and(|it| it.has_files_of(commit))
@@ -245,13 +272,16 @@ impl WorkingCopy<'_> {
         let saved_ids = BTreeSet::from_iter(saved.map(|commit| commit.change_id.clone()));
         let is_clean = |commit: &&Commit| commit.edits.values().all(Edit::is_plain);
         let clean = replayed.work.stack.iter().take_while(is_clean);
+        let mut records = DraftRecords::new();
         for commit in clean.filter(|commit| saved_ids.contains(&commit.change_id)) {
-            if let Some(saved) = &mut self.draft_entry(&commit.change_id).saved {
+            let mut record = self.state.head.drafts[&commit.change_id].clone();
+            if let Some(saved) = &mut record.saved {
                 saved.commit.changes = commit.to_changeset()?.changes;
                 saved.base = Some(replayed.origin.base);
             }
+            records.insert(commit.change_id.clone(), record);
         }
-        Ok(())
+        Ok(records)
     }
 
     /// Makes a stack of drafts the working copy's stack, and moves to its `base`. Commits that are
@@ -320,9 +350,7 @@ impl WorkingCopy<'_> {
         transaction.after.work.stack.extend(moving.stack);
         let moves = TrunkMoves { departures, layers_in_place, ..TrunkMoves::default() };
         self.replay_with(&mut transaction, &moves, |merger| merger)?;
-        for (commit, number) in drafts {
-            self.draft_entry(&commit.change_id).record(*number, commit.clone(), parent_base);
-        }
+        transaction.drafts = records_of(drafts, parent_base);
         self.finish(Command::Take, transaction)?;
         self.finish_resolving().map(drop)
     }
@@ -391,10 +419,7 @@ impl WorkingCopy<'_> {
         if !transaction.after.work.edits.is_empty() {
             self.replay(&mut transaction)?;
         }
-        for (commit, _) in drafts {
-            self.state.head.drafts.remove(&commit.change_id);
-        }
-        self.record_versions(drafts);
+        transaction.drafts = records_of(drafts, self.origin().base);
         self.finish(Command::Take, transaction)
     }
 }
@@ -404,4 +429,12 @@ fn work_of(drafts: &[(NewChangeset, VersionNumber)]) -> Work {
         stack: drafts.iter().map(|(commit, _)| Commit::of_changeset(commit)).collect(),
         ..Work::default()
     }
+}
+
+fn records_of(drafts: &[(NewChangeset, VersionNumber)], base: Seq) -> DraftRecords {
+    let mut records = DraftRecords::new();
+    for (commit, number) in drafts {
+        records.entry(commit.change_id.clone()).or_default().record(*number, commit.clone(), base);
+    }
+    records
 }

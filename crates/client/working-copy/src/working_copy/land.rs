@@ -2,8 +2,10 @@
 //!
 //! The request is saved before it leaves. The next command that needs the trunk sends the same request
 //! again, and the trunk answers with the same number. Asking whether the id has landed would not be enough,
-//! because the answer may be "no" while the first request is still on its way. Local commands go on
-//! meanwhile, and what they add to a commit that has landed stays as a new commit (see `landed`).
+//! because the answer may be "no" while the first request is still on its way.
+//!
+//! Local commands go on meanwhile. If they change or remove one of the commits, the request is withdrawn
+//! instead of being sent again. If it has landed by then, the difference stays as a new commit (see `landed`).
 
 use std::collections::HashSet;
 
@@ -14,6 +16,7 @@ use trunkline_protocol::{ErrorCode, Freshness, LandRequest, NewChangeset, Packed
 use super::WorkingCopy;
 use super::landed::{Land, outcomes_of};
 use crate::error::{Error, Result};
+use crate::host::Notice;
 use crate::parallel;
 use crate::state::file::{encode, read_cache};
 use crate::state::{Command, LandConditions, LandStatus, SentLand};
@@ -48,6 +51,9 @@ impl WorkingCopy<'_> {
         let unsettled_count = self.state.head.sent.as_ref().map_or(0, |sent| sent.stack.len());
         let settled = self.settle_land()?;
         self.finish_resolving()?;
+        if let Some((_, version)) = self.abandoned_commits()?.first() {
+            return Err(Error::Abandoned(*version));
+        }
         if let Some(message) = message {
             self.prefetch_attributes();
             self.commit_edits(message, &Selection::everything())?;
@@ -70,6 +76,9 @@ impl WorkingCopy<'_> {
             }
             let commit_count = settled.map_or(0, |_| unsettled_count);
             return Ok(LandOutcome { seq, commit_count, base_move: Ok(Vec::new()) });
+        }
+        if let Some(seq) = settled {
+            self.host.tell(Notice::EarlierLandFinished(self.origin().number_text(seq)));
         }
         self.select_committed_paths()?;
         self.record_missed_renames()?;
@@ -139,6 +148,7 @@ impl WorkingCopy<'_> {
                 conditions: conditions.clone(),
                 retry_id: Some(trunkline_protocol::new_retry_id()),
                 operation: self.state.head.newest(),
+                is_withdrawn: None,
             });
             self.save()?;
             match self.send(inline_objects) {
@@ -165,6 +175,21 @@ impl WorkingCopy<'_> {
                 let Some(seq) = found else { return Ok(None) };
                 seq
             }
+            LandStatus::Unanswered if self.is_land_withdrawn() => {
+                self.stop_other_copies()?;
+                let is_conditional = !self.sent().conditions.unchanged.is_empty();
+                let found = self.find_stack()?;
+                self.note_answer(found)?;
+                match found {
+                    Some(seq) => seq,
+                    None if is_conditional => {
+                        let cause =
+                            trunkline_protocol::Error::invalid("its commits have changed since");
+                        return Err(Error::ResentLandRefused(cause));
+                    }
+                    None => return Ok(None),
+                }
+            }
             LandStatus::Unanswered => {
                 let is_conditional = !self.sent().conditions.unchanged.is_empty();
                 match self.send(self.stage(&self.local_objects(&self.sent().stack)?)?) {
@@ -179,6 +204,24 @@ impl WorkingCopy<'_> {
             }
         };
         self.move_past_land(seq).map(|_| Some(seq))
+    }
+
+    fn is_land_withdrawn(&self) -> bool {
+        let SentLand { stack, is_withdrawn, .. } = self.sent();
+        // Release 0.2.0 changed the commits without a note.
+        *is_withdrawn == Some(true) || self.state.commits_to_land().take(stack.len()).ne(stack)
+    }
+
+    /// Has the log refuse every copy of the sent land that is still on its way.
+    fn stop_other_copies(&self) -> Result<()> {
+        let &SentLand { base, retry_id, .. } = self.sent();
+        match self.host.land(LandRequest { base, retry_id, ..LandRequest::default() }) {
+            // `invalid` is the usual answer. A token that may no longer land must not freeze the stack.
+            Err(Error::Trunk(it)) if !it.is_retryable() && it.code != ErrorCode::WrongTrunk => {
+                Ok(())
+            }
+            other => other.map(drop),
+        }
     }
 
     /// Moves the base to the land that was sent, and gives the files that did not merge with other lands.
@@ -257,6 +300,10 @@ impl WorkingCopy<'_> {
     ) -> Result<trunkline_protocol::Result<Seq>> {
         if matches!(refusal.code, ErrorCode::Conflict | ErrorCode::ChangeIdReused) {
             return Ok(Err(refusal));
+        }
+        if refusal.code == ErrorCode::WrongTrunk {
+            // The request may have reached a stranger's node, while an earlier copy waits in our cluster.
+            self.stop_other_copies()?;
         }
         Ok(self.find_stack()?.ok_or(refusal))
     }

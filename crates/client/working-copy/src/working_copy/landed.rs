@@ -17,7 +17,7 @@ use crate::error::Result;
 use crate::files::FileList;
 use crate::host::edits_between;
 use crate::merge::{Labels, Merged, Versions};
-use crate::state::SavedVersion;
+use crate::state::{DraftRecords, SavedVersion};
 use crate::work::{Layer, Outcomes, Work, short_id};
 
 /// The land of a commit's change id.
@@ -59,6 +59,17 @@ impl WorkingCopy<'_> {
         base: Seq,
         to: Seq,
     ) -> Result<BTreeMap<ChangeId, Land>> {
+        self.find_lands_with(work, &mut DraftRecords::new(), base, to)
+    }
+
+    /// Like [`Self::find_lands`], for work that has its `own_records` of some drafts.
+    pub(super) fn find_lands_with(
+        &mut self,
+        work: &Work,
+        own_records: &mut DraftRecords,
+        base: Seq,
+        to: Seq,
+    ) -> Result<BTreeMap<ChangeId, Land>> {
         let (mut lands, paths) = (BTreeMap::new(), work.paths());
         for (commit, local) in work.changesets()?.into_iter().zip(&work.stack) {
             let draft = self.refresh_draft(&commit)?;
@@ -71,7 +82,11 @@ impl WorkingCopy<'_> {
             // already, so it only gets a new id.
             let landed =
                 Changes::new(if seq > base { self.host.changes(seq)? } else { Vec::new() })?;
-            let record = self.draft_record(&commit.change_id);
+            if let Some(own) = own_records.get_mut(&commit.change_id) {
+                own.forget_lost_versions(draft.as_ref(), base);
+            }
+            let record =
+                own_records.get(&commit.change_id).or(self.draft_record(&commit.change_id));
             let is_own_land = record.zip(draft.as_ref()).is_some_and(|(record, draft)| {
                 record.owns_newest(draft) && draft.newest().digest == landed.digest()
             });
@@ -163,6 +178,7 @@ impl WorkingCopy<'_> {
         lands: &BTreeMap<ChangeId, Land>,
     ) -> Result<BTreeSet<ChangeId>> {
         let (mut remainders, mut replaced) = (BTreeSet::new(), Vec::new());
+        let new_base = self.bases(transaction, [])?.new;
         let mut work = std::mem::take(&mut transaction.after.work);
         let merger =
             self.work_merger(transaction).for_work_written_on(transaction.after.origin.base);
@@ -173,9 +189,14 @@ impl WorkingCopy<'_> {
                 continue;
             };
             let folder = format!("{}-replaced", short_id(&work.stack[index].to_changeset()?));
-            for (path, file) in
-                work.subtract_land((base, index), landed, saved, maybe_withdrawn, &merger)?
-            {
+            for (path, file) in work.subtract_land(
+                (base, index),
+                &new_base,
+                landed,
+                saved,
+                maybe_withdrawn,
+                &merger,
+            )? {
                 replaced.extend((file.mode != Mode::Gitlink).then(|| (folder.clone(), path, file)));
             }
             let commit = &mut work.stack[index];

@@ -89,6 +89,7 @@ impl WorkingCopy<'_> {
         if !self.state.head.has_lost_base {
             return Ok(());
         }
+        let ancestors = self.seen_ancestors()?;
         let (mut transaction, mut seen) = (self.begin()?, BTreeSet::new());
         let view = &mut transaction.after;
         let known_count = view.work.stack.len() + view.work.held.len();
@@ -99,8 +100,8 @@ impl WorkingCopy<'_> {
                 if seen.insert(path.clone()) && !is_known {
                     let earlier =
                         self.state.view.work.edits.get(path).filter(|_| !view.lacks_old_files);
-                    edit.old = earlier.and_then(|earlier| earlier.old);
-                    if edit.new.is_none() && earlier.is_none() {
+                    edit.old = earlier.map_or(ancestors.get(path).copied(), |earlier| earlier.old);
+                    if edit.new.is_none() && edit.old.is_none() && earlier.is_none() {
                         *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
                     }
                 }

@@ -7,6 +7,7 @@ mod backout;
 mod blocked_move;
 mod commit;
 mod conflicts;
+mod draft_records;
 mod drafts;
 mod history;
 mod land;
@@ -20,10 +21,12 @@ mod power_cut;
 mod pull;
 mod release;
 mod round_trip;
+mod seen_ancestors;
 mod storing;
 mod tracking;
 mod transaction;
 mod undo;
+mod withdrawal;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -39,6 +42,7 @@ use crate::files::{FileEdit, FileList, Rename};
 use crate::held_open;
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
+use crate::limits::STATUS_IGNORED_FILES_MAX;
 use crate::lock::WorkingCopyLock;
 use crate::merge::Merger;
 use crate::moves::MoveSearch;
@@ -266,7 +270,8 @@ impl<'a> WorkingCopy<'a> {
     /// What has not been committed among the selected files, and all conflicts.
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
         let found = self.differences(selection)?;
-        let doubtful_moves = self.doubtful_moves(&found)?;
+        self.note_ancestors(&found.edits);
+        let doubtful_moves = self.doubtful_moves(&found, STATUS_IGNORED_FILES_MAX)?;
         let Differences { edits, filled_links, nested, lacks_rules, .. } = found;
         let unresolved = self.open_conflicts()?;
         let committed = self.state.view.work.stack.iter().flat_map(|commit| &commit.edits);
@@ -285,12 +290,17 @@ impl<'a> WorkingCopy<'a> {
         })
     }
 
-    fn doubtful_moves(&self, found: &Differences) -> Result<Vec<DoubtfulMove>> {
+    fn doubtful_moves(
+        &self,
+        found: &Differences,
+        ignored_files_max: usize,
+    ) -> Result<Vec<DoubtfulMove>> {
         let search = MoveSearch {
             disk: &self.disk,
             ignores: self.ignores(),
             edits: &found.edits,
             ignored: &found.ignored,
+            ignored_files_max,
             // A move that is only likely may uncover an ignored file too.
             find_renames: &|edits| {
                 renames::as_pairs(self.search_renames_without_waiting(edits).guess())
@@ -305,7 +315,7 @@ impl<'a> WorkingCopy<'a> {
     /// Fails if a selected change may come from a move across an ignore rule, unless it is selected
     /// by its own name.
     fn refuse_doubtful_moves(&self, found: &Differences, selection: &Selection) -> Result<()> {
-        let mut moves = self.doubtful_moves(found)?;
+        let mut moves = self.doubtful_moves(found, usize::MAX)?;
         moves.retain(|moved| {
             let path = moved.changed_path();
             selection.covers(path) && selection.paths().binary_search(path).is_err()

@@ -13,7 +13,7 @@ use crate::error::{Error, Result, UnfinishedPull};
 use crate::files::FileList;
 use crate::lineage::Lineage;
 use crate::state::{Command, Layout, Origin};
-use crate::work::{Departures, Edit, Renames, TrunkMoves, renames_among};
+use crate::work::{Departures, Edit, Renames, TrunkMoves, Work, renames_among};
 
 /// The outcome of a pull.
 #[derive(Debug, Clone, Default)]
@@ -125,7 +125,7 @@ impl WorkingCopy<'_> {
         let may_stay_empty =
             |id: &ChangeId| command != Command::Landed(to) && !remainders.contains(id);
         stack.retain(|commit| !commit.edits.is_empty() || may_stay_empty(&commit.change_id));
-        self.follow_replay_of_saved_commits(&transaction.after)?;
+        transaction.drafts = self.follow_replay_of_saved_commits(&transaction.after)?;
         self.finish(command, transaction)?;
         Ok(PullOutcome {
             seq: to,
@@ -315,11 +315,20 @@ impl WorkingCopy<'_> {
                 paths.extend(self.host.is_file(*at, &folder)?.then_some(folder));
             }
         }
-        self.select(&paths.into())?;
+        self.select_with(&paths.into(), Work::dispute_equal_additions)?;
         self.finish_resolving().map(drop)
     }
 
     pub(super) fn select(&mut self, paths: &Selection) -> Result<()> {
+        self.select_with(paths, |_, _| {})
+    }
+
+    /// `prepare` gets the work and the files that the checkout gains, before the two are merged.
+    fn select_with(
+        &mut self,
+        paths: &Selection,
+        prepare: fn(&mut Work, &[FileChange]),
+    ) -> Result<()> {
         let old = self.origin().selection.clone();
         let new: Selection =
             paths.paths().iter().filter(|path| !old.covers(path)).cloned().collect();
@@ -329,6 +338,7 @@ impl WorkingCopy<'_> {
         let base_changes = self.origin().fetch_base(self.host, &new)?;
         let mut transaction = Transaction { base_changes, ..self.begin()? };
         transaction.after.origin.selection = [old.paths(), new.paths()].concat().into();
+        prepare(&mut transaction.after.work, &transaction.base_changes);
         self.replay(&mut transaction)?;
         self.finish(Command::Paths, transaction)
     }

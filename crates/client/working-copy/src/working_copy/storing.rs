@@ -61,6 +61,9 @@ impl WorkingCopy<'_> {
         let known = edit.new.filter(|file| known.contains(&file.content));
         let keep = |mode| {
             sync()?;
+            if let Some(bits) = self.disk.permissions(path)? {
+                self.contents.keep_as_private_as(bits)?;
+            }
             let bytes = self.disk.reader(path, mode)?;
             self.contents
                 .store(&self.disk, bytes, mode, sync_method)

@@ -23,8 +23,8 @@ use crate::parallel;
 use crate::scan::Differences;
 use crate::staging::new_file;
 use crate::state::{
-    Command, DiskMove, LandStatus, Layout, LogEntry, MountMove, Operation, State, View,
-    state_file_bytes,
+    Command, DiskMove, DraftRecords, LandStatus, Layout, LogEntry, MountMove, Operation, State,
+    View, state_file_bytes,
 };
 use crate::work::{Edit, Layer, Outcomes, Tree, TrunkMoves, Work, layer_of};
 
@@ -47,6 +47,8 @@ pub(super) struct Transaction {
     pub(super) changes_outer_rules: bool,
     /// The parts of the move that do not follow from the views.
     pub(super) disk_move: DiskMove,
+    /// The records of drafts that take effect along with the commits that they describe.
+    pub(super) drafts: DraftRecords,
 }
 
 /// The two bases of a transaction. A mount's have only the files near its work.
@@ -68,6 +70,7 @@ impl Transaction {
             ignored,
             untracked,
             purged: Vec::new(),
+            drafts: DraftRecords::new(),
             changes_outer_rules,
             disk_move,
         }
@@ -215,6 +218,7 @@ impl WorkingCopy<'_> {
     pub(super) fn append(&mut self, command: Command, mut transaction: Transaction) -> Result<()> {
         let folder = self.disk.state_folder();
         refuse_link_conflicts(&transaction.after.work)?;
+        let notices = self.withdraw_what_leaves(command, &transaction)?;
         let bases = self.bases(&transaction, transaction.untracked.keys())?;
         let on_disk = transaction.before.work.shown(&bases.old);
         let mut wanted = transaction.after.work.shown(&bases.new);
@@ -272,7 +276,8 @@ impl WorkingCopy<'_> {
         }
         self.note_outcome(command, &mut transaction, &planned, number);
 
-        let Transaction { before, after, base_changes, purged, .. } = transaction;
+        let Transaction { before, after, base_changes, purged, drafts, .. } = transaction;
+        let replaced_drafts = self.replace_draft_records(drafts);
         let asides = planned.asides.clone();
         let is_needed = changes_rules
             || !planned.move_back.is_empty()
@@ -282,8 +287,13 @@ impl WorkingCopy<'_> {
         self.state.head.pending = is_needed.then_some(planned);
         let is_known = (is_on_same_base || !is_mount) && !self.state.head.has_lost_base;
         self.state.head.has_lost_base &= command != Command::Repair;
-        let operation =
-            Operation { before, after, base_edits: is_known.then_some(bases.edits), asides };
+        let operation = Operation {
+            before,
+            after,
+            base_edits: is_known.then_some(bases.edits),
+            asides,
+            replaced_drafts,
+        };
         self.state.append(
             &folder,
             command,
@@ -292,6 +302,7 @@ impl WorkingCopy<'_> {
         )?;
         self.listed = (!is_mount).then_some(bases.new).map(Into::into).unwrap_or_default();
         self.just_left_out.extend(purged);
+        notices.into_iter().for_each(|notice| self.host.tell(notice));
         self.owes_snapshot = false;
         Ok(())
     }
@@ -350,8 +361,13 @@ impl WorkingCopy<'_> {
         if before == self.state.head.read(&folder, self.state.head.newest())?.before {
             return Ok(());
         }
-        let operation =
-            Operation { before, after, base_edits: Some(Vec::new()), asides: Vec::new() };
+        let operation = Operation {
+            before,
+            after,
+            base_edits: Some(Vec::new()),
+            asides: Vec::new(),
+            replaced_drafts: None,
+        };
         self.state.append(&folder, Command::Snapshot, operation, Vec::new())
     }
 
@@ -430,13 +446,18 @@ impl WorkingCopy<'_> {
             return Ok(());
         }
         let sent = head.sent.iter().flat_map(|sent| &sent.stack);
-        let saved = head.drafts.values().filter_map(|record| Some(&record.saved.as_ref()?.commit));
-        let changes = sent.chain(saved).flat_map(|commit| commit.changes.iter());
+        let changes = sent.flat_map(|commit| commit.changes.iter());
         let (mut files, mut ids) =
             (HashSet::<_>::from_iter(changes.filter_map(|change| change.file)), HashSet::new());
+        files.extend(saved_files(&head.drafts));
         for entry in &head.log {
-            let Operation { before, after, .. } = head.read(&folder, entry.number)?;
+            let Operation { before, after, replaced_drafts, .. } =
+                head.read(&folder, entry.number)?;
             files.extend(before.files().chain(after.files()));
+            let shelves = before.shelves.values().chain(after.shelves.values());
+            files.extend(
+                shelves.flat_map(|it| &it.drafts).chain(&replaced_drafts).flat_map(saved_files),
+            );
             let commits = before.all_work().chain(after.all_work()).flat_map(|work| &work.stack);
             ids.extend(commits.map(|commit| commit.change_id.clone()));
         }
@@ -453,6 +474,11 @@ impl Drop for WorkingCopy<'_> {
             let _ = self.append_snapshot();
         }
     }
+}
+
+fn saved_files(records: &DraftRecords) -> impl Iterator<Item = FileEntry> {
+    let saved = records.values().flat_map(|record| &record.saved);
+    saved.flat_map(|version| version.commit.changes.iter()).filter_map(|change| change.file)
 }
 
 /// Whether the command only brings back files that the working copy has had before.

@@ -228,7 +228,7 @@ impl WorkingCopy<'_> {
     /// Begins a transaction that leads to `view`, which the operation `number` began with.
     fn begin_going_back(&self, number: u64, view: View) -> Result<Transaction> {
         let (mut transaction, (logged, asides)) = (self.begin()?, self.logged_since(number)?);
-        let origin = Origin { trunk: self.origin().trunk, ..view.origin };
+        let origin = Origin { trunk: self.origin().trunk, ..view.origin.clone() };
         transaction.base_changes = match logged {
             Some(mut changes) if origin == *self.origin() => {
                 // The same base may have lost its purged files in between.
@@ -240,6 +240,7 @@ impl WorkingCopy<'_> {
             Some(changes) => changes,
             None => self.fetch_changes_to(&origin)?,
         };
+        transaction.drafts = self.draft_records_before(number, &view)?;
         transaction.changes_outer_rules = origin != *self.origin();
         transaction.after = View { origin, ..view };
         if std::mem::take(&mut transaction.after.lacks_old_files) {
@@ -302,7 +303,8 @@ impl WorkingCopy<'_> {
         }
         let (base, tracked) =
             (self.origin().base, Some(std::mem::take(&mut transaction.after.tracked)));
-        transaction.after.shelves.insert(name.to_owned(), Shelf { base, work, tracked });
+        let drafts = self.draft_records_of(&work);
+        transaction.after.shelves.insert(name.to_owned(), Shelf { base, work, tracked, drafts });
         transaction.after.pull_start = None;
         self.finish(Command::Shelve, transaction)
     }
@@ -310,20 +312,21 @@ impl WorkingCopy<'_> {
     /// Replays a shelf's work on the present base, and gives the conflicts.
     pub fn unshelve(&mut self, name: &str) -> Result<Vec<RepoPath>> {
         let shelf = self.state.view.shelves.get(name).cloned();
-        let Shelf { base, work, tracked } =
+        let Shelf { base, work, tracked, drafts } =
             shelf.ok_or_else(|| Error::NoSuchShelf(name.to_owned()))?;
         let purged = self.refuse_work_of_its_own()?;
         // The checkout may have lost some of these paths since.
         self.select(&work.changed_base_paths().into_iter().collect())?;
+        let mut drafts = self.outdated_draft_records(drafts.unwrap_or_default());
         let (mut lands, mut old_base) = (BTreeMap::new(), FileList::default());
         if base < self.origin().base {
-            lands = self.find_lands(&work, base, self.origin().base)?;
+            lands = self.find_lands_with(&work, &mut drafts, base, self.origin().base)?;
         }
         if !lands.is_empty() {
             let saved = lands.values().flat_map(|land| land.former_paths()).cloned().collect();
             old_base = FileList::of_manifest(self.host.manifest(base, Seq::ZERO, &saved)?.items);
         }
-        let mut transaction = self.begin()?;
+        let mut transaction = Transaction { drafts, ..self.begin()? };
         transaction.after.shelves.remove(name);
         transaction.after.tracked.extend(tracked.unwrap_or_default());
         let mut own = std::mem::replace(&mut transaction.after.work, work);

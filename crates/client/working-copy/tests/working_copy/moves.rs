@@ -69,10 +69,24 @@ fn a_deletion_that_looks_like_a_move_is_committed_by_name() {
 }
 
 #[test]
-fn a_backup_or_a_built_copy_does_not_hold_up_a_deletion() {
+fn an_ordinary_file_is_noticed_under_an_ignored_name_or_deep_in_an_ignored_folder() {
+    let moves = [("app/main.log", true), ("app/build/main.c", true), ("build/a/b/other.c", false)];
+    for (to, is_edited) in moves {
+        let sandbox = with_ignored_files();
+        sandbox.write(to, "");
+        if is_edited {
+            sandbox.replace("app/main.c", "14", "edited");
+        }
+        rename(&sandbox, "app/main.c", to);
+        assert_eq!(refused_moves(&sandbox), [format!("app/main.c {to}")]);
+    }
+}
+
+#[test]
+fn a_backup_or_an_unrelated_file_does_not_hold_up_a_deletion() {
     let sandbox = with_ignored_files();
     sandbox.write("app/other.c", "other");
-    sandbox.write("build/main.c", &numbers(10));
+    sandbox.write("build/main.c", &numbers(30));
     rename(&sandbox, "app/main.c", "app/main.c~");
     sandbox.open().land(Some("Delete")).unwrap();
 }

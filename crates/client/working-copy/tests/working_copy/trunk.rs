@@ -12,7 +12,7 @@ use trunkline_protocol::{
     Draft, Error, ErrorCode, Freshness, LandRequest, Manifest, NewChangeset, PackedObject,
     PathRevision, SaveRequest, Summary,
 };
-use trunkline_working_copy::{ChangedPaths, Result, WorkingCopyHost};
+use trunkline_working_copy::{ChangedPaths, Notice, Result, WorkingCopyHost};
 
 #[derive(Default)]
 pub struct MemoryTrunk(Mutex<History>, Mutex<Option<Interruption>>);
@@ -172,6 +172,12 @@ impl WorkingCopyHost for MemoryTrunk {
         unreachable!("drafts are tested against real clusters")
     }
 
+    fn cancel_submit(&self, _: &ChangeId) -> Result<()> {
+        unreachable!("drafts are tested against real clusters")
+    }
+
+    fn tell(&self, _: Notice) {}
+
     fn draft(&self, _: &ChangeId) -> Result<Option<Draft>> {
         Ok(None)
     }
@@ -254,6 +260,9 @@ impl WorkingCopyHost for MemoryTrunk {
         LandRequest { base, stack, objects, unchanged, .. }: LandRequest,
     ) -> Result<Seq> {
         let mut history = self.call()?;
+        if stack.is_empty() {
+            return Err(Error::invalid("the stack is empty").into());
+        }
         if !unchanged.is_empty() {
             history.require_upgrade()?;
         }

@@ -241,6 +241,17 @@ async fn a_fallback_of_another_trunk_gives_no_verdict() {
 }
 
 #[tokio::test]
+async fn a_node_of_another_trunk_gives_no_verdict_on_a_land_that_went_elsewhere_first() {
+    let nodes = start::<2>().await;
+    nodes[0].fail(Fault::Refuse(ErrorCode::Unavailable), 0);
+    nodes[1].fail(Fault::Refuse(ErrorCode::WrongTrunk), 0);
+    let client = client(&nodes).with_deadline(Duration::from_secs(1));
+    assert!(client.land(empty_land()).await.unwrap_err().is_retryable());
+    let refusal = crate::rig::client(&nodes[1..]).land(empty_land()).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::WrongTrunk);
+}
+
+#[tokio::test]
 async fn a_client_returns_to_its_region() {
     let nodes = start::<3>().await;
     let set_ready = |is_ready: bool| {

@@ -444,3 +444,15 @@ async fn lands_are_not_paced_for_a_git_gateway() {
     land.stack.extend((0..1200).map(|n| draft(&format!("edit-{n}"), vec![write(7600 + n)])));
     assert_eq!(settled(async || ada.land(land.clone()).await).await, Ok(Seq(1204)));
 }
+
+#[tokio::test]
+async fn a_copy_of_a_withdrawn_land_is_refused() {
+    let cluster = Cluster::start(1).await;
+    let (client, retry_id) = (&cluster.client, Some(trunkline_protocol::new_retry_id()));
+    let level = async || Some(client.status().await.ok()?.feature_levels?.cluster);
+    until(async || level().await.filter(|level| *level >= 6)).await;
+    assert_eq!(verdict(client, LandRequest { retry_id, ..Default::default() }).await, Err(Invalid));
+    let land = one_file("secret", "password", Mode::File);
+    verdict(client, LandRequest { retry_id, ..land.clone() }).await.unwrap_err();
+    assert_eq!(verdict(client, land).await, Ok(1));
+}

@@ -9,7 +9,9 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::{counter, histogram};
 use tokio::time::timeout;
 use trunkline_admission::{Budget, QuotaPurpose};
-use trunkline_drafts::{CHANGE_MEMORY_BYTES, Judgement, PolicyGate, ReviewedVersion};
+use trunkline_drafts::{
+    CHANGE_MEMORY_BYTES, Judgement, PolicyGate, ReviewedVersion, withdraw_land,
+};
 use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq, codec};
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
@@ -104,6 +106,10 @@ pub(super) async fn land(
     request: LandRequest,
     drafts: Vec<Arc<ReviewedVersion>>,
 ) -> Result<Seq> {
+    if let Some(retry_id) = request.withdrawn_attempt() {
+        replica.check_ready()?;
+        Box::pin(withdraw_land(replica, context, retry_id)).await?;
+    }
     let start = Instant::now();
     let verdict = decide(replica, context, request, drafts).await;
     if let Ok(seq) = verdict {

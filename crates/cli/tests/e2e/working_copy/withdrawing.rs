@@ -1,0 +1,126 @@
+//! Nothing lands that the user has taken back, or has never seen.
+
+use super::landed::commit_count;
+use super::{Kind, printed};
+use crate::harness::{Cluster, needs};
+use crate::review::Person;
+
+const FILES: &str = "seq 1 20 > a; echo b > b";
+/// Saves d1 here, and has a colleague's working copy save d2 with a fix.
+const FIXED_BY_A_COLLEAGUE: &str = "set -e
+    sed -i s/^3$/feature/ a; quietly draft save -m Feature
+    (cd ..; quietly checkout bob; cd bob; quietly draft take d1; sed -i s/^18$/fix/ a; quietly draft save)";
+
+#[test]
+fn taking_a_commit_back_cancels_its_waiting_submit() {
+    let cluster = Kind::Plain.in_new_cluster(r#"mkdir app; echo "owners = ['olga']" > app/POLICY"#);
+    let admin = Person::admin(&cluster);
+    printed(
+        &cluster,
+        "echo 1 > a; quietly commit -m Low; echo 1 > app/b; quietly draft save -m Top",
+    );
+    let status = cluster.run_in("work", "status --json").json();
+    let waits =
+        || !admin.draft(status["commits"][1]["change_id"].as_str().unwrap())["waiting"].is_null();
+    for take_back in [
+        "quietly drop",
+        "quietly shelve",
+        "quietly commit --amend --into d1 -m Other",
+        "quietly undo",
+    ] {
+        printed(&cluster, "quietly submit --wait");
+        cluster.land("Other", &[("other", take_back)]);
+        printed(
+            &cluster,
+            "set -e; quietly pull; quietly undo; echo 1 > c; quietly commit -m Next; quietly undo; rm c",
+        );
+        assert!(waits());
+        assert!(printed(&cluster, &format!("{take_back}; cat ../said")).contains("Cancelled"));
+        assert!(!waits(), "{take_back}");
+        printed(&cluster, "quietly undo");
+    }
+}
+
+#[test]
+fn an_abandoned_draft_does_not_go_along_with_the_next_change() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let script =
+        "set -e; echo bad > a; quietly draft save -m Bad; quietly draft abandon; echo fix > b
+        code draft save -m Typo; code land -m Typo; quietly commit -m Typo; code draft save
+        code draft save --reopen; code submit";
+    assert_eq!(printed(&cluster, script), "1\n1\n1\n0\n0\n");
+}
+
+#[test]
+fn an_undone_take_neither_replaces_nor_reverts_the_version_that_was_taken() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    printed(&cluster, FIXED_BY_A_COLLEAGUE);
+    let script = "set -e; quietly draft take d2; quietly undo; code draft save
+        quietly submit d2; quietly pull; grep fix a";
+    assert_eq!(printed(&cluster, script), "3\nfix\n");
+    assert_eq!(commit_count(&cluster), 0);
+}
+
+#[test]
+fn a_shelved_draft_neither_replaces_nor_reverts_its_later_versions() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    printed(&cluster, FIXED_BY_A_COLLEAGUE);
+    let script = "set -e; quietly shelve old; quietly draft take d2; quietly shelve new
+        quietly unshelve old; code draft save; quietly shelve old
+        quietly unshelve new; quietly submit; quietly pull; quietly unshelve old; grep fix a";
+    assert_eq!(printed(&cluster, script), "3\nfix\n");
+    assert_eq!(commit_count(&cluster), 0);
+}
+
+#[test]
+fn going_back_to_an_earlier_save_does_not_revert_the_version_that_has_landed() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let script =
+        "set -e; echo new > b; quietly draft save -m Feature; quietly shelve; quietly unshelve
+        echo fix >> b; quietly draft save; quietly submit; quietly pull
+        quietly undo --to 3; cat b; quietly pull; cat b";
+    assert_eq!(printed(&cluster, script), "new\nnew\nfix\n");
+    assert_eq!(commit_count(&cluster), 0);
+}
+
+#[test]
+fn a_draft_is_still_saved_after_a_pull_is_undone() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let script = "set -e; sed -i s/^3$/feature/ a; quietly draft save -m Feature
+        elsewhere 'echo 21 >> a'; quietly pull; quietly undo; trunkline status";
+    assert!(printed(&cluster, script).contains("saved as d1"));
+}
+
+#[test]
+fn a_file_that_was_taken_out_of_a_draft_conflicts_in_a_copy_of_the_older_version() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let script = "set -e; echo new > a; echo key > secret; quietly draft save -m Feature
+        cd ..; quietly checkout bob; cd bob; quietly draft take d1
+        (cd ../work; rm secret; quietly draft save; quietly submit)
+        code pull; code land; quietly revert secret; ls";
+    assert_eq!(printed(&cluster, script), "3\n3\na\nb\n");
+}
+
+#[test]
+fn files_outside_a_checkouts_paths_are_not_replaced_unseen() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[(".gitignore", ".env"), ("app/main", "1"), ("lib/init", "")]);
+    cluster.run("checkout work app").ok();
+    let script = "set -e; echo key > app/.env; touch app/x.tmp; echo '*.tmp' >> .gitignore
+        trunkline diff --name-only; rm .gitignore app/x.tmp
+        mkdir lib; touch lib/init; echo 2 > app/main; quietly commit -m Scratch
+        code draft save; quietly pull --abort
+        rm -r lib; code land -m 'Remove it'; quietly revert lib/init; quietly land; trunkline ls lib";
+    assert_eq!(printed(&cluster, script), ".gitignore\n3\n3\ninit\n");
+}
+
+#[test]
+fn a_copy_of_a_running_mount_is_refused() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster(FILES);
+    let script = "mv a moved; cp -a . ../copy; cd ../copy; code land -m Move; cat ../said";
+    let said = printed(&cluster, script);
+    assert!(said.starts_with("1\n") && said.contains("is a copy of a mount"), "{said}");
+}

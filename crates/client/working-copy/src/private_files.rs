@@ -1,0 +1,82 @@
+//! Keeping a file private when a command replaces it, moves it, or removes it and brings it back.
+//!
+//! The trunk stores no permissions, so a new file gets what the umask allows. If the user has made the
+//! old file less readable than that, the new one gets no right that the old one denied to others.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use trunkline_model::RepoPath;
+
+use crate::disk::write_durably;
+use crate::error::{Result, WithPath};
+use crate::files::FileEdit;
+use crate::parallel;
+use crate::staging::{Staging, new_file};
+use crate::state::file::{encode, read_cache};
+
+/// Holds the permissions of the private files that commands have removed.
+const REMOVED_FILE: &str = "private-files";
+const READ_BY_OTHERS: u32 = 0o044;
+
+/// Narrows the permissions of the steps' new files, which are in their slots.
+pub(crate) fn keep_private(staging: Staging<'_>, steps: &[&FileEdit]) -> Result<()> {
+    let (record, sample) = (staging.disk.state_folder().join(REMOVED_FILE), staging.closed_file());
+    let usual = sample.metadata().at(&sample)?.permissions().mode();
+    let is_private = |bits: &u32| usual & !bits & READ_BY_OTHERS != 0;
+    let found = parallel::map(steps, 64, |step| staging.disk.permissions(&step.path))?;
+
+    let recorded: BTreeMap<RepoPath, u32> = read_cache(&record).unwrap_or_default();
+    let (mut removed, mut by_content, mut by_name) =
+        (recorded.clone(), HashMap::new(), HashMap::new());
+    for (step, bits) in steps.iter().zip(&found) {
+        let (Some(old), Some(bits)) = (step.old, *bits) else { continue };
+        removed.remove(&step.path);
+        if step.new.is_none() && is_private(&bits) {
+            removed.insert(step.path.clone(), bits);
+            by_content.insert(old.content, bits);
+            by_name.insert(step.path.name(), bits);
+        }
+    }
+    if removed != recorded {
+        write_durably(&record, &encode(&removed))?;
+    }
+
+    let narrowest = by_name.values().copied().reduce(|one, other| one & other);
+    for (step, bits) in steps.iter().zip(found) {
+        let Some(file) = new_file(step) else { continue };
+        // The steps do not name renames. A new file with the user's work may be any of the removed ones.
+        let inherited = || {
+            let known = removed.get(&step.path).or(by_content.get(&file.content));
+            let known = known.or(by_name.get(&step.path.name())).copied();
+            known.or(narrowest.filter(|_| staging.contents.is_local(&file)))
+        };
+        if let Some(bits) = bits.or_else(inherited).filter(is_private) {
+            // Whoever may read a file may also run it.
+            narrow(&staging.slot(step), 0o700 | bits | (bits & READ_BY_OTHERS) >> 2)?;
+        }
+    }
+    Ok(())
+}
+
+/// Closes `folder` to the users who may not read a file with the permissions `bits`, before it gets a
+/// copy of that file.
+pub(crate) fn close_for_copy(folder: &Path, bits: u32) -> Result<()> {
+    let denied = [0o070, 0o007].into_iter().filter(|class| bits & class & READ_BY_OTHERS == 0);
+    match denied.sum::<u32>() {
+        0 => Ok(()),
+        denied => narrow(folder, !denied),
+    }
+}
+
+/// Takes away the rights that are not `allowed`. A symlink has none of its own.
+pub(crate) fn narrow(path: &Path, allowed: u32) -> Result<()> {
+    let found = path.symlink_metadata().at(path)?;
+    let bits = found.permissions().mode() & 0o7777;
+    if found.is_symlink() || bits & allowed == bits {
+        return Ok(());
+    }
+    fs::set_permissions(path, PermissionsExt::from_mode(bits & allowed)).at(path)
+}
