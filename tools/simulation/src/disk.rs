@@ -69,6 +69,8 @@ pub(crate) struct Contents {
     /// How long work may wait for a thread.
     pub thread_delay_max: Duration,
     pub is_full: bool,
+    /// No sync ends while this is set.
+    pub is_hanging: bool,
     /// How many of the snapshots that it took carried contents.
     pub backlogs_installed: u64,
     /// The command that the host's state has applied last.
@@ -90,6 +92,9 @@ impl Disk {
     }
 
     pub async fn half_a_sync(&self) {
+        while self.contents().is_hanging {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         let time = self.contents().sync_time / 2;
         if !time.is_zero() {
             tokio::time::sleep(time).await;

@@ -103,6 +103,11 @@ impl World {
         self.hosts[host].disk.contents().is_full = is_full;
     }
 
+    /// Makes the host's fsyncs hang, or end.
+    pub fn set_disk_hanging(&mut self, host: usize, is_hanging: bool) {
+        self.hosts[host].disk.contents().is_hanging = is_hanging;
+    }
+
     /// Sets how long the host's fsync takes.
     pub fn slow_disk(&mut self, host: usize, sync_time_ms: u64) {
         self.hosts[host].disk.contents().sync_time = Duration::from_millis(sync_time_ms);
@@ -150,6 +155,16 @@ impl World {
         self.cut_one_way(other, one);
     }
 
+    /// Holds up the connections that others open to the host, but not those that it opens.
+    pub fn block_calls_to(&mut self, host: usize) {
+        self.network.lock().firewalled.insert(host);
+    }
+
+    /// Makes the blob stores silent for this host.
+    pub fn cut_off_from_stores(&mut self, host: usize) {
+        self.stores.iter().for_each(|store| store.cut_off.lock().push(host));
+    }
+
     /// Lets two hosts reach each other again.
     pub fn mend(&mut self, one: usize, other: usize) {
         self.network.lock().cut.retain(|pair| *pair != (one, other) && *pair != (other, one));
@@ -158,6 +173,7 @@ impl World {
     /// Ends every partition.
     pub fn heal(&mut self) {
         self.network.lock().cut.clear();
+        self.network.lock().firewalled.clear();
         self.stores.iter().for_each(|store| store.cut_off.lock().clear());
     }
 
@@ -179,6 +195,7 @@ impl World {
         for host in 0..self.hosts.len() {
             self.restore_disk_speed(host);
             self.set_disk_full(host, false);
+            self.set_disk_hanging(host, false);
             self.set_paused(host, false);
             self.set_starved(host, false);
             self.delay_threads(host, 0);

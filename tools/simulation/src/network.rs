@@ -33,6 +33,8 @@ type Outbox = Arc<Mutex<VecDeque<Packet>>>;
 struct Pipe {
     from: usize,
     to: usize,
+    /// The host that the connection was opened to.
+    dialled: usize,
     outbox: Outbox,
     /// With their times of arrival.
     in_flight: VecDeque<(Duration, Packet)>,
@@ -52,12 +54,14 @@ pub(crate) struct Network {
     listeners: BTreeMap<usize, UnboundedSender<End>>,
     /// Sender and receiver.
     pub cut: BTreeSet<(usize, usize)>,
+    /// Connections to these hosts are held up. Those that they open themselves work.
+    pub firewalled: BTreeSet<usize>,
     pub quality: BTreeMap<usize, Quality>,
 }
 
 impl Network {
     pub fn step(&mut self, now: Duration, random: &mut StdRng) {
-        let Self { pipes, listeners, cut, quality } = self;
+        let Self { pipes, listeners, cut, firewalled, quality } = self;
         pipes.retain_mut(|pipe| {
             for packet in pipe.outbox.lock().drain(..) {
                 let mut arrival = now;
@@ -67,7 +71,8 @@ impl Network {
                 }
                 pipe.in_flight.push_back((arrival, packet));
             }
-            if pipe.in_flight.is_empty() || cut.contains(&(pipe.from, pipe.to)) {
+            let is_cut = cut.contains(&(pipe.from, pipe.to)) || firewalled.contains(&pipe.dialled);
+            if pipe.in_flight.is_empty() || is_cut {
                 return true;
             }
             while let Some((_, packet)) = pipe.in_flight.pop_front_if(|(at, _)| *at <= now) {
@@ -101,6 +106,7 @@ impl Network {
             self.pipes.push(Pipe {
                 from: there,
                 to: here,
+                dialled: to,
                 outbox: theirs.clone(),
                 in_flight,
                 inbox,

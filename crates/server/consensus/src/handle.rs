@@ -17,8 +17,8 @@ use crate::peer::{Lane, LeaderRequest, Request, Response, unexpected};
 use crate::route::{ask_leader, ask_leader_within};
 use crate::types::LogId;
 use crate::{
-    Config, DiskPosition, Error, LogStore, Machine, Member, MemberStatus, Role, Software, Status,
-    Transport, Witness, guard, succession, supervisor,
+    Config, DiskPosition, Duties, Error, LogStore, Machine, Member, MemberStatus, Role, Software,
+    Status, Transport, Witness, guard, succession, supervisor,
 };
 
 const BARRIERS_WAITING_MAX: usize = 1 << 16;
@@ -179,6 +179,11 @@ impl Consensus {
         F: Future<Output = Result<Bytes, String>> + Send + 'static,
     {
         self.node.answerer.get_or_init(|| Box::new(move |question| Box::pin(answer(question))));
+    }
+
+    /// Sets the work that this replica must be able to do in order to lead. Only the first call counts.
+    pub fn set_duties(&self, duties: impl Duties) {
+        self.node.duties.get_or_init(|| Box::new(duties));
     }
 
     /// Sends a member a question that bypasses the log. It is on its way when this returns.

@@ -16,10 +16,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
 use crate::peer::Peers;
-use crate::session::{Session, Staging};
-use crate::types::ReplicaId;
+use crate::session::{HandOverAttempts, Session, Staging};
+use crate::types::{LogId, ReplicaId};
 use crate::{
-    Config, DiskPosition, Error, LogStore, Machine, Member, Role, Status, Transport, Witness,
+    Config, DiskPosition, Duties, Error, LogStore, Machine, Member, Role, Status, Transport,
+    Witness,
 };
 
 /// What the replica has to work with.
@@ -65,6 +66,10 @@ pub(crate) struct HeldTicket {
     pub holder: ReplicaId,
     pub number: u64,
     pub epoch: crate::peer::Epoch,
+    /// The newest entry that the holder knew of when it took the ticket.
+    pub newest_entry: Option<LogId>,
+    /// Whether the term's leader is a holder, or is the replica that left the ticket.
+    pub includes_leader: bool,
     pub confirmed_to: Option<u64>,
 }
 
@@ -90,6 +95,8 @@ pub(crate) struct Node {
     pub machine_turn: Arc<tokio::sync::Mutex<()>>,
     pub staging: Staging,
     pub answerer: OnceLock<Answerer>,
+    pub duties: OnceLock<Box<dyn Duties>>,
+    pub hand_over_attempts: Mutex<HandOverAttempts>,
     pub stop: CancellationToken,
     /// Closes the connections to the peers, which a stopping replica still needs.
     pub has_stopped: CancellationToken,
@@ -127,6 +134,8 @@ impl Node {
             machine_turn: Arc::default(),
             staging: Staging::default(),
             answerer: OnceLock::new(),
+            duties: OnceLock::new(),
+            hand_over_attempts: Mutex::default(),
             stop,
             has_stopped,
             stage: RwLock::new(Stage::Closed),

@@ -120,11 +120,15 @@ impl Node {
             Request::Report => guard::report(self).map(Response::Report),
             Request::Introduce(member) => Ok(guard::note_introduction(self, member)),
             Request::HoldTicket { holder, number, epoch } => {
-                guard::hold_ticket(self, holder, number, epoch)
+                guard::hold_ticket(self, holder, number, epoch, true).await
+            }
+            Request::HoldTicketWithoutLeader { holder, number, epoch } => {
+                guard::hold_ticket(self, holder, number, epoch, false).await
             }
             Request::ConfirmTicket { number, run } => guard::confirm_ticket(self, number, run),
             Request::Borrow { after } => lending::lend(self, after).await,
             Request::Fitness => self.fitness().map(Response::Fitness),
+            Request::Ability => Ok(Response::Ability(self.test_ability(false).await)),
             Request::Question(question) => {
                 let answer =
                     self.answerer.get().ok_or_else(|| Error::unavailable("a peer is starting"))?;

@@ -27,6 +27,11 @@ pub(crate) async fn ask_leader_within(
             if route == Route::CutOff {
                 return Err(Error::unavailable("this replica cannot reach a majority"));
             }
+            if let Route::Via { term, .. } = route
+                && node.session().is_ok_and(|session| session.cannot_call_leader_of(term))
+            {
+                return Err(Error::unavailable("this replica cannot call the leader"));
+            }
             tokio::select! {
                 biased;
                 outcome = ask_until_answered(node, &route, &request) => return outcome,

@@ -15,6 +15,7 @@
 //! replica together on those. The simulation does so on a disk, a clock and threads of its own.
 
 mod config;
+mod duties;
 mod feature_level;
 mod garbage;
 mod maintenance;

@@ -91,6 +91,11 @@ pub(crate) async fn keep_storing(replica: Replica) {
     }
 }
 
+/// Beyond this size, the oldest uploads that no land has named move to staging.
+pub(crate) fn held_bytes_max(replica: &Replica) -> u64 {
+    replica.limits.upload_backlog_bytes_max / 2
+}
+
 fn grouping(replica: &Replica) -> Grouping {
     if replica.store.is_folder() { IN_BATCHES } else { ONE_BY_ONE }
 }
@@ -140,7 +145,7 @@ fn read_backlog(
 /// Stores the uploads that lands have named. While uploads take half of their room, it also moves
 /// the oldest others to staging, so that a land may be larger than that room.
 async fn store_uploads(replica: &Replica) -> io::Result<()> {
-    let held_bytes_max = replica.limits.upload_backlog_bytes_max / 2;
+    let held_bytes_max = held_bytes_max(replica);
     let mut staged_through = 0;
     loop {
         let is_crowded = move |info: &StateInfo| {

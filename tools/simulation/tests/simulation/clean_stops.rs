@@ -54,6 +54,66 @@ fn two_replicas_of_three_restart_in_turn_again_and_again() -> Outcome {
     world.finish()
 }
 
+/// The leader has stepped down during the stall, and the stop meets each phase of the next election.
+#[test]
+fn a_replica_that_is_stopped_soon_after_a_stall_rejoins() -> Outcome {
+    fn stall_and_restart<const N: usize>() -> Outcome {
+        let (mut world, hosts) = cluster::<N>()?;
+        let (running, dead) = hosts.split_at(N / 2 + 1);
+        dead.iter().for_each(|host| world.kill(*host));
+        running.iter().for_each(|host| world.slow_disk(*host, 40));
+        for (delay_ms, &stalled) in (0..800).step_by(20).zip(running.iter().rev().cycle()) {
+            world.set_paused(stalled, true);
+            world.run_for_ms(600 + delay_ms * 7 % 1500);
+            world.set_paused(stalled, false);
+            world.run_for_ms(delay_ms);
+            world.stop(stalled);
+            world.run_for_ms(1000);
+            world.start(stalled);
+            world.settle()?;
+        }
+        dead.iter().for_each(|host| world.start(*host));
+        world.finish()
+    }
+    stall_and_restart::<3>().and(stall_and_restart::<5>())
+}
+
+/// The leader is silent for both others, but has not missed them yet.
+fn stopped_without_a_leader() -> Result<(World, [usize; 3], Image), Violation> {
+    let (mut world, [leader, stopped, holder]) = cluster()?;
+    let without_ticket = world.copy_disk(stopped);
+    world.set_paused(leader, true);
+    world.run_for_ms(100);
+    world.stop(stopped);
+    Ok((world, [holder, stopped, leader], without_ticket))
+}
+
+#[test]
+fn a_replica_that_is_stopped_just_after_the_leader_died_rejoins() -> Outcome {
+    let (mut world, [_, stopped, leader], _) = stopped_without_a_leader()?;
+    world.cut_power(leader);
+    world.start(stopped);
+    world.settle()?;
+    assert_lands(&mut world);
+    world.start(leader);
+    world.finish()
+}
+
+#[test]
+fn a_ticket_is_void_after_a_marker_from_a_leader_that_never_held_it() -> Outcome {
+    let (mut world, hosts @ [holder, stopped, leader], without_ticket) =
+        stopped_without_a_leader()?;
+    let (with_ticket, term) = (world.copy_disk(stopped), world.status(holder).unwrap().term);
+    world.set_paused(leader, false);
+    world.replace_disk(stopped, without_ticket);
+    // Without the blob store no survey finishes, which would void the ticket too.
+    world.set_store(StoreHealth::Down);
+    world.start(stopped);
+    world.settle()?;
+    assert_eq!(world.status(holder).unwrap().term, term);
+    assert_ticket_is_void(world, hosts, with_ticket)
+}
+
 #[test]
 fn a_ticket_is_void_after_a_survey() -> Outcome {
     let (mut world, hosts @ [_, stopped, third]) = cluster()?;

@@ -11,6 +11,7 @@ mod regions;
 mod reviews;
 mod rollback;
 mod seeds;
+mod unfit_leaders;
 
 use trunkline_simulation::{Options, Violation, World};
 

@@ -79,6 +79,8 @@ struct State {
     written_end: u64,
     /// The term and the last entry of the last write that succeeded.
     written: Floor,
+    /// The last term that this replica has won since the log was opened.
+    won_term: Option<u64>,
     waiters: Vec<IOFlushed<Types>>,
     /// Once set, nothing more is written or acknowledged.
     closed: bool,
@@ -107,6 +109,7 @@ impl Log {
             memberships: Vec::new(),
             written_end: header.indexes().end,
             written: header.floor(),
+            won_term: None,
             waiters: Vec::new(),
             closed: false,
             header,
@@ -226,7 +229,13 @@ impl Log {
     }
 
     pub async fn set_vote(&self, vote: Vote) -> io::Result<()> {
-        self.state.lock().header.vote = Some(vote);
+        {
+            let mut state = self.state.lock();
+            state.header.vote = Some(vote);
+            if vote.committed && vote.leader_id.voted_for == state.header.replica_id {
+                state.won_term = Some(vote.leader_id.term);
+            }
+        }
         self.flush().await
     }
 
@@ -242,12 +251,9 @@ impl Log {
         if is_set || was_set { self.flush().await } else { Ok(()) }
     }
 
-    /// If so, no other replica can lead in this replica's current term.
-    pub fn has_won_its_term(&self) -> bool {
-        let header = &self.state.lock().header;
-        header
-            .vote
-            .is_some_and(|vote| vote.committed && vote.leader_id.voted_for == header.replica_id)
+    /// If so, no other replica can lead in `term`, even after this one has stepped down.
+    pub fn has_won(&self, term: u64) -> bool {
+        self.state.lock().won_term == Some(term)
     }
 
     /// Ends `write_until_closed` after the write in progress.

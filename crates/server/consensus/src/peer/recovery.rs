@@ -72,7 +72,7 @@ pub(crate) struct Ticket {
     pub holders: Vec<String>,
 }
 
-/// A term, and the entry that set the membership. A ticket counts only while both stay the same.
+/// A term, and the entry that set the membership.
 #[derive(Clone, Copy, PartialEq, Encode, Decode)]
 pub(crate) struct Epoch {
     #[n(0)]

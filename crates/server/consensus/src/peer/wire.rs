@@ -13,6 +13,7 @@ use openraft::raft::{
 use trunkline_model::codec::{self, Extensible};
 
 use super::Report;
+use crate::duties::Ability;
 use crate::encoding::mirror;
 use crate::types::{Entry, LogId, ReplicaId, Types, Vote};
 use crate::{Digest, Error, Member, Software};
@@ -123,6 +124,19 @@ pub(crate) enum Request {
         #[cbor(n(0), with = "mirror")]
         after: LogId,
     },
+    /// Has the replica try a leader's work. Release 0.2.0 refuses it.
+    #[n(10)]
+    Ability,
+    /// Like [`Request::HoldTicket`], during an election. Release 0.2.0 refuses it.
+    #[n(11)]
+    HoldTicketWithoutLeader {
+        #[n(0)]
+        holder: ReplicaId,
+        #[n(1)]
+        number: u64,
+        #[n(2)]
+        epoch: super::recovery::Epoch,
+    },
     /// From the successor of a lost disk, which no leader has made known yet.
     #[n(20)]
     Introduce(#[n(0)] Member),
@@ -146,6 +160,9 @@ pub(crate) enum RaftRequest {
     Ping {
         #[n(0)]
         term: u64,
+        /// How far the leader has applied the log. Release 0.2.0 does not tell it.
+        #[cbor(n(1), with = "mirror")]
+        applied: Option<LogId>,
     },
     #[n(5)]
     DigestAt(#[cbor(n(0), with = "mirror")] LogId),
@@ -232,6 +249,11 @@ pub(crate) enum Response {
         #[cbor(n(1), with = "mirror")]
         entries: Vec<Entry>,
     },
+    #[n(16)]
+    Ability(#[n(0)] Ability),
+    /// Answers a ping in place of `Done` while the follower's own calls to the leader fail.
+    #[n(17)]
+    CannotCallBack,
 }
 
 /// What a leader wants to know before it hands over to a replica.
@@ -296,6 +318,12 @@ mod tests {
         let bytes = encode(&value);
         assert_eq!(encode(&decode::<T>(&bytes).unwrap()), bytes);
         format!("{bytes:x}")
+    }
+
+    #[test]
+    fn a_ping_of_the_last_release_is_understood() {
+        let ping = decode(&[0x82, 0x04, 0x81, 0x02]).unwrap();
+        assert!(matches!(ping, RaftRequest::Ping { term: 2, applied: None }));
     }
 
     /// Deployed replicas have written these bytes and send them, so never change a line.

@@ -35,8 +35,8 @@ pub(super) async fn write_checkpoints(session: &Session, node: &Node) -> Infalli
     }
 }
 
-/// Makes the replica ready, and keeps it so only while it is a member and its state agrees with its
-/// peers'.
+/// Makes the replica ready, and keeps it so only while it is a member, applies the log, and has a state
+/// that agrees with its peers'.
 pub(super) async fn recover_then_audit(session: &Session, node: &Node) -> io::Error {
     if !node.status.borrow().role.is_ready() {
         recovery::catch_up(session, node).await;
@@ -47,6 +47,13 @@ pub(super) async fn recover_then_audit(session: &Session, node: &Node) -> io::Er
     loop {
         if recovery::is_left_out(session, node).await {
             node.wait_as(Role::Recovering, "the leader to make it a member again");
+            recovery::catch_up(session, node).await;
+        }
+        if session.is_stuck() {
+            node.wait_as(Role::Recovering, recovery::WORKING_DISK);
+            while session.is_stuck() {
+                sleep(node.config.audit_interval / 4).await;
+            }
             recovery::catch_up(session, node).await;
         }
         if let Some((at, digest)) = checkpoint.filter(|_| checkpoint != confirmed) {

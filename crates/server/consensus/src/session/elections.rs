@@ -5,7 +5,7 @@
 //! paused or starved of CPU therefore does not conclude that its peers were silent.
 //!
 //! Beside Raft's heartbeats, whose answers can queue behind an fsync, a leader sends pings that
-//! touch no disk. So a slow disk alone causes no election.
+//! touch no disk. So slow disks alone cause no election.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,12 +15,15 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use openraft::LogIdOptionExt;
 use openraft::alias::SerdeInstantOf;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use super::Session;
+use super::following::Stall;
+use super::{Session, recovery};
+use crate::Role;
 use crate::node::{Node, Route};
-use crate::peer::{Lane, RaftRequest, Request};
+use crate::peer::{Lane, RaftRequest, Request, Response};
 use crate::types::{LogId, ReplicaId, Types, Vote, is_quorum};
 
 /// The election timeout in ticks. A tick is `Config::election_timeout` divided by this number, and
@@ -35,6 +38,8 @@ const QUORUM_TIMEOUT: u32 = 28;
 const CUT_OFF_AFTER: u32 = 40;
 /// A leader steps down when its state machine has applied no committed entry for this long.
 const APPLY_TIMEOUT: u32 = 400;
+/// A leader steps down when a peer has written an entry, and its own log nothing, for this long.
+const WRITE_TIMEOUT: u32 = 250;
 
 pub(super) async fn watch_leadership(session: &Session, node: &Node) -> io::Result<()> {
     let tick = node.config.election_timeout / ELECTION_TIMEOUT;
@@ -169,17 +174,17 @@ struct Leader {
     term: u64,
     /// The number of ticks since this replica became leader.
     age: u64,
-    pings: FuturesUnordered<BoxFuture<'static, Option<ReplicaId>>>,
+    pings: FuturesUnordered<BoxFuture<'static, Option<(ReplicaId, Response)>>>,
     /// The value of `age` when each peer last answered.
     heard_at: BTreeMap<ReplicaId, u64>,
-    applied: Option<LogId>,
-    stalled: u32,
+    apply_stall: Stall<Option<LogId>>,
+    write_stall: Stall<u64>,
 }
 
 impl Leader {
     fn new(term: u64) -> Self {
-        let (pings, heard_at) = Default::default();
-        Self { term, age: 0, pings, heard_at, applied: None, stalled: 0 }
+        let (pings, heard_at, apply_stall, write_stall) = Default::default();
+        Self { term, age: 0, pings, heard_at, apply_stall, write_stall }
     }
 
     /// Returns an error with the reason if this replica should step down.
@@ -189,16 +194,22 @@ impl Leader {
         });
         let (membership, me) = (stored.membership(), session.disk.id);
         while let Some(Some(pong)) = self.pings.next().now_or_never() {
-            if let Some(id) = pong {
+            if let Some((id, response)) = pong {
+                match response {
+                    Response::CannotCallBack => session.blocked_callers.lock().insert(id),
+                    _ => session.blocked_callers.lock().remove(&id),
+                };
                 self.heard_at.insert(id, self.age);
                 session.pongs.lock().insert(id, Instant::now());
             }
         }
         if self.age.is_multiple_of(PING_INTERVAL.into()) {
             for (&to, member) in membership.nodes().filter(|(id, _)| **id != me) {
-                let ping = Request::Raft { to, request: RaftRequest::Ping { term: self.term } };
+                let ping =
+                    Request::Raft { to, request: RaftRequest::Ping { term: self.term, applied } };
                 let pong = node.peers.call(&member.address, Lane::Control, &ping);
-                self.pings.push(pong.map(move |pong| pong.ok().map(|_| to)).boxed());
+                self.pings
+                    .push(pong.map(move |pong| pong.ok().map(|response| (to, response))).boxed());
                 // The first ping may have to connect.
                 self.heard_at.entry(to).or_insert(self.age + u64::from(ELECTION_TIMEOUT));
             }
@@ -212,12 +223,21 @@ impl Leader {
             return Err("no majority answers");
         }
 
-        let is_stalled = committed > applied && applied == self.applied;
-        self.stalled = if is_stalled { self.stalled + 1 } else { 0 };
-        self.applied = applied;
-        if self.stalled > APPLY_TIMEOUT && membership.voter_ids().count() > 1 {
-            return Err("its state machine has stalled");
-        }
-        Ok(())
+        // Where all disks are slow, or the others could elect nobody, stepping down would not help.
+        let written_count = session.disk.log.written_floor().log.next_index();
+        let is_ahead = |id| id != me && session.matched_count(id) > Some(written_count);
+        let is_overtaken = membership.voter_ids().any(is_ahead)
+            && is_quorum(membership, |id| id != me && is_heard(id));
+        let must_apply = committed > applied && membership.voter_ids().count() > 1;
+        let cause = if self.write_stall.observe(written_count, is_overtaken) > WRITE_TIMEOUT {
+            "its disk has stalled"
+        } else if self.apply_stall.observe(applied, must_apply) > APPLY_TIMEOUT {
+            "its state machine has stalled"
+        } else {
+            return Ok(());
+        };
+        // Requests that this replica still took would hang on the same disk.
+        node.wait_as(Role::Recovering, recovery::WORKING_DISK);
+        Err(cause)
     }
 }

@@ -4,6 +4,7 @@ mod audit;
 mod batching;
 mod compaction;
 mod elections;
+mod following;
 mod hand_over;
 mod leading;
 mod members;
@@ -12,11 +13,12 @@ mod recording;
 mod recovery;
 pub(crate) mod snapshot;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+pub(crate) use hand_over::HandOverAttempts;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
 use openraft::{RaftMetrics, SnapshotPolicy};
@@ -48,6 +50,9 @@ pub(crate) struct Session {
     pings: AtomicU64,
     /// When each peer last answered this replica's ping.
     pongs: Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// The peers whose last answer to a ping said that they cannot call this replica.
+    blocked_callers: Mutex<BTreeSet<ReplicaId>>,
+    following: Mutex<following::Following>,
     /// Held while the membership is changed.
     membership_change: tokio::sync::Mutex<()>,
     /// The last record that this session has left with the witness, unless another is on its way.
@@ -86,6 +91,8 @@ impl Session {
             proposals: batching::ProposalQueue::default(),
             pings: AtomicU64::new(0),
             pongs: Mutex::default(),
+            blocked_callers: Mutex::default(),
+            following: Mutex::default(),
             membership_change: tokio::sync::Mutex::default(),
             recorded: Mutex::default(),
             applicants: Mutex::default(),
@@ -104,6 +111,8 @@ impl Session {
             never = self.proposals.keep_writing(&self.raft) => match never {},
             never = members::finish_changes(self, node) => match never {},
             never = hand_over::make_way_for_better_leaders(self, node) => match never {},
+            never = hand_over::make_way_when_unfit(self, node) => match never {},
+            never = following::keep_calling_the_leader(self, node) => match never {},
             never = recording::keep_recording(self, node) => match never {},
             never = compaction::keep_log_short(self, node) => match never {},
         }
@@ -147,12 +156,15 @@ impl Session {
                 let response = self.raft.handle_transfer_leader(request).await;
                 response.map(Response::Transferred).map_err(Error::unavailable)
             }
-            RaftRequest::Ping { term } => {
+            RaftRequest::Ping { term, applied } => {
                 if term < self.disk.log.term_and_committed().0 {
                     return Err(Error::unavailable("it is in a later term"));
                 }
                 self.pings.fetch_add(1, Ordering::Relaxed);
-                Ok(Response::Done)
+                self.compare_progress(applied);
+                // A leader of release 0.2.0 would take the newer answer for silence.
+                let is_blocked = applied.is_some() && self.cannot_call_leader_of(term);
+                Ok(if is_blocked { Response::CannotCallBack } else { Response::Done })
             }
             RaftRequest::DigestAt(log_id) => {
                 Ok(Response::Digest(self.disk.progress.digest_at(log_id)))

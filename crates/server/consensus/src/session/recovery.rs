@@ -15,6 +15,8 @@ use crate::route::ask_leader;
 use crate::types::is_voter;
 use crate::{Error, Role};
 
+pub(super) const WORKING_DISK: &str = "its disk to catch up with the log; check that disk";
+
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const RESURVEY_INTERVAL: Duration = Duration::from_secs(1);
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(1);

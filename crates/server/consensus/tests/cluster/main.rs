@@ -12,7 +12,7 @@ use bytes::Bytes;
 use counter::{Counter, LARGE_COMMAND};
 use futures::future::join_all;
 use harness::Cluster;
-use trunkline_consensus::{DiskLog, Error, Machine, create_cluster};
+use trunkline_consensus::{DiskLog, Duties, Error, Machine, create_cluster};
 
 fn command(size_bytes: usize) -> Bytes {
     vec![7; size_bytes].into()
@@ -169,4 +169,30 @@ async fn a_batch_ends_by_the_memory_that_its_commands_take() {
         assert!(batch_lengths.iter().all(|length| *length <= 2), "{batch_lengths:?}");
     })
     .await;
+}
+
+struct HangingThreads;
+
+#[async_trait::async_trait]
+impl Duties for HangingThreads {
+    async fn probe_threads(&self) {
+        std::future::pending().await
+    }
+
+    async fn can_store(&self, _: bool) -> bool {
+        true
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_other_threads_hang_hands_over() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let first = cluster.leader().await;
+    cluster.replicas[first].consensus().set_duties(HangingThreads);
+    let replaced = async {
+        while cluster.leader().await == first {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), replaced).await.expect("it keeps the lead");
 }

@@ -71,6 +71,7 @@ use trunkline_store::BlobStore;
 use self::leading::whenever_leading;
 pub(crate) use self::objects::will_be_stored;
 pub(crate) use self::uploads::stage_overflow;
+use crate::duties::LeaderDuties;
 use crate::state::{LiveState, State, refusal_error};
 use crate::{Limits, feature_level, garbage, maintenance, seals, write_behind};
 
@@ -180,6 +181,12 @@ impl Replica {
         let mut tasks = JoinSet::new();
         tasks.spawn(threads.clone().keep_running(state.clone().keep_flushing()));
         tree_peers::start_answering(&replica);
+        let held_bytes_max = write_behind::held_bytes_max(&replica);
+        replica.log.set_duties(LeaderDuties::new(
+            state.clone(),
+            replica.store.clone(),
+            held_bytes_max,
+        ));
         for worker in replica.derived.workers() {
             let peers = tree_peers::OtherReplicas {
                 log: replica.log.clone(),

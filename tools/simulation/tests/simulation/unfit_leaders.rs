@@ -1,0 +1,104 @@
+//! A leader keeps the lead only while it can do its work, or while no other replica could.
+
+use trunkline_simulation::{StoreHealth, World};
+
+use crate::{Outcome, assert_lands, cluster};
+
+fn is_ready(world: &World, host: usize) -> bool {
+    world.status(host).unwrap().role.is_ready()
+}
+
+#[track_caller]
+fn assert_no_election_within_ms(world: &mut World, duration_ms: u64) {
+    let leader = world.leader().unwrap();
+    let before = world.status(leader);
+    world.run_for_ms(duration_ms);
+    assert_eq!((world.leader(), world.status(leader)), (Some(leader), before));
+}
+
+/// The fault lasts, and the lead moves once.
+fn is_replaced<const N: usize>(fault: fn(&mut World, usize), within_ms: u64) -> Outcome {
+    let (mut world, hosts) = cluster::<N>()?;
+    world.direct_clients_to(&hosts[1..]);
+    fault(&mut world, hosts[0]);
+    world.run_for_ms(within_ms);
+    assert_ne!(world.leader(), Some(hosts[0]));
+    assert_no_election_within_ms(&mut world, 15_000);
+    assert_lands(&mut world);
+    world.finish()
+}
+
+#[test]
+fn a_leader_that_nobody_can_call_is_replaced() -> Outcome {
+    is_replaced::<3>(World::block_calls_to, 13_000)?;
+    is_replaced::<5>(World::block_calls_to, 13_000)
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_is_replaced() -> Outcome {
+    let hang = |world: &mut World, host| world.set_disk_hanging(host, true);
+    is_replaced::<3>(hang, 7000).and(is_replaced::<5>(hang, 7000))
+}
+
+#[test]
+fn a_leader_that_alone_lacks_the_blob_store_is_replaced() -> Outcome {
+    is_replaced::<3>(World::cut_off_from_stores, 20_000)
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_is_not_ready_until_the_disk_answers() -> Outcome {
+    let (mut world, [leader, follower, ..]) = cluster::<5>()?;
+    [leader, follower].into_iter().for_each(|host| world.set_disk_hanging(host, true));
+    world.run_for_ms(20_000);
+    assert!(!is_ready(&world, leader) && !is_ready(&world, follower));
+    world.finish()
+}
+
+#[test]
+fn a_preferred_replica_gets_the_lead_only_once_it_reaches_the_blob_store() -> Outcome {
+    let (mut world, [_, preferred, _]) = cluster()?;
+    world.prefer_as_leader(preferred);
+    world.kill(preferred);
+    world.start(preferred);
+    world.settle()?;
+    world.cut_off_from_stores(preferred);
+    assert_no_election_within_ms(&mut world, 25_000);
+    world.heal();
+    world.run_until("it leads", |world| world.leader() == Some(preferred))?;
+    world.finish()
+}
+
+#[test]
+fn a_fault_that_all_replicas_share_causes_no_election() -> Outcome {
+    fn share_faults<const N: usize>() -> Outcome {
+        let (mut world, hosts) = cluster::<N>()?;
+        for health in [StoreHealth::Down, StoreHealth::Silent, StoreHealth::Flaky] {
+            world.set_store(health);
+            assert_no_election_within_ms(&mut world, 25_000);
+            world.set_store(StoreHealth::Up);
+            assert_no_election_within_ms(&mut world, 5000);
+        }
+        hosts.iter().for_each(|host| world.set_disk_hanging(*host, true));
+        assert_no_election_within_ms(&mut world, 15_000);
+        assert!(hosts.iter().all(|host| is_ready(&world, *host)));
+        for host in hosts.into_iter().rev() {
+            world.set_disk_hanging(host, false);
+            assert_no_election_within_ms(&mut world, 1000);
+        }
+        world.finish()
+    }
+    share_faults::<1>().and(share_faults::<3>())
+}
+
+/// Its only follower could not be elected without calling it.
+#[test]
+fn a_leader_that_nobody_can_call_stays_if_nobody_could_replace_it() -> Outcome {
+    let (mut world, [leader, _, dead]) = cluster()?;
+    world.kill(dead);
+    world.block_calls_to(leader);
+    world.direct_clients_to(&[leader]);
+    assert_no_election_within_ms(&mut world, 20_000);
+    assert_lands(&mut world);
+    world.start(dead);
+    world.finish()
+}
