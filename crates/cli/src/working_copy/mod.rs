@@ -128,11 +128,15 @@ impl<'a> CurrentWorkingCopy<'a> {
         let root = dormant.as_ref().map_or_else(|| root.to_owned(), |it| it.upper_folder());
         let origin = trunkline_working_copy::origin(&root)?;
         match (trunkline_working_copy::reattach(&root, trunk, &host), dormant) {
-            (Err(WorkingCopyError::BaseNotOnTrunk(..)), Some(dormant))
+            (Ok(()) | Err(WorkingCopyError::BaseNotOnTrunk(..)), Some(dormant))
                 if origin.draft.is_none() =>
             {
-                let lower = trunkline_working_copy::substitute_lost_base(&root, trunk, &host)?;
-                dormant.set_origin(&lower).map_err(Failure::from)?;
+                let lower = dormant.origin().map_err(Failure::from)?;
+                if let Some(lower) =
+                    trunkline_working_copy::substitute_lost_layers(&root, &lower, trunk, &host)?
+                {
+                    dormant.set_origin(&lower).map_err(Failure::from)?;
+                }
                 Ok(None)
             }
             (Err(WorkingCopyError::BaseNotOnTrunk(..)), None) => {

@@ -76,5 +76,5 @@ pub use working_copy::{
     ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
     PowerCutRecovery, PullOutcome, SaveOptions, SaveOutcome, WorkingCopy, WorkingCopyStatus,
     boot_id, find_root, has_unlanded_work, mark_as_overlay, mark_conflicts_reported, mark_unsynced,
-    mark_untrusted, reattach, substitute_lost_base, unobeyed_attributes,
+    mark_untrusted, reattach, substitute_lost_layers, unobeyed_attributes,
 };

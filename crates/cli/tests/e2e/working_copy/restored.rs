@@ -1,6 +1,6 @@
 //! Working copies whose cluster has been restored from a backup, and so is a new trunk.
 
-use super::{Kind, elsewhere};
+use super::{Kind, elsewhere, printed};
 use crate::backups::destroy_and_restore;
 use crate::harness::Cluster;
 
@@ -88,5 +88,95 @@ fn work_on_a_lost_base_is_replayed_even_if_it_is_unmounted_or_in_the_middle_of_a
         assert!(cluster.run(&format!("cat {name}")).ok().ends_with("8\nedit\n"));
         assert_eq!(cluster.read(&format!("{name}/new")), cluster.run("cat new").ok());
         assert_eq!(cluster.shell("trunkline cat other | wc -l").ok(), "9\n");
+    }
+}
+
+/// Runs `script` in a working copy, and restores the backup that the script has made with `back_up`.
+fn restored_after(kind: Kind, script: &str) -> Cluster {
+    crate::harness::hide_mounts_from_other_tests();
+    let cluster = kind.in_new_cluster("mkdir app; seq 20 > app/main");
+    printed(&cluster, &format!("back_up() (cd $top; quietly backup safe)\n{script}"));
+    cluster.run("daemon stop").ok();
+    destroy_and_restore(cluster, "safe")
+}
+
+#[test]
+fn a_reattach_drops_a_draft_that_has_landed_and_been_backed_out() {
+    for (shelve, unshelve) in [("true", "true"), ("quietly shelve", "quietly unshelve")] {
+        let before = "sed -i s/^3/ours/ app/main; quietly draft save -m Ours; back_up
+            elsewhere 'touch lost'; quietly pull";
+        let cluster = restored_after(Kind::Plain, &format!("{before}; {shelve}"));
+        cluster.run("submit d1").ok();
+        elsewhere(&cluster, "seq 20 > app/main");
+        let after = format!("quietly pull --reattach; {unshelve}; trunkline diff --stack");
+        assert_eq!(printed(&cluster, &after), "");
+    }
+}
+
+#[test]
+fn a_lost_land_that_was_merged_into_a_saved_commit_is_not_undone_when_it_lands_again() {
+    let before = "sed -i s/^3/ours/ app/main; quietly draft save -m Ours; back_up
+        elsewhere 'sed -i s/18/fix/ app/main'; quietly pull";
+    let after = "elsewhere 'touch new'; code pull --reattach > /dev/null
+        seq 20 | sed s/^3/ours/ > app/main; quietly pull; elsewhere 'sed -i s/18/fix/ app/main'
+        (cd ..; quietly draft rebase d1
+            quietly submit $(trunkline draft show d1 --json | grep -oE '[0-9a-f]{32}' | head -n 1))
+        quietly pull; trunkline diff --stack";
+    assert_eq!(printed(&restored_after(Kind::Plain, before), after), "");
+}
+
+#[test]
+fn an_uncommitted_move_of_a_lost_file_outlasts_a_shelf() {
+    let before = "back_up; elsewhere 'echo lost > old'; quietly pull; mv old new";
+    let after = "quietly pull --reattach; quietly shelve; quietly unshelve; quietly land -m Move
+        trunkline cat new";
+    assert_eq!(printed(&restored_after(Kind::Plain, before), after), "lost\n");
+}
+
+#[test]
+fn a_file_that_a_lost_rule_may_have_hidden_stays_hidden() {
+    let before = "back_up; elsewhere 'echo .env > .gitignore'; cd ..
+        quietly checkout part app --method plain; echo secret > part/app/.env";
+    let after = "cd ../part; mv app/main app/moved; quietly pull --reattach; quietly land -m Move
+        cd ..; trunkline ls app";
+    let landed = printed(&restored_after(Kind::Plain, before), after);
+    assert!(landed.contains("moved") && !landed.contains(".env"), "{landed}");
+}
+
+#[test]
+fn a_reattached_mount_does_not_add_a_landed_file_that_has_been_deleted() {
+    if Kind::Mount.is_possible() {
+        let before = "umask 002; echo old > debug; quietly land -m Add; back_up
+            elsewhere 'touch lost'; quietly pull; echo new > unseen";
+        let cluster = restored_after(Kind::Mount, before);
+        elsewhere(&cluster, "rm debug");
+        assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3);
+        assert_eq!(
+            printed(&cluster, "quietly resolve unseen; quietly land -m Add; ls"),
+            "app\nunseen\n"
+        );
+    }
+}
+
+#[test]
+fn an_unmounted_overlay_keeps_a_moved_folder_through_a_reattach() {
+    if Kind::Overlay.is_possible() {
+        let before = "mv app moved; quietly land -m Move; back_up; elsewhere 'touch lost'
+            quietly pull; cd ..; umount work";
+        let after = "code pull --reattach > /dev/null; cd ..; quietly checkout --resume work
+            cd work; quietly pull --reattach; ls . moved; trunkline diff";
+        let shown = printed(&restored_after(Kind::Overlay, before), after);
+        assert_eq!(shown, ".:\nmoved\n\nmoved:\nmain\n");
+    }
+}
+
+#[test]
+fn an_overlay_that_was_made_at_a_lost_land_can_be_resumed_after_its_reattach() {
+    if Kind::Overlay.is_possible() {
+        let before = "back_up; elsewhere 'touch lost'; quietly checkout ../late --method overlay";
+        let after = "cd ../late; quietly pull --reattach; echo ours > new; quietly commit -m Ours
+            cd ..; umount late; (cd late; code pull --reattach > /dev/null)
+            quietly checkout --resume late; cd late; quietly land; ls";
+        assert_eq!(printed(&restored_after(Kind::Plain, before), after), "app\nnew\n");
     }
 }

@@ -134,6 +134,16 @@ impl SavedDraft {
         self.held = Some(vec![HeldVersion { number: version.number, digest: version.digest }]);
     }
 
+    /// Forgets what pulls have merged into the saved commit. Those lands may be lost, and their absence
+    /// from the commit would then pass for an amendment.
+    pub(crate) fn forget_lost_base(&mut self, draft: Option<&Draft>) {
+        self.saved = self.saved.take().and_then(|saved| {
+            let as_saved =
+                HeldVersion { number: saved.number, digest: saved.commit.changes.digest() };
+            Some(SavedVersion { base: Some(as_saved.find_in(&draft?.versions)?.base), ..saved })
+        });
+    }
+
     /// Records the version that an unanswered save of `commit` has made, if the save has arrived.
     pub(crate) fn adopt_unanswered(&mut self, commit: &NewChangeset, draft: &Draft) {
         let Some(changes) = self.unanswered.clone() else { return };

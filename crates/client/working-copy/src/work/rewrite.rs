@@ -87,6 +87,11 @@ impl Work {
         Ok(())
     }
 
+    /// Removes those of these commits that have no edits.
+    pub(crate) fn drop_if_empty(&mut self, ids: &BTreeSet<trunkline_model::ChangeId>) {
+        self.stack.retain(|commit| !commit.edits.is_empty() || !ids.contains(&commit.change_id));
+    }
+
     /// Turns the newest commit into uncommitted edits.
     pub(crate) fn drop_commit(&mut self) {
         self.held.splice(..0, self.stack.pop().map(|commit| commit.edits));

@@ -130,6 +130,26 @@ impl WorkingCopy<'_> {
         Ok(lands)
     }
 
+    /// Like [`Self::find_lands`], for work whose base is lost. Without that base, what was sent cannot be
+    /// compared with what has landed.
+    pub(super) fn find_lands_without_base(
+        &self,
+        work: &Work,
+        to: Seq,
+    ) -> Result<BTreeMap<ChangeId, Land>> {
+        let mut lands = BTreeMap::new();
+        for commit in &work.stack {
+            let id = &commit.change_id;
+            let Some(seq) = self.host.find_change(id)?.filter(|seq| *seq <= to) else { continue };
+            let landed = outcomes_of(&self.host.changes(seq)?);
+            let mut maybe_withdrawn =
+                self.maybe_withdrawn(&self.logged_versions(id)?, &commit.edits, landed.clone())?;
+            maybe_withdrawn.retain(|path| self.origin().selection.covers(path));
+            lands.insert(id.clone(), Land { seq, landed, maybe_withdrawn, ..Land::default() });
+        }
+        Ok(lands)
+    }
+
     fn logged_versions(&self, id: &ChangeId) -> Result<LoggedVersions> {
         let (head, mut versions) = (&self.state.head, LoggedVersions::default());
         for entry in &head.log {

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use trunkline_model::{FileChange, Mode, RepoPath, Selection, Seq, TrunkId};
+use trunkline_model::{ChangeId, FileChange, FileEntry, Mode, RepoPath, Selection, Seq, TrunkId};
 
 use super::transaction::Transaction;
 use super::{PullOutcome, WorkingCopy, lock_and_load};
@@ -19,8 +19,8 @@ use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::WorkingCopyHost;
-use crate::state::{Command, LandStatus, Origin, State};
-use crate::work::{ConflictCause, Edit, Layer, TrunkMoves, Work};
+use crate::state::{Command, LandStatus, Operation, Origin, State, View};
+use crate::work::{Commit, ConflictCause, Edit, Layer, TrunkMoves, Work};
 
 impl State {
     /// A draft's files exist only on its own base.
@@ -33,7 +33,9 @@ impl State {
         (self.head.land_status, self.head.sent, self.head.has_lost_base) =
             (LandStatus::Idle, None, true);
         for (id, record) in &mut self.head.drafts {
-            record.forget_lost_versions(host.draft(id)?.as_ref(), head);
+            let draft = host.draft(id)?;
+            record.forget_lost_versions(draft.as_ref(), head);
+            record.forget_lost_base(draft.as_ref());
         }
         Ok(())
     }
@@ -56,20 +58,32 @@ pub(super) fn move_mount_to_head(
     state.save(&disk.state_folder())
 }
 
-/// Chooses what the lower layers of an unmounted overlay are to show, if `trunk` lacks its base. `upper`
-/// holds its state. Once it is mounted, [`WorkingCopy::pull_from_lost_base`] moves its work there.
-pub fn substitute_lost_base(
+/// Lets an unmounted overlay be resumed on `trunk`. `upper` holds its state, and its lower layers show
+/// `lower`. If `trunk` lacks that land, this gives what those layers are to show instead.
+///
+/// If the base is lost, [`WorkingCopy::pull_from_lost_base`] must follow once the overlay is mounted.
+pub fn substitute_lost_layers(
     upper: &Path,
+    lower: &Origin,
     trunk: TrunkId,
     host: &dyn WorkingCopyHost,
-) -> Result<Origin> {
+) -> Result<Option<Origin>> {
     let (_lock, disk, mut state) = lock_and_load(upper)?;
-    // The lower layers may already show the choice of an earlier call.
-    let chosen = state.head.substitute_base.filter(|_| state.head.origin.trunk == trunk);
-    let base = chosen.map_or_else(|| state.head.origin.fetch_head(host), Ok)?;
-    (state.head.origin.trunk, state.head.substitute_base) = (trunk, Some(base));
+    let head = &mut state.head;
+    // A moved folder points at its old name in the lower layers, so those change only if they must.
+    let substitute = if lower.is_on_trunk(host)? {
+        head.substitute_base.take_if(|chosen| *chosen != lower.base);
+        None
+    } else if head.origin.is_on_trunk(host)? {
+        // No pull follows, so the next command must look for folders that have lost their files.
+        super::mark_untrusted(upper)?;
+        Some(head.origin.base)
+    } else {
+        Some(*head.substitute_base.insert(head.origin.fetch_head(host)?))
+    };
+    head.origin.trunk = trunk;
     state.save(&disk.state_folder())?;
-    moved_to(&state.head.origin, trunk, base, host)
+    substitute.map(|base| moved_to(&state.head.origin, trunk, base, host)).transpose()
 }
 
 fn moved_to(
@@ -108,10 +122,76 @@ impl WorkingCopy<'_> {
             }
         }
         view.lacks_old_files = false;
-        self.finish_on_new_trunk(transaction)
+        // The lost base may have had such a file, or a rule that hid it.
+        let doubtful = self.unlogged_edits(&transaction, |edit| edit.old.is_none());
+        // A file that has landed from here is no work, although it may have stayed in the upper layer.
+        for (path, file) in self.landed_from_here()? {
+            let edits = &mut transaction.after.work.edits;
+            if doubtful.binary_search(&path).is_ok()
+                && edits.get(&path).is_some_and(|it| it.new == Some(file))
+            {
+                edits.remove(&path);
+                self.copy_displaced(self.origin().base, LOST_BASE, &path, file)?;
+            }
+        }
+        self.finish_on_new_trunk(transaction, doubtful)
     }
 
-    fn finish_on_new_trunk(&mut self, mut transaction: Transaction) -> Result<()> {
+    /// The files of the commits that have landed, as far as the operation log remembers them.
+    fn landed_from_here(&self) -> Result<Vec<(RepoPath, FileEntry)>> {
+        let (head, mut files) = (&self.state.head, Vec::new());
+        for entry in
+            head.log.iter().filter(|it| matches!(it.command, Command::Landed(_) | Command::Pull))
+        {
+            let Operation { before, after, .. } =
+                head.read(&self.disk.state_folder(), entry.number)?;
+            let has_left =
+                |old: &Commit| after.work.stack.iter().all(|it| it.change_id != old.change_id);
+            let edits = before.work.stack.into_iter().filter(has_left).flat_map(|it| it.edits);
+            files.extend(edits.filter_map(|(path, edit)| Some((path, edit.new?))));
+        }
+        Ok(files)
+    }
+
+    /// The paths of the snapshot's edits of one kind that no operation has seen.
+    fn unlogged_edits(
+        &self,
+        transaction: &Transaction,
+        is_of_kind: impl Fn(&Edit) -> bool,
+    ) -> Vec<RepoPath> {
+        let (logged, edits) = (self.state.view.work.paths(), transaction.before.work.edits.iter());
+        let unlogged = edits.filter(|(path, edit)| is_of_kind(edit) && !logged.contains(*path));
+        unlogged.map(|(path, _)| path.clone()).collect()
+    }
+
+    /// Takes what has landed on the new trunk out of the transaction's commits.
+    fn subtract_lands_on_new_trunk(
+        &mut self,
+        transaction: &mut Transaction,
+    ) -> Result<BTreeSet<ChangeId>> {
+        let View { work, origin, .. } = &transaction.after;
+        let lands = self.find_lands_without_base(work, origin.base)?;
+        let base = self.bases(transaction, lands.values().flat_map(|it| it.former_paths()))?.old;
+        self.subtract_lands(transaction, &base, &lands)
+    }
+
+    /// Replays the work. The uncommitted edits at the `doubtful` paths become conflicts.
+    fn finish_on_new_trunk(
+        &mut self,
+        mut transaction: Transaction,
+        mut doubtful: Vec<RepoPath>,
+    ) -> Result<()> {
+        // Once the base has moved, no later pull or `unshelve` looks at the lands up to it.
+        for (name, mut shelf) in std::mem::take(&mut transaction.after.shelves) {
+            std::mem::swap(&mut transaction.after.work, &mut shelf.work);
+            let remainders = self.subtract_lands_on_new_trunk(&mut transaction)?;
+            std::mem::swap(&mut transaction.after.work, &mut shelf.work);
+            shelf.work.drop_if_empty(&remainders);
+            // The new trunk gives other lands the numbers of the lost ones.
+            shelf.base = transaction.after.origin.base;
+            transaction.after.shelves.insert(name, shelf);
+        }
+        let remainders = self.subtract_lands_on_new_trunk(&mut transaction)?;
         let (base, work) = (self.bases(&transaction, [])?.new, &mut transaction.after.work);
         let on_lost_base = work.clone();
         // Nobody has deleted a file that was lost, so moving it only adds a file.
@@ -121,13 +201,21 @@ impl WorkingCopy<'_> {
             edit.copied_from.take_if(|source| lost.contains(source));
         }
         transaction.after.pull_start = None;
-        // The new trunk gives other lands the numbers of the lost ones.
-        for shelf in transaction.after.shelves.values_mut() {
-            shelf.base = transaction.after.origin.base;
-        }
         self.replay_with(&mut transaction, &TrunkMoves::default(), |merger| {
             merger.without_needing_the_trunk()
         })?;
+        transaction.after.work.drop_if_empty(&remainders);
+        doubtful
+            .retain(|path| transaction.after.work.uncommitted().any(|it| it.contains_key(path)));
+        if !doubtful.is_empty() {
+            let edits = transaction.after.work.layers_mut().flatten();
+            for (_, edit) in
+                edits.filter(|(path, edit)| edit.is_plain() && doubtful.binary_search(path).is_ok())
+            {
+                *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
+            }
+            self.replay(&mut transaction)?;
+        }
         // A merge takes the lines of the lost lands out of a file that has local work too.
         let merged = transaction.after.work.shown(&base);
         for FileEdit { path, old, .. } in on_lost_base.shown(&base).edits_to(&merged, &[]) {
@@ -155,20 +243,25 @@ impl WorkingCopy<'_> {
         let new_base = FileList::of_manifest(manifest.items);
         let paths = differences(&old_base, &new_base);
 
-        let edited = self.edits(&Selection::everything())?.into_iter().map(|edit| edit.path);
+        let found = self.differences(&Selection::everything())?;
+        let edited = found.edits.iter().map(|edit| edit.path.clone());
         let committed = self.state.stack_changes().into_iter().map(|change| change.path);
         let worked_on = BTreeSet::from_iter(committed.chain(edited));
         self.keep_lost_versions(paths.difference(&worked_on), &old_base)?;
-        self.store_moved_files()?;
+        self.store_moved_files(&found.edits)?;
 
         self.state.forget_what_was_lost(self.host, seq)?;
         let file_count = paths.len();
         let changes = paths.into_iter().map(|path| FileChange { file: new_base.get(&path), path });
-        let mut transaction = Transaction { base_changes: changes.collect(), ..self.begin()? };
+        let mut transaction =
+            Transaction { base_changes: changes.collect(), ..self.begin_without_lost_rules()? };
         transaction.after.origin =
             Origin { trunk, base: seq, base_id: manifest.at_id, ..self.origin().clone() };
         transaction.changes_outer_rules = true;
-        self.finish_on_new_trunk(transaction)?;
+        // A moved folder of an overlay lacks the files that the substituted lower layers lack.
+        let doubtful =
+            self.unlogged_edits(&transaction, |edit| chosen.is_some() && edit.new.is_none());
+        self.finish_on_new_trunk(transaction, doubtful)?;
         Ok(PullOutcome {
             seq,
             file_count,
@@ -204,9 +297,25 @@ impl WorkingCopy<'_> {
         Ok(transaction)
     }
 
-    /// A commit holds no copy of a file that it has only moved, and the trunk may have lost that file.
-    fn store_moved_files(&self) -> Result<()> {
+    /// Takes a snapshot. If ignore rules outside the checkout are lost, any new file may be one that they
+    /// hid, and so stays hidden. A renamed file was tracked before.
+    fn begin_without_lost_rules(&self) -> Result<Transaction> {
+        let mut found = self.differences(&Selection::everything())?;
+        let mut known = BTreeSet::new();
+        if found.lacks_rules {
+            known = self.state.view.work.paths();
+            known.extend(self.renames(&found.edits).into_iter().map(|(_, to)| to));
+            let added =
+                found.edits.iter().filter(|it| it.old.is_none() && !known.contains(&it.path));
+            found.ignored.extend(added.map(|edit| edit.path.clone()));
+        }
+        self.begin_with(found, &known.into_iter().collect())
+    }
+
+    /// The work holds no copy of a file that it has only moved, and the trunk may have lost that file.
+    fn store_moved_files(&self, edits: &[FileEdit]) -> Result<()> {
         let mut changes = self.state.stack_changes();
+        changes.extend(edits.iter().map(FileEdit::outcome));
         changes.retain(|change| change.file.is_some_and(|file| !self.contents.is_local(&file)));
         let as_new = |FileChange { path, file }| FileEdit { path, old: None, new: file };
         self.store_contents(changes.into_iter().map(as_new).collect()).map(drop)

@@ -56,7 +56,7 @@ pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
 pub use self::history::{LineSource, LocalHistory, LocalRevision};
 pub use self::land::LandOutcome;
-pub use self::lost_base::substitute_lost_base;
+pub use self::lost_base::substitute_lost_layers;
 pub use self::overlay_copy::mark_as_overlay;
 pub use self::power_cut::{PowerCutRecovery, boot_id, mark_unsynced, mark_untrusted};
 pub use self::pull::PullOutcome;

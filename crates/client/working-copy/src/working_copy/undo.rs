@@ -340,10 +340,7 @@ impl WorkingCopy<'_> {
             transaction.after.work.add_edits(own.edits);
             let remainders = self.subtract_lands(&mut transaction, &old_base, &lands)?;
             self.replay_across_renames(&mut transaction, base, &lands)?;
-            let stack = &mut transaction.after.work.stack;
-            stack.retain(|commit| {
-                !commit.edits.is_empty() || !remainders.contains(&commit.change_id)
-            });
+            transaction.after.work.drop_if_empty(&remainders);
         }
         self.finish(Command::Unshelve, transaction)?;
         self.unresolved()
