@@ -21,7 +21,7 @@ const OTHER_COPIES: &str = "Node caches erase a content at their next contact, a
 /// Erase a leaked secret from every server, for good
 ///
 /// This purges one version of a file, at every path and revision that has the same bytes. First land a
-/// change that takes it off the head and off each open branch. It can never be read or landed again.
+/// change that takes it off the head and off each open branch. The cluster then neither serves nor accepts it again.
 ///
 /// Only an administrator may purge. Replace the secret too, because others may have read it.
 #[derive(clap::Args)]

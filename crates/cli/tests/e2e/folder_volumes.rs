@@ -34,16 +34,26 @@ fn wait_until_logged(cluster: &Cluster, words: &str) {
 }
 
 #[test]
-fn a_volume_that_is_mounted_late_gets_what_has_landed_beneath_it() {
+fn an_older_copy_that_is_mounted_over_the_store_may_go_again_or_take_over() {
     if !needs::root() {
         return;
     }
     let cluster = copied_cluster(1);
     cluster.restart();
+    cluster.run("backup backup").ok();
     wait_until_dropped(&cluster, cluster.land("Beneath", &[("b", "two")]));
     cluster.shell(MOUNT).ok();
-    wait_until_dropped(&cluster, cluster.land("On the volume", &[("c", "three")]));
-    assert!(["two", "three"].iter().all(|text| cluster.path("volume").join(key_of(text)).exists()));
+    wait_until_dropped(&cluster, cluster.land("Covered", &[("c", "three")]));
+    cluster.shell(&format!("{UNMOUNT}; trunkline verify")).ok();
+
+    wait_until_dropped(&cluster, cluster.land("Beneath again", &[("d", "four")]));
+    cluster.shell(MOUNT).ok();
+    wait_until_dropped(&cluster, cluster.land("Covered again", &[("e", "five")]));
+    let repair =
+        "rm -rf scratch; trunkline restore backup --dir scratch --store cluster/cluster.toml";
+    wait_until("the copy has the newest seal", || cluster.shell(repair).code() == 0);
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.restart();
     cluster.shell(&format!("trunkline verify; {UNMOUNT}")).ok();
 }
 

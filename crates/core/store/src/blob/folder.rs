@@ -43,7 +43,7 @@ type NewFile = (String, Bytes);
 
 /// What a call gets on one of the folder's threads.
 pub(super) struct Visit<'a> {
-    /// The folder's canonical path.
+    /// A path to the folder.
     pub(super) path: &'a Path,
     pub(super) mark: &'a Mark,
     advance: &'a dyn Fn(),
@@ -112,8 +112,21 @@ impl Folder {
         }
     }
 
-    /// Every call to the file system goes through here.
+    /// Runs `work` on the blob store's folder, even if an older copy has been mounted over it.
     pub(super) async fn visit<T: Send + 'static>(
+        &self,
+        lane: &Lane,
+        work: impl FnOnce(&Visit) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let on_the_store = |visit: &Visit| match visit.mark.volume.covered_folder() {
+            Some((_open, path)) => work(&Visit { path: &path, ..*visit }),
+            None => work(visit),
+        };
+        self.visit_path(lane, on_the_store).await
+    }
+
+    /// Runs `work` on whatever the path leads to. Every call to the file system goes through here.
+    pub(super) async fn visit_path<T: Send + 'static>(
         &self,
         lane: &Lane,
         work: impl FnOnce(&Visit) -> io::Result<T> + Send + 'static,

@@ -7,6 +7,9 @@
 //!   it refuses a folder that lacks the label.
 //! - A replica holds its folder open. If a volume with a copy of the store is mounted over it, the replica
 //!   can still read the covered folder, and gives the volume every file that it lacks.
+//!
+//! A copy that lacks the newest seal may be the intended volume, or a snapshot that will go again. So the
+//! replica then stays with the covered folder, and keeps the copy fit to take over at the next start.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -32,7 +35,9 @@ pub(super) struct Volume {
     /// The note, once it has been read.
     note: Mutex<Option<Option<Arc<Note>>>>,
     /// The folder that last passed for the store, with its mount point.
-    held: Mutex<Option<(File, PathBuf)>>,
+    held: Mutex<Option<(Arc<File>, PathBuf)>>,
+    /// The held folder, while an older copy covers it.
+    covered: Mutex<Option<Arc<File>>>,
 }
 
 struct Note {
@@ -58,6 +63,11 @@ impl Volume {
             note.mount_point.display(),
             label.display()
         )))
+    }
+
+    /// The folder to use in place of the one that its path leads to, with a path that lasts while it is open.
+    pub(super) fn covered_folder(&self) -> Option<(Arc<File>, PathBuf)> {
+        self.covered.lock().clone().map(|folder| (folder.clone(), path_through(&folder)))
     }
 
     fn note_file(&self, folder: &Path) -> Option<PathBuf> {
@@ -88,16 +98,30 @@ impl Volume {
         if let Some((covered, earlier)) = &*held
             && mount_point != *earlier
             && mount_point.starts_with(earlier)
+            && covers_the_store(visit, &path_through(covered))?
         {
-            bring_up_to_date(visit, store, &path_through(covered))?;
+            let is_older = visit.mark.check_seal(visit.path).is_err();
+            if is_older && self.covered.lock().replace(covered.clone()).is_none() {
+                tracing::warn!(
+                    "an older copy is mounted over the blob store; restart the replicas to move to it"
+                );
+            }
+            let stays = self.covered.lock().is_some();
+            if is_older || !stays {
+                bring_up_to_date(visit, store, &path_through(covered))?;
+            }
+            if stays {
+                return Ok(());
+            }
         }
+        *self.covered.lock() = None;
         visit.check_mark()?;
         if identity(&opened.metadata()?) != identity(&fs::metadata(visit.path)?) {
             return Ok(());
         }
         self.label(visit.path, &mount_point)?;
         // A volume whose root is held cannot be unmounted, and no deeper mount can cover that root.
-        *held = (mount_point != visit.path).then_some((opened, mount_point));
+        *held = (mount_point != visit.path).then_some((Arc::new(opened), mount_point));
         Ok(())
     }
 
@@ -138,28 +162,29 @@ impl BlobStore {
             if let Some(folder) = &store.folder {
                 let store = store.clone();
                 let follow = move |visit: &Visit| visit.mark.volume.follow(visit, &store);
-                folder.visit(&folder.checks, follow).await?;
+                folder.visit_path(&folder.checks, follow).await?;
             }
         }
         Ok(())
     }
 }
 
-/// Copies what the folder lacks from the one that it covers, if that is the store and this is its copy.
-fn bring_up_to_date(visit: &Visit, store: &SingleStore, covered: &Path) -> io::Result<()> {
+/// Whether the covered folder is the blob store, and the visited one is a copy of it.
+fn covers_the_store(visit: &Visit, covered: &Path) -> io::Result<bool> {
     let mut is_copy = false;
     for records in [FOUNDERS, "positions"] {
         let trunks = names_in(visit, &visit.path.join(records))?;
         is_copy |= trunks.iter().any(|trunk| covered.join(records).join(trunk).is_dir());
     }
-    if !is_copy || visit.mark.check_seal(covered).is_err() {
-        return Ok(());
-    }
-    tracing::warn!("a copy of the blob store was mounted over it; adding the files that it lacks");
+    Ok(is_copy && visit.mark.check_seal(covered).is_ok())
+}
+
+fn bring_up_to_date(visit: &Visit, store: &SingleStore, covered: &Path) -> io::Result<()> {
+    // A seal vouches for the files that are older. So the seals are listed first, and copied last.
+    let seals = names_in(visit, &covered.join(FOUNDERS))?;
     let mut names = names_in(visit, covered)?;
-    names.retain(|name| name != TEMPORARY && name != "lost+found");
-    // The seals come last, because the copy is refused until it has them.
-    names.sort_by_key(|name| name == FOUNDERS);
+    names.retain(|name| ![TEMPORARY, FOUNDERS, "lost+found"].contains(&name.as_str()));
+    names.extend(seals.iter().map(|name| format!("{FOUNDERS}/{name}")));
     names.iter().try_for_each(|name| copy_missing(visit, store, covered, Path::new(name)))
 }
 
@@ -174,7 +199,8 @@ fn copy_missing(visit: &Visit, store: &SingleStore, from: &Path, name: &Path) ->
     let is_purged = object.is_some_and(|(id, _)| store.tombstones().covers(id));
     match is_purged || visit.path.join(name).try_exists()? {
         true => Ok(()),
-        false => write_named(visit.path, name, &fs::read(source)?),
+        false => if_present(fs::read(source))?
+            .map_or(Ok(()), |bytes| write_named(visit.path, name, &bytes)),
     }
 }
 
