@@ -117,12 +117,15 @@ fn a_reattach_drops_a_draft_that_has_landed_and_been_backed_out() {
 fn a_lost_land_that_was_merged_into_a_saved_commit_is_not_undone_when_it_lands_again() {
     let before = "sed -i s/^3/ours/ app/main; quietly draft save -m Ours; back_up
         elsewhere 'sed -i s/18/fix/ app/main'; quietly pull";
-    let after = "elsewhere 'touch new'; code pull --reattach > /dev/null
+    let after = "elsewhere 'touch new'; { code pull --reattach; code unshelve; } > /dev/null
         seq 20 | sed s/^3/ours/ > app/main; quietly pull; elsewhere 'sed -i s/18/fix/ app/main'
         (cd ..; quietly draft rebase d1
             quietly submit $(trunkline draft show d1 --json | grep -oE '[0-9a-f]{32}' | head -n 1))
         quietly pull; trunkline diff --stack";
-    assert_eq!(printed(&restored_after(Kind::Plain, before), after), "");
+    for last_step in ["true", "quietly shelve"] {
+        let cluster = restored_after(Kind::Plain, &format!("{before}; {last_step}"));
+        assert_eq!(printed(&cluster, after), "");
+    }
 }
 
 #[test]

@@ -189,6 +189,9 @@ impl WorkingCopy<'_> {
             shelf.work.drop_if_empty(&remainders);
             // The new trunk gives other lands the numbers of the lost ones.
             shelf.base = transaction.after.origin.base;
+            for (id, record) in shelf.drafts.iter_mut().flatten() {
+                record.forget_lost_base(self.host.draft(id)?.as_ref());
+            }
             transaction.after.shelves.insert(name, shelf);
         }
         let remainders = self.subtract_lands_on_new_trunk(&mut transaction)?;
