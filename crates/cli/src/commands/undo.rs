@@ -18,7 +18,7 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let working_copy = current.open_to_change()?;
+    let mut working_copy = current.open_to_change()?;
     let (number, text) = match args.to {
         Some(number) => (number, format!("Went back to before operation {number}.")),
         None => {

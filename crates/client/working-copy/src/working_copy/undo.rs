@@ -20,7 +20,8 @@ impl WorkingCopy<'_> {
     }
 
     /// The command that [`Self::undo`] would take back.
-    pub fn next_to_undo(&self) -> Result<LogEntry> {
+    pub fn next_to_undo(&mut self) -> Result<LogEntry> {
+        self.state.begin_log(&self.disk.state_folder())?;
         Ok(self.last_command()?.0)
     }
 
