@@ -35,9 +35,16 @@ pub fn harmless_lines(text: &str) -> String {
 
 /// An object with the field `name` if the bytes are UTF-8, and otherwise `name_base64`.
 pub fn named(name: &str, bytes: &[u8]) -> Value {
+    let mut body = json!({});
+    add_named(&mut body, name, bytes);
+    body
+}
+
+/// Adds the field of [`named`] to an object.
+pub fn add_named(body: &mut Value, name: &str, bytes: &[u8]) {
     match std::str::from_utf8(bytes) {
-        Ok(text) => json!({name: text}),
-        Err(_) => json!({format!("{name}_base64"): BASE64_STANDARD.encode(bytes)}),
+        Ok(text) => body[name] = text.into(),
+        Err(_) => body[format!("{name}_base64")] = BASE64_STANDARD.encode(bytes).into(),
     }
 }
 

@@ -5,9 +5,9 @@ use console::style;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
 use trunkline_client::Client;
-use trunkline_model::{RefName, RepoPath, Seq};
+use trunkline_model::{Layer, RefName, RepoPath, Seq};
 use trunkline_protocol::{Blame, BlameRequest, Error, NewChangeset, Summary};
-use trunkline_working_copy::{LineSource, WorkingCopyHost, short_id};
+use trunkline_working_copy::{LineSource, LocalWriter, WorkingCopyHost, short_id};
 
 use crate::context::Context;
 use crate::error::{CommandError, Result};
@@ -37,14 +37,14 @@ struct BlamedFile {
     /// Newest first.
     lands: Vec<Summary>,
     commits: Vec<NewChangeset>,
+    /// The draft or the candidate that is checked out.
+    layer: Option<Layer>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Writer {
     Land(Seq),
-    /// An index into [`BlamedFile::commits`].
-    Commit(usize),
-    Uncommitted,
+    Local(LocalWriter),
 }
 
 pub fn run(context: &Context, Args { path, at }: Args) -> Result {
@@ -74,7 +74,7 @@ async fn blame_landed_file(client: &Client, at: Seq, path: &RepoPath) -> Result<
         client.blame(BlameRequest { at, path: path.clone() }).await?;
     let text = client.read_file(file).try_collect::<Vec<_>>().await?.concat();
     let writers = lines.into_iter().map(Writer::Land).collect();
-    Ok(BlamedFile { text, writers, lands, commits: Vec::new() })
+    Ok(BlamedFile { text, writers, lands, ..BlamedFile::default() })
 }
 
 fn blame_working_file(
@@ -96,15 +96,20 @@ fn blame_working_file(
     let (text, sources) = lines.ok_or_else(missing)?;
     let writer = |source| match source {
         LineSource::Base(index) => landed.writers.get(index).copied(),
-        LineSource::Commit(index) => Some(Writer::Commit(index)),
-        LineSource::Uncommitted => Some(Writer::Uncommitted),
+        LineSource::Local(writer) => Some(Writer::Local(writer)),
     };
     let writers: Option<Vec<_>> = sources.into_iter().map(writer).collect();
     let writers = writers.ok_or_else(|| CommandError::failed("the blame has too few lines"))?;
     let used = HashSet::<_>::from_iter(writers.iter().copied());
     landed.lands.retain(|land| used.contains(&Writer::Land(land.seq)));
     let commits = working_copy.applied_commits().to_vec();
-    Ok(BlamedFile { text, writers, lands: landed.lands, commits })
+    Ok(BlamedFile {
+        text,
+        writers,
+        lands: landed.lands,
+        commits,
+        layer: working_copy.origin().draft,
+    })
 }
 
 impl BlamedFile {
@@ -116,7 +121,8 @@ impl BlamedFile {
     /// The local commits that wrote a line, with their indexes.
     fn writing_commits(&self) -> impl Iterator<Item = (usize, &NewChangeset)> {
         let commits = self.commits.iter().enumerate().rev();
-        commits.filter(|(index, _)| self.writers.contains(&Writer::Commit(*index)))
+        commits
+            .filter(|(index, _)| self.writers.contains(&Writer::Local(LocalWriter::Commit(*index))))
     }
 
     /// A line that has not landed has a `seq` of null, and names its local commit if it has one.
@@ -127,8 +133,10 @@ impl BlamedFile {
                 return NamedRevision::new(*seq, branch).add_to(line);
             }
             line["seq"] = Value::Null;
-            if let Writer::Commit(index) = writer {
+            if let Writer::Local(LocalWriter::Commit(index)) = writer {
                 line["change_id"] = json!(self.commits[*index].change_id);
+            } else if *writer == Writer::Local(LocalWriter::Layer) {
+                line["revision"] = json!(self.layer.map(|layer| layer.to_string()));
             }
             line
         };
@@ -148,10 +156,19 @@ fn print(context: &Context, file: &BlamedFile, branch: Option<&RefName>) -> Resu
         columns.insert(Writer::Land(*seq), [NamedRevision::new(*seq, branch).text(), day, name]);
     }
     for (index, commit) in file.writing_commits() {
-        columns.insert(Writer::Commit(index), [short_id(commit), "not landed".into(), "".into()]);
+        columns.insert(
+            Writer::Local(LocalWriter::Commit(index)),
+            [short_id(commit), "not landed".into(), "".into()],
+        );
     }
-    if file.writers.contains(&Writer::Uncommitted) {
-        columns.insert(Writer::Uncommitted, ["".into(), "uncommitted".into(), "".into()]);
+    let layer = file.layer.map(|layer| layer.to_string()).unwrap_or_default();
+    for (writer, id, state) in [
+        (LocalWriter::Layer, layer, "not landed"),
+        (LocalWriter::Uncommitted, String::new(), "uncommitted"),
+    ] {
+        if file.writers.contains(&Writer::Local(writer)) {
+            columns.insert(Writer::Local(writer), [id, state.into(), String::new()]);
+        }
     }
     let width = |at: usize| columns.values().map(|it| it[at].chars().count()).max().unwrap_or(0);
     let [id_width, day_width, name_width] = [0, 1, 2].map(width);

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use console::style;
 use serde_json::{Value, json};
-use trunkline_model::{FileEntry, RepoPath, RevisionName};
+use trunkline_model::{FileEntry, Mode, RepoPath, RevisionName};
 use trunkline_working_copy::{
     ContentStore, FileEdit, Rename, TEXT_BYTES_MAX, edits_between, rename_patch, stored_renames,
 };
@@ -12,6 +12,7 @@ use super::status::edit_json;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flags;
+use crate::render::add_named;
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, path_text, print_patch, select};
 
 /// Contents are fetched for this many files at a time, as the output is read.
@@ -137,9 +138,16 @@ pub fn print(
         for (from, edit) in batch {
             let patch = patch_of(from, edit)?;
             let (mut change, [added, removed]) = (edit_json(edit), line_counts(&patch));
+            let is_binary =
+                patch.split(|byte| *byte == b'\n').any(|line| line.starts_with(b"Binary files "));
             match (ui.is_json(), detail) {
-                (true, Detail::Lines) => change["patch"] = json!(String::from_utf8_lossy(&patch)),
-                (true, _) => (change["added"], change["removed"]) = (json!(added), json!(removed)),
+                (true, Detail::Lines) => add_named(&mut change, "patch", &patch),
+                (true, _) => {
+                    (change["added"], change["removed"]) = (json!(added), json!(removed));
+                    if is_binary {
+                        change["uncounted"] = true.into();
+                    }
+                }
                 (false, Detail::Lines) => print_patch(ui, &patch)?,
                 (false, _) => {
                     let added = style(format!("{:>7}", format!("+{added}"))).green();
@@ -148,7 +156,8 @@ pub fn print(
                     if **from != edit.path {
                         name = format!("{} -> {name}", path_text(from));
                     }
-                    ui.line(format_args!("{added}{removed}  {name}"))?;
+                    let remark = if is_binary { " (lines not counted)" } else { "" };
+                    ui.line(format_args!("{added}{removed}  {name}{remark}"))?;
                 }
             }
             changes.extend(ui.is_json().then_some(change));
@@ -164,7 +173,12 @@ fn with_renames_joined<'a>(
     renames: &'a [Rename],
 ) -> Vec<(&'a RepoPath, FileEdit)> {
     let old_files: HashMap<_, _> = edits.iter().map(|edit| (&edit.path, edit.old)).collect();
-    let old_names: HashMap<_, _> = renames.iter().map(|(from, to)| (to, from)).collect();
+    // Git refuses to add a file beneath the old name of a link that the same patch renames.
+    let folders: HashSet<_> = edits.iter().flat_map(|edit| edit.path.folders_above()).collect();
+    let is_link = |path| old_files[path].is_some_and(|file| file.mode == Mode::Symlink);
+    let renames =
+        renames.iter().filter(|(from, _)| !(folders.contains(from.as_bytes()) && is_link(from)));
+    let old_names: HashMap<_, _> = renames.map(|(from, to)| (to, from)).collect();
     let moved_away: HashSet<_> = old_names.values().copied().collect();
     let join = |edit: &'a FileEdit| {
         let from = old_names.get(&edit.path).copied().unwrap_or(&edit.path);

@@ -8,7 +8,8 @@ use trunkline_client::Client;
 use trunkline_model::{Change, RefName, RepoPath, RevisionName, Selection, Seq};
 use trunkline_protocol::{Freshness, LandsByRequest, LogRequest, NewChangeset, Summary};
 use trunkline_working_copy::{
-    ContentStore, FileEdit, LocalRevision, WorkingCopy, edits_between, recorded_renames, short_id,
+    ContentStore, FileEdit, LocalRevision, LocalWriter, WorkingCopy, edits_between,
+    recorded_renames, short_id,
 };
 
 use super::diff::{Detail, print_stored};
@@ -28,9 +29,9 @@ const PAGE_LANDS: usize = 1000;
 /// starts at the head. The history of a file or folder follows renames, including your own.
 ///
 /// The first argument may be a range `A..B`, which lists the lands after A up to B. Each end is a
-/// trunk number, a tag, a branch, `base` or `head`, and may be left out. Beside a `base` on a branch, `head`
-/// is the head of that branch. So `base..head` lists what a pull would bring,
-/// and `base..` lists only your local commits.
+/// trunk number, a tag, a branch, `base` or `head`, and may be left out. In a working copy of a branch, `head`
+/// is the head of that branch, unless the other end is a number or a name. So `base..head` lists what a
+/// pull would bring, and `base..` lists only your local commits.
 #[derive(clap::Args)]
 pub struct Args {
     /// List only the changes that touched one of these files or folders. In a working copy a path is
@@ -74,7 +75,9 @@ pub fn run(context: &Context, args: Args) -> Result {
         return Err(CommandError::usage("give either `--at` or the end of a range"));
     }
     let starts_here = through.is_none() && !args.at.is_given();
-    let needs_working_copy = starts_here || [&after, &through].contains(&&Some(End::Base));
+    let needs_working_copy = starts_here
+        || [&after, &through].contains(&&Some(End::Base))
+        || (after.is_none() && through == Some(End::Head));
     let current = needs_working_copy.then(|| CurrentWorkingCopy::if_inside(context));
     let current = current.transpose()?.flatten();
     let working_copy = current.as_ref().map(CurrentWorkingCopy::open).transpose()?;
@@ -106,7 +109,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
 
     printer.branch = context.branch_of(newest)?;
-    let after = context.block_on(client.last_shared(after, newest))?;
+    let after = context.block_on(client.last_shared_commit(after, newest))?;
 
     context.ui.page();
     let is_committed = !commits.is_empty();
@@ -204,8 +207,8 @@ fn follow_local_commits(
     let mut commits = TouchedCommits::new();
     for path in paths {
         let history = working_copy.local_history(path)?;
-        for LocalRevision { commit, path, source, .. } in history.revisions {
-            let Some(index) = commit else { continue };
+        for LocalRevision { writer, path, source, .. } in history.revisions {
+            let LocalWriter::Commit(index) = writer else { continue };
             commits.entry(index).or_default().extend(source.into_iter().chain([path]));
         }
         *path = history.base_path;

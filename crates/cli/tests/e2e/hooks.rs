@@ -335,3 +335,25 @@ fn a_watch_and_a_hook_find_their_path_on_any_page_of_a_land() {
     let next = || serde_json::from_str::<Value>(&watch.next_line()).unwrap()["seq"].take();
     assert_eq!([next(), next()], [2, 4]);
 }
+
+#[test]
+fn a_checks_event_names_the_files_that_were_tested() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("a", "1")]);
+    cluster.run("branch create release").ok();
+    let (receiver, admin) = (Receiver::start(200), Person::admin(&cluster));
+    receiver.add_to(&cluster, "--on check_started,checked");
+    let on_branch = json!({"branch": "release", "base": 0});
+    admin.save("fix", &[("b", "1")]);
+    admin.save_with("hotfix", &[("b", "1")], on_branch.clone()).ok();
+    cluster.land("Later", &[("a", "2")]);
+    admin.land_with("later", &[("a", "3")], on_branch).ok();
+    admin.act("fix", "check", json!({"name": "test", "at": "2+d1", "running": true})).ok();
+    for (id, at) in [("fix", "2+d1"), ("fix", "1+d1"), ("hotfix", "release@1+d2")] {
+        admin.check(id, "test", at, true).ok();
+    }
+    receiver.expect(&["check_started 2+d1", "checked 2+d1", "checked d1", "checked release@1+d2"]);
+    let refs =
+        Value::from_iter(receiver.events(4).iter().map(|it| it["data"]["revision_ref"].clone()));
+    assert_eq!(refs, json!([null, null, "refs/drafts/d1", null]));
+}

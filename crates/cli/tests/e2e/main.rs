@@ -24,6 +24,7 @@ mod garage;
 mod garbage;
 mod git;
 mod git_gateway;
+mod history_answers;
 mod hooks;
 mod house_rules;
 mod http_api;

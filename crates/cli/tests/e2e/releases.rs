@@ -417,3 +417,29 @@ fn picking_or_backing_out_a_rename_moves_the_branchs_own_edits_along() {
         trunkline backout rel@2 >&2; grep -H [a-z] *";
     assert_eq!(cluster.shell(backout).ok(), "old:branch\nold:later\n");
 }
+
+#[test]
+fn a_retry_on_a_branch_gets_its_number_whatever_its_base() {
+    let cluster = cluster_with_branch(Cluster::small());
+    let ada = Person::named(&cluster, "ada");
+    for base in [0, 1, 9] {
+        expect_landed(
+            ada.land_with("fix", &[("lib/a", "-"), ("old/run", "new")], on_branch(base)),
+            1,
+        );
+    }
+    ada.land_with("fix", &[("old/run", "other")], on_branch(1)).refused(409, "change_id_reused");
+}
+
+#[test]
+fn a_branch_with_an_accent_can_be_read_over_http() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("lib/a", "one\n")]);
+    cluster.run("branch create zürich").ok();
+    for page in ["file/NAME/lib/a", "tree/NAME/lib", "log/NAME/lib", "diff/0/NAME/lib"] {
+        let address = format!("/v1/{}", page.replace("NAME", "z%C3%BCrich"));
+        let answer =
+            String::from_utf8(cluster.curl("cache-1", &address, &["--include"]).body).unwrap();
+        assert!(answer.contains("trunkline-revision: z%C3%BCrich@0"), "{answer}");
+    }
+}

@@ -13,8 +13,8 @@ use trunkline_protocol::wire::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
     GitIndexReply, GitIndexRequest, HookChange, HookList, LandRequest, LandsByRequest, LogRequest,
-    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, RequestId, Result,
-    Revocations, SearchPage, SearchRequest, SignInReply, SignInRequest, Status, Summary,
+    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, ReleaseQuery, RequestId,
+    Result, Revocations, SearchPage, SearchRequest, SignInReply, SignInRequest, Status, Summary,
 };
 
 use crate::Client;
@@ -188,13 +188,33 @@ impl Client {
         self.note_seen(found.unwrap_or_default(), Ok(found))
     }
 
-    /// The land whose Git commit id starts with these digits. The trunk itself knows the whole ids of
-    /// imported commits. Any other id is looked up by the first Git gateway that answers.
+    /// The land whose Git commit id starts with these digits, on the trunk if it has landed there. The
+    /// replicas know the ids of imported commits, and a Git gateway knows the others.
     pub async fn find_git_commit(&self, digits: &str) -> Result<Option<Seq>> {
-        let imported = ChangeId::new(format!("{}{digits}", NewChangeset::GIT_ID_PREFIX))?;
-        if let Some(seq) = self.find_change(imported, Freshness::Known).await? {
+        // This much can be answered without a quorum.
+        let on_trunk = ChangeId::new(format!("{}{digits}", NewChangeset::GIT_ID_PREFIX))?;
+        if let Some(seq) = self.find_change(on_trunk, Freshness::Known).await? {
             return Ok(Some(seq));
         }
+        let imported = match self.releases(ReleaseQuery::FindImported(digits.to_owned())).await {
+            Err(error) if error.code == ErrorCode::Unsupported => None,
+            answer => answer?.land,
+        };
+        let Some(imported) = imported else { return self.ask_gateways_for(digits).await };
+        if digits.len() < trunkline_model::GIT_COMMIT_ID_BYTES {
+            match self.ask_gateways_for(digits).await {
+                Ok(Some(other)) if other != imported => {
+                    return Err(Error::ambiguous_git_id(digits));
+                }
+                Err(error) if error.code == ErrorCode::Invalid => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(Some(imported))
+    }
+
+    /// Has the first Git gateway that answers look up a commit.
+    async fn ask_gateways_for(&self, digits: &str) -> Result<Option<Seq>> {
         let mut answer = Ok(None);
         for url in self.status().await?.git_gateways.unwrap_or_default() {
             // A proxy connects only to the configured nodes.

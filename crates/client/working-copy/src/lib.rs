@@ -73,8 +73,9 @@ pub use state::{
 pub use trunkline_git_format::attributes::NeededConversion;
 pub use work::short_id;
 pub use working_copy::{
-    ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, MarkerPolicy,
-    PowerCutRecovery, PullOutcome, SaveOptions, SaveOutcome, WorkingCopy, WorkingCopyStatus,
-    boot_id, find_root, has_unlanded_work, mark_as_overlay, mark_conflicts_reported, mark_unsynced,
-    mark_untrusted, reattach, substitute_lost_layers, unobeyed_attributes,
+    ConflictKind, DraftStatus, LandOutcome, LineSource, LocalHistory, LocalRevision, LocalWriter,
+    MarkerPolicy, PowerCutRecovery, PullOutcome, SaveOptions, SaveOutcome, WorkingCopy,
+    WorkingCopyStatus, boot_id, find_root, has_unlanded_work, mark_as_overlay,
+    mark_conflicts_reported, mark_unsynced, mark_untrusted, reattach, substitute_lost_layers,
+    unobeyed_attributes,
 };

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 
 use ignore::overrides::{Override, OverrideBuilder};
 use trunkline_model::{RepoPath, Selection};
@@ -17,17 +18,9 @@ pub(crate) struct PathFilter {
 
 impl PathFilter {
     pub(crate) fn new(query: &SearchQuery) -> Result<Self> {
-        if query.globs.iter().map(|glob| glob.len() + 1).sum::<usize>() > GLOBS_BYTES_MAX {
-            return Err(Error::invalid("the globs have over 16 KiB together; give fewer"));
-        }
-        let invalid = |cause: ignore::Error| Error::invalid(cause.to_string());
-        let mut globs = OverrideBuilder::new(".");
-        for glob in &query.globs {
-            globs.add(glob).map_err(invalid)?;
-        }
         Ok(PathFilter {
             selection: query.selection.clone(),
-            globs: globs.build().map_err(invalid)?,
+            globs: compile(&query.globs, Path::new("."))?,
             glob_folder: query.glob_folder.clone(),
         })
     }
@@ -49,4 +42,32 @@ impl PathFilter {
         let relative = beneath.and_then(|rest| rest.strip_prefix(b"/")).unwrap_or(path);
         self.globs.matched(OsStr::from_bytes(relative), is_folder).is_ignore()
     }
+}
+
+/// Globs that are matched against paths as a user types them, such as `../lib/a`.
+pub struct TypedPathFilter(Override);
+
+impl TypedPathFilter {
+    /// An absolute path inside `current_folder` counts as relative to that folder.
+    pub fn new(globs: &[String], current_folder: &Path) -> Result<Self> {
+        compile(globs, current_folder).map(TypedPathFilter)
+    }
+
+    /// Whether a walk from `start` reaches the file at `path`.
+    pub fn allows(&self, start: &Path, path: &Path) -> bool {
+        let mut walked = path.ancestors().take_while(|above| *above != start);
+        !walked.any(|step| self.0.matched(step, step != path).is_ignore())
+    }
+}
+
+fn compile(globs: &[String], folder: &Path) -> Result<Override> {
+    if globs.iter().map(|glob| glob.len() + 1).sum::<usize>() > GLOBS_BYTES_MAX {
+        return Err(Error::invalid("the globs have over 16 KiB together; give fewer"));
+    }
+    let invalid = |cause: ignore::Error| Error::invalid(cause.to_string());
+    let mut builder = OverrideBuilder::new(folder);
+    for glob in globs {
+        builder.add(glob).map_err(invalid)?;
+    }
+    builder.build().map_err(invalid)
 }

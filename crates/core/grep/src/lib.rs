@@ -13,6 +13,7 @@ mod gram_query;
 mod lines;
 
 pub use file_grams::{FileGrams, passes_word_filter};
+pub use globs::TypedPathFilter;
 pub use gram::Gram;
 pub use gram_query::{GramQuery, RequiredGrams};
 pub use lines::{Grep, LineWindow, Scanned};

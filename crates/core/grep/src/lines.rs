@@ -7,6 +7,7 @@ use grep_regex::{RegexMatcher, RegexMatcherBuilder};
 use grep_searcher::{
     BinaryDetection, Searcher, SearcherBuilder, Sink, SinkContext, SinkMatch, sinks,
 };
+use regex_syntax::ast::parse::Parser;
 use trunkline_model::RepoPath;
 use trunkline_protocol::{Error, FoundLine, Result, SearchQuery};
 
@@ -16,6 +17,8 @@ use crate::gram_query::RequiredGrams;
 const PATTERN_BYTES_MAX: usize = 16 << 10;
 /// The time to match one byte can grow with the compiled size. This allows about `\w{200}`.
 const COMPILED_BYTES_MAX: usize = 10 << 20;
+/// The two bytes `\w` stand for several hundred ranges of letters.
+const PARSED_BYTES_PER_PATTERN_BYTE: usize = 8 << 10;
 /// Each thread of a search may keep this much of the states that it has computed.
 const STATE_CACHE_BYTES: usize = 16 << 20;
 const CONTEXT_LINES_MAX: u32 = 10_000;
@@ -88,6 +91,7 @@ impl Grep {
                 "ask for at most {CONTEXT_LINES_MAX} lines of context"
             )));
         }
+        let query = &SearchQuery { pattern: enclosable_pattern(query)?.into(), ..query.clone() };
         let matcher = RegexMatcherBuilder::new()
             .multi_line(true)
             .line_terminator(Some(b'\n'))
@@ -98,7 +102,7 @@ impl Grep {
             .size_limit(COMPILED_BYTES_MAX)
             .dfa_size_limit(STATE_CACHE_BYTES)
             .build(&query.pattern)
-            .map_err(|cause| Error::invalid(format!("the pattern cannot be used: {cause}")))?;
+            .map_err(unusable_pattern)?;
         let mut searcher = searcher();
         let context_lines = if query.names_only { 0 } else { query.context_lines as usize };
         searcher.before_context(context_lines).after_context(context_lines);
@@ -129,9 +133,41 @@ impl Grep {
         file: &mut dyn Read,
         window: LineWindow,
     ) -> io::Result<Scanned> {
+        self.scan_short_lines(path, file, window, LINE_BYTES_MAX)
+    }
+
+    /// Like [`Self::scan`]. Fails with [`io::ErrorKind::OutOfMemory`] if a line and the context before it
+    /// have more than `bytes_max` bytes.
+    pub fn scan_short_lines(
+        &self,
+        path: &RepoPath,
+        file: &mut dyn Read,
+        window: LineWindow,
+        bytes_max: usize,
+    ) -> io::Result<Scanned> {
         let mut collector = Collector { grep: self, path, window, scanned: Scanned::default() };
-        self.searcher.build().search_reader(&self.matcher, file, &mut collector)?;
-        Ok(collector.scanned)
+        let mut file = WatchedFile { file, has_failed: false };
+        let mut searcher =
+            self.searcher.clone().heap_limit(Some(bytes_max.min(LINE_BYTES_MAX))).build();
+        match searcher.search_reader(&self.matcher, &mut file, &mut collector) {
+            // Neither the matcher nor the collector fails, so the searcher has reached its limit.
+            Err(cause) if !file.has_failed => {
+                Err(io::Error::new(io::ErrorKind::OutOfMemory, cause))
+            }
+            outcome => outcome.map(|()| collector.scanned),
+        }
+    }
+
+    /// The most memory that [`Self::scan`] takes for a file of this size. The buffer for a line triples
+    /// as it grows, and a line that is found is copied.
+    pub fn scan_bytes(file_bytes: u64) -> usize {
+        let line_bytes = file_bytes.min(LINE_BYTES_MAX as u64) as usize;
+        (3 * line_bytes).min(LINE_BYTES_MAX) + line_bytes
+    }
+
+    /// About the most memory that [`Self::new`] takes to parse a query.
+    pub fn compile_bytes(query: &SearchQuery) -> usize {
+        query.pattern.len().min(PATTERN_BYTES_MAX) * PARSED_BYTES_PER_PATTERN_BYTE
     }
 
     /// Wraps a file for [`Self::scan`], so that `check` can end a costly search inside a long line.
@@ -155,10 +191,37 @@ impl Grep {
     }
 }
 
+/// The matcher puts a pattern inside a group before it parses it. That would mend the unbalanced `a)(b`,
+/// and a final comment would swallow the group's end. So this parses the pattern alone, and cuts off such a comment.
+fn enclosable_pattern(SearchQuery { pattern, is_literal, .. }: &SearchQuery) -> Result<&str> {
+    if *is_literal {
+        return Ok(pattern);
+    }
+    let parsed = Parser::new().parse_with_comments(pattern).map_err(unusable_pattern)?;
+    let last = parsed.comments.last().filter(|comment| comment.span.end.offset == pattern.len());
+    Ok(last.map_or(pattern, |comment| &pattern[..comment.span.start.offset]))
+}
+
+fn unusable_pattern(cause: impl std::fmt::Display) -> Error {
+    Error::invalid(format!("the pattern cannot be used: {cause}"))
+}
+
 fn searcher() -> SearcherBuilder {
     let mut searcher = SearcherBuilder::new();
     searcher.binary_detection(BinaryDetection::quit(0)).heap_limit(Some(LINE_BYTES_MAX));
     searcher
+}
+
+/// Tells the errors of a file from those of the searcher that reads it.
+struct WatchedFile<'a> {
+    file: &'a mut dyn Read,
+    has_failed: bool,
+}
+
+impl Read for WatchedFile<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer).inspect_err(|_| self.has_failed = true)
+    }
 }
 
 struct InterruptibleFile<'a, R, C> {

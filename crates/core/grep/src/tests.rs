@@ -13,7 +13,8 @@ fn may_match(grep: &Grep, mut file: &[u8]) -> bool {
 
 #[test]
 fn grams_keep_each_file_that_matches_and_rule_out_a_similar_one() {
-    let cases: [(&str, &[u8], &str); 11] = [
+    let cases: [(&str, &[u8], &str); 12] = [
+        ("(?x) nee dle # a comment", b"a needle", "nee dle"),
         ("needle", b"a needle", "need\nle"),
         ("needle", b"\xef\xbb\xbfneedle", "noodle"),
         ("abc", b"\xff\xfea\0b\0c\0", "ab\0c"),
@@ -43,7 +44,7 @@ fn a_file_is_searchable_unless_its_first_buffer_is_binary() {
 #[test]
 fn wrong_and_oversized_queries_are_refused() {
     let deep = format!("{}a{}", "(".repeat(5000), ")".repeat(5000));
-    for pattern in ["(", "a\nb", r"\x00", r"(\w{100}){100}", &"a".repeat(20_000), &deep] {
+    for pattern in ["(", "a)(b", "a\nb", r"\x00", r"(\w{100}){100}", &"a".repeat(20_000), &deep] {
         let error = Grep::new(&SearchQuery::new(pattern)).err().unwrap();
         assert!(error.message.starts_with("the pattern"), "{error}");
     }
@@ -64,4 +65,14 @@ fn a_search_can_be_ended_inside_one_long_line() {
         grep.scan(&RepoPath::root(), &mut file, LineWindow::ALL).unwrap_err().to_string(),
         "too slow"
     );
+}
+
+#[test]
+fn a_line_that_outgrows_its_memory_is_told_from_other_failures() {
+    let (grep, line) = (Grep::new(&SearchQuery::new("b")).unwrap(), "a".repeat(200_000) + "b\n");
+    let scan = |mut file: &[u8], bytes_max| {
+        grep.scan_short_lines(&RepoPath::root(), &mut file, LineWindow::ALL, bytes_max)
+    };
+    assert_eq!(scan(line.as_bytes(), 100_000).unwrap_err().kind(), std::io::ErrorKind::OutOfMemory);
+    assert_eq!(scan(line.repeat(5).as_bytes(), 300_000).unwrap().lines.len(), 5);
 }

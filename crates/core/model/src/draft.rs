@@ -506,6 +506,31 @@ pub enum DraftEventKind {
     },
 }
 
+impl DraftEventKind {
+    /// The files that the event is about, unless they are those of the event's version.
+    pub fn revision(&self) -> Option<Revision> {
+        match self {
+            Self::Run { at, .. }
+            | Self::CheckStarted(CheckRun { at, .. })
+            | Self::Checked(CheckResult { at, .. }) => Some(*at),
+            Self::Candidate(candidate) => Some(Revision::Candidate(candidate.number)),
+            Self::Saved
+            | Self::Rebased
+            | Self::Voted { .. }
+            | Self::Commented(_)
+            | Self::Resolved { .. }
+            | Self::SubmitWaiting
+            | Self::SubmitCancelled { .. }
+            | Self::Landed { .. }
+            | Self::Abandoned
+            | Self::Renewed { .. }
+            | Self::Queued { .. }
+            | Self::Dequeued { .. }
+            | Self::ReviewRequested { .. } => None,
+        }
+    }
+}
+
 /// The stored form of a renewal is that of a save with one field.
 mod renewal_as_save {
     use minicbor::encode::Write;

@@ -3,6 +3,7 @@
 //! The caller reads the texts and compares their lines, because a server and a client bound that work
 //! in different ways.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::{FileEntry, Mode, RepoPath};
@@ -56,6 +57,11 @@ impl FilePatch<'_> {
             }
             Some([old, new]) if old == new => {}
             Some([old, new]) => {
+                if self.old.and(self.new).is_some_and(|file| file.mode == Mode::Gitlink) {
+                    // No other line of this header says that the path is a submodule.
+                    patch.extend([b"index ", old, b"..", new, b" 160000\n"].concat());
+                }
+                let (old, new) = (&*shown_text(self.old, old), &*shown_text(self.new, new));
                 for (mark, name) in ["--- ", "+++ "].into_iter().zip(self.names()) {
                     // Without the tab, `patch` takes a space for the name's end.
                     let end: &[u8] = if name.contains(&b' ') { b"\t\n" } else { b"\n" };
@@ -106,6 +112,14 @@ impl FilePatch<'_> {
             header.extend([b"rename from ", &from[..], b"\nrename to ", &to, b"\n"].concat());
         }
         header
+    }
+}
+
+/// Git shows the link to a submodule as one line of text.
+fn shown_text(file: Option<FileEntry>, content: &[u8]) -> Cow<'_, [u8]> {
+    match file.map(|file| file.mode) {
+        Some(Mode::Gitlink) => [b"Subproject commit ", content, b"\n"].concat().into(),
+        _ => content.into(),
     }
 }
 

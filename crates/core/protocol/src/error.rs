@@ -265,6 +265,11 @@ impl Error {
         Error::new(ErrorCode::Purged, message)
     }
 
+    /// The error for an abbreviation that fits more than one Git id.
+    pub fn ambiguous_git_id(digits: &str) -> Self {
+        Self::invalid(format!("several Git ids start with {digits}; give more digits"))
+    }
+
     /// The caller builds on a land that this trunk does not have.
     pub fn lost_base(base: Seq) -> Self {
         let message = format!(

@@ -27,6 +27,10 @@ pub enum ReleaseQuery {
     /// The number that a change id landed as on a branch.
     #[n(5)]
     FindChange(#[n(0)] BranchNumber, #[n(1)] ChangeId),
+    /// The first land of the imported commit whose Git id starts with these digits. The trunk comes
+    /// before the branches.
+    #[n(6)]
+    FindImported(#[n(0)] String),
 }
 
 /// A change to the branches and tags.

@@ -114,6 +114,10 @@ pub struct SearchPage {
     /// The cursor for the next page, or `None` if the search is complete.
     #[n(2)]
     pub next: Option<SearchCursor>,
+    /// The first few of this page's files that could not be searched, because they are purged. They are
+    /// named whatever the pattern is, so that the answer confirms no guess at a secret.
+    #[n(3)]
+    pub purged: Option<Vec<RepoPath>>,
 }
 
 /// A file in which the pattern matches.

@@ -10,6 +10,7 @@
 //! Every call may block. An error of kind `InvalidData` means damage, and the database must be
 //! replaced. After any other error the disk may recover.
 
+mod commit_chain;
 mod disk;
 
 use std::io::{self, ErrorKind};
@@ -130,6 +131,13 @@ impl Database {
         let engine = folder.open(generation)?;
         let files = Files { folder: folder.clone(), generation, are_kept: AtomicBool::new(true) };
         Ok(Database { engine, files })
+    }
+
+    /// Like [`Self::open`], for a database of one table that must count as damaged if it has lost any
+    /// but its newest commits. The keys that start with 0xff are reserved.
+    pub fn open_chained(folder: &Arc<dyn Folder>, generation: u64) -> io::Result<Self> {
+        let Database { engine, files } = Self::open(folder, generation)?;
+        Ok(Database { engine: Box::new(commit_chain::CommitChain::verify(engine)?), files })
     }
 
     /// The database's number in its folder.

@@ -1,7 +1,8 @@
 //! The database that holds all derived data, divided into a key space for each kind.
 //!
 //! Nothing here is synced. A cursor is written after the rows that it covers, and a crash can only
-//! undo the newest commits, so a cursor never claims rows that are missing.
+//! undo the newest commits, so a cursor never claims rows that are missing. A database that has lost
+//! older commits does not open.
 
 use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -44,7 +45,7 @@ impl Weighter<Vec<u8>, Bytes> for RowWeight {
 
 impl DerivedStore {
     pub(crate) fn open(folder: &Arc<dyn Folder>, generation: u64) -> io::Result<Arc<Self>> {
-        let database = Database::open(folder, generation)?;
+        let database = Database::open_chained(folder, generation)?;
         let options = OptionsBuilder::new()
             .estimated_items_capacity(RECENT_ROWS_BYTES as usize / 256)
             .weight_capacity(RECENT_ROWS_BYTES)
@@ -70,6 +71,7 @@ impl DerivedStore {
 
     pub(crate) fn key_space(self: &Arc<Self>, kind: Kind) -> KeySpace {
         assert_ne!(kind.key_space, CURSORS, "{} takes the cursors' key space", kind.name);
+        assert_ne!(kind.key_space, u8::MAX, "{} takes the database's own keys", kind.name);
         KeySpace { store: self.clone(), kind }
     }
 

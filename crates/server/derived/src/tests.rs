@@ -1,12 +1,14 @@
 //! Runs derivation one step at a time, so that a test can stop it after any step.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Bound::Unbounded;
 use std::sync::atomic::AtomicUsize;
 
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
+use trunkline_database::Durability;
 use trunkline_model::{
     Change, ChangeId, Changes, Checkpoint, FileChange, Header, Mode, Timestamp, derive,
     net_changes, pack_content,
@@ -481,4 +483,23 @@ async fn a_copied_tree_that_the_lands_contradict_is_discarded_and_not_copied_aga
     }
     assert_eq!(derived.current().generation(), 1);
     assert_every_tree_is_whole(&derived, &history, 7);
+}
+
+#[test]
+fn a_store_that_has_lost_its_first_commits_is_derived_again() {
+    let (folder, trunk) = (TempDir::new().unwrap(), Trunk::with_lands(64));
+    run_until_idle(&open(&folder), &trunk);
+    let whole = history(&open(&folder), "shared");
+
+    // This takes the path history and the first commit's marker, and leaves the cursors.
+    let engine = derived_folder(folder.path().into()).open(0).unwrap();
+    let keys = || engine.scan(0, (Unbounded, Unbounded)).map(|row| row.unwrap().0);
+    let mut lost = Vec::from_iter(keys().filter(|key| key[0] == path_history::KIND.key_space));
+    lost.extend(keys().find(|key| key[0] == u8::MAX));
+    engine.commit(&mut lost.iter().map(|key| (0, &key[..], None)), Durability::Synced).unwrap();
+    drop(engine);
+
+    let derived = open(&folder);
+    run_until_idle(&derived, &trunk);
+    assert_eq!((whole.len(), history(&derived, "shared")), (64, whole));
 }

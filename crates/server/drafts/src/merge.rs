@@ -46,6 +46,11 @@ pub(crate) struct MergedStack {
     pub(crate) unapproved_paths: Vec<RepoPath>,
 }
 
+/// What a message calls the place where a draft on this tree would land.
+fn destination(tree: &View) -> &'static str {
+    if tree.seq().is_on_branch() { "its branch" } else { "the trunk" }
+}
+
 /// Fails with `conflict` unless every draft merges cleanly.
 pub(crate) async fn merge_stack(
     host: &dyn Host,
@@ -74,7 +79,7 @@ pub(crate) async fn merge_stack(
             if error.code != ErrorCode::Invalid {
                 return error;
             }
-            let message = format!("the draft no longer fits the trunk: {error}");
+            let message = format!("the draft no longer fits {}: {error}", destination(onto));
             Error { paths: error.paths, ..Error::new(ErrorCode::Conflict, message) }
         })?;
         merged_tree = Some(with_changes(tree, changes.iter()));
@@ -175,8 +180,9 @@ impl Merger<'_> {
                  copy, pull, resolve the conflicts and save it again",
                 draft.reviewed.record.id.as_str(),
                 match draft.reviewed.version.parent {
-                    Some(_) => "what now lies beneath it, in drafts or on the trunk",
-                    None => "the trunk",
+                    Some(_) =>
+                        format!("what now lies beneath it, in drafts or on {}", destination(tree)),
+                    None => destination(tree).into(),
                 }
             );
             return Err(Error { paths: conflicts, ..Error::new(ErrorCode::Conflict, message) });

@@ -1,6 +1,5 @@
 //! Finds the land behind a Git commit id.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trunkline_git_format::GitId;
@@ -15,6 +14,7 @@ use crate::{GitGateway, Payer};
 impl GitGateway {
     /// The land whose commit id starts with these digits, in the trunk's repository or in a folder's
     /// repository that this gateway has served. The id that a commit was pushed with counts too.
+    /// Of a commit that has landed more than once, this gives the trunk's land, or else the oldest branch's.
     pub(crate) async fn find_commit(&self, payer: &Payer, digits: &str) -> Result<Option<Seq>> {
         let bounds = [format!("{digits:0<40}"), format!("{digits:f<40}")];
         let [Some(first), Some(last)] = bounds.map(|id| GitId::from_hex(id.as_bytes())) else {
@@ -25,7 +25,7 @@ impl GitGateway {
             payer.compute(move || {
                 let mut commits = store.commits_between(first, last)?;
                 // The commit of a draft or a candidate stands for no land.
-                commits.retain(|commit| !is_of_layer(commit.position));
+                commits.retain(|(_, commit)| !is_of_layer(commit.position));
                 Ok(commits)
             })
         };
@@ -38,16 +38,21 @@ impl GitGateway {
         if let Some(trunk) = trunk {
             commits.extend(search_trunk(trunk).await?);
         }
-        if commits.is_empty() {
-            commits = search_trunk(self.open_current(payer, &RepositoryName::Trunk).await?).await?;
+        if commits.iter().all(|(_, commit)| commit.seq.is_on_branch()) {
+            let (trunk, catalog) = futures::try_join!(
+                self.open_current(payer, &RepositoryName::Trunk),
+                self.catalog(payer)
+            )?;
+            // A branch's commits are derived only when somebody asks for them.
+            self.release_refs(payer, &trunk, catalog).await?;
+            commits.extend(search_trunk(trunk).await?);
         }
-        let lands: BTreeSet<Seq> = commits.iter().map(|commit| commit.seq).collect();
-        if lands.len() > 1 {
-            return Err(Error::invalid(format!(
-                "several Git ids start with {digits}; give more digits"
-            )));
+        let Some((id, commit)) = commits.iter().min_by_key(|(_, commit)| commit.seq) else {
+            return Ok(None);
+        };
+        if commits.iter().any(|(other, _)| other != id) {
+            return Err(Error::ambiguous_git_id(digits));
         }
-        let Some(commit) = commits.first() else { return Ok(None) };
         if commit.seq.is_on_branch() {
             return Ok(Some(commit.seq));
         }

@@ -143,19 +143,20 @@ impl EventReader<'_> {
             }
             (None, _) => return Ok(None),
         };
-        let layer = match &event.kind {
-            DraftEventKind::Run { at, .. } => at.layer(),
-            DraftEventKind::Checked(result) => result.at.layer(),
-            DraftEventKind::Candidate(candidate) => Some(Layer::Candidate(candidate.number)),
-            _ => None,
+        let revision = match event.kind.revision() {
+            Some(Revision::Over(seq, number)) if self.version(number)?.base == seq => {
+                Revision::Draft(number)
+            }
+            Some(revision) => revision,
+            None => Revision::Draft(event.version),
         };
-        let layer = layer.unwrap_or(Layer::Draft(event.version));
+        let layer = revision.layer().unwrap_or(Layer::Draft(event.version));
         data["paths"] = json!(paths);
         data["change_count"] = json!(version.change_count);
         data["message"] = json!(version.message);
         data["ref"] = json!(layer.git_ref());
         let data =
-            with_revision(data, layer.into(), branch_name(tables, version.base.branch())?.as_ref());
+            with_revision(data, revision, branch_name(tables, version.base.branch())?.as_ref());
         Ok(Some(Event { kind, time: event.time, data }))
     }
 
@@ -218,11 +219,15 @@ impl EventReader<'_> {
     }
 }
 
-/// Adds the revision, and a Git ref that never names anything else.
+/// Adds the revision, and a Git ref that never names anything else. A version that is laid over another
+/// number than its base has no such ref.
 fn with_revision(mut data: Value, revision: Revision, branch: Option<&RefName>) -> Value {
-    let text = revision.text_on(branch.filter(|_| revision.layer().is_none()));
-    let land_ref = || format!("{}{text}", Revision::LAND_REFS);
-    data["revision_ref"] = json!(revision.layer().map_or_else(land_ref, Layer::git_ref));
+    let text = revision.text_on(branch.filter(|_| revision.trunk_seq().is_on_branch()));
+    match (revision.stated_seq(), revision.layer()) {
+        (_, None) => data["revision_ref"] = json!(format!("{}{text}", Revision::LAND_REFS)),
+        (None, Some(layer)) => data["revision_ref"] = json!(layer.git_ref()),
+        (Some(_), Some(_)) => {}
+    }
     data["revision"] = json!(text);
     if let Some(branch) = branch {
         data["branch"] = json!(branch);

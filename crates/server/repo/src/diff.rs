@@ -2,7 +2,8 @@
 //!
 //! The diff library cannot be interrupted, and its time and memory grow faster than its input. So it
 //! is given a window of each text at a time. Texts that differ within one window, as nearly all do,
-//! get the library's diff unchanged. Longer texts get a correct diff that may not be the shortest.
+//! get the library's diff unchanged. Longer texts are first cut at lines that both have, so that the
+//! windows stay in step. They get a correct diff that may not be the shortest.
 
 use std::ops::Range;
 
@@ -10,6 +11,8 @@ pub use gix_imara_diff::Hunk;
 use gix_imara_diff::{Algorithm, Diff, InternedInput};
 use trunkline_admission::Budget;
 use trunkline_protocol::Result;
+
+use crate::diff_anchors::anchors;
 
 /// Comparing this many lines takes well under a second, whatever the lines are.
 const WINDOW_LINES: usize = 1 << 16;
@@ -29,7 +32,32 @@ pub(crate) fn line_count(text: &[u8]) -> usize {
 
 fn diff_in_windows(old: &[u8], new: &[u8], window: usize, budget: &Budget) -> Result<Vec<Hunk>> {
     let (mut old, mut new) = without_common_lines(old, new);
-    let mut all = Vec::<Hunk>::new();
+    let (ends, mut all) = ([old.text, new.text].map(|text| line_count(text) as u32), Vec::new());
+    let fits = |start: [u32; 2], end: [u32; 2]| {
+        (0..2).all(|side| (end[side] - start[side]) as usize <= window)
+    };
+    let mut start = [0, 0];
+    if !fits(start, ends) && !ends.contains(&0) {
+        let anchors = anchors([old.text, new.text], budget)?;
+        for (&anchor, &next) in anchors.iter().zip(anchors.iter().skip(1).chain([&ends])) {
+            if !fits(start, next) {
+                let parts =
+                    (old.take_lines(anchor[0] - start[0]), new.take_lines(anchor[1] - start[1]));
+                add_hunks(&mut all, parts, window, budget)?;
+                start = anchor;
+            }
+        }
+    }
+    add_hunks(&mut all, (old, new), window, budget).map(|()| all)
+}
+
+/// Compares a part of each text.
+fn add_hunks(
+    all: &mut Vec<Hunk>,
+    (mut old, mut new): (Remainder<'_>, Remainder<'_>),
+    window: usize,
+    budget: &Budget,
+) -> Result<()> {
     while !old.text.is_empty() || !new.text.is_empty() {
         budget.check_cancelled()?;
         let (old_window, new_window) = (old.first_lines(window), new.first_lines(window));
@@ -48,6 +76,17 @@ fn diff_in_windows(old: &[u8], new: &[u8], window: usize, budget: &Budget) -> Re
         };
         if let Some(hunk) = hunks.pop_if(|hunk| is_cut && is_at_cut(hunk)) {
             compared = (hunk.before.start, hunk.after.start);
+        } else if let Some(last) =
+            hunks.last_mut().filter(|it| is_cut && (it.before.end, it.after.end) == compared)
+        {
+            // Only the longer text moves on, since the other's lines may yet turn up in it.
+            if old_window.len() < old.text.len()
+                && (new_window.len() == new.text.len() || old.text.len() > new.text.len())
+            {
+                (last.after.end, compared.1) = (last.after.start, last.after.start);
+            } else {
+                (last.before.end, compared.0) = (last.before.start, last.before.start);
+            }
         }
         for hunk in hunks {
             let (before, after) = (old.in_whole_text(hunk.before), new.in_whole_text(hunk.after));
@@ -58,10 +97,10 @@ fn diff_in_windows(old: &[u8], new: &[u8], window: usize, budget: &Budget) -> Re
                 _ => all.push(Hunk { before, after }),
             }
         }
-        old.skip_lines(compared.0);
-        new.skip_lines(compared.1);
+        old.take_lines(compared.0);
+        new.take_lines(compared.1);
     }
-    Ok(all)
+    Ok(())
 }
 
 /// The part of a text that has not been compared yet.
@@ -76,9 +115,12 @@ impl<'a> Remainder<'a> {
         &self.text[..lines.take(count).map(<[u8]>::len).sum()]
     }
 
-    fn skip_lines(&mut self, count: u32) {
-        self.text = &self.text[self.first_lines(count as usize).len()..];
+    fn take_lines(&mut self, count: u32) -> Self {
+        let taken =
+            Remainder { text: self.first_lines(count as usize), first_line: self.first_line };
+        self.text = &self.text[taken.text.len()..];
         self.first_line += count;
+        taken
     }
 
     fn in_whole_text(&self, lines: Range<u32>) -> Range<u32> {
@@ -121,6 +163,22 @@ mod tests {
                 lines.splice(start..start + before.len(), wanted[start..end].iter().copied());
             }
             prop_assert_eq!(lines, wanted);
+        }
+
+        #[test]
+        fn no_kept_line_counts_as_changed_however_far_it_has_shifted(
+            runs in prop::collection::vec((0..3_usize, 1..400_usize), 1..8),
+        ) {
+            let (mut texts, mut changed, mut serial) = ([String::new(), String::new()], 0, 0);
+            for (kind, length) in runs {
+                let lines = String::from_iter((serial..serial + length).map(|n| format!("{n}\n")));
+                (0..2).filter(|side| *side != kind).for_each(|side| texts[side] += &lines);
+                changed += if kind < 2 { length } else { 0 };
+                serial += length;
+            }
+            let hunks = diff_in_windows(texts[0].as_bytes(), texts[1].as_bytes(), 64, &Budget::unlimited());
+            let sizes = hunks.unwrap().into_iter().map(|hunk| hunk.before.len() + hunk.after.len());
+            prop_assert_eq!(sizes.sum::<usize>(), changed);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Hands a search to whatever answers searches for this node.
 
 use async_trait::async_trait;
+use trunkline_model::{Mode, PathEntry, RepoPath, Revision};
 use trunkline_protocol::{Error, Result, RevisionPosition, SearchPage, SearchRequest};
 
 use crate::{Repo, RequestContext};
@@ -16,6 +17,20 @@ pub trait SearchService: Send + Sync + 'static {
 }
 
 impl Repo {
+    /// Fails if a search at `path` would find nothing only because no file or folder is there.
+    pub async fn check_searchable(&self, at: Revision, path: &RepoPath) -> Result<()> {
+        if path.is_root() {
+            return Ok(());
+        }
+        match self.find(at, path).await? {
+            None => Err(Error::not_found(format!("there is no file or folder {path:?}"))),
+            Some(PathEntry::File(file)) if file.mode == Mode::Symlink => {
+                Err(Error::invalid(format!("{path:?} is a symbolic link; search its target")))
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
     /// One page of the lines that match a pattern. The page stays charged until the request ends.
     pub async fn search(&self, mut request: SearchRequest) -> Result<SearchPage> {
         let no_service = || Error::unsupported("this node does not answer searches");

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use trunkline_client::Client;
 use trunkline_model::{Chunk, Content, FileEntry, Mode, ObjectId, RepoPath, UnpackedObject};
-use trunkline_protocol::{Error, ObjectRequester, Result};
+use trunkline_protocol::{Error, ErrorCode, ObjectRequester, Result};
 
 use crate::limits::{BATCH_FETCH_BYTES, BATCH_FILES, FETCHED_CACHE_BYTES, URGENT_BYTES_MAX};
 use crate::stored_copy::StoredCopy;
@@ -157,8 +157,10 @@ impl<'a> BatchReader<'a> {
         let lacking = sources.filter(|source| source.copy.is_none());
         let prefetched =
             match supply.fetch(lacking.map(|source| source.file.content.into()).collect()) {
-                // Each file is then fetched alone, so that the error names the one that is lost.
-                Err(error) if error.is_missing_object() => HashMap::new(),
+                // Each file is then fetched alone, so that the error names the one that is lost or purged.
+                Err(error) if error.is_missing_object() || error.code == ErrorCode::Purged => {
+                    HashMap::new()
+                }
                 answer => answer?,
             };
         Ok(BatchReader { supply, prefetched })

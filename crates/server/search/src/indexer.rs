@@ -84,6 +84,7 @@ impl NodeState {
             path,
             seq,
             source: file.and_then(FileSource::upstream),
+            is_purged: false,
         };
         [Ok(first.items)].into_iter().chain(later).process_results(|pages| {
             Run::build(through, pages.flatten().map(version), &|versions| {
@@ -95,7 +96,8 @@ impl NodeState {
     pub(crate) fn build_segment(&self, mut versions: Vec<NewVersion<'_>>) -> Result<Segment> {
         let tombstones = self.tombstones();
         for version in &mut versions {
-            version.source.take_if(|source| tombstones.covers(source.file.content));
+            let dropped = version.source.take_if(|source| tombstones.covers(source.file.content));
+            version.is_purged |= dropped.is_some();
         }
         let sources = versions.iter().filter_map(|version| version.source.as_ref());
         let total_bytes = sources.map(|source| source.file.size).sum();

@@ -18,6 +18,11 @@ pub(crate) const PAGE_TIME: Duration = Duration::from_secs(1);
 pub(crate) const PAGE_TIME_MAX: Duration = Duration::from_secs(20);
 /// A page takes no further line once it has this many bytes.
 pub(crate) const PAGE_BYTES: usize = 4 << 20;
+/// One content may be at any number of paths, so a page names no more purged files than this.
+pub(crate) const PAGE_PURGED_FILES_MAX: usize = 100;
+/// Each thread of a search may hold this much of a file uncharged. A file with longer lines is searched
+/// alone, and is charged to the caller first.
+pub(crate) const UNCHARGED_LINE_BYTES: usize = 1 << 20;
 /// Starting more threads than this costs a short search more than they gain.
 pub(crate) const SEARCH_THREADS_MAX: usize = 8;
 

@@ -14,7 +14,7 @@ use crate::command::PreparedChangeset;
 use crate::limits::{BYTES_PER_WEIGHT, PAGE_BYTES, PAGE_CHANGES_MAX};
 use crate::tables::{damaged, decode, encode, read};
 use crate::transaction::Transaction;
-use crate::{Table, Tables, Tip};
+use crate::{KeyRange, Table, Tables, Tip};
 
 /// The fields of a stored [`Change`] that the land rule needs. The path borrows from the page, so
 /// the rule reads a file list without allocating for each change.
@@ -186,6 +186,20 @@ pub fn find_change(
     id: &ChangeId,
 ) -> io::Result<Option<Seq>> {
     Ok(change_id_row(tables, branch, id)?.map(|row| row.seq))
+}
+
+/// The change ids that begin with `start`, each with its land, on a branch or else on the trunk.
+pub fn changes_starting_with(
+    tables: &dyn Tables,
+    branch: Option<BranchNumber>,
+    start: &ChangeId,
+) -> impl Iterator<Item = io::Result<(String, Seq)>> + use<> {
+    let prefix = change_id_key(branch, start);
+    let id_offset = prefix.len() - start.as_str().len();
+    tables.scan(Table::ChangeIds, &KeyRange::prefix(&prefix)).map(move |row| {
+        let (key, value) = row?;
+        Ok((String::from_utf8_lossy(&key[id_offset..]).into(), decode::<ChangeIdRow>(&value)?.seq))
+    })
 }
 
 pub(crate) fn change_id_row(

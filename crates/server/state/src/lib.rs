@@ -90,7 +90,7 @@ pub use drafts::{
     records_after, version_changes, version_landed_as, waiting_drafts,
 };
 pub use git_heads::offered_git_head;
-pub use history::{LandRecord, find_change};
+pub use history::{LandRecord, changes_starting_with, find_change};
 pub use history_scan::scan_lands;
 pub use hooks::{HOOKS_FEATURE_LEVEL, HookCommand, next_position, read_hooks};
 pub use index::{files_beneath, last_write, touched_since};

@@ -33,16 +33,19 @@ const showProblem = (error) => document.getElementById("problem").replaceChildre
 // Only this tab can finish the sign-in, so nobody can sign another person's browser in to their own account.
 async function goToProvider() {
   const { url, pending } = (await beginSignIn()).begun;
-  const address = location.pathname === CALLBACK_PATH ? "/" : location.href;
+  const failed = JSON.parse(sessionStorage.getItem(PENDING_SIGN_IN));
+  const address = location.pathname === CALLBACK_PATH ? (failed?.address ?? "/") : location.href;
   sessionStorage.setItem(PENDING_SIGN_IN, JSON.stringify({ pending, address }));
   location.assign(url);
 }
 
 async function returnFromProvider(query) {
   const { pending = "", address } = JSON.parse(sessionStorage.getItem(PENDING_SIGN_IN)) ?? {};
-  sessionStorage.removeItem(PENDING_SIGN_IN);
+  // If this attempt fails, the next one must still lead to the page that was asked for.
+  sessionStorage.setItem(PENDING_SIGN_IN, JSON.stringify({ address }));
   history.replaceState(null, "", CALLBACK_PATH);
   const { session } = await signInStep({ finish: { pending, query } });
+  sessionStorage.removeItem(PENDING_SIGN_IN);
   localStorage.setItem(SESSION_END, session.expires * 1000);
   await signIn(session.token, address);
 }

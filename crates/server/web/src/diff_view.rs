@@ -59,7 +59,7 @@ impl DiffView<'_> {
             _ => None,
         });
         let (added, removed) = diffs.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-        let uncounted = edits.iter().filter(|edit| matches!(edit.body, Body::Elsewhere)).count();
+        let uncounted = edits.iter().filter(|edit| edit.is_uncounted()).count();
         let here = self.uri.path();
         html! {
             .totals {
@@ -68,7 +68,7 @@ impl DiffView<'_> {
                         " " b { (text::count(edits.len() as u64, "file")) }
                         @if !is_complete { " on this page" }
                         " " span.added { "+" (added) } " " span.removed { "−" (removed) }
-                        @if uncounted > 0 { ", not counting " (text::count(uncounted as u64, "large file")) }
+                        @if uncounted > 0 { ", not counting " (text::count(uncounted as u64, "file")) }
                     }
                     ul {
                         @for (index, edit) in edits.iter().enumerate() {

@@ -7,7 +7,7 @@ use http::Uri;
 use trunkline_admission::Budget;
 use trunkline_model::{Change, FileEntry, Mode, RepoPath, Revision};
 use trunkline_protocol::Result;
-use trunkline_repo::Repo;
+use trunkline_repo::{Repo, unless_purged};
 
 use crate::code::{self, TEXT_BYTES_MAX};
 use crate::diff::{self, Excerpt, PAGE_LONG_LINE_BYTES, Window};
@@ -20,7 +20,8 @@ pub(crate) const PAGE_FILES: usize = 100;
 /// The most lines of a diff that shares its page with other diffs.
 const SHARED_LINES_MAX: usize = 300;
 const CONTEXT_LINES: usize = 3;
-const READS_AT_ONCE: usize = 16;
+pub(crate) const READS_AT_ONCE: usize = 16;
+const PURGED: &str = "An administrator has purged one of the two versions.";
 
 /// One path's change, with the file that it is compared to.
 pub(crate) struct Edit {
@@ -58,6 +59,12 @@ impl Edit {
     pub(crate) fn new(path: RepoPath, [(old, old_at), (new, new_at)]: [Side; 2]) -> Self {
         let (source, warnings, body) = (None, Vec::new(), Body::Elsewhere);
         Edit { path, old, new, old_at, new_at, source, warnings, body }
+    }
+
+    /// Whether the contents differ, although there is no diff whose lines could be counted.
+    pub(crate) fn is_uncounted(&self) -> bool {
+        let content = |file: Option<FileEntry>| file.filter(|it| it.size > 0).map(|it| it.content);
+        content(self.old) != content(self.new) && !matches!(self.body, Body::Diff(_))
     }
 
     pub(crate) fn old_path(&self) -> &RepoPath {
@@ -145,10 +152,12 @@ async fn read_texts(repo: &Repo, edits: Vec<Edit>) -> Result<Vec<Edit>> {
             Some(Body::Note("No file was here, before or after."))
         } else if sizes == [0, 0] {
             Some(Body::Note("An empty file."))
+        } else if old_content == new_content && tombstones.covers_file(edit.new) {
+            Some(Body::Note("The same contents, which an administrator has purged."))
         } else if old_content == new_content {
             Some(Body::Note("The same contents."))
         } else if files.into_iter().any(|file| tombstones.covers_file(file)) {
-            Some(Body::Note("An administrator has purged one of the two versions."))
+            Some(Body::Note(PURGED))
         } else if sizes.iter().any(|size| *size > TEXT_BYTES_MAX) {
             Some(Body::Note("Too large to compare here."))
         } else if sizes[0] + sizes[1] > bytes_left {
@@ -161,7 +170,10 @@ async fn read_texts(repo: &Repo, edits: Vec<Edit>) -> Result<Vec<Edit>> {
             edit.body = match unread {
                 Some(body) => body,
                 None => {
-                    let texts = futures::try_join!(read(repo, files[0]), read(repo, files[1]))?;
+                    let texts = futures::try_join!(read(repo, files[0]), read(repo, files[1]));
+                    let Some(texts) = unless_purged(texts)? else {
+                        return Ok(Edit { body: Body::Note(PURGED), ..edit });
+                    };
                     let texts = <[_; 2]>::from(texts);
                     // Text under an image's name is shown as text, so that it cannot escape review.
                     let is_shown = |text: &Vec<u8>| text.is_empty() || text::is_binary(text);

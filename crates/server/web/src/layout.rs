@@ -100,6 +100,7 @@ pub(crate) fn fragment(markup: Markup) -> ApiResult {
 
 /// The path, its pages (`current` among them), and a way to another revision.
 pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
+    let revision = place.revision_text();
     let mut tabs = vec![("tree", if is_file { "File" } else { "Folder" })];
     if place.at.layer().is_none() {
         tabs.push(("log", "History"));
@@ -110,7 +111,7 @@ pub(crate) fn place_bar(place: &Place, current: &str, is_file: bool) -> Markup {
             (place.breadcrumbs())
             form.at action="/go" {
                 input type="hidden" name="to" value=(place.when(Seq::ZERO).link(current));
-                label { "at " input name="at" value=(place.revision_text()) required; }
+                label { "at " input name="at" value=(revision) size=(revision.chars().count().max(6) + 2) required; }
             }
             nav.tabs {
                 @for (page, name) in tabs {

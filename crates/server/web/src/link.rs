@@ -42,11 +42,15 @@ impl Place {
     }
 
     pub(crate) fn revision_text(&self) -> String {
-        self.at.text_on(self.branch.as_ref())
+        self.at.text_on(self.branch.as_ref().filter(|_| self.at.stated_seq().is_some()))
     }
 
     pub(crate) fn link(&self, page: &str) -> String {
         link(page, self.at, self.path.as_bytes())
+    }
+
+    fn root_name(&self) -> &str {
+        self.branch.as_ref().map_or("trunk", RefName::as_str)
     }
 
     /// Links to the folders above, then the name.
@@ -54,7 +58,7 @@ impl Place {
         let mut folders = self.path.folders_above();
         html! {
             h1.crumbs {
-                a href=(link("tree", self.at, b"")) { (self.branch.as_ref().map_or("trunk", RefName::as_str)) }
+                a href=(link("tree", self.at, b"")) { (self.root_name()) }
                 @for name in self.path.elements() {
                     span.faint { "/" }
                     @if let Some(folder) = folders.next() {
@@ -68,7 +72,7 @@ impl Place {
     }
 
     pub(crate) fn title(&self) -> String {
-        let name = self.path.elements().next_back().unwrap_or(b"trunk");
+        let name = self.path.elements().next_back().unwrap_or(self.root_name().as_bytes());
         format!("{} at {}", text::name(name), self.revision_text())
     }
 
@@ -90,7 +94,11 @@ impl Place {
         if !seq.is_on_branch() && seq > head && seq > repo.head(head, Freshness::Confirmed).await? {
             return Err(Error::not_found(format!("nothing has landed as {seq} yet")));
         }
-        let place = Place { at, path, branch: repo.branch_of(seq).await? };
+        let base = match at.stated_seq() {
+            Some(seq) => seq,
+            None => repo.view(at).await?.seq(),
+        };
+        let place = Place { at, path, branch: repo.branch_of(base).await? };
         if place.revision_text() == written {
             return Ok(Ok(place));
         }

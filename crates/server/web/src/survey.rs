@@ -30,7 +30,7 @@ struct State {
 
 pub(crate) struct Sample {
     pub(crate) time: Instant,
-    /// By URL: the replicas, the caches, and then the Git gateways. `None` if the node did not answer.
+    /// By URL: the replicas, the caches, the Git gateways and the search nodes. `None` if the node did not answer.
     pub(crate) nodes: Vec<(String, Option<Reading>)>,
 }
 
@@ -87,7 +87,7 @@ impl Survey {
             let nodes = vec![(String::new(), Some(Reading::new(own, &metrics_text())))];
             return Ok(Sample { time: Instant::now(), nodes });
         };
-        urls.extend(own.git_gateways.into_iter().flatten());
+        urls.extend([own.git_gateways, own.search_nodes].into_iter().flatten().flatten());
         let client = match client {
             Some(client) => client,
             None => client.insert(Client::new(Config {

@@ -39,13 +39,13 @@ pub fn run(context: &Context, args: Args) -> Result {
     let changes = readable_changes(context, version)?;
     let replaced = changes.iter().filter(|it| it.before.is_some());
     let replaced = BTreeSet::from_iter(replaced.map(|it| it.change.path.clone()));
-    let mut shows_additions_whole = false;
+    let (host, mut shows_additions_whole) = (NodeHost::new(context), false);
     let edits = match args.from {
         None => changes.into_iter().map(edit).collect(),
         Some(from)
             if let Some(other) = named.draft.versions.iter().find(|other| other.number == from) =>
         {
-            let old = readable_changes(context, from)?;
+            let (mut old, mut changes) = (readable_changes(context, from)?, changes);
             let lost = old.iter().find(|it| it.is_deletion_missing_from(&changes));
             if let Some(lost) = lost.filter(|_| changes.iter().any(DraftChange::is_addition)) {
                 context.ui.note(format_args!(
@@ -53,6 +53,10 @@ pub fn run(context: &Context, args: Args) -> Result {
                     path_text(&lost.change.path)
                 ));
                 shows_additions_whole = true;
+            }
+            match from < version {
+                true => rebase_dropped_changes(context, &host, &mut old, version, &changes)?,
+                false => rebase_dropped_changes(context, &host, &mut changes, from, &old)?,
             }
             let (edits, rebased) =
                 edits_between(other, old, named.version(), changes, shows_additions_whole);
@@ -73,7 +77,6 @@ pub fn run(context: &Context, args: Args) -> Result {
             )));
         }
     };
-    let host = NodeHost::new(context);
     // The node cache may hold every content, and learns of a purge only when it asks the cluster something.
     host.manifest_between(Revision::EMPTY, Revision::EMPTY, &Selection::everything())?;
     let contents = ContentStore::landed(&host);
@@ -139,6 +142,36 @@ fn review_patch(
     rename_patch(from, edit, |_| Ok(old), |_| Ok(new))
 }
 
+/// Compares each change that only the older version makes with the file that the newer version has.
+/// The newer version may lie on another base, which may have made the same change.
+fn rebase_dropped_changes(
+    context: &Context,
+    host: &NodeHost<'_>,
+    older_changes: &mut [DraftChange],
+    newer: VersionNumber,
+    newer_changes: &[DraftChange],
+) -> Result {
+    let kept = BTreeSet::from_iter(newer_changes.iter().map(|it| &it.change.path));
+    let dropped =
+        Vec::from_iter(older_changes.iter_mut().filter(|it| !kept.contains(&it.change.path)));
+    if dropped.is_empty() {
+        return Ok(());
+    }
+    let paths = dropped.iter().map(|it| it.change.path.clone()).collect();
+    let files = host.manifest_with_purged(Revision::Draft(newer), Revision::EMPTY, &paths)?.items;
+    let files = BTreeMap::from_iter(files.into_iter().map(|it| (it.path, it.file)));
+    for DraftChange { change, before, .. } in dropped {
+        *before = files.get(&change.path).copied().flatten();
+        if *before == change.file {
+            context.ui.note(format_args!(
+                "{newer} does not change {}, because its base has that change already.",
+                path_text(&change.path)
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn edit(DraftChange { change, before, .. }: DraftChange) -> FileEdit {
     FileEdit { path: change.path, old: before, new: change.file }
 }
@@ -175,7 +208,7 @@ fn edits_between(
             }
         }
     }
-    // A path that only the old version touches goes back to what it held before.
+    // A path that only the old version touches gets what lies beneath the new one.
     let undo =
         |it: DraftChange| FileEdit { path: it.change.path, old: it.change.file, new: it.before };
     edits.extend(old.into_values().map(undo));

@@ -12,7 +12,6 @@ use trunkline_model::{Name, RepoPath, Selection};
 use trunkline_protocol::MatchedFile;
 use trunkline_working_copy::{Origin, STATE_FOLDER};
 
-use super::output::Printer;
 use crate::error::{CommandError, Result};
 use crate::working_copy::CurrentWorkingCopy;
 
@@ -69,16 +68,12 @@ impl LocalFiles {
         self.replaced.contains(path)
     }
 
-    pub(super) fn exists(&self, path: &RepoPath) -> bool {
-        self.origin.is_some() && self.on_disk(path).symlink_metadata().is_ok()
-    }
-
     /// Searches the files that sort before `end`, or else all that are left.
     pub(super) fn search_before(
         &mut self,
         end: Option<&RepoPath>,
         grep: &Grep,
-        printer: &mut Printer<'_>,
+        print: &mut impl FnMut(&MatchedFile) -> Result,
     ) -> Result {
         while self.unsearched.first().is_some_and(|path| end.is_none_or(|end| path < end))
             && let Some(path) = self.unsearched.pop_first()
@@ -86,7 +81,7 @@ impl LocalFiles {
             let scanned = File::open(self.on_disk(&path))
                 .and_then(|mut file| grep.scan(&path, &mut file, LineWindow::ALL));
             if let Some(scanned) = unless_gone(&path, scanned)?.filter(|scanned| scanned.is_found) {
-                printer.print(&MatchedFile { path, lines: scanned.lines })?;
+                print(&MatchedFile { path, lines: scanned.lines })?;
             }
         }
         Ok(())

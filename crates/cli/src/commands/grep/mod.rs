@@ -1,24 +1,26 @@
 mod local;
 mod output;
+mod roots;
 
 use std::path::{Path, PathBuf};
 
 use trunkline_client::Client;
-use trunkline_grep::Grep;
-use trunkline_model::{Revision, RevisionName, resolve};
+use trunkline_grep::{Grep, TypedPathFilter};
+use trunkline_model::{Revision, RevisionName};
 use trunkline_protocol::{Error, SearchCursor, SearchQuery, SearchRequest};
 
 use self::local::LocalFiles;
-use self::output::{Printer, Root};
+use self::output::Printer;
+use self::roots::{LinkFollower, Root, RootGroup};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::flags;
-use crate::working_copy::{CurrentWorkingCopy, locate};
+use crate::working_copy::{CurrentWorkingCopy, locate, path_text};
 
 /// Search the files of the whole repository for a pattern
 ///
 /// It prints the lines that `rg --no-ignore --hidden --sort path` would print in a full checkout, and
-/// fetches no file. Binary files and symbolic links are skipped.
+/// fetches no file. Binary files are skipped, and so are the symbolic links that no PATH names.
 ///
 /// In a working copy it searches your base with your commits and edits, from the current folder
 /// down. That includes the files that a checkout does not hold. Elsewhere it searches the head.
@@ -72,70 +74,104 @@ pub fn run(context: &Context, args: Args) -> Result {
 
 /// Tells whether anything matches.
 fn search(context: &Context, args: Args) -> Result<bool> {
+    let has_one_path = args.paths.len() == 1;
     let typed = if args.paths.is_empty() { vec![PathBuf::new()] } else { args.paths };
-    let root = |typed: PathBuf| Ok(Root { path: locate(&typed)?, typed, has_match: false });
-    let roots = typed.into_iter().map(root).collect::<Result<Vec<_>>>()?;
     let query = SearchQuery {
-        pattern: args.pattern,
         ignores_case: args.ignore_case,
         is_literal: args.fixed_strings,
         is_word: args.word_regexp,
         names_only: args.files_with_matches,
         context_lines: args.context,
-        selection: roots.iter().map(|root| root.path.clone()).collect(),
         globs: args.glob,
         glob_folder: locate(Path::new(""))?,
+        ..SearchQuery::new(args.pattern)
     };
-    let grep = Grep::new(&query)?;
+    let root = |typed: PathBuf| Ok(Root { path: locate(&typed)?, typed });
+    let named = typed.into_iter().map(root).collect::<Result<Vec<_>>>()?;
     let client = context.client()?;
     let working_copy =
         if args.at.is_none() { CurrentWorkingCopy::if_inside(context)? } else { None };
-    let list_local = |current| LocalFiles::list(&current, &query.selection, &grep);
-    let mut local = working_copy.map(list_local).transpose()?.unwrap_or_default();
-    let at = match &local.origin {
-        Some(origin) => Revision::with_layer(origin.base, origin.draft),
+    let at = match &working_copy {
+        Some(current) => trunkline_working_copy::origin(current.root())?.revision(),
         None => context.block_on(flags::resolve(args.at, &client))?,
     };
+    let searched = SearchedFiles { context, client, at, working_copy };
+    let (roots, missing) = LinkFollower::new(&searched).follow_all(named)?;
 
     context.ui.page();
-    let mut printer = Printer::new(&context.ui, &query, roots, args.line_number);
-    let mut next = Some(SearchCursor::default());
-    while let Some(after) = next {
-        let request = SearchRequest { after, ..SearchRequest::new(query.clone(), at) };
-        let page = context.block_on(client.search(request))?;
-        if let Some(origin) = local.origin.as_ref().filter(|origin| origin.draft.is_none())
-            && origin.base_id != page.land
-        {
-            return Err(Error::lost_base(origin.base).into());
+    let only_path = roots.first().filter(|_| has_one_path).map(|root| &root.path);
+    let mut printer = Printer::new(&context.ui, &query, only_path, args.line_number);
+    // A search node knows a file only by its path in the repository. A glob of a mere name needs no more.
+    let has_path_glob = query.globs.iter().any(|glob| glob.trim_end_matches('/').contains('/'));
+    let needs_typed_path =
+        |root: &Root| has_path_glob && !root.is_typed_plainly(&query.glob_folder);
+    // One search gives its files in path order, and ripgrep keeps the order of its arguments.
+    let shares_search = |one: &Root, next: &Root| {
+        one.path < next.path
+            && !one.path.covers(&next.path)
+            && needs_typed_path(one) == needs_typed_path(next)
+    };
+    for roots in roots.chunk_by(shares_search) {
+        let selection = roots.iter().map(|root| root.path.clone()).collect();
+        let mut group = RootGroup { roots, current_folder: &query.glob_folder, filter: None };
+        let mut query = SearchQuery { selection, ..query.clone() };
+        if needs_typed_path(&roots[0]) {
+            let (globs, here) = (std::mem::take(&mut query.globs), std::env::current_dir());
+            group.filter = Some(TypedPathFilter::new(&globs, &here.unwrap_or_default())?);
         }
-        for file in &page.files {
-            local.search_before(Some(&file.path), &grep, &mut printer)?;
-            if !local.replaces(&file.path) {
-                printer.print(file)?;
-            }
-        }
-        context.ui.flush()?;
-        next = page.next;
+        searched.search(query, &group, &mut printer)?;
     }
-    local.search_before(None, &grep, &mut printer)?;
-
-    let unmatched = printer.roots.iter().filter(|root| !root.has_match && !root.path.is_root());
-    let doubtful = Vec::from_iter(unmatched.filter(|root| !local.exists(&root.path)));
-    if !doubtful.is_empty() {
-        context.block_on(check_present(&client, at, &doubtful))?;
-    }
-    Ok(printer.roots.iter().any(|root| root.has_match))
+    // A mistyped path must not look like a search without matches.
+    missing.map_or(Ok(printer.has_match), Err)
 }
 
-/// A mistyped path must not look like a search without matches.
-async fn check_present(client: &Client, at: Revision, roots: &[&Root]) -> Result {
-    let view = client.view(at).await?;
-    for root in roots {
-        if resolve(client, |trees| view.find(trees, &root.path)).await?.is_none() {
-            return Err(
-                Error::not_found(format!("there is no file or folder {:?}", root.typed)).into()
-            );
+/// A revision, and the working copy whose changes lie over it, if there is one.
+struct SearchedFiles<'a> {
+    context: &'a Context,
+    client: Client,
+    at: Revision,
+    working_copy: Option<CurrentWorkingCopy<'a>>,
+}
+
+impl SearchedFiles<'_> {
+    fn search(
+        &self,
+        query: SearchQuery,
+        group: &RootGroup<'_>,
+        printer: &mut Printer<'_>,
+    ) -> Result {
+        let (context, grep) = (self.context, Grep::new(&query)?);
+        let list_local = |current| LocalFiles::list(current, &query.selection, &grep);
+        let mut local = self.working_copy.as_ref().map(list_local).transpose()?.unwrap_or_default();
+        let at = local.origin.as_ref().map_or(self.at, |origin| origin.revision());
+        let mut print = |file: &_| printer.print(group, file);
+        let mut next = Some(SearchCursor::default());
+        while let Some(after) = next {
+            let request = SearchRequest { after, ..SearchRequest::new(query.clone(), at) };
+            let page = context.block_on(self.client.search(request))?;
+            if let Some(origin) = local.origin.as_ref().filter(|origin| origin.draft.is_none())
+                && origin.base_id != page.land
+            {
+                return Err(Error::lost_base(origin.base).into());
+            }
+            for file in &page.files {
+                local.search_before(Some(&file.path), &grep, &mut print)?;
+                if !local.replaces(&file.path) {
+                    print(file)?;
+                }
+            }
+            context.ui.flush()?;
+            let purged = page.purged.iter().flatten();
+            for path in
+                purged.filter(|path| !local.replaces(path) && group.shown_path(path).is_some())
+            {
+                context.ui.note(format_args!(
+                    "warning: {} was not searched, because an administrator has purged it",
+                    path_text(path)
+                ));
+            }
+            next = page.next;
         }
+        local.search_before(None, &grep, &mut print)
     }
-    Ok(())
 }

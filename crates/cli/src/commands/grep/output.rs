@@ -1,29 +1,22 @@
 //! Prints hits in ripgrep's format, or as JSON lines.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::ffi::OsStringExt;
 
 use console::Style;
 use trunkline_model::RepoPath;
 use trunkline_protocol::{FoundLine, MatchedFile, SearchQuery};
 
+use super::roots::RootGroup;
 use crate::error::Result;
 use crate::render::{harmless, named};
 use crate::ui::Ui;
-use crate::working_copy::from_here;
-
-/// A file or folder to search.
-pub(super) struct Root {
-    pub(super) typed: PathBuf,
-    pub(super) path: RepoPath,
-    pub(super) has_match: bool,
-}
 
 pub(super) struct Printer<'a> {
     ui: &'a Ui,
     query: &'a SearchQuery,
-    pub(super) roots: Vec<Root>,
+    /// The command's only argument. If that is a file, its lines are printed without its path.
+    only_path: Option<&'a RepoPath>,
+    pub(super) has_match: bool,
     shows_numbers: bool,
     /// The file and the number of the line that was printed last.
     last_line: Option<(RepoPath, u64)>,
@@ -33,28 +26,30 @@ impl<'a> Printer<'a> {
     pub(super) fn new(
         ui: &'a Ui,
         query: &'a SearchQuery,
-        roots: Vec<Root>,
+        only_path: Option<&'a RepoPath>,
         shows_numbers: bool,
     ) -> Self {
         Printer {
             ui,
             query,
-            roots,
+            only_path,
+            has_match: false,
             shows_numbers: shows_numbers || ui.is_terminal(),
             last_line: None,
         }
     }
 
-    pub(super) fn print(&mut self, file: &MatchedFile) -> Result {
-        self.roots.iter_mut().for_each(|root| root.has_match |= root.path.covers(&file.path));
+    pub(super) fn print(&mut self, group: &RootGroup<'_>, file: &MatchedFile) -> Result {
+        let Some(shown) = group.shown_path(&file.path) else { return Ok(()) };
+        self.has_match = true;
         if self.ui.is_json() {
             return self.print_json(file);
         }
-        let shown = self.shown_path(&file.path);
+        let shown = shown.into_os_string().into_vec();
         if self.query.names_only {
             return self.print_pieces(&[(&shown, Style::new().magenta())]);
         }
-        let is_only_file = matches!(&self.roots[..], [only] if only.path == file.path);
+        let is_only_file = self.only_path == Some(&file.path);
         for line in &file.lines {
             let last = self.last_line.replace((file.path.clone(), line.number));
             let has_gap =
@@ -113,19 +108,5 @@ impl<'a> Printer<'a> {
             }
             self.ui.json(&hit)
         })
-    }
-
-    /// As in ripgrep, a path starts as the argument that led to it was typed.
-    fn shown_path(&self, path: &RepoPath) -> Vec<u8> {
-        let absolute = |path: &RepoPath| Path::new("/").join(OsStr::from_bytes(path.as_bytes()));
-        let root = self.roots.iter().find(|root| root.path.covers(path));
-        // Other programs do not know `:/`, so they get the way from the current folder.
-        let shown = match root.filter(|root| !root.typed.as_os_str().as_bytes().starts_with(b":/"))
-        {
-            Some(root) if root.path == *path => root.typed.clone(),
-            Some(root) => root.typed.join(from_here(&absolute(path), &absolute(&root.path))),
-            None => from_here(&absolute(path), &absolute(&self.query.glob_folder)),
-        };
-        shown.into_os_string().into_vec()
     }
 }

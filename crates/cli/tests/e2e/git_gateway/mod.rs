@@ -8,6 +8,7 @@ mod ids;
 mod index;
 mod libraries;
 mod like_upload_pack;
+mod lookup;
 mod node;
 mod outer_rules;
 mod pushing;

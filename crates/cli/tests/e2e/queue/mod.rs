@@ -48,7 +48,7 @@ impl<'a> Team<'a> {
         version
     }
 
-    fn endorse(&self, id: &str, version: &str) {
+    pub fn endorse(&self, id: &str, version: &str) {
         self.olga.vote(id, version, "approve");
         self.ci.check(id, "test", version, true).ok();
     }

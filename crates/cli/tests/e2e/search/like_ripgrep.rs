@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use super::wait_until_indexed;
 use crate::harness::{Cluster, needs, wait_until};
 
-const SEARCHES: [&str; 22] = [
+const SEARCHES: [&str; 27] = [
     "needle",
     "-n -i NEEDLE",
     "-l needle",
@@ -27,6 +27,11 @@ const SEARCHES: [&str; 22] = [
     "needle src",
     "-n needle src/main.rs",
     "needle ./odd/ src/deep",
+    "needle src/deep odd/crlf.txt src",
+    "needle link/ link/deep/lib.rs",
+    "needle needle",
+    "-g 'link/*' needle link src",
+    "needle link/typo src",
     "absent",
 ];
 
@@ -157,8 +162,17 @@ fn a_working_copy_is_searched_with_its_commits_and_edits() {
     for copy in copies {
         cluster.shell(&format!("cd {copy}/src; {edits}")).ok();
         compare(&cluster, "work", copy, "", &SEARCHES[..4]);
-        let from_folder =
-            ["-n needle", "-g 'moved/*' needle", "needle ../odd", "needle new.rs", "needle out/x"];
+        let from_folder = [
+            "-n needle",
+            "-g 'moved/*' needle",
+            "needle ../odd",
+            "needle new.rs",
+            "needle deep/lib.rs",
+            "needle gone",
+            "needle ../odd . -g 'odd/*' -g '*.rs'",
+            "needle .. -g '!../big' -g '!../src/out'",
+            "needle out/x",
+        ];
         compare(&cluster, "work/src", &format!("{copy}/src"), "", &from_folder);
     }
 }

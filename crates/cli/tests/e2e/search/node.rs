@@ -149,3 +149,44 @@ fn lands_that_the_trunk_has_lost_are_not_found() {
     cluster.restart();
     assert_eq!(cluster.run("grep hit").ok(), "a:hit kept\nc:hit new\n");
 }
+
+#[test]
+fn a_purged_file_is_named_whatever_the_pattern_and_the_index() {
+    let cluster = Cluster::small();
+    cluster.land("Leak", &[("app/key", "secret\n"), ("lib/a", "text\n")]);
+    wait_until_indexed(&cluster);
+    crate::review::Person::admin(&cluster).save("copy", &[("app/key", "-"), ("copy", "secret\n")]);
+    cluster.land("Clean", &[("app/key", "none\n")]);
+    cluster.purge("app/key", 1);
+    cluster.wait_until_erased();
+    let purged =
+        |query| cluster.get("cache-1", &format!("/v1/grep/{query}")).json()["purged"].take();
+    for query in ["1?pattern=secret", "1?pattern=other"] {
+        assert_eq!(purged(query), json!([{"path": "app/key"}]));
+    }
+    assert_eq!(purged("d1?pattern=x"), json!([{"path": "copy"}]));
+    for query in ["2?pattern=secret", "1?pattern=secret&path=lib", "1?pattern=secret&glob=a"] {
+        assert_eq!(purged(query), Value::Null);
+    }
+    assert!(cluster.run("grep secret --at 1").to_string().contains("app/key was not searched"));
+    let page = String::from_utf8(cluster.get("cache-1", "/search/1?pattern=secret").body).unwrap();
+    assert!(page.contains("app/key"), "{page}");
+}
+
+#[test]
+fn a_long_line_is_charged_to_the_caller_and_a_long_file_is_not() {
+    let cluster = Cluster::small();
+    cluster.land("Line", &[("line", &"word ".repeat(400_000))]);
+    cluster.land("Rows", &[("rows", &"word\n".repeat(400_000))]);
+    let config = "cluster/search-1/node.toml";
+    cluster.write(config, cluster.read(config) + "\n[admission]\nread_memory_bytes = 4000000\n");
+    cluster.stop("search-1", Signal::KILL);
+    cluster.restart();
+    let reader = crate::review::Person::named(&cluster, "reader --role read");
+    let search =
+        |path| reader.get(&format!("/v1/grep/2?pattern=word&limit=1&path={path}&files_only=true"));
+    assert_eq!(search("rows").ok()["hits"], json!([{"path": "rows"}]));
+    assert_eq!(search("line").1["error"], "too_large");
+    // An administrator's request may take its whole share instead.
+    assert_eq!(cluster.run("grep -l word").ok(), "line\nrows\n");
+}

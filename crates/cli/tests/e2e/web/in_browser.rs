@@ -82,7 +82,7 @@ fn the_timeline_and_the_plots_are_live_until_the_token_is_revoked() {
             });
         }
     });
-    assert_eq!(browser.texts("figure:nth-child(3) path").len(), 6, "each node's lag");
+    assert_eq!(browser.texts("figure:nth-child(3) path").len(), 7, "each node's lag");
     // A line of one point has no height, so it must be drawn on as the load ends.
     wait_until("the land rate's line has a shape", || {
         browser.eval("document.querySelector('path').getBBox().height > 0") == true

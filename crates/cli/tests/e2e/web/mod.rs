@@ -5,6 +5,7 @@ mod in_browser;
 mod links;
 mod queue;
 mod review;
+mod unusual_states;
 
 use serde_json::json;
 use trunkline_client::{Client, Config};

@@ -1,15 +1,20 @@
 //! The merge queue in a browser.
 
+use serde_json::json;
+
 use super::browser::Browser;
 use crate::harness::Cluster;
 use crate::queue::{Team, policy};
+use crate::review::changes;
 
 #[test]
 fn an_author_enters_the_queue_and_sees_why_the_draft_waits_and_why_it_was_ejected() {
     let cluster = Cluster::small();
     let team = Team::start(&cluster, &[("POLICY", &policy(""))]);
     team.prepare("first", &[("a", "1")]);
-    team.prepare("%3Cb%3Esecond", &[("b", "1")]);
+    let second = json!({"base": 1, "message": "<b>Second", "changes": changes(&[("b", "1")])});
+    team.ada.send("PUT", "/v1/draft/%3Cb%3Esecond", &second).ok();
+    team.endorse("%3Cb%3Esecond", "d2");
     team.land_outside(&[("other", "1")]);
     team.enqueue(&["first"]);
     let Some(browser) = Browser::signed_in(&cluster) else { return };
@@ -21,7 +26,7 @@ fn an_author_enters_the_queue_and_sees_why_the_draft_waits_and_why_it_was_ejecte
     team.candidate("%3Cb%3Esecond");
     browser.click(".need a");
     browser.wait_for(".queue .why", "`test` must pass on c2");
-    assert_eq!(browser.texts(".queue .subject"), ["first", "<b>second"]);
+    assert_eq!(browser.texts(".queue .subject"), ["Change first", "<b>Second"]);
     browser.screenshot("queue");
     browser.click(".queue li:last-child a.tag");
     browser.wait_for("main a", "other");

@@ -56,7 +56,7 @@ fn history_follows_renamed_files_and_folders() {
     Error: 5 has no file "new/a" of up to 8 MiB
     [exit 1]
     $ trunkline blame new
-    Error: 5 has no file "new" of up to 8 MiB
+    Error: "new" is a folder; name a file in it
     [exit 1]
     $ trunkline show 4 | tail -1
     renamed new/a -> new/c

@@ -1,29 +1,41 @@
-//! What the local commits and the uncommitted edits add to the history of a path.
+//! What a checked-out draft, the local commits and the uncommitted edits add to the history of a path.
 
 use std::collections::HashMap;
 
-use trunkline_model::{Change, RepoPath, Selection, net_changes};
+use trunkline_model::{Change, RepoPath, Revision, Selection, former_name, net_changes};
 use trunkline_protocol::NewChangeset;
 
 use super::WorkingCopy;
 use crate::error::Result;
 use crate::files::{FileEdit, FileList};
 use crate::patch::kept_lines;
+use crate::{Rename, edits_between, stored_renames};
 
 /// The part of a path's history that has not landed.
 #[derive(Debug)]
 pub struct LocalHistory {
-    /// The commits and the uncommitted edits that touched the path, newest first.
+    /// The draft, the commits and the uncommitted edits that touched the path, newest first.
     pub revisions: Vec<LocalRevision>,
     /// The path's name in the base, where the trunk's history of it goes on.
     pub base_path: RepoPath,
 }
 
-/// What one commit, or the uncommitted edits, did to a path.
+/// Something that changes the working files, and has not landed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum LocalWriter {
+    /// The draft or the candidate that the working copy lays over its base.
+    Layer,
+    /// The commit at this index of the stack.
+    Commit(usize),
+    /// The uncommitted edits.
+    Uncommitted,
+}
+
+/// What one writer did to a path.
 #[derive(Debug)]
 pub struct LocalRevision {
-    /// The commit's index in the stack, or `None` for the uncommitted edits.
-    pub commit: Option<usize>,
+    /// What made the revision.
+    pub writer: LocalWriter,
     /// The path's name afterwards.
     pub path: RepoPath,
     /// The path's name before, if this revision renamed it.
@@ -37,10 +49,8 @@ pub struct LocalRevision {
 pub enum LineSource {
     /// The base has the line, at this index.
     Base(usize),
-    /// The commit at this index of the stack wrote it.
-    Commit(usize),
-    /// An uncommitted edit wrote it.
-    Uncommitted,
+    /// The line has not landed.
+    Local(LocalWriter),
 }
 
 impl WorkingCopy<'_> {
@@ -51,21 +61,27 @@ impl WorkingCopy<'_> {
 
     /// Follows a file or folder back to the base, across renames.
     pub fn local_history(&self, path: &RepoPath) -> Result<LocalHistory> {
-        let (stack, uncommitted) = (&self.state.stack, self.uncommitted_changes(path)?);
-        let commits = stack.iter().enumerate().map(|(at, it)| (Some(at), &it.changes[..]));
+        let commits = (0..self.state.stack.len()).rev().map(LocalWriter::Commit);
+        let layer = self.origin().draft.map(|_| LocalWriter::Layer);
+        let writers =
+            Vec::from_iter([LocalWriter::Uncommitted].into_iter().chain(commits).chain(layer));
         let mut history = LocalHistory { revisions: Vec::new(), base_path: path.clone() };
-        for (commit, changes) in commits.chain([(None, &uncommitted[..])]).rev() {
+        for (position, &writer) in writers.iter().enumerate() {
             let path = history.base_path.clone();
-            let mut within = changes.iter().filter(|it| path.covers(&it.path)).peekable();
-            let Some(first) = within.peek() else { continue };
-            let change = (first.path == path).then(|| Change::clone(first));
-            let mut source = within.find_map(|change| old_name(&path, change));
-            // Moving files into a folder that was there already does not rename the folder.
-            if source.is_some() && self.has_path(commit.unwrap_or(stack.len()), &path)? {
+            let changes = self.changes_under(writer, &path)?;
+            let Some(first) = changes.first() else { continue };
+            let change = (first.path == path).then(|| first.clone());
+            let mut source = former_name(&changes, &path);
+            let is_file = change.as_ref().is_some_and(|own| own.file.is_some());
+            // Moving files into a folder that was there already, or out of one that stays, renames no folder.
+            if let Some(old) = source.as_ref().filter(|_| !is_file)
+                && (!self.files_after(writers.get(position + 1), &path)?.under(&path).is_empty()
+                    || self.files_after(Some(&writer), old)?.has_folder(old))
+            {
                 source = None;
             }
             history.base_path = source.clone().unwrap_or(history.base_path);
-            history.revisions.push(LocalRevision { commit, path, source, change });
+            history.revisions.push(LocalRevision { writer, path, source, change });
         }
         Ok(history)
     }
@@ -81,54 +97,80 @@ impl WorkingCopy<'_> {
             let line_count = text.split_inclusive(|byte| *byte == b'\n').count();
             (text, Vec::from_iter((0..line_count).map(LineSource::Base)))
         });
-        for LocalRevision { commit, path, change, .. } in history.revisions.iter().rev() {
+        for LocalRevision { writer, path, change, .. } in history.revisions.iter().rev() {
             let (old_text, old_sources) = version.take().unwrap_or_default();
             let Some(file) = change.as_ref().and_then(|change| change.file) else { continue };
-            let (text, writer) = match commit {
-                Some(index) => (self.contents.read(&file)?, LineSource::Commit(*index)),
-                None => (self.read_working_file(path, &file)?, LineSource::Uncommitted),
+            let text = match writer {
+                LocalWriter::Uncommitted => self.read_working_file(path, &file)?,
+                _ => self.contents.read(&file)?,
             };
-            let lines = kept_lines(&old_text, &text).into_iter();
+            let (lines, writer) =
+                (kept_lines(&old_text, &text).into_iter(), LineSource::Local(*writer));
             let sources = lines.map(|kept| kept.map_or(writer, |at| old_sources[at])).collect();
             version = Some((text, sources));
         }
         Ok(version)
     }
 
-    /// The uncommitted edits at or beneath `path`, as a commit would record them.
-    fn uncommitted_changes(&self, path: &RepoPath) -> Result<Vec<Change>> {
-        // The root is never renamed, and a scan of everything can be slow.
-        let mut edits = Vec::new();
-        if !path.is_root() {
-            edits = self.edits(&vec![path.clone()].into())?;
+    /// A writer's changes at or beneath `path`, as a commit would record them.
+    fn changes_under(&self, writer: LocalWriter, path: &RepoPath) -> Result<Vec<Change>> {
+        match writer {
+            LocalWriter::Commit(index) => {
+                let changes = self.state.stack[index].changes.iter();
+                Ok(changes.filter(|change| path.covers(&change.path)).cloned().collect())
+            }
+            // The root is never renamed, and a scan of everything can be slow.
+            _ if path.is_root() => Ok(Vec::new()),
+            LocalWriter::Uncommitted => {
+                as_changes(path, |paths| self.edits(paths), |edits| self.renames(edits))
+            }
+            LocalWriter::Layer => {
+                let origin = self.origin();
+                let edits =
+                    |paths: &_| edits_between(self.host, origin.base, origin.revision(), paths);
+                as_changes(path, edits, |edits| stored_renames(edits, &self.contents))
+            }
         }
-        // An added file may have been renamed, and only a look at the whole working copy can tell.
-        let mut renames = Vec::new();
-        if edits.iter().any(|edit| edit.old.is_none()) {
-            renames = self.renames(&self.edits(&Selection::everything())?);
-        }
-        let sources = HashMap::<_, _>::from_iter(renames.into_iter().map(|(from, to)| (to, from)));
-        let change = |FileEdit { path, new, .. }| Change {
-            copied_from: sources.get(&path).cloned(),
-            path,
-            file: new,
-        };
-        Ok(edits.into_iter().map(change).collect())
     }
 
-    /// Whether the tree after the first `commit_count` commits has a file or folder at `path`.
-    fn has_path(&self, commit_count: usize, path: &RepoPath) -> Result<bool> {
-        let below = self.state.stack[..commit_count].iter().flat_map(|it| it.changes.iter());
-        let base = self.base(&vec![path.clone()].into())?;
-        let tree = FileList::clone(&base).with(net_changes(below));
-        Ok(!tree.under(path).is_empty())
+    /// The files that a writer leaves, or else those that have landed: at least those under `path`.
+    fn files_after(&self, writer: Option<&LocalWriter>, path: &RepoPath) -> Result<FileList> {
+        let selection = Selection::from(vec![path.clone()]);
+        Ok(match writer {
+            None => {
+                let base = self.origin().base.into();
+                FileList::of_manifest(
+                    self.host.manifest_with_purged(base, Revision::EMPTY, &selection)?.items,
+                )
+            }
+            Some(LocalWriter::Layer) => FileList::clone(&*self.base(&selection)?),
+            Some(LocalWriter::Commit(index)) => {
+                let changes = self.state.stack[..=*index].iter().flat_map(|it| it.changes.iter());
+                FileList::clone(&*self.base(&selection)?).with(net_changes(changes))
+            }
+            Some(LocalWriter::Uncommitted) => {
+                self.tip(&selection)?.with(self.edits(&selection)?.iter().map(FileEdit::outcome))
+            }
+        })
     }
 }
 
-/// The name that `path` had, if `change` is the rename of `path` or of a file beneath it that kept
-/// its place in the folder.
-fn old_name(path: &RepoPath, change: &Change) -> Option<RepoPath> {
-    let place = &change.path.as_bytes()[path.as_bytes().len()..];
-    let name = change.copied_from.as_ref()?.as_bytes().strip_suffix(place)?;
-    RepoPath::new(name).ok().filter(|name| !name.is_root() && !path.is_root())
+/// The edits at or beneath `path`, each with the path from which its file was renamed.
+fn as_changes(
+    path: &RepoPath,
+    list_edits: impl Fn(&Selection) -> Result<Vec<FileEdit>>,
+    find_renames: impl Fn(&[FileEdit]) -> Vec<Rename>,
+) -> Result<Vec<Change>> {
+    let (edits, mut renames) = (list_edits(&vec![path.clone()].into())?, Vec::new());
+    // An added file may have been renamed, and only a look at all edits can tell.
+    if edits.iter().any(|edit| edit.old.is_none()) {
+        renames = find_renames(&list_edits(&Selection::everything())?);
+    }
+    let sources = HashMap::<_, _>::from_iter(renames.into_iter().map(|(from, to)| (to, from)));
+    let change = |FileEdit { path, new, .. }| Change {
+        copied_from: sources.get(&path).cloned(),
+        path,
+        file: new,
+    };
+    Ok(edits.into_iter().map(change).collect())
 }

@@ -54,7 +54,7 @@ use crate::work::{Outcomes, short_id};
 pub use self::attributes::unobeyed_attributes;
 pub use self::conflicts::{ConflictKind, MarkerPolicy, mark_conflicts_reported};
 pub use self::drafts::{DraftStatus, SaveOptions, SaveOutcome};
-pub use self::history::{LineSource, LocalHistory, LocalRevision};
+pub use self::history::{LineSource, LocalHistory, LocalRevision, LocalWriter};
 pub use self::land::LandOutcome;
 pub use self::lost_base::substitute_lost_layers;
 pub use self::overlay_copy::mark_as_overlay;

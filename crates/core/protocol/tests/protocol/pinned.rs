@@ -619,6 +619,11 @@ fn queue_samples() -> Vec<Sample> {
         message("QueueQuery", QueueQuery { path: path(), after: Some(4), limit: Some(5) }),
         message("SearchRequest", search_request()),
         message("SearchPage", search_page()),
+        message(
+            "SearchPage with a purged file",
+            SearchPage { purged: Some(vec![RepoPath::new("b").unwrap()]), ..search_page() },
+        ),
+        message("ReleaseQuery for an imported commit", ReleaseQuery::FindImported("ab".into())),
         message("QueuePage", QueuePage { entries: vec![entry], next: Some(4), total: 5 }),
         message("DraftEvents of the queue", events),
         message("OverlayCall of a candidate", OverlayCall(Layer::Candidate(number))),
@@ -640,7 +645,12 @@ fn search_page() -> trunkline_protocol::SearchPage {
     use trunkline_protocol::{FoundLine, MatchedFile, SearchPage};
     let line = FoundLine { number: 3, text: "x".into(), is_context: false, spans: vec![[0, 1]] };
     let file = MatchedFile { path: RepoPath::new("a").unwrap(), lines: vec![line] };
-    SearchPage { land: ChangesetId([5; 32]), files: vec![file], next: Some(search_request().after) }
+    SearchPage {
+        land: ChangesetId([5; 32]),
+        files: vec![file],
+        next: Some(search_request().after),
+        purged: None,
+    }
 }
 
 fn layer_objects() -> Vec<LayerObject> {

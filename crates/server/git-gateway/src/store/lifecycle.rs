@@ -108,11 +108,11 @@ impl Store {
         let open = || {
             let mut generation = folder.newest()?;
             generation += u64::from(path.join(discarded_marker(generation)).exists());
-            let open = || Database::open(&folder, generation);
+            let open = || Database::open_chained(&folder, generation);
             match trunkline_http::wait_for_previous_process("the database", open) {
                 Err(cause) if cause.kind() == ErrorKind::InvalidData => {
                     tracing::warn!(%cause, "the database is damaged; starting with an empty one");
-                    Database::open(&folder, generation + 1)
+                    Database::open_chained(&folder, generation + 1)
                 }
                 opened => opened,
             }
@@ -163,7 +163,7 @@ impl Store {
         self.open_beside(|folder| {
             let generation = folder.current()?;
             folder.remove_all_but(generation)?;
-            let open = || Database::open(folder, generation);
+            let open = || Database::open_chained(folder, generation);
             trunkline_http::wait_for_previous_process("the database", open)
         })
     }
@@ -172,7 +172,7 @@ impl Store {
     pub(crate) fn open_successor(&self) -> Result<Arc<Store>> {
         let generation = self.database()?.generation() + 1;
         self.main.as_ref().expect("only the trunk's store has successors").open_beside(|folder| {
-            Database::open(folder, generation).inspect(|database| database.keep(false))
+            Database::open_chained(folder, generation).inspect(|database| database.keep(false))
         })
     }
 

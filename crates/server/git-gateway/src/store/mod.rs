@@ -363,31 +363,33 @@ impl Store {
         self.write(batch)
     }
 
-    /// Some commits of any repository whose ids, or whose original ids, are in this range.
-    pub(crate) fn commits_between(&self, first: GitId, last: GitId) -> Result<Vec<CommitRecord>> {
+    /// Some commits of any repository whose ids, or whose original ids, are in this range. Each
+    /// comes with that id.
+    pub(crate) fn commits_between(
+        &self,
+        first: GitId,
+        last: GitId,
+    ) -> Result<Vec<(GitId, CommitRecord)>> {
         /// Enough to tell whether the range is ambiguous.
         const ROWS_MAX: usize = 16;
         let mut commits = Vec::new();
-        for kind in [Row::Position, Row::Replaced, Row::BranchPositions] {
+        for kind in [Row::Position, Row::Replaced, Row::BranchPositions, Row::ReplacedOnBranches] {
             let (first, last) = (kind.key(&first.0, b""), kind.key(&last.0, &[0xff; 16]));
             let keys = (Bound::Included(&first[..]), Bound::Included(&last[..]));
             for row in self.database()?.scan(TABLE, keys).take(ROWS_MAX) {
                 let (key, position) = row.map_err(|cause| self.discard(cause))?;
                 let position = match kind {
-                    Row::BranchPositions => codec::decode::<Vec<u64>>(&position)
-                        .ok()
-                        .and_then(|all| all.first().copied()),
+                    Row::BranchPositions | Row::ReplacedOnBranches => {
+                        codec::decode::<Vec<u64>>(&position)
+                            .ok()
+                            .and_then(|all| all.first().copied())
+                    }
                     _ => codec::decode(&position).ok(),
                 };
                 let place = key.last_chunk().zip(position);
                 let (repository, position) = self.required(place)?;
-                let commit = self.commit(*repository, position)?;
-                // A commit of `main` that is also on a branch stands for the trunk's land.
-                if is_on_main(position)
-                    || commits.iter().all(|known: &CommitRecord| known.id != commit.id)
-                {
-                    commits.push(commit);
-                }
+                let id = self.required(key[1..].first_chunk())?;
+                commits.push((GitId(*id), self.commit(*repository, position)?));
             }
         }
         Ok(commits)

@@ -6,7 +6,7 @@ use http::Uri;
 use serde::{Deserialize, Serialize};
 use trunkline_model::{FileEntry, FilePatch, RepoPath};
 use trunkline_protocol::Result;
-use trunkline_repo::{DIFF_BYTES_PER_TEXT_BYTE, FileDifference, Repo, diff_lines};
+use trunkline_repo::{DIFF_BYTES_PER_TEXT_BYTE, FileDifference, Repo, diff_lines, unless_purged};
 use utoipa::{IntoParams, ToSchema};
 
 use super::log::respond;
@@ -125,7 +125,7 @@ async fn write_patch(repo: &Repo, file: &FileDifference, text_bytes: &mut u64) -
         let bytes: u64 = [old, new].iter().flatten().map(|file| file.size).sum();
         *text_bytes += bytes;
         budget.keep(budget.reserve(DIFF_BYTES_PER_TEXT_BYTE * bytes as usize).await?);
-        texts = Some(futures::try_join!(read(repo, old), read(repo, new))?);
+        texts = unless_purged(futures::try_join!(read(repo, old), read(repo, new)))?;
     }
     let write = move || {
         let changed_lines = |old: &[u8], new: &[u8]| {

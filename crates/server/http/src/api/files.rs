@@ -15,8 +15,6 @@ use utoipa::{IntoParams, ToSchema};
 use super::{Kind, text_or_base64, url};
 use crate::api_error::ApiResult;
 
-/// Tells the caller which trunk number `head` stood for.
-pub(super) const REVISION_HEADER: &str = "trunkline-revision";
 const PAGE_ENTRIES: usize = 1000;
 
 /// Read a file
@@ -35,7 +33,7 @@ pub(super) async fn file(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
         }
     };
     let body = Body::from_stream(repo.read_file(file).await?);
-    let revision = [(REVISION_HEADER, text)];
+    let revision = url::revision_header(&text);
     Ok((
         revision,
         [(CONTENT_TYPE, "application/octet-stream")],
@@ -93,7 +91,7 @@ pub(super) async fn tree(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
     };
     let page =
         page.ok_or_else(|| Error::not_found(format!("there is no folder {path:?} at {text}")))?;
-    Ok(([(REVISION_HEADER, text)], Json(page)).into_response())
+    Ok((url::revision_header(&text), Json(page)).into_response())
 }
 
 async fn list_entries(

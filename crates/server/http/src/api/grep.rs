@@ -51,6 +51,9 @@ struct Hits {
     /// Unless it is null, the search is not complete. Pass it as `after` with the same parameters.
     #[schema(required)]
     next: Option<String>,
+    /// Up to 100 files of this page that could not be searched, because they are purged. Each has only a path.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    purged: Option<Vec<Hit>>,
 }
 
 /// A line that matches.
@@ -97,9 +100,7 @@ pub(super) async fn grep(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
         return Err(Error::invalid("`limit` must be at least 1").into());
     }
     let path = RepoPath::file_or_folder(asked.path.unwrap_or_default())?;
-    if !path.is_root() && repo.find(at, &path).await?.is_none() {
-        return Err(Error::not_found(format!("there is no file or folder {path:?}")).into());
-    }
+    repo.check_searchable(at, &path).await?;
     let query = SearchQuery {
         ignores_case: asked.ignore_case == Some(true),
         is_literal: asked.fixed_strings == Some(true),
@@ -121,7 +122,8 @@ pub(super) async fn grep(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResul
             hits.extend(file.lines.iter().map(|line| hit(&file.path, Some(line))));
         }
         let next = page.next.map(|next| url::cursor(&codec::encode(&Cursor(at, next))));
-        to_json(&Hits { hits, next })
+        let purged = page.purged.map(|paths| paths.iter().map(|path| hit(path, None)).collect());
+        to_json(&Hits { hits, next, purged })
     })
     .await
 }

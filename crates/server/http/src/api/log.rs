@@ -11,7 +11,6 @@ use trunkline_protocol::{BlameRequest, Error, LogRequest, Result, Summary};
 use trunkline_repo::Repo;
 use utoipa::{IntoParams, ToSchema};
 
-use super::files::REVISION_HEADER;
 use super::history::Landed;
 use super::{to_json, url};
 use crate::api_error::ApiResult;
@@ -162,6 +161,6 @@ pub(super) async fn respond(
 ) -> ApiResult<Response> {
     let memory = repo.context().budget.reserve(bytes).await?;
     let (text, _memory) = repo.context().compute(move || Ok((encode(), memory))).await?;
-    let revision = [(REVISION_HEADER, repo.revision_text(revision).await?)];
+    let revision = url::revision_header(&repo.revision_text(revision).await?);
     Ok((revision, [(CONTENT_TYPE, "application/json")], Bytes::from(text)).into_response())
 }

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::FutureExt;
 use http::Uri;
-use percent_encoding::percent_decode_str;
+use percent_encoding::{CONTROLS, percent_decode_str, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use trunkline_model::{Revision, RevisionName, Seq};
 use trunkline_protocol::{Error, Freshness, Result};
@@ -52,6 +52,15 @@ pub(super) async fn two_revisions_and_path(
     let find = |name, number| repo.find_named(name, number);
     let revisions = [from.resolve(head.clone(), find).await?, to.resolve(head, find).await?];
     Ok((revisions, percent_decode_str(path).collect()))
+}
+
+/// Tells the caller which revision was read. A header holds only ASCII, so other letters are
+/// percent-encoded, as in a URL.
+pub(super) fn revision_header(revision: &str) -> [(&'static str, String); 1] {
+    [(
+        "trunkline-revision",
+        utf8_percent_encode(revision, const { &CONTROLS.add(b'%') }).to_string(),
+    )]
 }
 
 fn split_revision(encoded: &str) -> Result<(RevisionName, &str)> {

@@ -5,7 +5,7 @@ use trunkline_drafts::files_replaced_by_stack;
 use trunkline_model::{Branch, Seq};
 use trunkline_protocol::{Error, ErrorCode, LandRequest, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Refusal, read_branch};
+use trunkline_state::{Refusal, find_change, read_branch};
 
 use super::validate::validate_stack;
 use super::{Replica, disk_error};
@@ -46,7 +46,15 @@ pub(super) async fn fit_to_base(
 ) -> Result<Option<String>> {
     let (budget, base) = (&context.budget, request.base);
     validate_stack(&request.stack, &context.caller().grant, &replica.limits)?;
-    reach(replica, budget, base).await.map_err(|error| match error.code {
+    let reached = reach(replica, budget, base).await;
+    // A retry gets its first verdict whatever its base is, and must have the modes of its first copy.
+    if has_landed(replica, budget, request).await? {
+        if request.keeps_mode.contains(&true) {
+            *request = super::kept_modes::apply_to_land(replica, budget, request.clone()).await?;
+        }
+        return Ok(None);
+    }
+    reached.map_err(|error| match error.code {
         ErrorCode::NotFound if request.base_id.is_some() => Error::lost_base(base),
         ErrorCode::NotFound => Error::invalid(error.message),
         _ => error,
@@ -61,4 +69,19 @@ pub(super) async fn fit_to_base(
         Err(misfit) if misfit.code == ErrorCode::Invalid => Ok(Some(misfit.message)),
         Err(error) => Err(error),
     }
+}
+
+/// Whether every change id of a request has landed on the branch of its base.
+async fn has_landed(replica: &Replica, budget: &Budget, request: &LandRequest) -> Result<bool> {
+    let ids = Vec::from_iter(request.stack.iter().map(|changeset| changeset.change_id.clone()));
+    let branch = request.base.branch();
+    let look_up = move |_: &Replica, live: &LiveState| {
+        for id in &ids {
+            if find_change(live, branch, id).map_err(disk_error)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(!ids.is_empty())
+    };
+    replica.compute(budget, look_up).await
 }

@@ -1,12 +1,12 @@
 //! Answers history queries: the log of the trunk, of a path or of some authors, and the files that
 //! one land changed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io;
 
 use trunkline_admission::Budget;
 use trunkline_derived::{DerivedData, Gap};
-use trunkline_model::{Change, Page, RepoPath, Seq};
+use trunkline_model::{Change, Page, RepoPath, Seq, former_name};
 use trunkline_protocol::{LandsByRequest, LogRequest, PathRevision, Result, Summary};
 
 use super::views::still_deriving;
@@ -178,25 +178,8 @@ fn revision(live: &LiveState, summary: Summary, path: &RepoPath) -> io::Result<P
         return Ok(PathRevision { summary, file: None, source: None });
     }
     let changes = live.record(summary.seq)?.first_changes_under(live, path)?;
-    Ok(match changes.first().filter(|own| own.path == *path && own.file.is_some()) {
-        Some(own) => PathRevision { summary, file: own.file, source: own.copied_from.clone() },
-        None => PathRevision { summary, file: None, source: source_folder(&changes, path) },
-    })
-}
-
-/// Detects a renamed folder. If more than half of these changes beneath `folder` moved a file from
-/// the same folder, returns that folder.
-fn source_folder(changes: &[Change], folder: &RepoPath) -> Option<RepoPath> {
-    let mut votes = HashMap::<&[u8], usize>::new();
-    for Change { path, copied_from, .. } in changes {
-        let within = &path.as_bytes()[folder.as_bytes().len()..];
-        if let Some(old) = copied_from.as_ref().and_then(|old| old.as_bytes().strip_suffix(within))
-        {
-            *votes.entry(old).or_default() += 1;
-        }
-    }
-    let (old, _) = votes.into_iter().find(|(_, count)| 2 * count > changes.len())?;
-    RepoPath::new(old).ok()
+    let file = changes.first().filter(|own| own.path == *path).and_then(|own| own.file);
+    Ok(PathRevision { summary, file, source: former_name(&changes, path) })
 }
 
 /// The newest lands at or before `from` that touched `path` or anything beneath it. Returns `None`

@@ -11,12 +11,13 @@ use super::{Replica, disk_error};
 use crate::state::{LiveState, refusal_error};
 
 /// Finds the modes in the path index and the history, because a land must not wait for trees.
+/// On a release branch this serves only a retry, since that path index lacks the files of the base.
 pub(super) async fn apply_to_land(
     replica: &Replica,
     budget: &Budget,
     mut request: LandRequest,
 ) -> Result<LandRequest> {
-    if replica.state.info().head < request.base {
+    if !request.base.is_on_branch() && replica.state.info().head < request.base {
         replica.confirm().await?;
     }
     let own_budget = budget.clone();
@@ -35,7 +36,7 @@ pub(super) async fn apply_to_land(
                 places_by_land.entry(seq).or_default().push(at);
             }
         }
-        match find_change(live, None, &changeset.change_id).map_err(disk_error)? {
+        match find_change(live, base.branch(), &changeset.change_id).map_err(disk_error)? {
             // A retry must have the modes that its first copy got.
             Some(landed) => places_by_land = BTreeMap::from([(landed, places)]),
             None if head < *base && base_id.is_some() => return Err(Error::lost_base(*base)),

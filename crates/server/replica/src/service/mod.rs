@@ -14,6 +14,7 @@ mod git_files;
 mod git_heads;
 mod git_index;
 mod history;
+mod imported_commits;
 mod informed_nodes;
 mod kept_modes;
 mod land;

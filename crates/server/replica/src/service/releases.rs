@@ -95,6 +95,9 @@ fn answer(live: &LiveState, query: ReleaseQuery) -> Result<Releases> {
         ReleaseQuery::FindChange(branch, id) => {
             found.land = find_change(live, Some(branch), &id).map_err(disk_error)?
         }
+        ReleaseQuery::FindImported(digits) => {
+            found.land = super::imported_commits::find(live, &digits)?
+        }
     }
     Ok(found)
 }

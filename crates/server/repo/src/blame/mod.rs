@@ -13,9 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use trunkline_admission::Permit;
-use trunkline_model::{ChangesetId, FileEntry, ObjectId, RepoPath, Seq};
+use trunkline_model::{ChangesetId, FileEntry, ObjectId, PathEntry, RepoPath, Seq};
 use trunkline_protocol::{
-    Blame, BlameRequest, Error, LogRequest, ObjectRequester, Result, Summary,
+    Blame, BlameRequest, Error, ErrorCode, LogRequest, ObjectRequester, Result, Summary,
 };
 
 use crate::diff::line_count;
@@ -33,7 +33,8 @@ const RUNS_AT_ONCE: usize = 8;
 
 /// The land that wrote a version, and the file's path then. Its number alone is used again if an
 /// operator gives the land up, and its id alone may also be that of a land on another branch.
-type Key = (Seq, ChangesetId, RepoPath);
+/// The last part counts the tombstones, because a purge changes the blame of later versions.
+type Key = (Seq, ChangesetId, RepoPath, usize);
 
 pub(crate) struct BlameCache(Cache<Key, Arc<Blame>, BySize>);
 
@@ -64,16 +65,30 @@ fn land_bytes(land: &Summary) -> usize {
     3 * (size_of::<Summary>() + land.header.variable_bytes())
 }
 
+/// A purge may overtake a blame. The next attempt knows its tombstone, and leaves that version out.
+fn retry_if_purged(error: Error) -> Error {
+    match error.code {
+        ErrorCode::Purged => {
+            Error::unavailable("a version of the file has just been purged; try again")
+        }
+        _ => error,
+    }
+}
+
 impl Repo {
     /// Which land wrote each line of a file.
     pub async fn blame(&self, request: BlameRequest) -> Result<Arc<Blame>> {
-        let (mut versions, mut next) = self.versions(request.clone()).await?;
+        let tombstones = self.tombstones()?;
+        let (mut versions, mut next) = self.versions(request.clone(), tombstones.len()).await?;
         let Some(Version { key, file, .. }) = versions.first() else {
             let BlameRequest { at, path } = request;
-            return Err(Error::not_found(format!("{at} has no file {path:?} of up to 8 MiB")));
+            let named = self.revision_text(at).await?;
+            return Err(Error::not_found(match self.find(at, &path).await? {
+                Some(PathEntry::Folder) => format!("{path:?} is a folder; name a file in it"),
+                _ => format!("{named} has no file {path:?} of up to 8 MiB"),
+            }));
         };
         let (key, file) = (key.clone(), *file);
-        let tombstones = self.tombstones()?;
         if tombstones.covers(file.content) {
             return Err(Error::purged(file.content));
         }
@@ -100,7 +115,7 @@ impl Repo {
             let mut runs = stream::iter(runs).map(|run| self.compare(run)).buffered(at_once);
             let mut compared = versions.iter();
             while !tracker.is_done()
-                && let Some((run, _memory)) = runs.try_next().await?
+                && let Some((run, _memory)) = runs.try_next().await.map_err(retry_if_purged)?
             {
                 for (hunks, Version { summary, .. }) in run.iter().zip(&mut compared) {
                     if tracker.step_back(summary.seq, hunks) {
@@ -118,7 +133,7 @@ impl Repo {
                 }
             } else if let Some(request) = next.take().filter(|_| !tracker.is_done()) {
                 let older;
-                (older, next) = self.versions(request).await?;
+                (older, next) = self.versions(request, tombstones.len()).await?;
                 versions = versions.pop().into_iter().chain(older).collect();
             }
         }
@@ -131,6 +146,7 @@ impl Repo {
     async fn versions(
         &self,
         BlameRequest { at, path }: BlameRequest,
+        tombstone_count: usize,
     ) -> Result<(Vec<Version>, Option<BlameRequest>)> {
         let request = LogRequest { from: at, path: path.clone(), limit: PAGE_REVISIONS };
         let _page = self.reserve_log_page(&request).await?;
@@ -140,7 +156,7 @@ impl Repo {
                 return Ok((versions, None));
             };
             let (seq, is_renamed) = (revision.summary.seq, revision.source.is_some());
-            let key = (seq, revision.summary.id, path.clone());
+            let key = (seq, revision.summary.id, path.clone(), tombstone_count);
             next = Some(BlameRequest {
                 at: Seq(seq.0 - 1),
                 path: revision.source.unwrap_or_else(|| path.clone()),

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Seeds the checksums, so that files of another layout count as damaged. Raise it with each change to the
 /// layout, or to the grams that a file has.
-const LAYOUT_VERSION: u64 = 2;
+const LAYOUT_VERSION: u64 = 3;
 
 pub(super) fn write_checked(path: &Path, value: &impl Encode<()>) -> io::Result<()> {
     let mut bytes = codec::encode(value);

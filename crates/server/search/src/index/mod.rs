@@ -16,7 +16,7 @@ mod trigrams;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use trunkline_grep::RequiredGrams;
-use trunkline_model::{ChangesetId, RepoPath, Selection, Seq};
+use trunkline_model::{ChangesetId, RepoPath, Selection, Seq, Tombstones};
 use trunkline_protocol::{Error, Result};
 
 pub(crate) use self::folder::IndexFolder;
@@ -107,6 +107,20 @@ impl Index {
                 self.last_change(version.path, snapshot.seq) == Some(version.seq)
             })
             .map(|version| (version.path, version.source)))
+    }
+
+    /// The purged files of a snapshot, in any order: at least those in the range.
+    pub(crate) fn purged_files<'a>(
+        &'a self,
+        snapshot: Snapshot,
+        tombstones: &'a Tombstones,
+        range: &'a PathRange<'a>,
+    ) -> impl Iterator<Item = &'a RepoPath> {
+        self.segments()
+            .filter(|segment| range.overlaps(segment.first_path(), segment.last_path()))
+            .flat_map(|segment| segment.purged_versions(tombstones))
+            .filter(move |(path, seq)| self.last_change(path, snapshot.seq) == Some(*seq))
+            .map(|(path, _)| path)
     }
 
     /// The snapshot at which a path got the version that it has at `seq`.

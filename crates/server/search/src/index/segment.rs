@@ -6,9 +6,11 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
 use trunkline_grep::{FileGrams, GramQuery, Grep, passes_word_filter};
-use trunkline_model::{FileEntry, RepoPath, Seq};
+use trunkline_model::{FileEntry, RepoPath, Seq, Tombstones};
 use trunkline_protocol::{Error, Result};
 
 use super::checked_file::{read_checked, write_checked};
@@ -24,6 +26,8 @@ pub(crate) struct NewVersion<'a> {
     pub(crate) seq: Seq,
     /// `None` if the path holds no text from then on.
     pub(crate) source: Option<FileSource<'a>>,
+    /// Whether it has no source because its content is purged.
+    pub(crate) is_purged: bool,
 }
 
 /// A version that has the trigrams of a search.
@@ -39,7 +43,7 @@ struct Version {
     path: RepoPath,
     #[n(1)]
     seq: Seq,
-    /// `None` for a deleted file, a link or a binary file.
+    /// `None` for a deleted file, a link, a binary file or a purged one.
     #[n(2)]
     file: Option<FileEntry>,
     /// Where its objects start and end among the contents.
@@ -48,6 +52,8 @@ struct Version {
     /// Where its filter starts and ends among the word filters.
     #[n(4)]
     filter_offsets: [usize; 2],
+    #[n(5)]
+    is_purged: bool,
 }
 
 #[derive(Encode, Decode)]
@@ -68,6 +74,8 @@ pub(crate) struct Segment {
     trigrams: TrigramLists,
     word_filters: Vec<u8>,
     contents: StoredContents,
+    /// A number of tombstones, and the positions of the versions that are purged by that many.
+    purged: Mutex<(usize, Vec<usize>)>,
 }
 
 impl Segment {
@@ -129,6 +137,7 @@ impl Segment {
             word_filters: index.word_filters,
             trigrams: TrigramLists::open(index.trigrams).map_err(io::Error::other)?,
             contents: StoredContents::new(contents),
+            purged: Mutex::default(),
         })
     }
 
@@ -137,8 +146,18 @@ impl Segment {
         self.contents.is_damaged()
     }
 
-    pub(crate) fn holds_purged(&self, tombstones: &trunkline_model::Tombstones) -> bool {
+    pub(crate) fn holds_purged(&self, tombstones: &Tombstones) -> bool {
         self.versions.iter().any(|version| tombstones.covers_file(version.file))
+    }
+
+    /// The path and the snapshot of each purged version, whether or not it has been erased yet.
+    pub(super) fn purged_versions(&self, tombstones: &Tombstones) -> Vec<(&RepoPath, Seq)> {
+        let mut purged = self.purged.lock();
+        if purged.0 < tombstones.len() {
+            let is_purged = |it: &Version| it.is_purged || tombstones.covers_file(it.file);
+            *purged = (tombstones.len(), self.versions.iter().positions(is_purged).collect());
+        }
+        purged.1.iter().map(|at| (&self.versions[*at].path, self.versions[*at].seq)).collect()
     }
 
     pub(super) fn first_path(&self) -> &RepoPath {
@@ -186,6 +205,7 @@ impl Segment {
             path: version.path.clone(),
             seq: version.seq,
             source: self.source(version),
+            is_purged: version.is_purged,
         })
     }
 
@@ -217,7 +237,14 @@ impl SegmentWriter<'_> {
         let filter_offsets = [self.word_filters.len(), self.word_filters.len() + filter.len()];
         self.word_filters.extend(filter);
         let (path, offsets) = (version.path.clone(), [start, self.written_bytes]);
-        self.versions.push(Version { path, seq: version.seq, file, offsets, filter_offsets });
+        self.versions.push(Version {
+            path,
+            seq: version.seq,
+            file,
+            offsets,
+            filter_offsets,
+            is_purged: version.is_purged,
+        });
         Ok(())
     }
 

@@ -55,7 +55,10 @@ impl History {
                 tree.insert(path.clone(), bytes);
                 FileSource::upstream(file)
             });
-            versions.insert(path.clone(), NewVersion { path, seq, source: source.flatten() });
+            versions.insert(
+                path.clone(),
+                NewVersion { path, seq, source: source.flatten(), is_purged: false },
+            );
         }
         self.trees.push(tree);
         let build: run::BuildSegment<'_> =

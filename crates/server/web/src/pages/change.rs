@@ -31,6 +31,10 @@ pub(crate) async fn change(
     uri: Uri,
 ) -> ApiResult {
     let (at, is_one_file, after) = (place.seq()?, !place.path.is_root(), query(&uri, "after"));
+    // A branch's number 0 is no land of its own.
+    if at.is_branch_start() {
+        return Ok(Redirect::temporary(&place.link("log")).into_response());
+    }
     let (summary, page) =
         match changes(&repo, at, &place.path, RepoPath::file_or_folder(&after)?).await {
             // Blame links by a file's present name, which it may not have had at this land.

@@ -21,7 +21,9 @@ const STEP_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) async fn page(State(web): Site, Extension(repo): Extension<Repo>) -> ApiResult {
     let scope = match repo.status().role {
-        NodeRole::Cache => "The replicas, the caches of this region, and the Git gateways.",
+        NodeRole::Cache => {
+            "The replicas, the caches of this region, the Git gateways and the search nodes."
+        }
         _ => "This replica alone. A regional cache's page shows the other nodes too.",
     };
     let content = html! {
@@ -153,6 +155,7 @@ fn nodes(samples: &[Arc<Sample>], own: &Status) -> Markup {
     let kind = |url| match (own.replicas.contains(url), own.region.contains(url)) {
         (true, _) => "a replica",
         (_, true) => "a regional cache",
+        _ if own.search_nodes.iter().flatten().any(|node| node == url) => "a search node",
         _ => "a Git gateway",
     };
     let titles =
@@ -172,7 +175,7 @@ fn nodes(samples: &[Arc<Sample>], own: &Status) -> Markup {
                         td { (status.head) }
                         td { (lag(now, node).unwrap_or(0)) }
                         td { @if let Some(percent) = hit_percent(*hits, *misses) { (format!("{percent:.1}%")) } }
-                        td { @if !matches!(status.role, NodeRole::Cache | NodeRole::Git) { (backlog) } }
+                        td { @if !matches!(status.role, NodeRole::Cache | NodeRole::Git | NodeRole::Search) { (backlog) } }
                         td { (text::size(*memory_bytes as u64)) }
                     } @else {
                         td { span.state.down { "no answer" } }

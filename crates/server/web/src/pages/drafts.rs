@@ -168,6 +168,7 @@ fn tags(draft: &DraftSummary) -> Markup {
     NeedKind::SmallerFile => "a file is too large",
                         NeedKind::Rebase => "needs a rebase",
                         NeedKind::Reopen => "needs a new save",
+                        NeedKind::Queue if draft.waiting.is_some() => "waits for the queue",
                         NeedKind::Queue => "needs the queue",
                         NeedKind::Unknown => "cannot land yet",
                     })

@@ -6,13 +6,13 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
-use http::Uri;
 use http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use http::{StatusCode, Uri};
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
 use trunkline_model::{FileEntry, Mode};
 use trunkline_protocol::{Blame, BlameRequest, Error, Result};
-use trunkline_repo::Repo;
+use trunkline_repo::{Repo, unless_purged};
 
 use super::files_at;
 use crate::code::{self, TEXT_BYTES_MAX, line_pager, mode_tag};
@@ -28,7 +28,8 @@ pub(crate) async fn blame(
     uri: Uri,
 ) -> ApiResult {
     let file = file_at(&repo, &place).await?;
-    let blame = repo.blame(BlameRequest { at: place.seq()?, path: place.path.clone() }).await?;
+    let blame = repo.blame(BlameRequest { at: place.seq()?, path: place.path.clone() }).await;
+    let Some(blame) = unless_purged(blame)? else { return purged_page(&repo, &place, "blame") };
     show(&web, repo, place, file, Some(blame), &uri).await
 }
 
@@ -40,7 +41,14 @@ pub(crate) async fn raw(place: Place, Extension(repo): Extension<Repo>) -> ApiRe
 /// For `img` elements, in which a browser runs no script. Opened by itself, an image is a download too.
 pub(crate) async fn image(place: Place, Extension(repo): Extension<Repo>) -> ApiResult {
     let not_image = || Error::not_found(format!("{:?} is not named like an image", place.path));
-    download(&repo, &place, code::image_type(&place.path).ok_or_else(not_image)?).await
+    let media_type = code::image_type(&place.path).ok_or_else(not_image)?;
+    // A browser would show a failure only as a broken picture.
+    if repo.tombstones()?.covers(file_at(&repo, &place).await?.content) {
+        return Ok(
+            ([(CONTENT_TYPE, code::SVG)], include_str!("../../assets/purged.svg")).into_response()
+        );
+    }
+    download(&repo, &place, media_type).await
 }
 
 async fn download(repo: &Repo, place: &Place, media_type: &str) -> ApiResult {
@@ -69,7 +77,10 @@ pub(super) async fn show(
     blame: Option<Arc<Blame>>,
     uri: &Uri,
 ) -> ApiResult {
-    let (bytes, skipped) = (code::read_start(&repo, file).await?, code::lines_skipped(uri));
+    let Some(bytes) = unless_purged(code::read_start(&repo, file).await)? else {
+        return purged_page(&repo, &place, "tree");
+    };
+    let skipped = code::lines_skipped(uri);
     let (is_binary, path) = (text::is_binary(&bytes), place.path.clone());
     let (budget, uri) = (repo.context().budget.clone(), uri.clone());
     let is_plain_file = blame.is_none() && file.mode == Mode::File;
@@ -125,6 +136,16 @@ pub(super) async fn show(
         layout::page(&repo, Section::Files, &place.title(), content)
     };
     budget.compute(render).await?
+}
+
+/// The page of a purged file still leads to its history, where its other versions are.
+fn purged_page(repo: &Repo, place: &Place, tab: &str) -> ApiResult {
+    let content = html! {
+        (place_bar(place, tab, true))
+        p #problem .card.empty { "An administrator has purged this version of the file." }
+    };
+    let page = layout::page(repo, Section::Files, &place.title(), content)?;
+    Ok((StatusCode::GONE, page).into_response())
 }
 
 /// A Markdown file as it is meant to be read. This blocks.

@@ -1,6 +1,7 @@
 //! The merge queue's entries, and why each waits.
 
 use axum::Extension;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::Uri;
 use maud::html;
 use trunkline_http::ApiResult;
@@ -8,6 +9,7 @@ use trunkline_model::{EntryState, RepoPath, Revision};
 use trunkline_protocol::{Error, QueueQuery};
 use trunkline_repo::Repo;
 
+use crate::edits::READS_AT_ONCE;
 use crate::layout::{self, Section};
 use crate::link::{link, query, query_text, review_link, with_query};
 use crate::text;
@@ -17,6 +19,12 @@ pub(crate) async fn queue(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResu
     let after = query_text(&uri, "after").map(|after| after.parse()).transpose();
     let after = after.map_err(|_| Error::invalid("`after` must be a number"))?;
     let page = repo.drafts().queue(repo.context(), QueueQuery { path, after, limit: None }).await?;
+    let read_subject = async |number| {
+        let version = repo.drafts().draft_version(repo.context(), number).await?;
+        Ok::<_, Error>(text::subject(&version.message))
+    };
+    let reads = Vec::from_iter(page.entries.iter().map(|entry| read_subject(entry.version)));
+    let subjects: Vec<_> = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
     let content = html! {
         .bar { h1 { "Queue" } span.faint { (page.total) " in all folders" } }
         form.filters {
@@ -24,11 +32,11 @@ pub(crate) async fn queue(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResu
             button { "Filter" }
         }
         ul.drafts.queue.card {
-            @for entry in &page.entries {
+            @for (entry, subject) in page.entries.iter().zip(subjects) {
                 @let is_in_trouble = matches!(entry.state, EntryState::Failed | EntryState::Blocked);
                 li {
                     a.seq href=(review_link(entry.version)) { (entry.version) }
-                    a.subject href=(review_link(entry.version)) { (text::subject(entry.id.as_str())) }
+                    a.subject href=(review_link(entry.version)) { (subject) }
                     span.tags {
                         span.tag.added[entry.state == EntryState::Passed].removed[is_in_trouble] { (entry.state) }
                         @if let Some(number) = entry.candidate {

@@ -24,10 +24,7 @@ const LINES_ABOVE_LINK: u64 = 100;
 pub(crate) async fn search(place: Place, Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
     let is_set = |name| !query(&uri, name).is_empty();
     let (pattern, glob) = (query_text(&uri, "pattern"), query_text(&uri, "glob"));
-    if repo.find(place.at, &place.path).await?.is_none() {
-        let (path, at) = (&place.path, place.revision_text());
-        return Err(Error::not_found(format!("there is no {path:?} at {at}")).into());
-    }
+    repo.check_searchable(place.at, &place.path).await?;
     let after = match &query(&uri, "after")[..] {
         [] => SearchCursor::default(),
         cursor => {
@@ -75,6 +72,12 @@ pub(crate) async fn search(place: Place, Extension(repo): Extension<Repo>, uri: 
 
 fn found(place: &Place, uri: &Uri, page: &SearchPage) -> Markup {
     html! {
+        @if let Some(paths) = &page.purged {
+            p.note.warning {
+                "These files were not searched, because an administrator has purged them:"
+                @for path in paths { " " code { (text::name(path.as_bytes())) } }
+            }
+        }
         @for file in &page.files { (matched_file(place, file)) }
         @if let Some(next) = &page.next {
             .pager {

@@ -7,7 +7,7 @@ use http::Uri;
 use maud::{Markup, html};
 use trunkline_http::ApiResult;
 use trunkline_model::{Mode, Name, PathEntry, RepoPath, RevisionName};
-use trunkline_protocol::{Error, Result};
+use trunkline_protocol::{Error, ErrorCode, Result};
 use trunkline_repo::Repo;
 
 use super::{file, files_at};
@@ -66,7 +66,17 @@ async fn readme(repo: &Repo, folder: &Place) -> Result<Markup> {
     let Some(found) = found.filter(|it| it.mode == Mode::File && markdown::fits(&path, *it)) else {
         return Ok(html! {});
     };
-    let (place, source) = (Place { path, ..folder.clone() }, code::read_start(repo, found).await?);
+    // The folder can be listed even if this one file is purged, or the blob store is down.
+    let source = match code::read_start(repo, found).await {
+        Ok(source) => source,
+        Err(error) => {
+            let is_purged = error.code == ErrorCode::Purged;
+            let reason =
+                if is_purged { "an administrator has purged this version" } else { &error.message };
+            return Ok(html! { p.card.empty { "README.md cannot be shown: " (reason) "." } });
+        }
+    };
+    let place = Place { path, ..folder.clone() };
     repo.context().compute(move || Ok(file::document(&place, &source))).await
 }
 

@@ -8,11 +8,12 @@ use trunkline_repo::Repo;
 
 use super::Review;
 use crate::edits::{self, Body, Edit, PAGE_FILES};
+use crate::pages::files_at;
 
 const BASE_DIFFERS: &str = "The file beneath this change is not the same in the two versions, so \
                             this is the whole change of the newer version.";
 const MERGED: &str = "A rebase has merged this file, so it needs a new approval. This shows only \
-                      what the merge has brought in from the trunk or from a draft beneath.";
+                      what the merge has brought in from later lands or from a draft beneath.";
 const MAY_BE_RENAMED: &str = "The other version may have shown this file as the rename of a file that \
                               this version does not delete, so this is the whole file.";
 const DROPPED: &str = "The newer version no longer changes this file.";
@@ -71,6 +72,11 @@ pub(super) async fn page(
         items.truncate(PAGE_FILES);
         next = items.last().map(|last| last.path.clone());
     }
+    // The newer version may lie on another base, which may have made the change that it has dropped.
+    let dropped = Vec::from_iter(items.iter_mut().filter(|edit| edit.warnings == [DROPPED]));
+    let paths = Vec::from_iter(dropped.iter().map(|edit| &edit.path));
+    let files = files_at(repo, own(version), &paths).await?;
+    dropped.into_iter().zip(files).for_each(|(edit, file)| edit.new = file);
     Ok(Page { items, next })
 }
 
@@ -129,6 +135,7 @@ async fn lacks_a_deletion(repo: &Repo, older: &DraftVersion, newer: &DraftVersio
 }
 
 /// What someone who has reviewed `older` must see of one path. `None` if that review still covers it.
+/// For a path that `newer` does not change, the caller must look up the new file.
 fn between(
     changes: [Option<DraftChange>; 2],
     older: &DraftVersion,
@@ -139,7 +146,7 @@ fn between(
         [None, None] => return None,
         [None, Some(new)] => (&new.change.path, whole(new), None),
         [Some(old), None] => {
-            let sides = [(old.change.file, own(older)), (old.before, beneath(older))];
+            let sides = [(old.change.file, own(older)), (None, own(newer))];
             (&old.change.path, sides, Some(DROPPED))
         }
         [Some(old), Some(new)] => match new.since(newer, old, older.number) {

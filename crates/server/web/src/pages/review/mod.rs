@@ -7,6 +7,7 @@
 pub(crate) mod actions;
 mod conversation;
 mod files;
+mod rights;
 mod status;
 
 use axum::Extension;
@@ -24,6 +25,7 @@ use trunkline_protocol::{
 use trunkline_repo::Repo;
 
 use self::conversation::Conversation;
+use self::rights::Rights;
 use crate::diff_view::DiffView;
 use crate::layout::{self, Section, pager};
 use crate::link::{Place, link, query, query_text, review_link};
@@ -40,8 +42,7 @@ struct Review {
     against: Option<DraftVersion>,
     /// Whether the reader may comment and vote. Only an open draft accepts either.
     may_write: bool,
-    /// Whether the reader is an author or an administrator.
-    may_abandon: bool,
+    rights: Rights,
 }
 
 impl Review {
@@ -82,10 +83,8 @@ pub(crate) async fn review(
         repo.context().caller().grant.role >= Role::Land && draft.state == DraftState::Open;
     let budget = repo.context().budget.clone();
     budget.keep(budget.reserve(conversation::memory_bytes(&draft)).await?);
-    let caller = repo.context().caller();
-    let may_abandon = caller.grant.is_full_admin()
-        || caller.actor().names().any(|name| draft.authors.contains(name));
-    let review = Review { draft, version, against, may_write, may_abandon };
+    let rights = Rights::of_caller(&repo, &draft).await?;
+    let review = Review { draft, version, against, may_write, rights };
 
     let stack = versions_beneath(&repo, &review.version).await?;
     let above = DraftQuery { on_top_of: Some(review.draft.id.clone()), ..DraftQuery::default() };

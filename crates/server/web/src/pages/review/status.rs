@@ -94,21 +94,28 @@ fn verdict(review: &Review) -> Markup {
 }
 
 fn buttons(review: &Review) -> Markup {
-    let draft = &review.draft;
+    let Review { draft, rights, .. } = review;
+    let rebase_question = draft
+        .waiting
+        .as_ref()
+        .map(|_| "A rebase can cancel the waiting submit. Rebase this draft?");
     let needs_rebase = draft.needs.iter().any(|need| need.kind == NeedKind::Rebase);
     html! {
         @if review.may_write {
             form.write.buttons data-key="status" {
                 @if draft.waiting.is_some() {
-                    button name="action" value="cancel" { "Cancel the submit" }
+                    @if rights.may_cancel { button name="action" value="cancel" { "Cancel the submit" } }
+                } @else if !rights.may_submit {
                 } @else if draft.needs.is_empty() {
                     button.primary name="action" value="submit" { "Submit" }
                 } @else if !needs_rebase {
                     button name="action" value="wait" { "Submit when ready" }
                 }
-                button.primary[needs_rebase] name="action" value="rebase" { "Rebase" }
+                @if rights.may_rebase {
+                    button.primary[needs_rebase] name="action" value="rebase" data-confirm=[rebase_question] { "Rebase" }
+                }
                 a.button href="#your-review" { "Review" }
-                @if review.may_abandon {
+                @if rights.may_abandon {
                     button.removed name="action" value="abandon" data-confirm="Abandon this draft?" { "Abandon" }
                 }
                 output {}

@@ -1,0 +1,103 @@
+//! `log`, `blame` and `diff` give right answers for drafts, branches, moves and unusual files.
+
+use serde_json::{Value, json};
+
+use crate::harness::Cluster;
+use crate::review::Person;
+
+fn logged(cluster: &Cluster, folder: &str, arguments: &str) -> Vec<String> {
+    let log = cluster.run_in(folder, &format!("log --json {arguments}")).json();
+    let message = |land: &Value| land["message"].as_str().unwrap().trim().to_owned();
+    log["lands"].as_array().unwrap().iter().map(message).collect()
+}
+
+#[test]
+fn a_drafts_checkout_is_blamed_as_it_is_on_disk_and_across_the_drafts_renames() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("a", "gone\nkept\n"), ("old/b", "a line that moves\n")]);
+    let files =
+        [("a", "kept\nnew\n"), ("old/b", "-"), ("new/b", "a line that moves\n"), ("c", "added\n")];
+    Person::named(&cluster, "ada").save("edit", &files);
+    cluster.shell("trunkline checkout work --at d1; echo mine >> work/a").ok();
+    let blame = |path: &str| {
+        let blamed = cluster.run_in("work", &format!("blame --json {path}")).json();
+        let line = |it: &Value| json!([it["text"], it["seq"], it["revision"]]);
+        Value::from_iter(blamed["lines"].as_array().unwrap().iter().map(line))
+    };
+    assert_eq!(blame("a"), json!([["kept", 1, null], ["new", null, "d1"], ["mine", null, null]]));
+    assert_eq!(blame("new/b"), json!([["a line that moves", 1, null]]));
+    assert_eq!(blame("c"), json!([["added", null, "d1"]]));
+    assert_eq!(logged(&cluster, "work", "new"), ["Start"]);
+}
+
+#[test]
+fn a_folders_log_is_the_same_before_and_after_its_move_lands() {
+    let cluster = Cluster::small();
+    cluster.land(
+        "Start",
+        &[
+            ("lib/a", "the first\n"),
+            ("lib/b", "the second\n"),
+            ("few/c", "the third\n"),
+            ("old/d", "the fourth\n"),
+        ],
+    );
+    let moves = "trunkline checkout work; cd work; mkdir part; mv lib/a part; mv old new
+        mv few mixed; echo 1 > mixed/x; echo 2 > mixed/y";
+    for step in [moves, "cd work; trunkline commit -m Move", "cd work; trunkline land"] {
+        cluster.shell(step).ok();
+        let is_followed = |folder| logged(&cluster, "work", folder).contains(&"Start".into());
+        assert_eq!(["part", "mixed", "new"].map(is_followed), [false, false, true], "{step}");
+    }
+}
+
+#[test]
+fn a_range_up_to_the_head_stays_on_the_working_copys_branch() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("a", "1")]);
+    cluster.shell("trunkline branch create release; trunkline checkout work --at release").ok();
+    cluster.land("Feature", &[("b", "1")]);
+    let body = json!({"branch": "release", "base": 0, "message": "Fix"});
+    Person::admin(&cluster).land_with("fix", &[("a", "2")], body).ok();
+    assert_eq!(logged(&cluster, "work", "..head"), ["Fix", "Start"]);
+    assert_eq!(logged(&cluster, "work", "release..head"), ["Feature"]);
+    assert_eq!(logged(&cluster, "", "..head"), ["Feature", "Start"]);
+}
+
+#[test]
+fn git_applies_the_patches_of_submodules_latin_1_and_a_link_that_becomes_a_folder() {
+    let cluster = Cluster::small();
+    let history = r"git init -q -b main old; cd old; git config user.name Ada; git config user.email a@b
+        module() { mkdir -p $1; git update-index --add --cacheinfo 160000,$(printf $2%.0s {1..40}),$1; }
+        ln -s somewhere link; module changed 1; module gone 2; git add -A; git commit -qm One
+        mv link moved; mkdir link; echo a > link/a; printf 'Gr\xfc\xdfe\n' > text
+        rmdir gone; module changed 3; module added 4; git add -A; git commit -qm Two
+        cd ..; trunkline import git old";
+    cluster.shell(history).ok();
+    let from_json =
+        r#"--json | jq -r '.changes[] | .patch_base64 // (.patch | @base64)' | base64 -d"#;
+    for form in ["", from_json] {
+        let apply = format!(
+            "trunkline diff --from 1 --to 2 {form} > patch; cd old; git read-tree HEAD~1
+            git apply --cached ../patch; test $(git write-tree) = $(git rev-parse HEAD:)"
+        );
+        cluster.shell(&apply).ok();
+    }
+    cluster.land("Binary", &[("image", "\0\n")]);
+    assert!(cluster.run("diff --from 2 --stat").ok().ends_with("image (lines not counted)\n"));
+}
+
+#[test]
+fn a_change_that_a_rebase_finds_landed_is_not_shown_as_reverted() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    cluster.land("Start", &[("conf", "insecure\n"), ("main", "one\n")]);
+    ada.save("fix", &[("conf", "safe\n"), ("main", "two\n")]);
+    cluster.land("The same", &[("conf", "safe\n")]);
+    ada.act("fix", "rebase", json!({})).ok();
+    for versions in ["d2 --from d1", "d1 --from d2"] {
+        assert_eq!(cluster.run(&format!("draft diff {versions}")).ok(), "");
+    }
+    let page = String::from_utf8(cluster.get("cache-1", "/review/d2?against=d1").body).unwrap();
+    assert!(page.contains("The same contents.") && !page.contains("insecure"), "{page}");
+}
