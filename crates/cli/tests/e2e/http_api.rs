@@ -297,10 +297,12 @@ fn a_request_keeps_its_id_in_the_logs_of_each_tier() {
     let arguments = ["--json", &body, "--header", "x-request-id: 00000000c0ffee00"];
     assert_eq!(cluster.curl("cache-1", "/v1/land", &arguments).status, 200);
     for node in NODES {
-        let log = cluster.read(&format!("cluster/{node}/node.log"));
-        let line = log.lines().find(|line| line.contains("00000000c0ffee00"));
-        let line = line.unwrap_or_else(|| panic!("{node} does not name the request"));
-        assert!(serde_json::from_str::<Value>(line).is_ok(), "{line}");
+        // A node may log a request only after it has answered.
+        crate::harness::wait_until(&format!("{node} names the request in a line of JSON"), || {
+            let log = cluster.read(&format!("cluster/{node}/node.log"));
+            let line = log.lines().find(|line| line.contains("00000000c0ffee00"));
+            line.is_some_and(|line| serde_json::from_str::<Value>(line).is_ok())
+        });
     }
 }
 
