@@ -34,6 +34,7 @@ pub(super) struct EndpointPool {
     next: AtomicUsize,
     /// The moving average of the time that an attempt takes. `None` turns hedging off.
     mean_latency: Option<Mutex<Duration>>,
+    pub(super) hedge_after_min: Duration,
 }
 
 struct Endpoint {
@@ -58,6 +59,7 @@ impl EndpointPool {
             endpoints: stores.iter().cloned().map(endpoint).collect(),
             next: AtomicUsize::new(0),
             mean_latency: hedges.then(Mutex::default),
+            hedge_after_min: HEDGE_AFTER_MIN,
         }
     }
 
@@ -140,7 +142,7 @@ impl EndpointPool {
         let hedge_after = |mean_latency: &Mutex<Duration>| *mean_latency.lock() * HEDGE_FACTOR;
         self.mean_latency
             .as_ref()
-            .map_or(TIMEOUT, |mean_latency| hedge_after(mean_latency).max(HEDGE_AFTER_MIN))
+            .map_or(TIMEOUT, |mean_latency| hedge_after(mean_latency).max(self.hedge_after_min))
     }
 
     fn succeeded(&self, winner: usize, took: Duration, tried: &[usize]) {

@@ -30,6 +30,7 @@ mod revocations;
 mod single;
 mod staging;
 mod transfer;
+mod upload_budget;
 mod volume;
 mod window;
 

@@ -15,7 +15,8 @@ use super::endpoints::EndpointPool;
 use super::folder::Folder;
 use super::hidden_copies::BucketClient;
 use super::keys::KnownTombstones;
-use super::transfer::{FIRST_WINDOW, Transfer};
+use super::transfer::{FIRST_WINDOW, SOLE_ENDPOINT_HEDGE_AFTER, Transfer};
+use super::upload_budget::UploadBudget;
 use super::window::Window;
 use super::{Area, Error, S3Config, failure};
 
@@ -43,6 +44,8 @@ pub(super) struct SingleStore {
     pub(super) puts_under_way: Arc<tokio::sync::RwLock<usize>>,
     pub(super) location: u64,
     plain_put_bytes_max: usize,
+    /// Only a transfer has one.
+    upload_budget: Option<Arc<UploadBudget>>,
 }
 
 /// Limits the concurrency of one kind of request, so that a backlog of writes does not delay reads.
@@ -92,7 +95,10 @@ impl SingleStore {
     pub(super) fn with_pools(backend: Backend, is_transfer: bool) -> Self {
         let pool = |size_min, size_max| {
             // Hedging helps on a network, but on a local disk the second request would only queue.
-            let endpoints = EndpointPool::new(&backend.endpoints, backend.folder.is_none());
+            let mut endpoints = EndpointPool::new(&backend.endpoints, backend.folder.is_none());
+            if is_transfer && backend.endpoints.len() == 1 {
+                endpoints.hedge_after_min = SOLE_ENDPOINT_HEDGE_AFTER;
+            }
             let window = match is_transfer {
                 true => Window::starting_at(FIRST_WINDOW, size_max),
                 false => Window::new(size_min, size_max),
@@ -120,6 +126,7 @@ impl SingleStore {
             reads_older_keys: false,
             puts_under_way: Arc::default(),
             plain_put_bytes_max: backend.plain_put_bytes_max,
+            upload_budget: is_transfer.then(Arc::default),
         }
     }
 
@@ -211,9 +218,18 @@ impl SingleStore {
         puts.buffer_unordered(self.writes.window.size_max).try_collect().await
     }
 
+    async fn write(&self, key: &str, bytes: &Bytes, is_urgent: bool) -> Result<(), Error> {
+        match &self.upload_budget {
+            Some(budget) => {
+                Box::pin(budget.run(bytes.len(), self.write_now(key, bytes, is_urgent))).await
+            }
+            None => self.write_now(key, bytes, is_urgent).await,
+        }
+    }
+
     /// Writes one key. Large values use a multipart upload, because on some stores an interrupted
     /// plain put deletes the existing value.
-    async fn write(&self, key: &str, bytes: &Bytes, is_urgent: bool) -> Result<(), Error> {
+    async fn write_now(&self, key: &str, bytes: &Bytes, is_urgent: bool) -> Result<(), Error> {
         if let Some(folder) = self.folder.as_ref().filter(|folder| folder.mark.is_required()) {
             return folder.put_named(key, bytes.clone()).await;
         }

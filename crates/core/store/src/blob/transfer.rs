@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use object_store::ObjectStore;
 use tokio::time::Instant;
@@ -17,6 +18,8 @@ use super::{BlobStore, Config, Error, Folder};
 
 /// How many requests are sent at once, until quick answers show that the link can carry more.
 pub(super) const FIRST_WINDOW: usize = 4;
+/// A second attempt at the same endpoint mostly takes bandwidth from the first.
+pub(super) const SOLE_ENDPOINT_HEDGE_AFTER: Duration = Duration::from_secs(10);
 
 impl BlobStore {
     /// Like [`Self::open`], for a backup, a restore or a check. It goes on over a slow link.
@@ -70,8 +73,6 @@ impl Transfer {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::{join_all, pending, try_join_all};
     use object_store::memory::InMemory;
     use tokio::time::{sleep, timeout};
