@@ -189,20 +189,27 @@ fn send_random_requests(cluster: &Cluster, random: &mut StdRng) {
 
 #[test]
 fn a_restore_after_random_requests_gives_equal_drafts() {
+    expect_equal_drafts_after_restores(0);
+}
+
+#[test]
+fn a_restore_after_other_random_requests_gives_equal_drafts() {
+    expect_equal_drafts_after_restores(1);
+}
+
+fn expect_equal_drafts_after_restores(seed: u64) {
     let drafts = |cluster: &Cluster| DRAFTS.map(|id| Person::admin(cluster).draft(id));
     let policy = "owners = ['olga', 'pat']\nqueue = true\n[check.test]\nby = 'ci'\n[check.lint]\nby = 'ci'\n";
-    for seed in 0..2 {
-        let mut cluster = upgraded(Cluster::small());
-        cluster.land("Policy", &[("POLICY", policy)]);
-        send_random_requests(&cluster, &mut StdRng::seed_from_u64(seed));
-        let before = drafts(&cluster);
-        // The first backup has grown step by step. The second takes everything from a restored cluster.
-        for place in ["safe", "anew"] {
-            cluster.run(&format!("backup {place}")).ok();
-            cluster = upgraded(destroy_and_restore(cluster, place));
-            for (after, before) in drafts(&cluster).iter().zip(&before) {
-                assert!(after == before, "seed {seed}, {place}:\n{before}\n{after}");
-            }
+    let mut cluster = upgraded(Cluster::small());
+    cluster.land("Policy", &[("POLICY", policy)]);
+    send_random_requests(&cluster, &mut StdRng::seed_from_u64(seed));
+    let before = drafts(&cluster);
+    // The first backup has grown step by step. The second takes everything from a restored cluster.
+    for place in ["safe", "anew"] {
+        cluster.run(&format!("backup {place}")).ok();
+        cluster = upgraded(destroy_and_restore(cluster, place));
+        for (after, before) in drafts(&cluster).iter().zip(&before) {
+            assert!(after == before, "seed {seed}, {place}:\n{before}\n{after}");
         }
     }
 }

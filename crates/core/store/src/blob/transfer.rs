@@ -63,6 +63,7 @@ impl Transfer {
                 return answer;
             }
             endpoints.note_timeout();
+            window.drop_free_places();
             if was_alone && window.places_taken() == 1 {
                 self.give_ups.fetch_add(1, Ordering::Relaxed);
                 return answer;
@@ -95,7 +96,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn large_objects_get_through_a_slow_link_even_after_small_ones_have_opened_the_window() {
-        for tenths_of_a_second in [5, 150] {
+        for (count, tenths_of_a_second) in [(200, 5), (200, 150), (8, 80)] {
             let (store, link) = (connect(), &tokio::sync::Mutex::new(()));
             try_join_all((0..500).map(|_| store.reads.call(|_| async { Ok(()) }))).await.unwrap();
             // The lock is fair, so the requests share the link evenly.
@@ -106,8 +107,8 @@ mod tests {
                 }
                 Ok(())
             };
-            let all = try_join_all((0..200).map(|_| store.reads.call(large)));
-            let twice_the_least = Duration::from_millis(2 * 200 * 100 * tenths_of_a_second);
+            let all = try_join_all((0..count).map(|_| store.reads.call(large)));
+            let twice_the_least = Duration::from_millis(2 * count * 100 * tenths_of_a_second);
             timeout(twice_the_least, all).await.unwrap().unwrap();
         }
     }

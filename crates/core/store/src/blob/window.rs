@@ -46,6 +46,12 @@ impl Window {
         self.size.lock().saturating_sub(self.places.available_permits())
     }
 
+    /// Gives up the places that no request has taken, so that each slow request lowers the number in use.
+    pub(super) fn drop_free_places(&self) {
+        let mut size = self.size.lock();
+        *size -= self.places.forget_permits(*size - self.size_min);
+    }
+
     /// Waits in order for a place.
     pub(super) async fn enter(&self) -> Place<'_> {
         let permit = self.places.acquire().await.expect("the semaphore is never closed");
