@@ -179,3 +179,20 @@ fn an_old_cache_refuses_a_token_that_is_revoked_by_its_serial() {
         assert_eq!(cluster.read_status(node, &newer.0), 200);
     }
 }
+
+/// A job of release 0.1.0 saved no tombstones.
+#[test]
+fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    crate::review::evidence::wait_for_strict_rules(&cluster);
+    let leak = "trunkline checkout work --method plain; cd work; (seq 900000; echo secret) > large
+        trunkline land -m Leak; rm large; trunkline land -m Remove";
+    old.shell(&cluster, leak);
+    cluster.purge("large", 1);
+    cluster.wait_until_erased();
+    let clean = "(cd work; seq 900000 > large; trunkline land -m Clean); trunkline backup safe
+        rm -r safe/tombstones";
+    old.shell(&cluster, clean);
+    new.shell(&cluster, "trunkline backup safe; trunkline restore safe --dir restored");
+}
