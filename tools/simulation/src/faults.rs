@@ -273,7 +273,7 @@ fn strike(world: &mut World, fault: Fault, host: usize, copies: &[Image]) -> boo
         Fault::OneWayPartition if coin => world.cut_one_way(&[host], &others[some..]),
         Fault::OneWayPartition => world.cut_one_way(&others[some..], &[host]),
         Fault::BadLinks => world.degrade_links(host, time_ms / 3, if coin { 0.1 } else { 0.0 }),
-        Fault::ConnectionReset => world.network.lock().reset(host),
+        Fault::ConnectionReset => world.reset_connections(host),
         Fault::SlowDisk => world.slow_disk(host, time_ms),
         Fault::FullDisk => world.set_disk_full(host, true),
         Fault::HandOver => {

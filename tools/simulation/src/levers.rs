@@ -165,6 +165,11 @@ impl World {
         self.stores.iter().for_each(|store| store.cut_off.lock().push(host));
     }
 
+    /// Breaks the host's connections, and loses what a partition has held up on them.
+    pub fn reset_connections(&mut self, host: usize) {
+        self.network.lock().reset(host);
+    }
+
     /// Lets two hosts reach each other again.
     pub fn mend(&mut self, one: usize, other: usize) {
         self.network.lock().cut.retain(|pair| *pair != (one, other) && *pair != (other, one));

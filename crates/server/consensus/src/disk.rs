@@ -189,6 +189,13 @@ impl Disk {
         self.log.last().max(self.progress.applied())
     }
 
+    /// The id and the address of each voter but this one.
+    pub fn other_voters(&self) -> Vec<(ReplicaId, String)> {
+        let membership = self.membership();
+        let others = membership.voter_ids().filter(|id| *id != self.id);
+        others.filter_map(|id| Some((id, membership.get_node(&id)?.address.clone()))).collect()
+    }
+
     pub fn applied_membership(&self) -> StoredMembership {
         self.progress.meta.borrow().membership.clone()
     }

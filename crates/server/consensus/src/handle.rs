@@ -56,6 +56,7 @@ impl Consensus {
         let (barriers, waiting) = mpsc::channel(BARRIERS_WAITING_MAX);
         node.spawn(crate::peer_server::serve(node.clone(), transport));
         node.spawn(guard::look_for_members(node.clone()));
+        node.spawn(guard::standing::keep_ticket(node.clone()));
         node.spawn(fetch_read_indexes(node.clone(), waiting));
         tokio::spawn(supervisor::supervise(node.clone(), opened));
         Ok(Self {

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
+use crate::guard::standing::{HeldTickets, OwnTicket};
 use crate::peer::Peers;
 use crate::session::{HandOverAttempts, Session, Staging};
 use crate::types::{LogId, ReplicaId};
@@ -87,6 +88,8 @@ pub(crate) struct Node {
     /// Whether the only voter is waiting to apply a commit that the witness has failed to note.
     pub is_witness_down: AtomicBool,
     pub held_ticket: Mutex<Option<HeldTicket>>,
+    pub standing_ticket: OwnTicket,
+    pub held_standing_tickets: Mutex<HeldTickets>,
     pub status: watch::Sender<Status>,
     pub route: watch::Sender<Route>,
     /// How far the disk is in an earlier cluster, if it still holds that cluster's state.
@@ -131,6 +134,8 @@ impl Node {
             route: watch::Sender::new(Route::CutOff),
             earlier_disk: Mutex::default(),
             held_ticket: Mutex::default(),
+            standing_ticket: OwnTicket::default(),
+            held_standing_tickets: Mutex::default(),
             machine_turn: Arc::default(),
             staging: Staging::default(),
             answerer: OnceLock::new(),

@@ -115,7 +115,10 @@ fn in_parts(mut outcome: Result<Response, Error>) -> impl Iterator<Item = Result
 impl Node {
     pub(crate) async fn answer(&self, request: Request) -> Result<Response, Error> {
         match request {
-            Request::Raft { to, request } => self.session()?.answer(to, request).await,
+            Request::Raft { to, request } => {
+                let session = self.session()?;
+                session.release(self, session.answer(to, request).await).await
+            }
             Request::Leader(request) => self.lead(request).await,
             Request::Report => guard::report(self).map(Response::Report),
             Request::Introduce(member) => Ok(guard::note_introduction(self, member)),
@@ -126,6 +129,9 @@ impl Node {
                 guard::hold_ticket(self, holder, number, epoch, false).await
             }
             Request::ConfirmTicket { number, run } => guard::confirm_ticket(self, number, run),
+            Request::StandingTicket { holder, request } => {
+                guard::standing::answer(self, holder, request)
+            }
             Request::Borrow { after } => lending::lend(self, after).await,
             Request::Fitness => self.fitness().map(Response::Fitness),
             Request::Ability => Ok(Response::Ability(self.test_ability(false).await)),

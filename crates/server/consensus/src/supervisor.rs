@@ -80,6 +80,8 @@ async fn reopen(node: &Node, cause: &str) -> io::Result<(Disk, Option<Floor>)> {
 
 /// Returns once nothing uses the disk any more. `floor` is then the last floor that the replica had.
 async fn use_disk(node: &Arc<Node>, disk: &Disk, floor: &mut Option<Floor>) -> Fault {
+    // The log may have lost entries that the owners of these tickets have acknowledged.
+    node.held_standing_tickets.lock().clear();
     let writer = tokio::spawn(disk.log.clone().write_until_closed(node.config.log_cache_bytes));
     let fault = tokio::select! {
         biased;

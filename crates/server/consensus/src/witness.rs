@@ -56,6 +56,12 @@ pub trait Witness: Send + Sync + 'static {
 
     /// Whether the ticket was added and is not void, and no position has a later term than `term`.
     async fn is_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool>;
+
+    /// Voids one standing ticket for good. Any part of the witness is enough for that.
+    async fn withdraw_ticket(&self, number: u64) -> io::Result<()>;
+
+    /// Like [`Self::is_ticket_valid`], but fails unless every part of the witness answers.
+    async fn is_standing_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool>;
 }
 
 /// A witness for replicas that run in one process, as in a test.
@@ -104,5 +110,14 @@ impl Witness for MemoryWitness {
     async fn is_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool> {
         let is_current = self.highest.lock().is_none_or(|position| position.term <= term);
         Ok(is_current && self.tickets.lock().get(&number) == Some(&true))
+    }
+
+    async fn withdraw_ticket(&self, number: u64) -> io::Result<()> {
+        self.tickets.lock().insert(number, false);
+        Ok(())
+    }
+
+    async fn is_standing_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool> {
+        self.is_ticket_valid(number, term).await
     }
 }

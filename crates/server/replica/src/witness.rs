@@ -172,7 +172,19 @@ impl StoreWitness {
         Ok(())
     }
 
-    async fn check_ticket(self, number: u64, term: u64) -> io::Result<bool> {
+    async fn put_ticket_note(&self, number: u64, suffix: &str) -> io::Result<()> {
+        let (store, name) =
+            (self.store.clone(), format!("{}/{number}{suffix}", self.tickets_folder));
+        let put = async move { store.put_named(&name, Bytes::new()).await };
+        AbortOnDropHandle::new(self.runtime.spawn(put)).await?.map_err(io::Error::other)
+    }
+
+    async fn check_ticket(
+        self,
+        number: u64,
+        term: u64,
+        needs_every_store: bool,
+    ) -> io::Result<bool> {
         let mut verdict = Ok(false);
         for witness in self.each() {
             let names =
@@ -190,6 +202,7 @@ impl StoreWitness {
                         verdict = Ok(true);
                     }
                 }
+                Err(cause) if needs_every_store => return Err(cause),
                 Err(cause) if !matches!(verdict, Ok(true)) => verdict = Err(cause),
                 Err(_) => {}
             }
@@ -244,9 +257,11 @@ impl Witness for StoreWitness {
     }
 
     async fn add_ticket(&self, number: u64) -> io::Result<()> {
-        let (store, name) = (self.store.clone(), format!("{}/{number}", self.tickets_folder));
-        let put = async move { store.put_named(&name, Bytes::new()).await };
-        AbortOnDropHandle::new(self.runtime.spawn(put)).await?.map_err(io::Error::other)
+        self.put_ticket_note(number, "").await
+    }
+
+    async fn withdraw_ticket(&self, number: u64) -> io::Result<()> {
+        self.put_ticket_note(number, VOID_SUFFIX).await
     }
 
     async fn void_tickets(&self) -> io::Result<()> {
@@ -256,7 +271,13 @@ impl Witness for StoreWitness {
     }
 
     async fn is_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool> {
-        AbortOnDropHandle::new(self.runtime.spawn(self.clone().check_ticket(number, term))).await?
+        let check = self.clone().check_ticket(number, term, false);
+        AbortOnDropHandle::new(self.runtime.spawn(check)).await?
+    }
+
+    async fn is_standing_ticket_valid(&self, number: u64, term: u64) -> io::Result<bool> {
+        let check = self.clone().check_ticket(number, term, true);
+        AbortOnDropHandle::new(self.runtime.spawn(check)).await?
     }
 }
 

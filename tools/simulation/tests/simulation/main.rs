@@ -3,6 +3,7 @@
 mod availability;
 mod clean_stops;
 mod contents;
+mod crashes;
 mod disks;
 mod floors;
 mod losses;

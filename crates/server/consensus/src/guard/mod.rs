@@ -8,7 +8,7 @@
 //! - follows no leader of a term below the floor's, and votes in no term up to the floor's;
 //! - votes for no log below the floor's, and so does not campaign while its own is.
 //!
-//! It gets a floor in one of three ways, whichever comes first.
+//! It gets a floor in one of four ways, whichever comes first.
 //!
 //! **A marker.** A leader commits a new entry at its request. The replica is silent, so the quorum
 //! does not include it. Whatever it acknowledged before, if that is ever committed, lies before
@@ -20,6 +20,8 @@
 //!
 //! **A ticket** from its own clean stop, when no survey can finish either: see `ticket`.
 //!
+//! **A standing ticket**, which does the same after a crash: see `standing`.
+//!
 //! A process that opens its disk again after a failure needs none, because it remembers its floor
 //! and all that it has written since.
 //!
@@ -28,6 +30,7 @@
 mod commits;
 mod record;
 mod repair;
+pub(crate) mod standing;
 mod survey;
 mod ticket;
 
@@ -83,6 +86,7 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
         floor = floor_from_marker(node) => floor,
         floor = surveys => floor,
         floor = ticket::floor_from_ticket(node, disk) => floor,
+        floor = standing::floor_from_standing_ticket(node, disk) => floor,
     }
 }
 

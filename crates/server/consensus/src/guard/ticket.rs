@@ -32,9 +32,9 @@ use crate::disk::Disk;
 use crate::node::{HeldTicket, Node, Stage};
 use crate::peer::{Epoch, Floor, Lane, Request, Response, Ticket};
 use crate::session::Session;
-use crate::types::{LogId, ReplicaId, has_sole_voter, is_quorum, is_voter};
+use crate::types::{LogId, ReplicaId, has_sole_voter, is_quorum};
 
-/// Bounds each of the two waits of a stopping replica, and each attempt of a starting one.
+/// Bounds each wait of a stopping replica, and each attempt of a starting one.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once there are enough holders, the other voters get this long to show that no ticket is needed.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
@@ -50,7 +50,7 @@ enum Holders {
 }
 
 /// `None` while the membership is changing.
-fn epoch_of(disk: &Disk) -> Option<Epoch> {
+pub(super) fn epoch_of(disk: &Disk) -> Option<Epoch> {
     let (applied, latest) = (disk.applied_membership(), disk.membership());
     let is_settled = *applied.membership() == latest && latest.get_joint_config().len() == 1;
     is_settled
@@ -59,6 +59,7 @@ fn epoch_of(disk: &Disk) -> Option<Epoch> {
 
 /// Leaves a ticket if one is needed and possible. The replica must have left Raft for good.
 pub(crate) async fn leave_ticket(node: &Node, disk: &Disk, floor: Floor) -> io::Result<()> {
+    timeout(ANSWER_TIMEOUT, super::standing::withdraw(node)).await?;
     let Some(epoch) = epoch_of(disk).filter(|_| !has_sole_voter(&disk.membership())) else {
         return Ok(());
     };
@@ -94,15 +95,15 @@ async fn find_holders(
     needs_leader: bool,
 ) -> Holders {
     let membership = disk.membership();
-    let peers = membership.nodes().filter(|(id, _)| **id != disk.id && is_voter(&membership, **id));
-    let mut answers = FuturesUnordered::from_iter(peers.map(|(&holder, member)| {
-        let request = match needs_leader {
-            true => Request::HoldTicket { holder, number, epoch },
-            false => Request::HoldTicketWithoutLeader { holder, number, epoch },
-        };
-        let answer = node.peers.call(&member.address, Lane::Control, &request);
-        async move { (holder, member.address.clone(), answer.await) }
-    }));
+    let mut answers =
+        FuturesUnordered::from_iter(disk.other_voters().into_iter().map(|(holder, address)| {
+            let request = match needs_leader {
+                true => Request::HoldTicket { holder, number, epoch },
+                false => Request::HoldTicketWithoutLeader { holder, number, epoch },
+            };
+            let answer = node.peers.call(&address, Lane::Control, &request);
+            async move { (holder, address, answer.await) }
+        }));
     let mut holders = BTreeMap::<ReplicaId, String>::new();
     let (mut has_leader, mut are_enough) = (disk.log.has_won(epoch.term), false);
     let mut deadline = Instant::now() + ANSWER_TIMEOUT;
@@ -123,7 +124,7 @@ async fn find_holders(
 }
 
 /// The floor counts too, in case the disk has gone back under this process.
-fn newest_entry(session: &Session) -> Option<LogId> {
+pub(super) fn newest_entry(session: &Session) -> Option<LogId> {
     session.disk.last_log_id().max(session.floor().log)
 }
 
@@ -200,6 +201,6 @@ async fn check(node: &Node, ticket: &Ticket, run: u64) -> Result<(), Error> {
     try_join_all(Vec::from_iter(answers)).await.map(drop)
 }
 
-fn void() -> Error {
+pub(super) fn void() -> Error {
     Error::Refused("the ticket is void".into())
 }

@@ -11,5 +11,5 @@ mod recovery;
 pub(crate) mod wire;
 
 pub(crate) use client::{Lane, Peers};
-pub(crate) use recovery::{Epoch, Floor, Report, Ticket};
+pub(crate) use recovery::{Epoch, Floor, Report, StandingRequest, StandingTicket, Ticket};
 pub(crate) use wire::{Fitness, LeaderRequest, RaftRequest, Request, Response, unexpected};

@@ -72,6 +72,61 @@ pub(crate) struct Ticket {
     pub holders: Vec<String>,
 }
 
+/// What a running replica leaves with its peers. The module `guard::standing` explains it.
+#[derive(Clone, Encode, Decode)]
+pub(crate) struct StandingTicket {
+    #[n(0)]
+    pub owner: ReplicaId,
+    /// Drawn at random.
+    #[n(1)]
+    pub number: u64,
+    #[n(2)]
+    pub epoch: Epoch,
+    #[n(3)]
+    pub floor: Floor,
+    /// The holders' ids and addresses.
+    #[n(4)]
+    pub holders: Vec<(ReplicaId, String)>,
+}
+
+/// What the owner of a standing ticket asks of a holder.
+#[derive(Clone, Encode, Decode)]
+pub(crate) enum StandingRequest {
+    /// Whether the peer could hold a ticket.
+    #[n(0)]
+    RollCall,
+    #[n(1)]
+    Hold(#[n(0)] StandingTicket),
+    #[n(2)]
+    Renew {
+        #[n(0)]
+        owner: ReplicaId,
+        #[n(1)]
+        number: u64,
+    },
+    #[n(3)]
+    Withdraw {
+        #[n(0)]
+        number: u64,
+    },
+    /// From a replica that has started, and does not know whether it had a ticket.
+    #[n(4)]
+    Find {
+        #[n(0)]
+        owner: ReplicaId,
+    },
+    /// It is answered with the holder's newest entry. `run` is drawn at random for each start.
+    #[n(5)]
+    Confirm {
+        #[n(0)]
+        owner: ReplicaId,
+        #[n(1)]
+        number: u64,
+        #[n(2)]
+        run: u64,
+    },
+}
+
 /// A term, and the entry that set the membership.
 #[derive(Clone, Copy, PartialEq, Encode, Decode)]
 pub(crate) struct Epoch {

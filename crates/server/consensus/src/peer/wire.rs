@@ -12,7 +12,7 @@ use openraft::raft::{
 };
 use trunkline_model::codec::{self, Extensible};
 
-use super::Report;
+use super::{Report, StandingRequest, StandingTicket};
 use crate::duties::Ability;
 use crate::encoding::mirror;
 use crate::types::{Entry, LogId, ReplicaId, Types, Vote};
@@ -137,6 +137,14 @@ pub(crate) enum Request {
         #[n(2)]
         epoch: super::recovery::Epoch,
     },
+    /// Release 0.2.0 refuses it.
+    #[n(12)]
+    StandingTicket {
+        #[n(0)]
+        holder: ReplicaId,
+        #[n(1)]
+        request: StandingRequest,
+    },
     /// From the successor of a lost disk, which no leader has made known yet.
     #[n(20)]
     Introduce(#[n(0)] Member),
@@ -254,6 +262,8 @@ pub(crate) enum Response {
     /// Answers a ping in place of `Done` while the follower's own calls to the leader fail.
     #[n(17)]
     CannotCallBack,
+    #[n(18)]
+    StandingTicket(#[n(0)] StandingTicket),
 }
 
 /// What a leader wants to know before it hands over to a replica.

@@ -122,7 +122,7 @@ impl Session {
         node: &Node,
         committed: Option<LogId>,
     ) -> Option<(ReplicaId, &'static str)> {
-        if !self.raft.is_leader() || self.other_voters().is_empty() {
+        if !self.raft.is_leader() || self.disk.other_voters().is_empty() {
             return None;
         }
         let (needed, reason) = if self.is_unreachable() {
@@ -143,12 +143,6 @@ impl Session {
         let can_call = |id| self.is_alive(id) && !self.blocked_callers.lock().contains(&id);
         !is_quorum(&membership, |id| id == me || can_call(id))
             && is_quorum(&membership, |id| id != me && self.is_alive(id))
-    }
-
-    fn other_voters(&self) -> Vec<(ReplicaId, String)> {
-        let membership = self.disk.membership();
-        let others = membership.voter_ids().filter(|id| *id != self.disk.id);
-        others.filter_map(|id| Some((id, membership.get_node(&id)?.address.clone()))).collect()
     }
 
     /// The first voter to answer that `suits`, has stored and applied `committed`, and has the `needed`
@@ -182,12 +176,13 @@ impl Session {
             };
             (ability >= needed).then_some(id)
         };
-        let verdicts = FuturesUnordered::from_iter(self.other_voters().into_iter().map(examine));
+        let verdicts =
+            FuturesUnordered::from_iter(self.disk.other_voters().into_iter().map(examine));
         verdicts.filter_map(std::future::ready).next().await
     }
 
     pub async fn hand_over(&self, node: &Node) -> Result<(), Error> {
-        let mut others = self.other_voters();
+        let mut others = self.disk.other_voters();
         others.sort_by_cached_key(|(id, _)| {
             Reverse((self.is_alive(*id), self.matched_count(*id), *id))
         });

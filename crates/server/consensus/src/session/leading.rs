@@ -26,6 +26,7 @@ impl Session {
                 let marker = self.write_marker().await?;
                 // The replica that asked may be the one that left the ticket.
                 *node.held_ticket.lock() = None;
+                node.held_standing_tickets.lock().clear();
                 Ok(Response::Position(marker))
             }
             LeaderRequest::Join { id, member, is_returning } => {

@@ -30,7 +30,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
-use crate::guard::{CommitRecorder, Record};
+use crate::guard::{CommitRecorder, Record, standing};
 use crate::node::Node;
 use crate::peer::{Floor, RaftRequest, Response};
 use crate::state_machine::StateMachine;
@@ -126,10 +126,21 @@ impl Session {
         read(&self.raft.metrics().borrow_watched())
     }
 
-    pub async fn answer(&self, to: ReplicaId, request: RaftRequest) -> Result<Response, Error> {
+    pub fn expect_addressed_to(&self, to: ReplicaId) -> Result<(), Error> {
         if to != self.disk.id {
             return Err(Error::unavailable("another replica has that address now"));
         }
+        Ok(())
+    }
+
+    /// Every answer of Raft must pass through this before it goes to a peer.
+    pub async fn release<T>(&self, node: &Node, answer: T) -> T {
+        standing::before_answering(node, self.disk.log.term_and_committed().0).await;
+        answer
+    }
+
+    pub async fn answer(&self, to: ReplicaId, request: RaftRequest) -> Result<Response, Error> {
+        self.expect_addressed_to(to)?;
         match request {
             RaftRequest::Append(append) => {
                 let entries = append.entries.iter().map(|entry| entry.log_id);

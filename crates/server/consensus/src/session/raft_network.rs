@@ -16,6 +16,7 @@ use openraft::raft::{
 };
 
 use super::snapshot;
+use crate::guard::standing;
 use crate::node::Node;
 use crate::peer::{Lane, RaftRequest, Request, Response, unexpected};
 use crate::state_machine::SnapshotData;
@@ -60,7 +61,13 @@ impl PeerClient {
         lane: Lane,
         request: RaftRequest,
     ) -> impl Future<Output = Result<Response, Error>> + use<> {
-        self.node.peers.call(&self.address, lane, &Request::Raft { to: self.to, request })
+        let (node, to) = (self.node.clone(), self.to);
+        let answer = node.peers.call(&self.address, lane, &Request::Raft { to, request });
+        async move {
+            let response = answer.await?;
+            standing::before_counting(&node, to).await;
+            Ok(response)
+        }
     }
 
     fn append(

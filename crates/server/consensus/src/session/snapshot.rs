@@ -119,5 +119,5 @@ async fn stage_and_install(
     let snapshot =
         SnapshotOf::<Types, _> { meta: meta.for_raft(), snapshot: SnapshotData::Staged(staged) };
     let response = session.raft.install_full_snapshot(vote, snapshot).await;
-    Ok(response.map_err(io::Error::other)?.vote)
+    Ok(session.release(node, response.map_err(io::Error::other)?.vote).await)
 }
