@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use tokio_util::sync::DropGuard;
 
 use crate::disk::Disk;
-use crate::node::Node;
+use crate::node::{Node, Route};
 use crate::peer::{Lane, LeaderRequest, Request, Response, unexpected};
 use crate::route::{ask_leader, ask_leader_within};
 use crate::types::LogId;
@@ -117,6 +117,11 @@ impl Consensus {
     /// that is down then needs a snapshot.
     pub async fn erase_applied(&self) -> Result<(), Error> {
         self.node.session()?.erase_applied().await.map_err(Error::unavailable)
+    }
+
+    /// Returns once this replica expects no leader, and so no new entries.
+    pub async fn until_cut_off(&self) {
+        self.node.route.subscribe().wait_for(|route| *route == Route::CutOff).await.ok();
     }
 
     /// This replica's role and leader.

@@ -31,6 +31,8 @@ use crate::types::{LogId, ReplicaId, Types, Vote, is_quorum};
 const ELECTION_TIMEOUT: u32 = 20;
 /// Followers campaign this far apart, in the order of their ids, so that votes rarely split.
 const STAGGER: u32 = 2;
+/// After a longer silence a follower stops outranking its rivals, in case it cannot win.
+const CONTENDER_TIME: u32 = 80;
 const PING_INTERVAL: u32 = 4;
 /// A leader steps down when a quorum has not answered for this long.
 const QUORUM_TIMEOUT: u32 = 28;
@@ -74,6 +76,9 @@ pub(super) async fn watch_leadership(session: &Session, node: &Node) -> io::Resu
             }
             follower.route(session, vote)
         };
+        let is_contender = (ELECTION_TIMEOUT..CONTENDER_TIME).contains(&follower.silent_ticks)
+            && session.may_campaign();
+        session.is_contender.store(is_contender, Ordering::Relaxed);
         if route.has_leader() && term > follower.last_term_with_leader {
             follower.last_term_with_leader = term;
             tracing::info!(term, ?route, "there is a leader");

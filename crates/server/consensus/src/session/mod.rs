@@ -16,7 +16,7 @@ pub(crate) mod snapshot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub(crate) use hand_over::HandOverAttempts;
 use openraft::async_runtime::WatchReceiver;
@@ -48,6 +48,8 @@ pub(crate) struct Session {
     proposals: batching::ProposalQueue,
     /// Counts the pings from the current leader.
     pings: AtomicU64,
+    /// Set while this replica has only just lost its leader, and could be elected.
+    is_contender: AtomicBool,
     /// When each peer last answered this replica's ping.
     pongs: Mutex<BTreeMap<ReplicaId, Instant>>,
     /// The peers whose last answer to a ping said that they cannot call this replica.
@@ -90,6 +92,7 @@ impl Session {
             floor: Mutex::new(floor),
             proposals: batching::ProposalQueue::default(),
             pings: AtomicU64::new(0),
+            is_contender: AtomicBool::new(false),
             pongs: Mutex::default(),
             blocked_callers: Mutex::default(),
             following: Mutex::default(),
@@ -154,6 +157,9 @@ impl Session {
             }
             RaftRequest::PreVote(request) => {
                 self.expect_above_floor(&request)?;
+                if self.outranks(&request) {
+                    return Err(Error::unavailable("it is campaigning itself"));
+                }
                 self.raft.pre_vote(request).await.map(Response::Voted).map_err(Error::unavailable)
             }
             RaftRequest::Vote(request) => {
@@ -185,6 +191,15 @@ impl Session {
 
     fn may_campaign(&self) -> bool {
         self.disk.last_log_id() >= self.floor().log
+    }
+
+    /// Between distant replicas, campaigns cross on their way and split the votes again and again. So
+    /// among equal logs, the lowest id goes first.
+    fn outranks(&self, rival: &VoteRequest<Types>) -> bool {
+        self.is_contender.load(Ordering::Relaxed)
+            && self.disk.id < rival.vote.leader_id.voted_for
+            && self.disk.last_log_id() == rival.last_log_id
+            && self.disk.log.term_and_committed().0 + 1 == rival.vote.leader_id.term
     }
 
     fn expect_above_floor(&self, request: &VoteRequest<Types>) -> Result<(), Error> {

@@ -314,9 +314,14 @@ impl Replica {
             return Ok(Box::pin(branches::reach(self, &Budget::unlimited(), min)).await?.head);
         }
         self.check_ready()?;
-        match timeout(READ_WAIT_MAX, self.state.reach(move |info| info.head >= min)).await {
-            Ok(info) => Ok(info.head),
-            Err(_) => {
+        let reached = tokio::select! {
+            biased;
+            info = timeout(READ_WAIT_MAX, self.state.reach(move |info| info.head >= min)) => info.ok(),
+            () = self.log.until_cut_off() => None,
+        };
+        match reached {
+            Some(info) => Ok(info.head),
+            None => {
                 let head = self.state.info().head;
                 let message = format!("this node has seen {head} and not {min}; try again");
                 Err(Error::unavailable(message).with_seq(head))
