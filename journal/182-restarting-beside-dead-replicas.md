@@ -1,6 +1,6 @@
 # Restarting beside dead replicas
 
-**What holds today.** A replica that stops cleanly, while the others are no majority without it, leaves a *ticket*. The ticket gives its next run a floor. After a crash, lands still stop, and a majority that restarts still waits for the blob store.
+**What holds today.** A replica that stops cleanly, while the others are no majority without it, leaves a *ticket*. The ticket gives its next run a floor. [A standing ticket](316-standing-tickets.md) covers most crashes. A majority that restarts still waits for the blob store.
 
 ## The problem
 

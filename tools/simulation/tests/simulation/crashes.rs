@@ -132,6 +132,25 @@ fn a_standing_ticket_is_void_after_its_use() -> Outcome {
     world.finish()
 }
 
+/// The owner's disk and the third replica lack the same lands, which are newer than the ticket.
+#[test]
+fn an_owner_on_an_old_disk_elects_nobody_who_lacks_the_holders_entries() -> Outcome {
+    let (mut world, [holder, owner, third]) = cluster()?;
+    world.cut(&[owner], &[third]);
+    world.run_for_ms(ISSUE_MS);
+    let copy = world.copy_disk(owner);
+    world.cut(&[holder], &[third]);
+    assert_lands(&mut world);
+    world.replace_disk(owner, copy);
+    world.run_for_ms(5000);
+    world.start(owner);
+    world.run_until("it has used its ticket", |world| world.has_passed_guard(owner))?;
+    world.heal();
+    world.cut(&[holder], &[owner, third]);
+    assert_no_lands(&mut world);
+    world.finish()
+}
+
 /// The faults of the other random runs seldom last long enough for a standing ticket.
 fn shift_the_majority_and_roll_back<const N: usize>(seed: u64) -> Outcome {
     let (mut world, hosts) = busy_cluster::<N>(seed, Options::new(N))?;
