@@ -128,11 +128,15 @@ impl Judge<'_> {
             (Request::Rebase { id, .. }, _, Some(refusal)) if refusal.error == "stale" => {
                 self.judge_protected_submit(event, by, id)
             }
-            (Request::Save { id, replaces, .. }, _, Some(refusal)) if refusal.error == "stale" => {
+            (Request::Save { id, replaces, parent, .. }, _, Some(refusal))
+                if refusal.error == "stale" =>
+            {
                 let newest = self.model.newest(id, self.feed_lengths.at_most(event.answered_us()));
-                require(newest != *replaces, Promise::DraftRecords, || {
-                    "it named the newest version".into()
-                })
+                let is_due = newest != *replaces
+                    || self.is_protected(event, by, id)
+                    || refusal.message.contains("would expire before it")
+                        && self.has_replaced_landed_parent(event, *parent);
+                require(is_due, Promise::DraftRecords, || "it named the newest version".into())
             }
             (_, _, Some(refusal)) if refusal.error == "landed" => {
                 let is_due = refusal.seq.is_some_and(|seq| seq <= high);
@@ -173,19 +177,41 @@ impl Judge<'_> {
 
     /// A rebase is stale only if it would cancel a submit that the caller may not cancel.
     fn judge_protected_submit(&self, event: &Event, by: &str, id: &str) -> Judgement {
+        let (model, last) = (self.model, self.feed_lengths.at_most(event.answered_us()));
+        let stack = model.events_until(id, last).flat_map(|it| model.chain(Some(it.version.0)));
+        let mut ids = stack.map(|(_, it)| &*it.id).chain([id]);
+        let is_due = ids.any(|id| self.is_protected(event, by, id));
+        require(is_due, Promise::Submits, || "no submit of somebody else waited".into())
+    }
+
+    /// Whether, at some moment of a request, its caller was no author of a draft, and could not cancel the
+    /// waiting submit of that draft or of one above it.
+    fn is_protected(&self, event: &Event, by: &str, id: &str) -> bool {
         let (model, first) = (self.model, self.feed_lengths.at_least(event.sent_us));
         let last = self.feed_lengths.at_most(event.answered_us());
-        let is_protected = |id: &str| {
-            let later = model.events_until(id, last).map(|it| it.event).filter(|it| *it > first);
-            later.chain([first]).any(|moment| {
-                let authors = model.authors(id, model.newest(id, moment).unwrap_or(0));
-                waiting_submit(model, id, moment).is_some_and(|it| person(&it.by) != person(by))
-                    && !authors.contains(person(by))
-            })
+        let is_author = |id, moment| {
+            model.authors(id, model.newest(id, moment).unwrap_or(0)).contains(person(by))
         };
-        let stack = model.events_until(id, last).flat_map(|it| model.chain(Some(it.version.0)));
-        let is_due = stack.map(|(_, it)| &*it.id).chain([id]).any(is_protected);
-        require(is_due, Promise::Submits, || "no submit of somebody else waited".into())
+        model.events.keys().any(|top| {
+            let later = model.events_until(top, last).map(|it| it.event).filter(|it| *it > first);
+            later.chain([first]).any(|moment| {
+                model.chain(model.newest(top, moment)).any(|(_, version)| version.id == id)
+                    && waiting_submit(model, top, moment)
+                        .is_some_and(|it| person(&it.by) != person(by))
+                    && !is_author(id, moment)
+                    && !is_author(top, moment)
+            })
+        })
+    }
+
+    /// Such a parent cannot be renewed, so a version on it could not live for five weeks.
+    fn has_replaced_landed_parent(&self, event: &Event, parent: Option<u64>) -> bool {
+        let (model, head) = (self.model, self.heads_during(event).1);
+        self.week_s.is_some()
+            && model.chain(parent).any(|(number, version)| {
+                model.numbers.get(&*version.id).is_some_and(|seq| *seq <= head)
+                    && model.newest(&version.id, u64::MAX) != Some(number)
+            })
     }
 
     /// Each path of a conflict must have been changed by more than the stack's own lands.
