@@ -59,9 +59,8 @@ impl Context {
 
     /// Reports how the command ended, without waiting for tasks that it left running.
     pub fn finish(self, outcome: Result) -> ExitCode {
-        if let Some(runtime) = self.runtime.into_inner() {
-            runtime.shutdown_background();
-        }
+        // Shutting the runtime down would detach its threads while they exit, which can crash in glibc.
+        std::mem::forget(self.runtime);
         self.ui.finish(outcome)
     }
 }

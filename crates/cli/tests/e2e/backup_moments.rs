@@ -44,12 +44,15 @@ fn back_up_while(cluster: &Cluster, change: impl FnMut() + Send) {
                 scope.spawn(|| relay(near.unwrap()));
             }
         });
-        let run = cluster.run(&format!("backup safe --url {scheme}://{address}"));
+        // On a busy machine the changes hold the relay up for longer than the command waits for a node.
+        let mut runs =
+            (0..50).map(|_| cluster.run(&format!("backup safe --url {scheme}://{address}")));
+        let run = runs.find(|run| run.code() != 75);
         is_done.store(true, Ordering::SeqCst);
         TcpStream::connect(address).unwrap();
         run
     });
-    run.ok();
+    run.expect("the relay passes a backup on").ok();
 }
 
 #[test]

@@ -98,5 +98,5 @@ fn a_cache_that_is_down_or_has_restarted_leaves_the_list_to_the_other() {
 fn without_regional_caches_prewarming_warns_and_lets_the_machine_start() {
     let cluster = Cluster::small();
     let run = cluster.run(&format!("prewarm --url {}", cluster.node("replica-1").url));
-    assert!(run.code() == 0 && run.to_string().contains("needs regional caches"), "{run}");
+    assert!(run.code() == 0 && run.to_string().contains("needs a regional cache"), "{run}");
 }

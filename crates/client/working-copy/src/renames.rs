@@ -2,7 +2,9 @@
 
 use std::collections::{HashMap, HashSet};
 
-use trunkline_model::{BLOB_BYTES_MAX, Change, FileEntry, FileLines, Mode, RenameSearch, RepoPath};
+use trunkline_model::{
+    BLOB_BYTES_MAX, Change, FileEntry, FileLines, HEADER_BYTES_MAX, Mode, RenameSearch, RepoPath,
+};
 
 use crate::contents::ContentStore;
 use crate::error::Result;
@@ -36,7 +38,9 @@ pub(crate) fn search_if_readable(
         side.retain(|(_, file)| (1..=BLOB_BYTES_MAX as u64).contains(&file.size));
     }
     let lone_paths = search.lone_moves();
-    let lone = added.iter().filter(|(path, _)| lone_paths.contains(path));
+    let lone = added
+        .iter()
+        .filter(|(path, file)| file.size <= HEADER_BYTES_MAX && lone_paths.contains(path));
     let lone = Side::from_iter(lone.take(COMPARED_FILES_MAX).copied());
     for side in [&mut deleted, &mut added] {
         let is_unexplained = search.unexplained();

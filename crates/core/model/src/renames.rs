@@ -9,6 +9,9 @@ use std::hash::Hash;
 
 use crate::{FileLines, RepoPath};
 
+/// A larger file holds more than a header, so it need not be fetched to find that out.
+pub const HEADER_BYTES_MAX: u64 = 16 << 10;
+
 /// A search for renames. It first pairs equal files, and then compares the texts that it is given.
 #[derive(Clone, Default)]
 pub struct RenameSearch {

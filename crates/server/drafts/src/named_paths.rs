@@ -1,5 +1,7 @@
 //! Looks up the paths that guard, limit or filter, so that one which names nothing does no harm.
 
+use std::iter::successors;
+
 use trunkline_admission::Budget;
 use trunkline_model::{CheckResult, Guard, RepoPath, Selection, Seq, TreeSource, VersionNumber};
 use trunkline_policy::{DefaultGuards, Exemptions};
@@ -20,12 +22,22 @@ pub async fn refuse_patterns(
     paths: &[RepoPath],
     consequence: &str,
 ) -> Result<()> {
-    let doubtful = paths.iter().filter(|path| path.check_literal().is_err()).cloned().collect();
-    require_literal(&absent_paths(host, budget, at, doubtful).await?, consequence)
-}
-
-fn require_literal(paths: &[RepoPath], consequence: &str) -> Result<()> {
-    let checked = paths.iter().try_for_each(RepoPath::check_literal);
+    let doubtful = Vec::from_iter(paths.iter().filter(|it| it.check_literal().is_err()).cloned());
+    if doubtful.is_empty() {
+        return Ok(());
+    }
+    let tree = host.trunk_view(budget, at).await?;
+    let check = |trees: &dyn TreeSource, path: &RepoPath| {
+        // Plain names at the end need not exist.
+        let is_odd = |part: &RepoPath| {
+            let name = part.elements().last().and_then(|name| RepoPath::new(name).ok());
+            name.is_some_and(|name| name.check_literal().is_err())
+        };
+        let odd = successors(Some(path.clone()), RepoPath::parent).find(is_odd);
+        let exists = tree.find(trees, odd.as_ref().unwrap_or(path))?.is_some();
+        Ok(if exists { Ok(()) } else { path.check_literal() })
+    };
+    let checked = find_all(host, budget, &doubtful, check).await?.into_iter().try_for_each(|it| it);
     checked.map_err(|cause| Error::invalid(format!("{consequence}: {cause}")))
 }
 
@@ -74,9 +86,8 @@ pub(crate) async fn widen_doubtful_guard(
             let written = Selection::from_iter(changes.into_iter().map(|edit| edit.change.path));
             absent.retain(|path| !written.overlaps(path));
         }
-        require_literal(&absent, "the guard would cover nothing")?;
         if absent.is_empty() {
-            return Ok(Vec::new());
+            return Ok((absent, Vec::new()));
         }
         let (mut defaults, (_, policies)) = (DefaultGuards::new(), host.policies());
         for own in ancestry(live, Some(version))? {
@@ -85,9 +96,12 @@ pub(crate) async fn widen_doubtful_guard(
             policies.govern(&files, Exemptions::default()).add_default_guards(&mut defaults);
         }
         defaults.retain(|(check, _), _| *check == name);
-        Ok(defaults.into_values().flatten().collect())
+        let added = Vec::from_iter(defaults.into_values().flatten());
+        // Any policy may come to require a check that none requires yet.
+        Ok((absent, if added.is_empty() { vec![RepoPath::root()] } else { added }))
     };
-    let added = host.compute(budget, paths_to_add).await?;
+    let (absent, added) = host.compute(budget, paths_to_add).await?;
+    refuse_patterns(host, budget, base, &absent, "the guard would cover nothing").await?;
     result.guard = Some(guard.paths().iter().cloned().chain(added).collect());
     Ok(())
 }

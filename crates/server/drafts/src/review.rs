@@ -18,7 +18,7 @@ use trunkline_state::{
 use crate::Host;
 use crate::conditions::is_one_line;
 use crate::named_paths::widen_doubtful_guard;
-use crate::records::{read_record, record, require_open};
+use crate::records::{ancestry, read_record, record, require_open};
 use crate::reviewed::ReviewedVersion;
 use crate::stack::LoadedVersion;
 
@@ -268,11 +268,13 @@ async fn report(
         check_tested_number(live, &info, &draft.record, at)?;
         let (version, reporter) = (tested_version(live, &draft.record, at)?, caller.actor().name);
         // The top draft takes the results on a candidate for every check of its stack.
-        let entry = draft.record.entry.iter().filter(|_| matches!(at, Revision::Candidate(_)));
-        let lower = entry
-            .flat_map(|entry| &entry.lower_drafts)
-            .map(|id| LoadedVersion::newest(live, &budget, id))
-            .collect::<Result<Vec<_>>>()?;
+        // Its entry may be outside the queue, so the stack is that of the tested version.
+        let mut lower = Vec::new();
+        for part in ancestry(live, matches!(at, Revision::Candidate(_)).then_some(version))? {
+            if part.draft != draft.record.id && read_record(live, &part.draft)?.landed_as.is_none() {
+                lower.push(LoadedVersion::newest(live, &budget, &part.draft)?);
+            }
+        }
         let files = lower.iter().map(|lower| &lower.reviewed.files).chain([&draft.files]);
         let required = files.flat_map(|files| policies.govern(files, Exemptions::default()).checks());
         let reporters = required.filter(|(name, _)| *name == run.name).map(|(_, by)| by);

@@ -435,8 +435,10 @@ impl LogRuntime {
 
 impl Drop for LogRuntime {
     fn drop(&mut self) {
-        // A plain drop would block, which tokio forbids inside another runtime.
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        // A plain drop would block, which tokio forbids inside another runtime. A shutdown in the
+        // background would detach all threads while they exit, which can crash in glibc.
+        let runtime = self.0.take();
+        std::thread::spawn(move || drop(runtime));
     }
 }
 

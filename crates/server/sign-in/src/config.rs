@@ -107,7 +107,13 @@ impl WorkloadConfig {
             let parsed = nonempty("paths", Guard::trim(text).trim_end_matches('/'))?.parse();
             let path: RepoPath =
                 parsed.map_err(|cause| format!("the path {text:?} is wrong: {cause}"))?;
-            path.check_literal().map(|()| path).map_err(|cause| format!("the path {cause}"))
+            // No tree is at hand to look in, and many real folders have names such as `[locale]`.
+            let plain = RepoPath::new(path.to_string().replace('[', "(")).unwrap_or(path.clone());
+            plain
+                .check_literal()
+                .or_else(|_| path.check_literal())
+                .map(|()| path)
+                .map_err(|cause| format!("the path {cause}"))
         };
         if self.paths.as_ref().is_some_and(Vec::is_empty) {
             return Err("`paths` is an empty list; name a folder, or leave the key out to allow \
@@ -194,6 +200,12 @@ mod tests {
             subjects.map(|subject| rule.subject.matches(subject)),
             [true, false, false, false]
         );
+    }
+
+    #[test]
+    fn a_folder_may_have_brackets_in_its_name() {
+        let rules = parse(&GOOD.replace("'read'", "'land'\npaths = ['web/[locale]']")).unwrap();
+        assert_eq!(rules[0].grant.paths, [RepoPath::new("web/[locale]").unwrap()]);
     }
 
     #[test]

@@ -213,6 +213,7 @@ fn execute(
             let level_before = state.info.feature_level;
             state.info.feature_level = level_before.max(level);
             crate::name_history::catch_up(state, level_before)?;
+            tokens::extend_old_revocations(state, level_before)?;
         }
         Command::RestoreDraftEvent(entry) => drafts::restore(state, *entry)?,
         Command::FinishRestore => {

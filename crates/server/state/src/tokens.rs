@@ -101,6 +101,26 @@ pub(crate) fn revoke(state: &mut Transaction<'_>, name: String, through: u64) ->
     Ok(())
 }
 
+/// Nodes refuse a token that was revoked as `CREATOR/NAME` at any level, so its approvals must end too.
+pub(crate) fn extend_old_revocations(
+    state: &mut Transaction<'_>,
+    level_before: u32,
+) -> io::Result<()> {
+    if (level_before + 1..=state.info.feature_level).contains(&crate::AUTHORITY_FEATURE_LEVEL) {
+        for (name, through) in
+            revocations(state)?.into_iter().filter(|(name, _)| name.contains('/'))
+        {
+            let key = revocation_key(&name);
+            state.put(
+                Table::Metadata,
+                &key,
+                &RevocationRow { name, through, covers_delegated: Some(true) },
+            );
+        }
+    }
+    Ok(())
+}
+
 #[derive(Encode, Decode)]
 struct InformedRow {
     #[n(0)]

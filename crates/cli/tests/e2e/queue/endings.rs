@@ -31,19 +31,42 @@ fn an_authors_cancel_ends_the_submits_that_would_land_the_draft_beneath_them() {
 #[test]
 fn a_failure_that_comes_while_the_entry_is_outside_replaces_the_pass() {
     let cluster = Cluster::small();
-    let policy = policy("") + "[check.lint]\nby = 'ci'\n";
-    let team = Team::start(&cluster, &[("app/POLICY", &policy)]);
-    let version = team.prepare("fix", &[("app/a", "")]);
-    team.ci.check("fix", "lint", &version, true).ok();
+    let files = [("POLICY", &*policy("")), ("app/POLICY", "[check.lint]\nby = 'ci'")];
+    let team = Team::start(&cluster, &files);
+    let lower = team.prepare("fix", &[("app/a", "")]);
+    team.ci.check("fix", "lint", &lower, true).ok();
+    // In this stack only the lower draft needs `lint`.
+    let upper = team.ada.save_on(&lower, "stack", &[("notes", "")]);
+    team.endorse("stack", &upper);
     team.land_outside(&[("app/other", "")]);
+    for (id, version) in [("fix", lower), ("stack", upper)] {
+        team.enqueue(&[id]);
+        let candidate = team.candidate(id);
+        team.ci.check(id, "lint", &candidate, true).ok();
+        team.olga.vote(id, &version, "block");
+        team.draft_once(id, |draft| draft["queue"].is_null());
+        team.ci.check(id, "lint", &candidate, false).ok();
+        team.olga.vote(id, &version, "approve");
+        assert_eq!(team.ejection(id)["cause"], "failed");
+    }
+}
+
+#[test]
+fn a_rerun_on_a_replaced_candidate_hides_no_other_reporters_newer_result() {
+    let cluster = Cluster::small();
+    let policy = policy("") + "[check.lint]\nby = '@runners'\n[groups]\nrunners = ['ci', 'olga']";
+    let team = Team::start(&cluster, &[("POLICY", &policy)]);
+    team.ci.check("fix", "lint", &team.prepare("fix", &[("a", "")]), true).ok();
+    team.land_outside(&[("one", "")]);
     team.enqueue(&["fix"]);
-    let candidate = team.candidate("fix");
-    team.ci.check("fix", "test", &candidate, true).ok();
-    team.olga.vote("fix", &version, "block");
-    team.draft_once("fix", |draft| draft["queue"].is_null());
-    team.ci.check("fix", "test", &candidate, false).ok();
-    team.olga.vote("fix", &version, "approve");
-    assert_eq!(team.ejection("fix")["cause"], "failed");
+    let first = team.candidate("fix");
+    team.ci.check("fix", "lint", &first, true).ok();
+    team.land_outside(&[("two", "")]);
+    let second = team.candidate_after("fix", &first);
+    team.olga.check("fix", "lint", &second, true).ok();
+    team.ci.check("fix", "lint", &first, true).ok();
+    team.ci.check("fix", "test", &second, true).ok();
+    team.landed("fix");
 }
 
 #[test]

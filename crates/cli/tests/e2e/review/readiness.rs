@@ -64,3 +64,19 @@ fn a_block_of_a_draft_for_the_trunk_stops_no_land_on_a_branch() {
     ada.land("fix", &[("a", "")]).refused(409, "policy");
     ada.land_with("fix", &[("a", "")], json!({"branch": "stable", "base": 0})).ok();
 }
+
+#[test]
+fn a_guard_may_name_an_absent_file_in_a_folder_with_brackets_and_is_then_never_too_narrow() {
+    let cluster = Cluster::small();
+    let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
+    cluster.land("First", &[("app/[locale]/page", "")]);
+    let at = ada.save("fix", &[("app/a", "")]);
+    let report = |path: &str| {
+        ci.act("fix", "check", json!({"name": "test", "at": at, "passed": true, "guard": [path]}))
+    };
+    report("app/[other]/new").refused(400, "invalid");
+    report("app/[locale]/new").ok();
+    let team = Team::start(&cluster, &[("app/POLICY", "queue = true\ncheck.test.by = 'ci'")]);
+    team.enqueue(&["fix"]);
+    team.candidate("fix");
+}

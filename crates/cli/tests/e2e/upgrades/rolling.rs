@@ -196,3 +196,20 @@ fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones(
     old.shell(&cluster, clean);
     new.shell(&cluster, "trunkline backup safe; trunkline restore safe --dir restored");
 }
+
+#[test]
+fn a_delegated_token_that_was_revoked_before_the_upgrade_backs_no_draft() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    cluster.land("First", &[("app/POLICY", "approvals = 1")]);
+    let script = "trunkline checkout work; cd work; touch app/a; trunkline draft save -m Fix
+        team=$(trunkline token create --name team --role admin --path app)
+        bot=$(trunkline token create --name bot --role land --path app --token $team)
+        trunkline review d1 --approve --token $bot; trunkline token revoke team/bot";
+    old.shell(&cluster, script);
+    let is_ready = || cluster.run("draft list").ok().contains("ready");
+    assert!(is_ready());
+    cluster.stop("replica-1", Signal::TERM);
+    new.start_node(&cluster, "replica-1");
+    wait_until("the approval is void", || !is_ready());
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trunkline_admission::Budget;
-use trunkline_model::{CheckReport, CheckResult, Guard};
+use trunkline_model::{CandidateNumber, CheckReport, CheckResult, Guard, Revision};
 use trunkline_policy::{DEADLINE_SECONDS_DEFAULT, DefaultGuards, Exemptions, Governed, Policies};
 use trunkline_protocol::{Error, ErrorCode, LandRequest, Result};
 
@@ -32,6 +32,10 @@ pub(super) struct RequiredCheck {
     pub(super) deadline_seconds: u32,
 }
 
+fn candidate_of(report: &&CheckReport) -> Option<CandidateNumber> {
+    if let Revision::Candidate(number) = report.result.at { Some(number) } else { None }
+}
+
 impl Terms {
     /// The result is `None` if no file of the stack lies under a queue, as on a release branch.
     /// `exemptions` tells what each draft is exempt from.
@@ -56,7 +60,7 @@ impl Terms {
             let counts = |report: &&CheckReport| {
                 report.result.name == name && policies.includes(&by, &report.actor.name)
             };
-            let on_candidate = top.candidate_checks().rfind(counts);
+            let on_candidate = top.candidate_checks().filter(counts).max_by_key(candidate_of);
             let on_draft = top.checks.iter().filter(counts).max_by_key(|report| report.version);
             let reports = on_candidate.into_iter().chain(on_draft);
             let mut results = Vec::from_iter(reports.map(|report| report.result.clone()));

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use trunkline_git_format::{GitId, GitKind};
 use trunkline_model::{
-    Change, Changes, ContentId, FileEntry, FileLines, Mode, RenameSearch, RepoPath,
+    Change, Changes, ContentId, FileEntry, FileLines, HEADER_BYTES_MAX, Mode, RenameSearch,
+    RepoPath,
 };
 use trunkline_protocol::Result;
 
@@ -55,7 +56,7 @@ pub(super) fn mark_unchanged_moves(
     if ![added.len(), deleted.len()].iter().all(|count| (1..=SIMILAR_FILES_MAX).contains(count)) {
         return Unpaired::default();
     }
-    lone.retain(|(path, _)| lone_paths.contains(path));
+    lone.retain(|(path, file)| file.size <= HEADER_BYTES_MAX && lone_paths.contains(path));
     added.extend(lone.into_iter().take(SIMILAR_FILES_MAX));
     Unpaired { search, added, deleted }
 }
