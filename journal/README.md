@@ -17,13 +17,22 @@ section "What holds today", and leave the rest.
 | 270 | [A deleted key is never needed again](270-keys-that-are-never-needed-again.md) |
 | 271 | [The owner of a blob store](271-the-owner-of-a-blob-store.md) |
 | 272 | [Telling a volume from the folder beneath it](272-following-a-volume.md) |
+| 273 | [A purge can be repeated](273-repeating-a-purge.md) |
 | 275 | [A backup is one position of the log](275-a-backup-is-one-position-of-the-log.md) |
+| 280 | [Checking that a replay loses nothing](280-checking-a-replay.md) |
+| 281 | [The identity of a file](281-the-identity-of-a-file.md) |
 | 285 | [Paths that guard](285-paths-that-guard.md) |
 | 286 | [Approvals from another person](286-approvals-from-another-person.md) |
 | 290 | [Checks before the first step](290-checks-before-the-first-step.md) |
 | 291 | [A new machine for a lost disk](291-a-new-machine-for-a-lost-disk.md) |
 | 295 | [A tmpfs for each checkout in memory](295-a-tmpfs-for-each-job.md) |
 | 296 | [`--reuse` keeps nothing but the folder](296-reuse-keeps-nothing.md) |
+| 300 | [Taking a commit back ends the requests that would land it](300-withdrawn-work.md) |
+| 305 | [Finding a draft by a Git id](305-git-ids-of-drafts.md) |
+| 306 | [Rules for stored names](306-rules-for-stored-names.md) |
+| 307 | [Ending a history where Git did not ask for it](307-unasked-boundaries.md) |
+| 310 | [Noticing that a database has lost older commits](310-noticing-lost-commits.md) |
+| 315 | [When a leader gives up the lead](315-a-leader-that-cannot-work.md) |
 
 ## Release 0.2.0
 

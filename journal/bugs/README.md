@@ -6,6 +6,79 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A command crashed after it had done its work](command-crashes-after-its-work.md)
+- [A branch with an accent failed every read over HTTP](draft-branch-with-an-accent-fails-every-http-read.md)
+- [The diff of two versions showed a revert that was not there](draft-diff-of-versions-shows-a-revert-that-is-not-there.md)
+- [The server merged by path alone](draft-queue-lands-an-edit-in-a-new-file-of-the-old-name.md)
+- [Gaps in the rules for guards and for delegated tokens](gaps-in-guards-and-delegated-revocations.md)
+- [The advised `Change-Id:` line started a second draft](git-advised-change-id-starts-a-second-draft.md)
+- [An accepted name or path broke every clone](git-branch-beneath-head-breaks-every-clone.md)
+- [A repeated import was silent about what Git had dropped](git-import-keeps-a-commit-that-git-has-dropped.md)
+- [A move passed the rules above a folder](git-move-to-an-ignored-name-passes-the-outer-rules.md)
+- [An old release branch stopped every clone's pull](git-old-release-branch-stops-every-clones-pull.md)
+- [Only the gateway that had served a draft knew its Git ids](git-push-lands-a-colleagues-draft-after-a-gateway-starts-afresh.md)
+- [A push brought along commits of another branch](git-push-lands-a-rebased-release-commit-on-main.md)
+- [Continuing a draft from a folder's clone dropped its other files](git-review-push-from-a-folder-drops-a-drafts-other-files.md)
+- [One odd time zone broke the whole export](git-tag-with-an-odd-time-zone-breaks-the-export.md)
+- [`git fetch --unshallow` left a clone shallow](git-unshallow-leaves-the-clone-shallow.md)
+- [A replica that stopped cleanly during an election left no ticket](log-clean-restart-after-a-short-stall-stops-lands.md)
+- [An old copy of a data folder left a hole in path history](log-old-disk-copied-back-leaves-a-hole-in-path-history.md)
+- [A retry on a branch was told to use a new id](log-retry-on-a-branch-is-told-to-use-a-new-id.md)
+- [A leader that could not do its work kept the lead](log-unfit-leader-keeps-the-lead.md)
+- [A wrong clock dropped valid tokens from the list](log-wrong-clock-drops-valid-tokens-from-the-list.md)
+- [A gateway discarded a sound database under plain fetches](mix-gateway-discards-its-database-under-plain-fetches.md)
+- [A bucket without the right to delete took no backup after a purge](ops-backup-without-the-right-to-delete-stops-after-a-purge.md)
+- [One damaged file stopped the rechecks of `verify --record`](ops-one-damaged-file-stops-the-daily-rechecks.md)
+- [A restore overlooked later revocations, and the second blob store](ops-restore-into-the-old-store-revives-a-revoked-approval.md)
+- [An upgraded backup job erased the chunks of a landed file](ops-upgraded-backup-job-erases-chunks-of-a-landed-file.md)
+- [An upgraded backup job did not recognise its own last event](ops-upgraded-backup-job-is-refused-after-a-guard.md)
+- [A check took the deletions of a running backup for damage](ops-verify-calls-a-backup-damaged-while-it-erases.md)
+- [`blame` in a draft's checkout showed another text](read-blame-in-a-drafts-checkout-shows-another-text.md)
+- [`blame` of a long file named a land that kept the lines](read-blame-of-a-long-file-names-a-land-that-kept-the-lines.md)
+- [A hook named other files than a check ran on](read-hook-names-the-wrong-revision-of-a-check.md)
+- [Some patches wrote other bytes, or did not apply](read-json-patch-corrupts-a-latin-1-file.md)
+- [The log of a new local folder listed another folder's lands](read-log-of-a-new-local-folder-lists-another-folders-lands.md)
+- [A revoked token was served after `token revoke` had returned](revoked-token-is-served-after-the-command-returns.md)
+- [A second blob store was called complete too early, or held up the first](second-store-is-misjudged.md)
+- [Secrets outlived a purge that was called done](secrets-that-outlive-a-purge.md)
+- [Searches of long lines took gigabytes](stress-searches-of-long-lines-take-gigabytes.md)
+- [An abandoned draft landed with the next change](use-abandoned-draft-lands-with-the-next-change.md)
+- [After a purge, plain clones failed and the advice broke existing ones](use-advice-after-a-purge-breaks-an-existing-clone.md)
+- [A node of another trunk made an undecided land look refused](use-foreign-node-makes-a-land-look-refused.md)
+- [`grep` treated its arguments unlike ripgrep](use-grep-through-a-link-finds-nothing.md)
+- [A log between imported tags listed commits of the older release](use-log-between-imported-tags-lists-old-commits.md)
+- [`log ..head` on a branch listed the trunk](use-log-to-head-on-a-branch-lists-the-trunk.md)
+- [A move to an ignored name landed as a deletion](use-move-to-an-ignored-name-lands-as-a-deletion.md)
+- [The last copy of a lost land was not kept](use-reattach-drops-a-lost-land-from-an-edited-file.md)
+- [A reattached mount conflicted in a file that nobody else had changed](use-reattached-mount-conflicts-with-an-unchanged-file.md)
+- [`show` did not find some Git commits](use-show-does-not-find-an-imported-commit.md)
+- [A commit landed after `undo`, because its submit still waited](use-undo-leaves-a-waiting-submit-that-lands.md)
+- [Appending to the top `.gitignore` landed a secret](wc-appended-ignore-rule-lands-a-secret.md)
+- [A copy of a mount brought deleted files back](wc-copy-of-a-mount-brings-deleted-files-back.md)
+- [`land` deleted a file that the checkout had never shown](wc-land-deletes-a-file-outside-the-checkouts-paths.md)
+- [A new file stayed behind in a folder that had been renamed](wc-pick-strands-a-new-file-in-a-renamed-folder.md)
+- [A pull after a restore invented a commit that undid a land](wc-pull-after-a-restore-invents-a-commit-that-undoes-a-land.md)
+- [Commands made a private file readable by others](wc-pull-and-unshelve-open-a-private-file.md)
+- [A pull brought back what was amended out of a landed commit](wc-pull-drops-an-amendment-of-a-landed-commit.md)
+- [A replay took another file of the same name for the edited one](wc-pull-puts-an-edit-into-a-new-file-of-the-old-name.md)
+- [Moving work to older files dropped a part of it](wc-pull-to-drops-a-committed-rename.md)
+- [A reattach brought back a draft that had been backed out](wc-reattach-brings-back-a-draft-that-was-backed-out.md)
+- [A reattach landed a file whose ignore rule was lost](wc-reattach-lands-a-file-whose-ignore-rule-was-lost.md)
+- [A reattach judged an overlay's lower layers by the wrong land](wc-reattach-of-an-unmounted-overlay-deletes-a-moved-folder.md)
+- [A reattached mount brought back a deleted file](wc-reattached-mount-brings-back-a-deleted-file.md)
+- [A rename that was only chance took an edit to another file](wc-renamed-folders-swap-the-edits-of-equal-files.md)
+- [`undo` and `drop` asked for a second run after they had taken effect](wc-repeated-undo-or-drop-goes-back-twice.md)
+- [A reviewer's next land brought back a file that the author had taken out](wc-reviewers-pull-keeps-a-file-that-the-author-withdrew.md)
+- [`shelve` destroyed a moved file whose land was lost](wc-shelve-after-a-restore-destroys-a-moved-file.md)
+- [An unanswered land was sent again after its commits were taken back](wc-shelved-commit-lands-with-the-next-change.md)
+- [An edit after a killed `undo --to` left its file unreported](wc-status-json-hides-an-edit-that-was-set-aside.md)
+- [`undo` did not take back `track --undo`](wc-undo-does-not-track-a-file-again.md)
+- [An older commit passed for an amendment of its draft's newer version](wc-undone-take-makes-pull-invent-a-commit-that-undoes-a-land.md)
+- [Some pages did not know search nodes and release branches](web-cluster-page-omits-search-nodes.md)
+- [The web view did not explain purged files](web-diff-is-silent-about-a-purged-file.md)
+- [The review page offered buttons that were refused](web-offers-buttons-that-are-refused.md)
+- [A search was silent about a purged file, or failed on it](web-search-is-silent-about-a-purged-file.md)
+- [A write through a file that was open during a pull was lost](write-through-an-open-file-is-lost-after-a-pull.md)
 - [`(?i)` folded only ASCII](draft-content-guard-ignores-case-only-for-ascii.md)
 - [Zeros hid a key in UTF-16](draft-content-guard-misses-a-key-before-zero-padding.md)
 - [A deadline from a wrong clock held up the queue](draft-deadline-from-a-wrong-clock-holds-up-the-queue.md)
