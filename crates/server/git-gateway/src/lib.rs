@@ -63,7 +63,7 @@ use crate::limits::{
     REPOSITORIES_OPEN_MAX, UPSTREAM_RETRY_FOR,
 };
 use crate::repository::{OverdueFolder, Repository};
-use crate::store::{RepositoryKey, Store, is_disk_full};
+use crate::store::{Store, is_disk_full};
 use crate::trunk::TrunkState;
 
 /// A running Git gateway.
@@ -93,8 +93,7 @@ pub struct GitGateway {
     /// The commits that were last listed as heads, each with its lag at that time.
     listed_heads: Cache<GitId, Option<Lag>>,
     layer_commits: LayerCommits,
-    /// The tokens' names whose last listing of a repository was for a fetch of `HEAD` by name.
-    head_fetchers: Cache<(RepositoryKey, String), ()>,
+    listed_clones: fetch::ListedClones,
 }
 
 /// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
@@ -168,7 +167,7 @@ impl GitGateway {
             trunk_is_used: Notify::new(),
             overdue_folders,
             listed_heads: Cache::new(LISTED_HEADS_MAX),
-            head_fetchers: Cache::new(LISTED_HEADS_MAX),
+            listed_clones: fetch::ListedClones::default(),
             layer_commits: Cache::new(LAYER_COMMITS_MAX),
             overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });

@@ -66,3 +66,29 @@ fn after_a_purge_a_new_clone_works_and_the_advice_brings_an_old_one_up_to_date()
     let advice = "git fetch -q --filter=blob:none; git pull -q --rebase; git log -2 --format=%s";
     assert_eq!(cluster.in_app(advice).ok(), "Write mine\nPushed\n");
 }
+
+#[test]
+fn a_fetch_that_wants_the_head_twice_is_not_taken_for_a_clone() {
+    let cluster = small_cluster();
+    cluster.land("Leak", &[("app/key", "secret\n")]);
+    cluster.land("Clean", &[("app/key", "none\n")]);
+    cluster.run("purge app/key --at 1 --reason Leak").ok();
+    wait_until("the purge is done", || cluster.run("purge status").to_string().contains("done"));
+    cluster.shell("git clone -q $GIT/trunk.git:/app.git; git init -q job").ok();
+    for head in ["$(git -C app rev-parse HEAD)", "refs/lands/2", "HEAD"] {
+        let fetch =
+            format!("git -C job fetch $GIT/trunk.git:/app.git {head} 'refs/heads/*:refs/all/*'");
+        expect_refusal(cluster.shell(&fetch), "purged");
+    }
+}
+
+#[test]
+fn a_clone_that_ends_after_the_newest_merge_accepts_a_ref_that_ends_at_it() {
+    let cluster = cluster_with_merges();
+    cluster.shell("git clone -q --depth 1 --no-single-branch $GIT/trunk.git").ok();
+    cluster.run("branch create old --at 4").ok();
+    cluster.land("Later", &[("new", "new\n")]);
+    // The first attempt shows the gateway that this clone needs the other version of the protocol.
+    let pull = "cd trunk; git pull -q || git pull -q; git fsck --strict; cat new; git rev-list --count origin/old";
+    assert_eq!(cluster.shell(pull).ok(), "new\n1\n");
+}

@@ -45,6 +45,18 @@ fn a_commit_that_landed_under_another_id_still_belongs_to_its_branch() {
 }
 
 #[test]
+fn a_commit_under_review_belongs_to_the_branch_of_its_draft() {
+    let cluster = two_gateways();
+    let review = "git push -q origin HEAD:refs/heads/rel; save version 1
+        git push -q origin HEAD:refs/for/rel; save b fix";
+    cluster.in_app(review).ok();
+    let push = |to: &str| cluster.in_app(&format!("git push $OTHER HEAD:{to}"));
+    expect_refusal(push("main"), "of another branch");
+    expect_refusal(push("refs/for/main"), "of another branch");
+    push("refs/for/rel").ok();
+}
+
+#[test]
 fn every_gateway_knows_a_draft_that_one_of_them_has_served() {
     let cluster = two_gateways();
     let save = "for text in 1 2 3 4 5; do git reset -q --hard origin/main; save a version-$text

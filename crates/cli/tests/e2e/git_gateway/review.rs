@@ -347,3 +347,23 @@ fn the_advice_of_a_push_continues_a_draft_that_began_in_a_working_copy() {
     let said = amend_fetched(&cluster, "d3", "Change-Id: I1", "-o replace=d3").ok();
     assert!(said.contains("`-o replace=d4`"), "{said}");
 }
+
+#[test]
+fn a_fetched_draft_does_not_take_in_what_was_withdrawn_beneath_it() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let stack = "trunkline git-hook; echo risky > a; save lib 1; git tag lower; save b upper";
+    let drafts = push_for_review(&cluster, stack);
+    let replace = |version| amend_fetched(&cluster, version, "Why", "-o replace=d2");
+    post(&cluster, &drafts[0].0, "abandon", json!({}));
+    expect_refusal(replace("d2"), "withdrawn");
+
+    let amend =
+        "git checkout -q lower; git checkout origin/main a; git commit -q --amend --no-edit";
+    push_for_review(&cluster, amend);
+    cluster.run("submit d3").ok();
+    expect_refusal(replace("d2"), "withdrawn");
+    cluster.run("draft rebase d2").ok();
+    expect_refusal(replace("d2"), "fetch refs/drafts/d4");
+    replace("d4").ok();
+}

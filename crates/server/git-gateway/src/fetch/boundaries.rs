@@ -20,6 +20,7 @@ use trunkline_model::Tombstones;
 use trunkline_protocol::{Caller, Error, Result};
 
 use super::FetchRound;
+use super::clones::has_wants_of_clone;
 use super::history::Positions;
 use crate::heads::GitClient;
 use crate::line::{Line, height};
@@ -74,16 +75,8 @@ pub(super) fn is_from_shallow_git(request: &Fetch) -> bool {
 }
 
 impl FetchRound {
-    /// A clone first wants `HEAD`, and so names that commit once more often than there are refs to it.
-    /// A clone of a single other branch is not recognized.
     pub(super) fn is_clone(&self) -> bool {
-        let Fetch { wants, haves, shallows, .. } = &*self.request;
-        let Some(head) = wants.first().filter(|_| haves.is_empty() && shallows.is_empty()) else {
-            return false;
-        };
-        let release_count = self.refs.by_name.values().filter(|named| named.id == *head).count();
-        !self.has_named_head
-            && wants.iter().filter(|want| *want == head).count() > 1 + release_count
+        self.follows_clones_listing && has_wants_of_clone(&self.request, &self.refs)
     }
 
     /// Refuses a pack with an unasked boundary if Git would report a success that is none.

@@ -2,9 +2,10 @@
 //!
 //! `history` works out which commits the client lacks, `objects` lists their trees and blobs, and
 //! `send` writes the pack. This file lists the refs, and answers each round of the negotiation.
-//! `boundaries` deals with a history that cannot be sent whole.
+//! `boundaries` deals with a history that cannot be sent whole, and `clones` tells a clone from a fetch.
 
 mod boundaries;
+mod clones;
 mod history;
 mod objects;
 mod send;
@@ -21,6 +22,7 @@ use trunkline_git_format::request::{Deepen, Fetch, ListRefs, Version0};
 use trunkline_model::FileEntry;
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
+pub(crate) use self::clones::ListedClones;
 use self::history::{CommitSelection, Positions};
 use self::objects::{PackList, Wants, trees_needed};
 use crate::heads::{GitClient, Lag, LagNotice, OfferedHead};
@@ -131,12 +133,7 @@ impl GitGateway {
         let is_wanted = |name: &str| {
             request.prefixes.is_empty() || request.prefixes.iter().any(|it| name.starts_with(it))
         };
-        // Git looks for a name from its command line in every folder of refs. A clone does not.
-        let fetcher = (name.key(), caller.grant.name.clone());
-        match request.prefixes.iter().any(|prefix| prefix == "refs/HEAD") {
-            true => self.head_fetchers.insert(fetcher, ()),
-            false => drop(self.head_fetchers.remove(&fetcher)),
-        }
+        self.listed_clones.note(name.key(), &caller.grant.name, &request);
         let notice =
             if is_wanted(Lag::BRANCH_PREFIX) { LagNotice::InBranch } else { LagNotice::InPack };
         let (OfferedHead { repository, tip, lag }, releases) =
@@ -173,6 +170,7 @@ impl GitGateway {
         token_name: &str,
         request: Fetch,
     ) -> Result<Stream<Bytes>> {
+        let follows_clones_listing = self.listed_clones.take(name.key(), token_name, &request);
         let request = Arc::new(request);
         let attempt = async |repository, refs, is_current| {
             let fetch = FetchRound {
@@ -181,9 +179,7 @@ impl GitGateway {
                 request: request.clone(),
                 limits: self.fetch_limits,
                 forced_ends: BTreeSet::new(),
-                has_named_head: self
-                    .head_fetchers
-                    .contains_key(&(name.key(), token_name.to_owned())),
+                follows_clones_listing,
             };
             self.while_preparing("old commits", self.answer(payer, fetch, token_name, is_current))
                 .await
@@ -254,8 +250,8 @@ struct FetchRound {
     limits: FetchLimits,
     /// The commits whose parents have a purged file.
     forced_ends: BTreeSet<u64>,
-    /// Whether the listing was for a command such as `git fetch URL HEAD main`, which wants what a clone wants.
-    has_named_head: bool,
+    /// Whether this gateway has just listed the refs for a clone with this token.
+    follows_clones_listing: bool,
 }
 
 /// What a negotiation has come to.
@@ -354,6 +350,10 @@ fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
     for &id in &request.shallows {
         shallows.extend(repository.positions(id)?);
     }
+    // If the client's `main` ends after the merge, only an older ref can need that merge.
+    let main_boundary = repository.tip().map(|tip| tip.boundary).filter(|position| {
+        *position > 0 && !shallows.range(position..).any(|end| is_on_main(*end))
+    });
     let selection = CommitSelection::new(
         repository,
         &wants.commits,
@@ -378,7 +378,6 @@ fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
         return Ok((opening, None));
     }
     // Git rejects only the refs behind such a boundary, and says so. An old branch must not stop `main`.
-    let main_boundary = repository.tip().map(|tip| tip.boundary).filter(|position| *position > 0);
     if let Some(position) = main_boundary.filter(|_| would_be_ignored)
         && let Some(merge) = selection.new_shallows.get(&repository.commit(position)?.id)
     {

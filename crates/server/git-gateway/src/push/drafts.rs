@@ -3,12 +3,12 @@
 //! A commit continues a draft only if it has that draft's change id, or if the push names the draft.
 //! Nothing is guessed from its author, its subject or its files.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fmt::Write;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
-use trunkline_model::{ChangeId, DraftState, DraftVersion, Layer, Seq, VersionNumber};
+use trunkline_model::{ChangeId, DraftVersion, Layer, Seq, VersionNumber};
 use trunkline_protocol::{
     Draft, Error, ErrorCode, LayerObject, LayerRole, Result, SaveRequest, new_retry_id,
 };
@@ -60,11 +60,12 @@ impl PushInProgress<'_> {
         self.check_related().await?;
         let (base, base_id) = self.base().await?;
         let targets = self.find_targets(base, replaceable).await?;
+        let saved_ids = Vec::from_iter(targets.iter().map(|target| &target.id));
         let pairs = || commits.iter().zip(&targets);
         for (commit, target) in pairs() {
             if let Some(draft) = target.unlanded() {
                 self.check_may_replace(draft, commit, replaceable)?;
-                self.check_keeps_stack(draft, commit, &targets).await?;
+                self.check_keeps_stack(draft, commit, &saved_ids).await?;
             }
         }
         let stack = pairs().map(|(commit, target)| commit.changeset(target.id.clone())).collect();
@@ -118,58 +119,6 @@ impl PushInProgress<'_> {
             layer: Layer::Draft(*version),
         });
         Ok((saved.collect(), text))
-    }
-
-    /// Git shows a version as one commit, which lacks all that is outside the clone's folder, and which
-    /// includes the drafts beneath it. Saving that commit must neither drop the first nor take in the second.
-    async fn check_keeps_stack(
-        &self,
-        draft: &Draft,
-        commit: &PushedCommit,
-        targets: &[Target],
-    ) -> Result<()> {
-        let (client, folder) = (&self.payer.client, self.repository.name.folder());
-        let is_fetched = draft.versions.iter().any(|it| commit.has_author(&it.actor.name));
-        if folder.is_root() && !is_fetched {
-            return Ok(());
-        }
-        let pushed: HashSet<_> = commit.changes.iter().map(|change| &change.path).collect();
-        let (replaced, mut version) = (draft.newest().number, draft.newest().clone());
-        loop {
-            let number = version.number;
-            let changes = match client.draft_changes(number).await {
-                // An expired version has no files left to lose.
-                Err(error) if error.code == ErrorCode::NotFound => return Ok(()),
-                changes => changes?,
-            };
-            for path in changes.iter().map(|it| &it.change.path) {
-                if !folder.covers(path) {
-                    return Err(Error::invalid(format!(
-                        "version {replaced} brings a change of {path:?}, which is outside this clone's \
-                         folder and would be dropped; continue the draft in a clone of the whole trunk, \
-                         or in a working copy"
-                    )));
-                }
-                if number != replaced && is_fetched && pushed.contains(path) {
-                    return Err(Error::invalid(format!(
-                        "commit {} also holds the changes of version {number}, which lies beneath \
-                         {replaced}; continue a stacked draft in a working copy, or after {number} has landed",
-                        commit.id
-                    )));
-                }
-            }
-            let Some(parent) = version.parent else { return Ok(()) };
-            version = match client.draft_version(parent).await {
-                Err(error) if error.code == ErrorCode::NotFound => return Ok(()),
-                found => found?,
-            };
-            // A draft that this push saves too is checked in its own turn.
-            if targets.iter().any(|target| target.id == version.draft)
-                || client.draft(version.draft.clone()).await?.state != DraftState::Open
-            {
-                return Ok(());
-            }
-        }
     }
 
     /// One target for each commit, in the order of the chain.

@@ -18,9 +18,9 @@ impl PushInProgress<'_> {
             let Some(commit) = beneath.iter().find(|commit| commit.id.0 == id) else { continue };
             let refusal = match role {
                 LayerRole::ServedCommit => builds_on_layer(commit.id),
-                // A draft lands without its Git commit, so no repository knows the pushed id.
+                // A draft is saved without its Git commit, so no repository knows the pushed id.
                 LayerRole::PushedCommit
-                    if self.has_landed_elsewhere(layer).await?
+                    if self.is_for_other_branch(layer).await?
                         && !self.has_draft(commit).await? =>
                 {
                     builds_on_other_branch(commit.id)
@@ -35,14 +35,13 @@ impl PushInProgress<'_> {
         Ok(())
     }
 
-    async fn has_landed_elsewhere(&self, layer: Layer) -> Result<bool> {
+    async fn is_for_other_branch(&self, layer: Layer) -> Result<bool> {
         let Layer::Draft(number) = layer else { return Ok(false) };
         let version = match self.payer.client.draft_version(number).await {
             Err(error) if error.code == ErrorCode::NotFound => return Ok(false),
             found => found?,
         };
-        Ok(version.base.branch() != self.branch_number()
-            && self.payer.client.draft(version.draft).await?.seq.is_some())
+        Ok(version.base.branch() != self.branch_number())
     }
 }
 

@@ -12,6 +12,7 @@ mod old_objects;
 mod outer_rules;
 mod releases;
 mod renames;
+mod stacks;
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
