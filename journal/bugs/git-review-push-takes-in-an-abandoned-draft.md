@@ -6,7 +6,7 @@
 
 **Cause.** The check took every lower draft that was not open for one that had landed in that very version.
 
-**Fix.** A lower version's change counts as landed only if the land has it. The check also covers the stacks of the draft's earlier versions, because the commit may have been fetched before a rebase.
+**Fix.** A lower version's change counts as landed only if the land has it. The check also covers the stacks of the draft's earlier versions, because the commit may have been fetched before a rebase. It applies to somebody else's draft even if the commit has been given a new author.
 
 **Cost.** Such a push reads the file lists of the landed drafts beneath it.
 

@@ -357,6 +357,12 @@ fn a_fetched_draft_does_not_take_in_what_was_withdrawn_beneath_it() {
     let replace = |version| amend_fetched(&cluster, version, "Why", "-o replace=d2");
     post(&cluster, &drafts[0].0, "abandon", json!({}));
     expect_refusal(replace("d2"), "withdrawn");
+    let ada = cluster.git_url("git-1", &cluster.new_token("--name ada --role land"));
+    let as_own = format!(
+        "git commit -q --amend --no-edit --reset-author
+         git push {ada}/trunk.git:/app.git HEAD:refs/for/main -o replace=d2"
+    );
+    expect_refusal(cluster.in_app(&as_own), "withdrawn");
 
     let amend =
         "git checkout -q lower; git checkout origin/main a; git commit -q --amend --no-edit";

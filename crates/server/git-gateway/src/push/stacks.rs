@@ -32,7 +32,9 @@ impl PushInProgress<'_> {
     ) -> Result<()> {
         let (client, folder) = (&self.payer.client, self.repository.name.folder());
         let is_fetched = draft.versions.iter().any(|it| commit.has_author(&it.actor.name));
-        if folder.is_root() && !is_fetched {
+        // A fetched commit can lose its author, but somebody else's draft comes only by a fetch.
+        let may_be_fetched = is_fetched || draft.versions[0].actor.name != self.caller.actor().name;
+        if folder.is_root() && !may_be_fetched {
             return Ok(());
         }
         let (newest, replaced) = (draft.newest(), draft.newest().number);
@@ -46,11 +48,13 @@ impl PushInProgress<'_> {
                  or in a working copy"
             )));
         }
-        if !is_fetched {
+        if !may_be_fetched {
             return Ok(());
         }
         for LowerVersion { number, is_open, unlanded } in beneath {
-            if commit.changes.iter().any(|change| unlanded.contains_key(&change.path)) {
+            if commit.changes.iter().any(|change| {
+                unlanded.get(&change.path).is_some_and(|file| is_fetched || *file == change.file)
+            }) {
                 let other_way = match is_open {
                     true => format!("after {number} has landed"),
                     false => "take out those changes, which have been withdrawn".to_owned(),
