@@ -9,7 +9,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 
 sys.dont_write_bytecode = True
 from draft_lib import *
-from use_lib import repo_file
+from use_lib import repo_file, said, within
 
 for name in [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
     del os.environ[name]

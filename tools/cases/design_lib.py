@@ -4,6 +4,7 @@ import select
 import threading
 
 from draft_lib import *
+from log_lib import blobs, eventually, metric, wait_until_stored
 
 CONTROL = bool(os.environ.get("CONTROL"))
 QUEUE_POLICY = 'queue = true\n\n[check.test]\nby = "ci"\n'

@@ -1,5 +1,8 @@
 """What the cases about Git, hooks and history share."""
 
+import re
+
+from draft_lib import Person
 from git_lib import *
 
 CONTROL = bool(os.environ.get("CONTROL"))

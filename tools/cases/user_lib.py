@@ -1,6 +1,7 @@
 """Shared steps for the cases about a team's daily work."""
 
 from use_lib import *
+from wc_lib import Copy, lines, on_trunk, small_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 

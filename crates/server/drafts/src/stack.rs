@@ -86,13 +86,15 @@ impl LoadedVersion {
         let draft = &*self.reviewed;
         let governed = policies.govern(&draft.files, Exemptions::default());
         let approvals = draft.record.reviews.iter().filter(|review| review.vote == Vote::Approve);
+        let needs_backing = draft.release_need(policies).is_some();
         let standing = |review: &Review| {
+            // Backing a draft for a branch takes an approval of all its files.
+            let may_back = draft.may_back(policies, &review.actor);
+            let has_lapsed = draft.files.iter().any(|file| file.approvable_since > review.version);
+            let backing = if has_lapsed { Standing::Lapsed } else { Standing::Counts };
             let standing = match governed.standing(review, draft.review(), &draft.files) {
-                Standing::NotAnOwner if draft.may_back(policies, &review.actor) => {
-                    let has_lapsed =
-                        draft.files.iter().any(|file| file.approvable_since > review.version);
-                    if has_lapsed { Standing::Lapsed } else { Standing::Counts }
-                }
+                Standing::NotAnOwner if may_back => backing,
+                Standing::Counts if may_back && needs_backing => backing,
                 standing => standing,
             };
             (review.actor.name.clone(), standing)

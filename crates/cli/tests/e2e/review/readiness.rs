@@ -80,3 +80,17 @@ fn a_guard_may_name_an_absent_file_in_a_folder_with_brackets_and_is_then_never_t
     team.enqueue(&["fix"]);
     team.candidate("fix");
 }
+
+#[test]
+fn a_release_owners_approval_is_shown_to_lapse_with_any_file() {
+    let cluster = Cluster::small();
+    let [ada, rita] = ["ada", "rita"].map(|name| Person::named(&cluster, name));
+    let policies = [("POLICY", "release_owners = ['rita']"), ("app/POLICY", "owners = ['rita']")];
+    cluster.land("First", &policies);
+    cluster.run("branch create stable").ok();
+    let on_branch = || json!({"branch": "stable", "base": 0});
+    ada.save_with("fix", &[("app/a", "")], on_branch()).ok();
+    rita.vote("fix", "d1", "approve");
+    ada.save_with("fix", &[("app/a", ""), ("notes", "")], on_branch()).ok();
+    assert_eq!(ada.draft("fix")["lapsed_approvals"], json!(["rita"]));
+}
