@@ -24,4 +24,4 @@ The cluster guarded against it by waiting for every node, so such a file could n
 ## Consequences
 
 - A land waits at most 3 s for a node to confirm a purge, and 3 s for the waiver. A node that is asked for a purged chunk catches up before it refuses.
-- "Does the store have it?" reads only the current key. Only `restore` and `verify --backup` also try older keys, which a backup job of 0.2.0 writes.
+- Release 0.2.0 writes only first keys. A read that finds a chunk under an older key copies it to the current one. Regional caches, `restore` and `verify --backup` read it in place.

@@ -81,6 +81,8 @@ async fn assemble(
     let near_region = near_region.transpose()?.map(|client| client.with_deadline(REGION_RETRY_FOR));
     let open_store = |first| BlobStore::open_for_node(first, config.second_store.as_ref());
     let store = config.store.as_ref().map(open_store).transpose()?;
+    // A cache never writes to the blob store.
+    let store = store.as_ref().map(BlobStore::reading_older_keys);
     let disk = open_disk(config, trunk_id).await.with_context(|| {
         format!("cannot keep objects in {}; check `data_dir`", config.data_dir.display())
     })?;

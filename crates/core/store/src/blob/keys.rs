@@ -51,8 +51,8 @@ impl BlobStore {
         self.members[0].store.tombstones()
     }
 
-    /// A connection that also finds a chunk under its earlier keys, where release 0.2.0 puts it. Such
-    /// a copy may be deleted at any time, so it must never spare a put.
+    /// A connection that finds a chunk under an earlier key without copying it to the current one. Such
+    /// a key may be deleted at any time, so it must never spare a put.
     pub fn reading_older_keys(&self) -> BlobStore {
         let mut members = self.members.to_vec();
         members.iter_mut().for_each(|member| member.store.reads_older_keys = true);

@@ -48,14 +48,26 @@ impl BlobStore {
 
 impl SingleStore {
     async fn list_objects(&self, section: Section) -> Result<Vec<ObjectId>, Error> {
-        let tombstones = self.tombstones();
-        let current_object = |name: &str| {
-            let (id, generation) = keys::parse_name(name)?;
-            (generation == tombstones.generation(id)).then_some(id)
-        };
+        let (tombstones, mut ids) = (self.tombstones(), Vec::new());
+        let keys = self.list_keys(section).await?;
+        for keys_of_object in Vec::from_iter(keys.chunk_by(|a, b| a.0 == b.0)) {
+            let id = keys_of_object[0].0;
+            // A read copies a waived chunk from an older key to its current one.
+            let is_current = keys_of_object.contains(&(id, tombstones.generation(id)))
+                || match self.read_batch(section.area(), vec![id]).await.remove(0).1 {
+                    Err(Error::Damaged(_)) => false,
+                    found => found?.is_some(),
+                };
+            ids.extend(is_current.then_some(id));
+        }
+        Ok(ids)
+    }
+
+    /// The object and the generation of each key, sorted by object.
+    async fn list_keys(&self, section: Section) -> Result<Vec<(ObjectId, u32)>, Error> {
         if let Some(folder) = &self.folder {
             let names = folder.list(&section.folder()).await?;
-            return Ok(names.iter().filter_map(|name| current_object(name)).collect());
+            return Ok(names.iter().filter_map(|name| keys::parse_name(name)).collect());
         }
         let prefix = &Path::from(section.folder());
         let (mut ids, mut last) = (Vec::new(), prefix.clone());
@@ -66,7 +78,7 @@ impl SingleStore {
                 listed.map_ok(|object| object.location).try_collect::<Vec<_>>().await
             };
             let mut page = self.multipart_writes.call(list_page).await?;
-            ids.extend(page.iter().filter_map(|key| current_object(key.filename()?)));
+            ids.extend(page.iter().filter_map(|key| keys::parse_name(key.filename()?)));
             if page.len() < PAGE_KEYS {
                 return Ok(ids);
             }

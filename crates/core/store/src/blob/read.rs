@@ -68,7 +68,33 @@ impl BlobStore {
 }
 
 impl SingleStore {
-    async fn read_batch(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
+    /// Release 0.2.0 puts a waived chunk under its first key, which a late deletion may still reach.
+    /// So such a chunk counts as present only once it has been copied to its current key.
+    pub(super) async fn read_batch(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
+        let (mut results, tombstones) = (self.read_keys(area, ids).await, self.tombstones());
+        for (id, result) in &mut results {
+            if matches!(result, Ok(None))
+                && !self.reads_older_keys
+                && tombstones.generation(*id) > 0
+                && !tombstones.covers(*id)
+            {
+                *result = Box::pin(self.copy_from_older_key(area, *id)).await;
+            }
+        }
+        results
+    }
+
+    async fn copy_from_older_key(&self, area: Area, id: ObjectId) -> Result<Option<Object>, Error> {
+        let mut reader = self.clone();
+        reader.reads_older_keys = true;
+        let found = reader.read_keys(area, vec![id]).await.remove(0).1?;
+        if let Some(object) = &found {
+            self.put_all_in(area, vec![object.clone()], true).await?;
+        }
+        Ok(found)
+    }
+
+    async fn read_keys(&self, area: Area, ids: Vec<ObjectId>) -> Vec<ReadResult> {
         let keyed = Vec::from_iter(ids.iter().map(|id| (*id, self.keys_to_read(area, *id))));
         let Some(folder) = &self.folder else {
             let read = |(id, keys): (ObjectId, Vec<String>)| async move {

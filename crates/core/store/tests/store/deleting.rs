@@ -72,3 +72,22 @@ async fn only_the_trunk_with_the_last_claim_deletes_what_another_may_need() {
     store.collect_garbage(new, 9).await.unwrap();
     assert_eq!(staged_count().await, 0);
 }
+
+/// Release 0.2.0 knows the waiver, but not the new key.
+#[tokio::test]
+async fn a_waived_chunk_under_its_first_key_is_found_and_then_survives_a_late_erasure() {
+    for is_listed in [false, true] {
+        let (bucket, id) = (Arc::new(InMemory::new()), object(0).id());
+        let connect = || BlobStore::behind(vec![bucket.clone()]);
+        let (store, purge) = (connect(), purge_of(1, vec![id]));
+        store.put(&object(0)).await.unwrap();
+        store.learn(&Tombstones::from_iter([purge.rekeying_waiver(vec![id]), purge.clone()]));
+        if is_listed {
+            assert_eq!(store.list_objects(Section::Permanent(id.0[0])).await.unwrap(), [id]);
+        } else {
+            assert!(store.get(id).await.unwrap().is_some());
+        }
+        connect().delete_purged(&Tombstones::from_iter([purge])).await.unwrap();
+        assert!(store.get(id).await.unwrap().is_some());
+    }
+}
