@@ -1,6 +1,8 @@
 //! Opens a backup, and tells what it holds.
 
-use trunkline_model::{ObjectId, Seq};
+use std::collections::BTreeMap;
+
+use trunkline_model::{ObjectId, Seq, TrunkId};
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
@@ -14,6 +16,8 @@ pub struct Backup {
     pub(crate) index: Index,
     /// What is wrong with one of the index's two copies, if the other had to serve.
     pub(crate) index_damage: Option<String>,
+    /// Whether a restore keeps the purges of a trunk that is not known to have written the backup.
+    pub(crate) keeps_purges_of: BTreeMap<TrunkId, bool>,
 }
 
 impl Backup {
@@ -25,7 +29,7 @@ impl Backup {
     /// Opens the backup in this store.
     pub async fn open(store: BlobStore) -> Result<Self, BackupError> {
         let (index, index_damage) = Index::load(&store).await?;
-        let mut backup = Backup { store, index, index_damage };
+        let mut backup = Backup { store, index, index_damage, keeps_purges_of: BTreeMap::new() };
         if !backup.index.lost.0.is_empty() {
             // The tombstones say which files are still wanted, and under which keys their chunks are.
             backup.tombstones().await?;
@@ -50,7 +54,7 @@ impl Backup {
             Err(BackupError::NoBackup) => {
                 let mut index = Index::empty();
                 index.save(&store).await?;
-                Ok(Backup { store, index, index_damage: None })
+                Ok(Backup { store, index, index_damage: None, keeps_purges_of: BTreeMap::new() })
             }
             opened => opened,
         }

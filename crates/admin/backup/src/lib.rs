@@ -48,7 +48,7 @@ pub use history_file::{empty_history, read_history};
 use progress::ProgressCounter;
 pub use progress::{BackupProgress, OnProgress};
 pub use restore::Restored;
-use trunkline_model::{Seq, VersionNumber};
+use trunkline_model::{Seq, TrunkId, VersionNumber};
 pub use trunkline_state::HistoryItem;
 pub use update::Updated;
 pub use verify::VerifyReport;
@@ -99,6 +99,18 @@ pub enum BackupError {
         "another cluster of this blob store has purged a part of a file that the backup needs; restore into an empty blob store"
     )]
     PurgedByOtherTrunk,
+    /// A guess would either serve a secret or lose a file.
+    #[error(
+        "the trunk {trunk} has used this blob store, and has purged files that the backup holds: \
+         {paths:?}; restore with `--keep-purges-of {trunk}` if they must stay purged, or with \
+         `--ignore-purges-of {trunk}` if that cluster was only a trial"
+    )]
+    UndecidedPurges {
+        /// The trunk that has purged the files.
+        trunk: TrunkId,
+        /// The paths by which they were purged.
+        paths: Vec<String>,
+    },
     /// Adding to the backup would mix two audit streams.
     #[error(
         "the backup ends at an audit event {0} that this cluster does not have; back up to a new place"

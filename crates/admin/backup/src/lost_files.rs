@@ -35,6 +35,14 @@ impl LostFiles {
         files
     }
 
+    pub(crate) fn by_week(&self) -> BTreeMap<Option<Week>, Files> {
+        let mut by_week = BTreeMap::<_, Files>::new();
+        for LostFile { week, file, .. } in &self.0 {
+            by_week.entry(*week).or_default().insert(file.content.into(), *file);
+        }
+        by_week
+    }
+
     /// Forgets the files that have expired in the week `now`, that `store` has after all, or that
     /// `cluster` can deliver again.
     pub(crate) async fn recover(
@@ -45,11 +53,7 @@ impl LostFiles {
         on_object: &(dyn Fn() + Sync),
     ) -> Result<(), BackupError> {
         self.0.retain(|lost| is_live(lost.week, now));
-        let mut by_week = BTreeMap::<_, Files>::new();
-        for LostFile { week, file, .. } in &self.0 {
-            by_week.entry(*week).or_default().insert(file.content.into(), *file);
-        }
-        for (week, files) in by_week {
+        for (week, files) in self.by_week() {
             let area = StoreArea { store, week };
             // A copy from an area to itself only reads the files, with all their chunks.
             let source = cluster.unwrap_or(ObjectSource::Store(area));

@@ -10,7 +10,7 @@ use trunkline_state::{Week, restore_receipt};
 use trunkline_store::BlobStore;
 
 use crate::contents::{ObjectSource, StoreArea};
-use crate::copy::copy_unlisted;
+use crate::copy::{copy, copy_unlisted};
 use crate::drafts::DraftsEnd;
 use crate::history_file::{HistoryWriter, announce_admin_records};
 use crate::late_revocations::LateRevocations;
@@ -101,6 +101,12 @@ impl Backup {
                 history.append_event(&entry)?;
             }
             after = segment.through;
+        }
+        // A purge needs the chunk list of a large file, and a repair then needs only the lost chunks.
+        for (week, files) in index.lost.by_week() {
+            let own = self.store.reading_older_keys();
+            let [source, target] = [&own, target].map(|store| StoreArea { store, week });
+            copy(&files, ObjectSource::Store(source), target, &|| progress.add_object()).await?;
         }
         admin_records
             .iter()

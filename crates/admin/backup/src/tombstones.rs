@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use trunkline_client::Client;
-use trunkline_model::{Tombstones, codec};
+use trunkline_model::{Tombstone, Tombstones, TrunkId, codec};
 use trunkline_protocol::Error;
 use trunkline_store::{BlobStore, agreed_tombstones};
 
@@ -72,8 +72,15 @@ impl Backup {
         Ok(false)
     }
 
+    /// Tells a restore whether to keep the purges of another trunk of its blob store.
+    pub fn decide_purges_of(&mut self, trunk: TrunkId, keep: bool) {
+        self.keeps_purges_of.insert(trunk, keep);
+    }
+
     /// Keeps a restore from putting back what this history has purged, even since the last backup, or
-    /// what has been erased from the new cluster's stores. The purges of a trial cluster do not count.
+    /// what has been erased from the new cluster's stores.
+    ///
+    /// Any other trunk of those stores may be a trial or a successor. Only the operator knows which.
     pub(crate) async fn restore_tombstones(
         &self,
         target: &BlobStore,
@@ -81,12 +88,30 @@ impl Backup {
         history: &mut impl Write,
     ) -> Result<(), BackupError> {
         let (mut all, names) = (self.tombstones().await?, self.store.list_named(FOLDER).await?);
+        let writers =
+            names.iter().filter_map(|name| name.strip_prefix(WRITER_PREFIX)?.parse().ok());
+        let kept = self.keeps_purges_of.iter().filter_map(|(trunk, keep)| keep.then_some(*trunk));
+        let (heeded, mut undecided) = (Vec::from_iter(writers.chain(kept)), Vec::new());
         for store in [target].into_iter().chain(second_store) {
-            all = all.union(&agreed_tombstones(&store.claimants().await?));
-            for name in &names {
-                if let Some(Ok(writer)) = name.strip_prefix(WRITER_PREFIX).map(str::parse) {
-                    all = all.union(&store.tombstones_of(writer).await?);
+            let mut claimants = store.claimants().await?;
+            all = all.union(&agreed_tombstones(&claimants));
+            for &trunk in &heeded {
+                all = all.union(&store.tombstones_of(trunk).await?);
+            }
+            claimants.retain(|trunk, _| !self.keeps_purges_of.contains_key(trunk));
+            undecided.extend(claimants);
+        }
+        for (trunk, purged) in undecided {
+            let mut paths = Vec::new();
+            for Tombstone { content, path, .. } in purged.iter() {
+                let file = Tombstones::from_iter([Tombstone::new(*content, path.clone())]);
+                if purged.covers(*content) && !all.covers(*content) && self.holds_any(&file).await?
+                {
+                    paths.push(path.to_string());
                 }
+            }
+            if !paths.is_empty() {
+                return Err(BackupError::UndecidedPurges { trunk, paths });
             }
         }
         if !all.is_empty() {
@@ -129,7 +154,7 @@ pub(crate) fn read_from_history(
 
 #[cfg(test)]
 mod tests {
-    use trunkline_model::{ContentId, ObjectId, Tombstone};
+    use trunkline_model::{ContentId, ObjectId};
 
     use super::*;
 

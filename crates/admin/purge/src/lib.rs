@@ -8,6 +8,7 @@
 mod versions;
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
@@ -25,6 +26,9 @@ const READS_AT_ONCE: usize = 32;
 
 /// An attempt fails only if a large file arrives between the last scan and the tombstone.
 const ATTEMPTS_MAX: usize = 200;
+
+/// A cache hears of a repeated purge a little later than the replicas.
+const REPETITION_WAIT: Duration = Duration::from_secs(10);
 
 /// Every purge, oldest first.
 pub async fn status(client: &Client) -> Result<Vec<PurgeStatus>> {
@@ -86,6 +90,10 @@ pub struct Purge {
     pub other_versions: Vec<WrittenFile>,
     /// The files for which some chunks of the purged file stay.
     pub sharing_chunks: Vec<WrittenFile>,
+    /// Whether `sharing_chunks` is incomplete, because the first purge did not record the chunks that it kept.
+    pub has_unknown_chunks: bool,
+    /// The large files that could not be compared, because their chunk lists are lost.
+    pub lost_files: Vec<WrittenFile>,
     client: Client,
     path: RepoPath,
     git_blob: Option<[u8; 20]>,
@@ -115,7 +123,7 @@ impl Purge {
         client: &Client,
         path: &RepoPath,
         file: FileEntry,
-        mut pieces: impl Stream<Item = Result<impl std::ops::Deref<Target = [u8]>>> + Unpin,
+        pieces: impl Stream<Item = Result<impl std::ops::Deref<Target = [u8]>>> + Unpin,
     ) -> Result<Self> {
         // No empty file could ever land again.
         if file.size == 0 {
@@ -124,27 +132,26 @@ impl Purge {
             )));
         }
         let (earlier, mut chunks) = (client.tombstones().await?, BTreeSet::new());
-        let mut git_blob = None;
-        if earlier.covers(file.content) {
-            // The file for which a chunk was kept or waived may have expired, or may never have landed.
-            let first = earlier.get(file.content).into_iter();
-            chunks.extend(first.flat_map(|it| it.kept_chunks.iter().flatten().chain(&it.chunks)));
-            chunks.retain(|chunk| !earlier.covers(*chunk));
-        } else {
-            let mut hasher = ObjectHasher::new(GitKind::Blob, file.size);
-            while let Some(piece) = pieces.try_next().await? {
-                hasher.update(&piece);
-                // A run of one byte holds no secret, and unrelated files will want that chunk too.
-                let is_run = piece.iter().all(|byte| *byte == piece[0]);
-                chunks
-                    .extend((file.is_chunked() && !is_run).then(|| ObjectKind::Blob.id_of(&piece)));
+        let (mut git_blob, mut has_unknown_chunks) = (None, false);
+        if let Some(first) = earlier.get(file.content) {
+            if file.is_chunked() && first.kept_chunks.is_none() {
+                match read_pieces(file, pieces, &mut chunks).await {
+                    Err(error) if error.code == ErrorCode::Purged => has_unknown_chunks = true,
+                    outcome => _ = outcome?,
+                }
             }
-            git_blob = hasher.finish().ok().map(|id| id.0);
+            // The file for which a chunk was kept or waived may have expired, or may never have landed.
+            chunks.extend(first.kept_chunks.iter().flatten().chain(&first.chunks));
+            chunks.retain(|chunk| !earlier.covers(*chunk));
+        } else if !earlier.covers(file.content) {
+            git_blob = read_pieces(file, pieces, &mut chunks).await?;
         }
         Ok(Purge {
             file,
             other_versions: Vec::new(),
             sharing_chunks: Vec::new(),
+            has_unknown_chunks,
+            lost_files: Vec::new(),
             client: client.clone(),
             path: path.clone(),
             git_blob,
@@ -198,14 +205,34 @@ impl Purge {
             git_blob: self.git_blob,
             chunks: self.chunks.difference(&self.shared_chunks).copied().collect(),
             waives: None,
-            kept_chunks: (!is_repeated && !self.shared_chunks.is_empty())
+            kept_chunks: (!is_repeated && self.file.is_chunked())
                 .then(|| self.shared_chunks.iter().copied().collect()),
             repeats: is_repeated.then_some(self.file.content),
         };
         let earlier_count = self.earlier.len() as u64;
+        let repetition = is_repeated.then(|| tombstone.clone().into_repetition(earlier_count));
         let purge =
             NewPurge { tombstone, reason: reason.into(), checked: self.checked, earlier_count };
-        ask(&self.client, PurgeRequest::Record(purge)).await.map(drop)
+        ask(&self.client, PurgeRequest::Record(purge)).await?;
+        match repetition {
+            Some(repetition) => self.check_is_logged(&repetition).await,
+            None => Ok(()),
+        }
+    }
+
+    /// A node of release 0.2.0 accepts a repetition, and does nothing.
+    async fn check_is_logged(&self, repetition: &Tombstone) -> Result<()> {
+        let deadline = Instant::now() + REPETITION_WAIT;
+        while self.client.tombstones().await?.get(repetition.content).is_none() {
+            if Instant::now() > deadline {
+                return Err(Error::unavailable(
+                    "the content is purged already, but the cluster has not confirmed that it will \
+                     erase it again; upgrade any node of release 0.2.0, then try again",
+                ));
+            }
+            tokio::time::sleep(REPETITION_WAIT / 50).await;
+        }
+        Ok(())
     }
 
     async fn list_versions_under_other_names(&mut self) -> Result<()> {
@@ -242,6 +269,18 @@ impl Purge {
                 Err(error) if error.is_missing_object() && written.at.layer().is_some() => {
                     self.compared_contents.remove(&written.file.content);
                     continue;
+                }
+                // After a repair, that file may need any chunk. A small file has none to lose.
+                Err(error) if error.is_missing_object() && self.chunks.is_empty() => {
+                    self.lost_files.push(written);
+                    continue;
+                }
+                Err(error) if error.is_missing_object() => {
+                    let (path, at) = (written.path, client.revision_text(written.at).await?);
+                    return Err(Error::unavailable(format!(
+                        "the blob store has lost the large file {path:?} at {at}, which may share \
+                         chunks with this one; repair it first, or purge it with `--local`"
+                    )));
                 }
                 blobs => blobs?,
             };
@@ -285,6 +324,22 @@ impl Purge {
         };
         stream::iter(heads).map(check).buffered(READS_AT_ONCE).try_collect().await
     }
+}
+
+/// Adds the chunks that may hold a secret to `chunks`, and gives the file's id as a Git blob.
+async fn read_pieces(
+    file: FileEntry,
+    mut pieces: impl Stream<Item = Result<impl std::ops::Deref<Target = [u8]>>> + Unpin,
+    chunks: &mut BTreeSet<ObjectId>,
+) -> Result<Option<[u8; 20]>> {
+    let mut hasher = ObjectHasher::new(GitKind::Blob, file.size);
+    while let Some(piece) = pieces.try_next().await? {
+        hasher.update(&piece);
+        // A run of one byte holds no secret, and unrelated files will want that chunk too.
+        let is_run = piece.iter().all(|byte| *byte == piece[0]);
+        chunks.extend((file.is_chunked() && !is_run).then(|| ObjectKind::Blob.id_of(&piece)));
+    }
+    Ok(hasher.finish().ok().map(|id| id.0))
 }
 
 fn refuse_unerasable(WrittenFile { at, path, file, .. }: &WrittenFile) -> Result<()> {

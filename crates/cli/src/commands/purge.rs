@@ -95,7 +95,17 @@ pub async fn run(context: &Context, Args { action, path, at, local, reason }: Ar
     let versions = describe(&client, heading, &purge.other_versions, &mut text).await?;
     let heading = "These files share chunks with the purged file. Those chunks stay:";
     let sharing = describe(&client, heading, &purge.sharing_chunks, &mut text).await?;
-    let body = json!({"content": content, "other_versions": versions, "sharing_chunks": sharing});
+    let mut body =
+        json!({"content": content, "other_versions": versions, "sharing_chunks": sharing});
+    if purge.has_unknown_chunks {
+        text += "This command cannot tell which other files keep chunks of it, because release 0.2.0 did \
+                 not record them. To find those files, purge a copy of it with `--local`.\n";
+        body["has_unknown_chunks"] = json!(true);
+    }
+    if !purge.lost_files.is_empty() {
+        let heading = "These large files were not searched, because the blob store has lost them:";
+        body["lost"] = json!(describe(&client, heading, &purge.lost_files, &mut text).await?);
+    }
     ui.result(&body, text + OTHER_COPIES)
 }
 

@@ -6,6 +6,7 @@ use trunkline_cluster::{
     check_is_current_store, claimants_of, is_of_a_cluster, open_backup, read_mounted_store,
     read_used_second_store, restore,
 };
+use trunkline_model::TrunkId;
 
 use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
@@ -32,9 +33,16 @@ pub struct Args {
     /// A TOML file whose `[store]` table names the new cluster's blob store [default: D/blobs]
     #[arg(long, value_name = "FILE")]
     store: Option<PathBuf>,
+    /// Keep the purges of this trunk, which has used the blob store but has not written the backup
+    #[arg(long, value_name = "ID", requires = "store")]
+    keep_purges_of: Vec<TrunkId>,
+    /// Restore the files that only this trunk has purged, such as in a trial
+    #[arg(long, value_name = "ID", requires = "store")]
+    ignore_purges_of: Vec<TrunkId>,
 }
 
-pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
+pub async fn run(context: &Context, args: Args) -> Result {
+    let Args { src, dir, store, keep_purges_of, mut ignore_purges_of } = args;
     let cluster_file = store.clone().filter(|file| is_of_a_cluster(file));
     let is_repair = cluster_file.is_some();
     let second_store = store.as_deref().map(read_used_second_store).transpose()?.flatten();
@@ -45,7 +53,14 @@ pub async fn run(context: &Context, Args { src, dir, store }: Args) -> Result {
         None => Ok(()),
     };
     check_store().await?;
-    let backup = open_backup(&src).await?;
+    let mut backup = open_backup(&src).await?;
+    // After a repair, each cluster of the store still refuses what it has purged.
+    for store in store.iter().chain(&second_store).filter(|_| is_repair) {
+        ignore_purges_of.extend(claimants_of(store).await?);
+    }
+    for (trunks, keep) in [(ignore_purges_of, false), (keep_purges_of, true)] {
+        trunks.into_iter().for_each(|trunk| backup.decide_purges_of(trunk, keep));
+    }
     let lands_to_read = if is_repair { u64::MAX } else { RECENT_LANDS };
     let Restored { unread_through, purged_at_heads, revoked_names } = restore(
         &backup,

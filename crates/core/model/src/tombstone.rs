@@ -30,6 +30,7 @@ pub struct Tombstone {
     #[n(4)]
     pub waives: Option<ContentId>,
     /// Of a large file: the chunks that stayed for other files. A repetition looks at them again.
+    /// Release 0.2.0 did not record them.
     #[n(5)]
     pub kept_chunks: Option<Vec<ObjectId>>,
     /// Of a repetition: the content that was purged again. Like a waiver, it has a hash of its own.

@@ -9,6 +9,7 @@ use trunkline_protocol::ErrorCode;
 use trunkline_purge::Purge;
 
 use super::{Secret, text};
+use crate::backups::{destroy_and_restore, object_file};
 use crate::harness::{Cluster, wait_until};
 use crate::review::Person;
 
@@ -249,10 +250,23 @@ fn land_while_a_replica_is_away(cluster: &Cluster, cleaned: &str) {
 
 /// A cluster that is restored from the backup of `first`, into its blob store.
 fn restore_beside(first: &Cluster) -> Cluster {
+    restore_beside_with(first, None)
+}
+
+/// Without the flag in `decision`, the restore must fail and name that flag.
+fn restore_beside_with(first: &Cluster, decision: Option<(&str, &Cluster)>) -> Cluster {
     let (second, backup) = (Cluster::small(), first.path("backup"));
     second.write("store.toml", format!("[store]\nfolder = {:?}\n", first.path("cluster/blobs")));
     second.shell("trunkline down --dir cluster; rm -r cluster").ok();
-    second.run(&format!("restore {} --dir cluster --store store.toml", backup.display())).ok();
+    let mut restore =
+        format!("trunkline restore {} --dir cluster --store store.toml ", backup.display());
+    if let Some((flag, other)) = decision {
+        let status = other.get("cache-1", "/v1/status").json();
+        let flag = format!("{flag} {}", status["trunk"].as_str().unwrap());
+        second.expect_failure(&restore, &flag);
+        restore += &flag;
+    }
+    second.shell(&restore).ok();
     second.start_again("--replicas 1 --caches 1 --store store.toml")
 }
 
@@ -269,7 +283,45 @@ fn a_restore_has_the_later_purges_of_its_own_cluster_and_none_of_a_trial() {
     trial.purge("file", 1);
     live.purge("key", 1);
 
-    let restored = restore_beside(&live);
+    let restored = restore_beside_with(&live, Some(("--ignore-purges-of", &trial)));
     assert_eq!(restored.run("cat file").ok(), "needed");
     restored.expect_purged_everywhere("1/key");
+}
+
+#[test]
+fn a_restore_does_not_undo_the_purge_of_a_successor_that_was_never_backed_up() {
+    let first = Cluster::small();
+    first.land("Leak", &[("key", "secret")]);
+    first.land("Clean", &[("key", "none")]);
+    first.shell("trunkline backup backup; trunkline down --dir cluster").ok();
+    let second = restore_beside(&first);
+    second.purge("key", 1);
+    first.run("restore backup --dir scratch --store cluster/cluster.toml").ok();
+    restore_beside_with(&first, Some(("--keep-purges-of", &second)))
+        .expect_purged_everywhere("1/key");
+}
+
+#[test]
+fn a_lost_large_file_stops_only_the_purges_that_could_take_its_chunks() {
+    for is_list_lost in [false, true] {
+        let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+        let [old, dump] = [1, 2].map(|seed| text(seed, 2_200_000));
+        cluster.land("Leak", &[("old", &old), ("dump", &dump), ("key", "secret")]);
+        let clean = ["old", "dump", "key"].map(|path| (path, "none"));
+        cluster.wait_until_only_stored(cluster.land("Clean", &clean));
+        let (file, objects) = pack_content(old.as_bytes(), Mode::File);
+        let lost = if is_list_lost { file.content.into() } else { objects[0].id() };
+        std::fs::remove_file(object_file(&cluster, "cluster/blobs", lost)).unwrap();
+        assert_eq!(cluster.run("backup backup").code(), 1);
+
+        let cluster = destroy_and_restore(cluster, "backup");
+        let unsearched = cluster.purge("key", 1)["lost"].take();
+        if is_list_lost {
+            assert_eq!(unsearched, json!([{"at": "1", "path": "old"}]));
+            cluster.expect_failure("trunkline purge dump --at 1 --reason leak", "\"old\" at 1");
+        } else {
+            assert!(unsearched.is_null());
+            cluster.purge("dump", 1);
+        }
+    }
 }

@@ -180,6 +180,27 @@ fn an_old_cache_refuses_a_token_that_is_revoked_by_its_serial() {
     }
 }
 
+#[test]
+fn an_old_purge_is_repeated_only_after_the_upgrade_and_hides_no_file_that_shares_chunks() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 3 --caches 1 --git-gateways 0");
+    let leak = "trunkline checkout work --method plain; cd work; seq 400000 | tee ../copy > large
+        seq 400001 > other; trunkline land -m Leak; rm large; trunkline land -m Remove";
+    old.shell(&cluster, leak);
+    let sharing = cluster.purge("large", 1)["sharing_chunks"].take();
+    for name in ["cache-1", "replica-1", "replica-2", "replica-3"] {
+        if matches!(name, "cache-1" | "replica-3") {
+            assert_eq!(cluster.run("purge large --at 1 --reason again").code(), 75);
+        }
+        cluster.stop(name, Signal::TERM);
+        new.start_node(&cluster, name);
+    }
+    let by_copy = "purge large --local copy --reason again --json";
+    wait_until("the purge can be repeated", || cluster.run(by_copy).code() == 0);
+    assert_eq!(cluster.run(by_copy).json()["sharing_chunks"], sharing);
+    assert_eq!(cluster.purge("large", 1)["has_unknown_chunks"], true);
+}
+
 /// A job of release 0.1.0 saved no tombstones.
 #[test]
 fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones() {

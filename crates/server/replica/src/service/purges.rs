@@ -119,8 +119,8 @@ async fn record(
              files; replace the secret instead",
         ));
     }
-    replica.reach_feature_level(PURGE_FEATURE_LEVEL).await?;
-    if replica.state.info().feature_level < REPETITION_FEATURE_LEVEL {
+    let level = if is_repeated { REPETITION_FEATURE_LEVEL } else { PURGE_FEATURE_LEVEL };
+    if replica.reach_feature_level(level).await?.feature_level < REPETITION_FEATURE_LEVEL {
         purge.tombstone.kept_chunks = None;
     } else if is_repeated {
         purge.tombstone = purge.tombstone.into_repetition(purge.earlier_count);
