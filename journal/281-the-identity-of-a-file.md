@@ -34,4 +34,3 @@ A first version applied the moves of a backout to every layer of the work, and m
 
 - One commit that renames a file and puts another under its name records no rename. It counts as an edit and a copy, as in Git.
 - The renames that release 0.2.0 or Git has recorded are followed, except those of an empty file whose folder stayed, and those with several new names.
-- `undo` in a checkout works offline, so it notices a reused name only if the renamed file is unchanged and within the checkout.

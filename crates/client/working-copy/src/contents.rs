@@ -143,8 +143,8 @@ impl<'a> ContentStore<'a> {
     }
 
     /// Closes the local contents to the users who may not read a file with these permissions.
-    pub(crate) fn keep_as_private_as(&self, bits: u32) -> Result<()> {
-        private_files::close_for_copy(self.folder(), bits)
+    pub(crate) fn keep_as_private_as(&self, permissions: (u32, u32)) -> Result<()> {
+        private_files::close_for_copy(self.folder(), permissions)
     }
 
     /// Stores a content locally. The content is durable once [`Self::sync`] has returned.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use trunkline_model::RepoPath;
@@ -24,9 +24,11 @@ const READ_BY_OTHERS: u32 = 0o044;
 /// Narrows the permissions of the steps' new files, which are in their slots.
 pub(crate) fn keep_private(staging: Staging<'_>, steps: &[&FileEdit]) -> Result<()> {
     let (record, sample) = (staging.disk.state_folder().join(REMOVED_FILE), staging.closed_file());
-    let usual = sample.metadata().at(&sample)?.permissions().mode();
-    let is_private = |bits: &u32| usual & !bits & READ_BY_OTHERS != 0;
-    let found = parallel::map(steps, 64, |step| staging.disk.permissions(&step.path))?;
+    let usual = sample.metadata().at(&sample)?;
+    let is_private = |bits: &u32| usual.mode() & !bits & READ_BY_OTHERS != 0;
+    let found = parallel::map(steps, 64, |step| {
+        Ok(staging.disk.permissions(&step.path)?.map(|it| bits_in_group(it, usual.gid())))
+    })?;
 
     let recorded: BTreeMap<RepoPath, u32> = read_cache(&record).unwrap_or_default();
     let (mut removed, mut by_content, mut by_name) =
@@ -61,9 +63,18 @@ pub(crate) fn keep_private(staging: Staging<'_>, steps: &[&FileEdit]) -> Result<
     Ok(())
 }
 
-/// Closes `folder` to the users who may not read a file with the permissions `bits`, before it gets a
+/// The bits with which a file of `new_group` is open to no more users than one with these permissions.
+fn bits_in_group((bits, group): (u32, u32), new_group: u32) -> u32 {
+    if group == new_group { bits } else { bits & (0o707 | (bits & 0o007) << 3) }
+}
+
+/// Closes `folder` to the users who may not read a file with these `permissions`, before it gets a
 /// copy of that file.
-pub(crate) fn close_for_copy(folder: &Path, bits: u32) -> Result<()> {
+pub(crate) fn close_for_copy(folder: &Path, permissions: (u32, u32)) -> Result<()> {
+    if permissions.0 & READ_BY_OTHERS == READ_BY_OTHERS {
+        return Ok(());
+    }
+    let bits = bits_in_group(permissions, folder.metadata().at(folder)?.gid());
     let denied = [0o070, 0o007].into_iter().filter(|class| bits & class & READ_BY_OTHERS == 0);
     match denied.sum::<u32>() {
         0 => Ok(()),
@@ -79,4 +90,16 @@ pub(crate) fn narrow(path: &Path, allowed: u32) -> Result<()> {
         return Ok(());
     }
     fs::set_permissions(path, PermissionsExt::from_mode(bits & allowed)).at(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::bits_in_group;
+
+    #[test]
+    fn another_group_gets_only_the_rights_of_everybody() {
+        assert_eq!(bits_in_group((0o640, 7), 7), 0o640);
+        assert_eq!(bits_in_group((0o640, 7), 8), 0o600);
+        assert_eq!(bits_in_group((0o664, 7), 8), 0o644);
+    }
 }

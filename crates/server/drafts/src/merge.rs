@@ -65,6 +65,7 @@ pub(crate) async fn merge_stack(
         context,
         departures,
         objects,
+        courses: HashMap::new(),
         merged_bytes: 0,
         merged_paths,
         unapproved_paths,
@@ -91,11 +92,21 @@ pub(crate) async fn merge_stack(
     Ok(MergedStack { tree, changesets, lists, objects, merged_paths, unapproved_paths })
 }
 
+/// The versions of a file that both the stack and the other side have changed.
+#[derive(Clone, Copy)]
+struct Course {
+    ancestor: Option<FileEntry>,
+    /// What the drafts so far had made of the ancestor.
+    ours: Option<FileEntry>,
+    theirs: Option<FileEntry>,
+}
+
 struct Merger<'a> {
     host: &'a dyn Host,
     context: &'a RequestContext,
     departures: Departures<'a>,
     objects: Vec<PackedObject>,
+    courses: HashMap<RepoPath, Course>,
     merged_bytes: u64,
     merged_paths: BTreeSet<RepoPath>,
     unapproved_paths: Vec<RepoPath>,
@@ -115,7 +126,8 @@ impl Merger<'_> {
             draft.changes.iter().zip(&entries).filter(|(old, theirs)| old.before != **theirs);
         let paths = Vec::from_iter(changed_by_both.map(|(old, _)| old.change.path.clone()));
         let unmerged = |old: &DraftChange| DraftChange { unchanged_since: None, ..old.clone() };
-        if paths.is_empty() && departed.is_empty() {
+        let expected = self.merge_at_once(tree, draft, &entries).await?;
+        if paths.is_empty() && departed.is_empty() && expected.is_empty() {
             return Ok(draft.changes.iter().map(unmerged).collect());
         }
         self.merged_paths.extend(paths.iter().cloned());
@@ -127,7 +139,8 @@ impl Merger<'_> {
         let approved = governed.approved_versions(draft.reviewed.review());
 
         let (mut merged, mut conflicts) = (Vec::new(), Vec::new());
-        for ((old, touched), theirs) in draft.changes.iter().zip(&draft.reviewed.files).zip(entries)
+        for ((old, touched), theirs) in
+            draft.changes.iter().zip(&draft.reviewed.files).zip(entries.iter().copied())
         {
             let path = &old.change.path;
             if departed.contains(path) {
@@ -174,6 +187,14 @@ impl Merger<'_> {
             let change = DraftChange::new(Change { file, ..old.change.clone() }, theirs);
             merged.push(DraftChange { merged_from: is_mergeable.then_some(source), ..change });
         }
+        let mut outcomes = HashMap::<_, _>::from_iter(
+            draft.changes.iter().map(|old| &old.change.path).zip(entries),
+        );
+        outcomes.extend(merged.iter().map(|new| (&new.change.path, new.change.file)));
+        let undoing = expected.into_iter().filter(|(path, file)| outcomes[path] != *file);
+        conflicts.extend(undoing.map(|(path, _)| path));
+        conflicts.sort_unstable();
+        conflicts.dedup();
         if !conflicts.is_empty() {
             let message = format!(
                 "the draft {:?} does not merge cleanly with {}; take it by its id into a working \
@@ -192,6 +213,46 @@ impl Merger<'_> {
         }
         drop_stale_renames(&mut merged);
         Ok(merged)
+    }
+
+    /// What one merge of all drafts so far gives for each file that a lower draft has had to merge too.
+    ///
+    /// Merging draft by draft must give the same. It does not if this draft takes back a change that the
+    /// other side has made too, and would so undo somebody's land.
+    async fn merge_at_once(
+        &mut self,
+        tree: &View,
+        draft: &LoadedVersion,
+        present: &[Option<FileEntry>],
+    ) -> Result<Vec<(RepoPath, Option<FileEntry>)>> {
+        let mut continued = Vec::new();
+        for (old, theirs) in draft.changes.iter().zip(present.iter().copied()) {
+            let (path, ours) = (&old.change.path, old.change.file);
+            let earlier = self.courses.remove(path).filter(|course| course.ours == old.before);
+            let course = earlier.map(|course| Course { ours, ..course });
+            continued.extend(course.map(|course| (path.clone(), course)));
+            let first =
+                (old.before != theirs).then_some(Course { ancestor: old.before, ours, theirs });
+            self.courses.extend(course.or(first).map(|course| (path.clone(), course)));
+        }
+        let mut files = Vec::new();
+        if continued.is_empty() {
+            return Ok(files);
+        }
+        let paths = continued.iter().map(|(path, _)| path.clone()).collect();
+        let drivers = self.merge_drivers(tree, paths).await?;
+        for (path, Course { ancestor, ours, theirs }) in continued {
+            if ours == ancestor {
+                files.push((path, theirs));
+            } else if let (Some(ancestor), Some(ours), Some(theirs)) = (ancestor, ours, theirs)
+                // A union keeps both sides of an overlap, so it depends on the steps.
+                && drivers[&path] != MergeDriver::Union
+                && let Some(file) = self.merge_file([ancestor, ours, theirs], drivers[&path]).await?
+            {
+                files.push((path, Some(file)));
+            }
+        }
+        Ok(files)
     }
 
     /// How the `.gitattributes` files of `tree` want each path to be merged.

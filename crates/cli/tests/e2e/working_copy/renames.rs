@@ -2,7 +2,7 @@
 
 use insta::assert_snapshot;
 
-use super::{elsewhere, in_every_kind, transcript};
+use super::{Kind, elsewhere, in_every_kind, printed, transcript};
 use crate::harness::Cluster;
 
 const FILES: &str = "mkdir old; seq 9 > old/a; seq 11 19 > old/b; seq 21 29 > c";
@@ -126,4 +126,32 @@ fn an_edit_follows_its_file_out_of_a_checkouts_paths() {
       modified new/a
     new/a
     ");
+}
+
+#[test]
+fn a_pull_names_the_rename_that_it_followed_although_the_old_name_was_used_again() {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > a");
+    let script = "set -e; mv a b; quietly commit -m Move; seq 50 70 > a; quietly commit -m Another
+        mv a c; quietly commit -m Again; elsewhere 'echo theirs >> a'
+        quietly pull; grep Followed ../said; grep theirs b c";
+    assert_eq!(printed(&cluster, script), "Followed a to b.\nb:theirs\n");
+}
+
+#[test]
+fn no_commit_edits_another_file_that_has_taken_the_name() {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > a; echo b > b");
+    let script = "set -e; sed -i s/^5$/one/ a; quietly commit -m One; cp a ../one
+        sed -i s/^15$/two/ a; quietly commit -m Two; cp a ../two
+        elsewhere 'rm a'; elsewhere 'seq 0 20 > a'
+        code pull; quietly revert a; code pull --continue; quietly pull --abort
+        code pull; cp ../one a; code pull --continue; cmp a ../two";
+    assert_eq!(printed(&cluster, script), "3\n3\n3\n0\n");
+}
+
+#[test]
+fn undo_keeps_an_edit_out_of_a_file_that_was_renamed_with_a_change() {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > a");
+    let script = "set -e; elsewhere 'mv a b; echo moved >> b'; elsewhere 'seq 0 20 > a'
+        quietly pull; sed -i s/15/mine/ a; code undo";
+    assert_eq!(printed(&cluster, script), "3\n");
 }

@@ -183,3 +183,16 @@ fn an_overlay_that_was_made_at_a_lost_land_can_be_resumed_after_its_reattach() {
         assert_eq!(printed(&restored_after(Kind::Plain, before), after), "app\nnew\n");
     }
 }
+
+#[test]
+fn reattached_work_stays_out_of_another_file_that_has_taken_the_name() {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > a; seq 30 50 > b");
+    cluster.run("backup safe").ok();
+    let work = "set -e; elsewhere 'echo lost > lost'; quietly pull
+        sed -i s/15/shelved/ a; quietly shelve; sed -i s/45/edited/ b";
+    printed(&cluster, work);
+    let cluster = destroy_and_restore(cluster, "safe");
+    let script = "set -e; elsewhere 'mv a c; mv b d'; elsewhere 'seq 0 20 > a; seq 29 50 > b'
+        code pull --reattach; quietly revert b; quietly pull; code unshelve; grep -l shelved a c";
+    assert_eq!(printed(&cluster, script), "3\n0\nc\n");
+}

@@ -1,5 +1,6 @@
 //! Nothing lands that the user has taken back, or has never seen.
 
+use super::interrupted::{killer, was_killed};
 use super::landed::commit_count;
 use super::{Kind, printed};
 use crate::harness::{Cluster, needs};
@@ -123,4 +124,44 @@ fn a_copy_of_a_running_mount_is_refused() {
     let script = "mv a moved; cp -a . ../copy; cd ../copy; code land -m Move; cat ../said";
     let said = printed(&cluster, script);
     assert!(said.starts_with("1\n") && said.contains("is a copy of a mount"), "{said}");
+}
+
+#[test]
+fn a_line_that_is_taken_back_does_not_undo_an_equal_land() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let script = "set -e; sed -i s/^2$/fix/ a; quietly commit -m Borrow
+        sed -i 's/fix/2/; s/^15$/mine/' a; quietly commit -m Mine
+        elsewhere 'sed -i s/^2$/fix/ a'; code land --pull";
+    assert_eq!(printed(&cluster, script), "3\n");
+}
+
+#[test]
+fn an_unanswered_land_of_an_abandoned_draft_is_not_sent_again() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    printed(&cluster, "echo bad > b; quietly draft save -m Bad");
+    // The request is synced before it leaves.
+    for count in 1.. {
+        assert!(was_killed(&cluster, &killer("fsync,fdatasync", count), "land"));
+        if cluster.run_in("work", "status --json").json()["land_unsettled"] == true {
+            break;
+        }
+    }
+    printed(&cluster, "set -e; quietly draft abandon; quietly pull");
+    assert_eq!(cluster.run("cat b").ok(), "b\n");
+}
+
+#[test]
+fn the_server_does_not_rebase_a_stack_that_would_undo_an_equal_land() {
+    for take_back in ["s/fix/2/", "s/fix/2/; s/^15$/mine/"] {
+        let cluster = Kind::Plain.in_new_cluster(FILES);
+        let script = format!(
+            "set -e; sed -i s/^2$/fix/ a; echo 1 > b; quietly commit -m Borrow
+            sed -i '{take_back}' a; echo 2 > b; quietly draft save -m Mine
+            elsewhere 'sed -i s/^2$/fix/ a'; cd ..; code draft rebase d2"
+        );
+        assert_eq!(printed(&cluster, &script), "3\n", "{take_back}");
+    }
 }

@@ -179,14 +179,15 @@ impl Disk {
         }
     }
 
-    /// The permission bits of the regular file at `path`, if there is one.
-    pub(crate) fn permissions(&self, path: &RepoPath) -> Result<Option<u32>> {
+    /// The permission bits of the regular file at `path`, if there is one, and the id of its group.
+    pub(crate) fn permissions(&self, path: &RepoPath) -> Result<Option<(u32, u32)>> {
         let Some((folder, name)) = self.open_parent(path)? else { return Ok(None) };
-        let mode = match fs::statat(&folder.fd, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW) {
+        let found = match fs::statat(&folder.fd, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW) {
             Err(Errno::NOENT) => return Ok(None),
-            other => other.at(self.display_path(path))?.st_mode,
+            other => other.at(self.display_path(path))?,
         };
-        Ok((FileType::from_raw_mode(mode) == FileType::RegularFile).then_some(mode & 0o777))
+        let is_regular = FileType::from_raw_mode(found.st_mode) == FileType::RegularFile;
+        Ok(is_regular.then_some((found.st_mode & 0o777, found.st_gid)))
     }
 
     /// A file's bytes, or a symlink's target.

@@ -281,11 +281,24 @@ impl Work {
 
     /// The base's name for each file that the work renames, by every name that the work gives it.
     pub(crate) fn names_in_base(&self) -> Renames {
-        let mut names = Renames::new();
-        for (to, from) in self.layers().flat_map(rename_sources) {
-            names.insert(to, names.get(&from).cloned().unwrap_or(from));
+        self.renames_of_base_files().into_iter().map(|(from, to)| (to, from)).collect()
+    }
+
+    /// Each rename of one of the base's files, oldest first: the name in the base, and the new name.
+    pub(crate) fn renames_of_base_files(&self) -> Vec<(RepoPath, RepoPath)> {
+        // A name that its file has left has `None`, because a later file there is not the base's.
+        let (mut origins, mut renames) = (BTreeMap::new(), Vec::new());
+        for layer in self.layers() {
+            let of_base =
+                |(to, from)| Some((origins.get(&from).cloned().unwrap_or(Some(from))?, to));
+            let moved = Vec::from_iter(rename_sources(layer).into_iter().filter_map(of_base));
+            let left = layer.iter().filter(|(_, it)| it.new.is_none() && it.conflict.is_none());
+            origins.extend(left.map(|(path, _)| (path.clone(), None)));
+            origins
+                .extend(moved.iter().map(|(from, to)| (RepoPath::clone(to), Some(from.clone()))));
+            renames.extend(moved);
         }
-        names
+        renames
     }
 
     /// The conflicts that the working files show.

@@ -39,6 +39,9 @@ pub(crate) type NamedFile<'a> = (&'a RepoPath, Option<FileEntry>);
 pub(crate) trait FileMerge {
     fn merge(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged>;
 
+    /// Merges as plain text, whatever the file's attributes are. The result is only for comparing.
+    fn trial_merge(&self, versions: Versions) -> Result<Merged>;
+
     /// Makes one conflict of the whole file. One side lacks it, or has another file of that name.
     fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged>;
 
@@ -58,6 +61,8 @@ struct Replay<'a> {
     departures: Departures,
     renamed_by_trunk: Renames,
     stranded: BTreeSet<RepoPath>,
+    /// The trunk's files that have taken the names of files which the layers so far have edited.
+    successors: BTreeMap<RepoPath, FileEntry>,
     moved_aside: Renames,
     taken_back: TakenBack,
     /// Names the present layer in conflict markers.
@@ -84,6 +89,7 @@ impl Work {
             departures: Departures::new(),
             renamed_by_trunk: Renames::new(),
             stranded: BTreeSet::new(),
+            successors: BTreeMap::new(),
             moved_aside: Renames::new(),
             taken_back: TakenBack::default(),
             label: String::new(),
@@ -200,13 +206,28 @@ impl Replay<'_> {
 
     /// Makes a conflict of each edit that cannot follow its file, and finds another under that name.
     fn oppose_successors(&mut self, layer: &mut Layer) -> Result<()> {
+        let renamed = BTreeSet::from_iter(rename_sources(layer).into_values());
         for (path, edit) in layer {
             if !self.renamed_by_trunk.contains_key(path)
                 && self.departures.remove(path).is_some()
                 && edit.old.is_some()
                 && let Some(theirs) = self.tree.get(path).filter(|file| Some(*file) != edit.new)
             {
+                self.successors.extend(edit.new.map(|_| (path.clone(), theirs)));
                 *edit = self.oppose(path, edit.new, Some(theirs))?;
+            } else if let Some(theirs) = self.successors.remove(path)
+                && edit.new != Some(theirs)
+                && edit.conflict.is_none()
+                && !renamed.contains(path)
+            {
+                // This edit waits for the first conflict. It conflicts too if the user takes the trunk's
+                // file there, and otherwise merges into what the user has made.
+                self.successors.extend(edit.new.map(|_| (path.clone(), theirs)));
+                let (ancestor, ours) = (edit.old, edit.new);
+                *edit = self.oppose(path, edit.new, Some(theirs))?;
+                if let Some(conflict) = &mut edit.conflict {
+                    conflict.failed_merge = Some(FailedMerge { ancestor, ours, shown: edit.new });
+                }
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
-//! Files that one layer changes and a later layer puts back.
+//! Files or lines that one layer changes and a later layer puts back.
 //!
-//! Such work leaves the file alone. If a new base has the first change too, that edit merges to nothing,
+//! Such work leaves them alone. If a new base has the first change too, that edit merges to nothing,
 //! and the second edit alone would undo somebody's land. Only the user can tell whether that is meant.
 
 use std::collections::BTreeMap;
@@ -22,11 +22,13 @@ struct Course {
     in_new_base: Option<FileEntry>,
     /// What the layers so far had made of the file on the old base.
     written: Option<FileEntry>,
+    /// Whether an earlier layer has an edit of the file.
+    is_edited: bool,
 }
 
 impl TakenBack {
-    /// Makes a conflict of each edit of the next layer that puts a file back, but would change the new
-    /// base's file. `tree` holds the layers that have been replayed.
+    /// Makes a conflict of each edit of the next layer that would leave another file than one merge of
+    /// all layers so far. `tree` holds the layers that have been replayed.
     pub(super) fn dispute(
         &mut self,
         layer: &mut Layer,
@@ -39,7 +41,12 @@ impl TakenBack {
         let mut unlinked = Vec::new();
         for (path, edit) in layer.iter_mut() {
             let theirs = tree.get(path);
-            let first = Course { in_old_base: edit.old, in_new_base: theirs, written: edit.old };
+            let first = Course {
+                in_old_base: edit.old,
+                in_new_base: theirs,
+                written: edit.old,
+                is_edited: false,
+            };
             // The other side's edit leaves with a renamed file, and returns with it.
             let first = (edit.old != theirs && !targets.contains_key(path)).then_some(first);
             let slot = self.0.entry(path.clone()).or_insert(first);
@@ -50,11 +57,18 @@ impl TakenBack {
                     || sources.contains_key(path)
             });
             let Some(course) = slot else { continue };
+            let is_first = !std::mem::replace(&mut course.is_edited, true);
             course.written = edit.new;
+            let at_once = Versions {
+                ancestor: course.in_old_base,
+                ours: edit.new,
+                theirs: course.in_new_base,
+            };
             let versions = Versions { ancestor: edit.old, ours: edit.new, theirs };
-            if edit.new == course.in_old_base
+            if !is_first
+                && let Merged::Clean(expected) = merger.trial_merge(at_once)?
                 && let Merged::Clean(merged) = merger.merge(path, versions, "")?
-                && merged != course.in_new_base
+                && merged != expected
             {
                 *edit = Edit::between(theirs, merged).disputed(ConflictCause::Unconfirmed);
                 unlinked.extend(targets.get(path).copied());

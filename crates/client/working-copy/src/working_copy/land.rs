@@ -175,7 +175,7 @@ impl WorkingCopy<'_> {
                 let Some(seq) = found else { return Ok(None) };
                 seq
             }
-            LandStatus::Unanswered if self.is_land_withdrawn() => {
+            LandStatus::Unanswered if self.is_land_withdrawn()? => {
                 self.stop_other_copies()?;
                 let is_conditional = !self.sent().conditions.unchanged.is_empty();
                 let found = self.find_stack()?;
@@ -206,10 +206,12 @@ impl WorkingCopy<'_> {
         self.move_past_land(seq).map(|_| Some(seq))
     }
 
-    fn is_land_withdrawn(&self) -> bool {
+    fn is_land_withdrawn(&self) -> Result<bool> {
         let SentLand { stack, is_withdrawn, .. } = self.sent();
         // Release 0.2.0 changed the commits without a note.
-        *is_withdrawn == Some(true) || self.state.commits_to_land().take(stack.len()).ne(stack)
+        Ok(*is_withdrawn == Some(true)
+            || self.state.commits_to_land().take(stack.len()).ne(stack)
+            || self.abandoned_commits()?.iter().any(|(commit, _)| stack.contains(commit)))
     }
 
     /// Has the log refuse every copy of the sent land that is still on its way.

@@ -19,6 +19,7 @@ use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::host::WorkingCopyHost;
+use crate::lineage::Lineage;
 use crate::state::{Command, LandStatus, Operation, Origin, State, View};
 use crate::work::{Commit, ConflictCause, Edit, Layer, TrunkMoves, Work};
 
@@ -175,6 +176,20 @@ impl WorkingCopy<'_> {
         self.subtract_lands(transaction, &base, &lands)
     }
 
+    /// The edited files that have left their names on the new trunk, each with the last land that had it.
+    fn departed_files<'e>(
+        &self,
+        edits: impl Iterator<Item = (&'e RepoPath, &'e Edit)>,
+        head: Seq,
+    ) -> Result<BTreeMap<RepoPath, Seq>> {
+        let (mut lineage, mut departed) = (Lineage::new(self.host), BTreeMap::new());
+        for (path, old) in edits.filter_map(|(path, edit)| Some((path, edit.old?))) {
+            let land = lineage.last_land_before_departure(path, old, head)?;
+            departed.extend(land.map(|land| (path.clone(), land)));
+        }
+        Ok(departed)
+    }
+
     /// Replays the work. The uncommitted edits at the `doubtful` paths become conflicts.
     fn finish_on_new_trunk(
         &mut self,
@@ -187,8 +202,11 @@ impl WorkingCopy<'_> {
             let remainders = self.subtract_lands_on_new_trunk(&mut transaction)?;
             std::mem::swap(&mut transaction.after.work, &mut shelf.work);
             shelf.work.drop_if_empty(&remainders);
-            // The new trunk gives other lands the numbers of the lost ones.
-            shelf.base = transaction.after.origin.base;
+            // The new trunk gives other lands the numbers of the lost ones. `unshelve` must still see
+            // the lands that have renamed or deleted the shelf's files.
+            let head = transaction.after.origin.base;
+            let departed = self.departed_files(shelf.work.first_edits(), head)?;
+            shelf.base = departed.into_values().min().unwrap_or(head);
             for (id, record) in shelf.drafts.iter_mut().flatten() {
                 record.forget_lost_base(self.host.draft(id)?.as_ref());
             }
@@ -203,10 +221,14 @@ impl WorkingCopy<'_> {
         for (_, edit) in work.layers_mut().flatten() {
             edit.copied_from.take_if(|source| lost.contains(source));
         }
+        let contested = work
+            .first_edits()
+            .filter(|(path, edit)| base.get(path).is_some_and(|it| Some(it) != edit.old));
+        let departed = self.departed_files(contested, transaction.after.origin.base)?;
+        let departures = departed.into_keys().map(|path| (path, None)).collect();
+        let moves = TrunkMoves { departures, ..TrunkMoves::default() };
         transaction.after.pull_start = None;
-        self.replay_with(&mut transaction, &TrunkMoves::default(), |merger| {
-            merger.without_needing_the_trunk()
-        })?;
+        self.replay_with(&mut transaction, &moves, |merger| merger.without_needing_the_trunk())?;
         transaction.after.work.drop_if_empty(&remainders);
         doubtful
             .retain(|path| transaction.after.work.uncommitted().any(|it| it.contains_key(path)));

@@ -51,6 +51,15 @@ impl FileMerge for WorkMerger<'_> {
         self.merge_with_labels(path, versions, || self.labels(path, label))
     }
 
+    fn trial_merge(&self, versions: Versions) -> Result<Merged> {
+        match self.working_copy.merger().merge(versions, Labels::default) {
+            Err(Error::Trunk(cause)) if self.is_lenient || cause.is_missing_object() => {
+                Ok(Merged::Impossible)
+            }
+            other => other,
+        }
+    }
+
     fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool {
         crate::renames::resembles(old, new, &self.working_copy.contents)
     }

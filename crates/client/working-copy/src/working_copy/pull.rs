@@ -165,8 +165,10 @@ impl WorkingCopy<'_> {
         landed: &BTreeMap<ChangeId, Land>,
     ) -> Result<()> {
         let (base, work) = (self.bases(transaction, [])?.new, &transaction.after.work);
-        let (written, mut ours) = (work.written_paths(), work.names_in_base());
-        ours.retain(|_, from| {
+        let (written, mut ours) = (work.written_paths(), work.renames_of_base_files());
+        let names_in_base = work.names_in_base();
+        ours.retain(|(from, to)| names_in_base[to] == *from);
+        ours.retain(|(from, _)| {
             let renamed = work.layers().find_map(|layer| layer.get(from)).and_then(|edit| edit.old);
             base.get(from).is_some_and(|theirs| Some(theirs) != renamed)
         });
@@ -176,8 +178,9 @@ impl WorkingCopy<'_> {
         self.replay_with(transaction, &moves, |merger| merger.for_work_written_on(old_base))?;
         let (paths, conflicts) =
             (transaction.after.work.paths(), transaction.after.work.conflicts());
-        ours.retain(|to, _| written.covers(to) || conflicts.contains_key(to));
-        let mut followed = Renames::from_iter(ours.into_iter().map(|(to, from)| (from, to)));
+        ours.retain(|(_, to)| written.covers(to) || conflicts.contains_key(to));
+        // Of a file's several names, the last one counts.
+        let mut followed = Renames::from_iter(ours);
         followed.extend(
             moves
                 .followed

@@ -44,6 +44,10 @@ impl FileMerge for RoundTrip<'_> {
         self.there_and_back(path, versions)
     }
 
+    fn trial_merge(&self, versions: Versions) -> Result<Merged> {
+        self.work.trial_merge(versions)
+    }
+
     fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool {
         self.work.is_renamed(old, new)
     }

@@ -61,8 +61,8 @@ impl WorkingCopy<'_> {
         let known = edit.new.filter(|file| known.contains(&file.content));
         let keep = |mode| {
             sync()?;
-            if let Some(bits) = self.disk.permissions(path)? {
-                self.contents.keep_as_private_as(bits)?;
+            if let Some(permissions) = self.disk.permissions(path)? {
+                self.contents.keep_as_private_as(permissions)?;
             }
             let bytes = self.disk.reader(path, mode)?;
             self.contents

@@ -97,8 +97,8 @@ impl WorkingCopy<'_> {
 
     /// Those of the `edited` files whose names belong to other files in the base that `undo` goes back to.
     ///
-    /// A checkout's `undo` works offline, so it asks the trunk only about a file of which one base has a
-    /// version under another name. A file about which the trunk does not answer is in doubt.
+    /// `undo` works offline. If the trunk does not answer, a file is in doubt unless the newer base is seen
+    /// to have no name to which it could have moved.
     fn departures_by_undo(
         &self,
         undo: &Transaction,
@@ -108,17 +108,24 @@ impl WorkingCopy<'_> {
         let range = (undo.before.origin.base, undo.after.origin.base);
         let leaving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.old));
         let arriving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.new));
-        let may_have_moved = |path: &&RepoPath| {
+        let is_new_name =
+            |edit: &FileEdit| if range.1 < range.0 { edit.new } else { edit.old }.is_none();
+        let may_have_new_names = self.origin().layout == Layout::Mount
+            || !self.origin().selection.covers(&RepoPath::root())
+            || bases.edits.iter().any(is_new_name);
+        let (mut lineage, mut is_online) = (Lineage::new(self.host), true);
+        let has_left = |path: &&RepoPath| {
             let (old, new) = (bases.old.get(path), bases.new.get(path));
-            old.zip(new).is_some_and(|(old, new)| old != new)
-                && (self.origin().layout == Layout::Mount
-                    || leaving.contains(&new)
-                    || arriving.contains(&old))
+            if old.zip(new).is_none_or(|(old, new)| old == new) {
+                return false;
+            }
+            if is_online && let Ok(name) = lineage.name_at(path, range) {
+                return name.as_ref() != Some(path);
+            }
+            is_online = false;
+            may_have_new_names || leaving.contains(&new) || arriving.contains(&old)
         };
-        let mut lineage = Lineage::new(self.host);
-        let has_left =
-            |path: &&RepoPath| lineage.name_at(path, range).ok().flatten().as_ref() != Some(path);
-        let paths = edited.iter().map(|edit| &edit.path).filter(may_have_moved).filter(has_left);
+        let paths = edited.iter().map(|edit| &edit.path).filter(has_left);
         paths.map(|path| (path.clone(), None)).collect()
     }
 
