@@ -152,6 +152,8 @@ fn no_commit_edits_another_file_that_has_taken_the_name() {
 fn undo_keeps_an_edit_out_of_a_file_that_was_renamed_with_a_change() {
     let cluster = Kind::Plain.in_new_cluster("seq 20 > a");
     let script = "set -e; elsewhere 'mv a b; echo moved >> b'; elsewhere 'seq 0 20 > a'
-        quietly pull; sed -i s/15/mine/ a; code undo";
-    assert_eq!(printed(&cluster, script), "3\n");
+        quietly pull; sed -i s/15/mine/ a; quietly undo
+        grep -c '^<<<<<<<' a; code land --pull -m Mine";
+    assert_eq!(printed(&cluster, script), "1\n3\n");
+    assert!(!cluster.run("cat b").ok().contains("mine"));
 }
