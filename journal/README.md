@@ -33,6 +33,8 @@ section "What holds today", and leave the rest.
 | 307 | [Ending a history where Git did not ask for it](307-unasked-boundaries.md) |
 | 310 | [Noticing that a database has lost older commits](310-noticing-lost-commits.md) |
 | 315 | [When a leader gives up the lead](315-a-leader-that-cannot-work.md) |
+| 316 | [Rejoining after a crash beside dead replicas](316-standing-tickets.md) |
+| 323 | [The purges of a trunk that did not write the backup](323-purges-of-an-unknown-trunk.md) |
 
 ## Release 0.2.0
 

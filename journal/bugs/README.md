@@ -6,6 +6,23 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A release owner's lapsed approval was shown to count](draft-release-approval-lapses-but-is-shown-to-count.md)
+- [After a purge, a fetch exited 0 without its refs](git-fetch-after-a-purge-exits-0-without-its-refs.md)
+- [A new branch stopped every pull of a shallow clone](git-new-release-branch-stops-pulls-of-a-clone-made-after-a-purge.md)
+- [A push landed a commit that was under review for another branch](git-push-lands-a-release-commit-under-review-on-main.md)
+- [A push for review took in work that was withdrawn beneath its draft](git-review-push-takes-in-an-abandoned-draft.md)
+- [A crash beside a dead replica stopped lands (partly open)](log-crash-beside-a-dead-replica-stops-lands.md)
+- [Some changes of leader took longer than promised](log-slow-change-of-leader.md)
+- [A repeated purge did nothing during an upgrade](ops-repeated-purge-does-nothing-during-an-upgrade.md)
+- [A repeated purge hid a file that kept its chunks](ops-repeated-purge-from-before-the-upgrade-hides-a-file.md)
+- [A restore undid a purge that its blob store recorded](ops-restore-undoes-a-purge-that-its-store-records.md)
+- [One lost chunk stopped every purge after a restore](ops-restore-with-a-lost-chunk-refuses-every-purge.md)
+- [An upgrade hid a cleaned file that release 0.2.0 had restored](ops-upgrade-after-an-old-restore-loses-a-cleaned-file.md)
+- [`pull` opened a private file to another group](wc-pull-gives-a-private-file-to-another-group.md)
+- [`pull` landed an abandoned draft](wc-pull-lands-a-draft-that-was-abandoned.md)
+- [`pull` named the wrong rename](wc-pull-names-the-wrong-rename.md)
+- [A change that a stack takes back still undid an equal land](wc-pull-of-a-line-that-was-taken-back-undoes-a-land.md)
+- [An edit still reached another file of the same name](wc-undo-and-pull-move-an-edit-to-another-file.md)
 - [A command crashed after it had done its work](command-crashes-after-its-work.md)
 - [A branch with an accent failed every read over HTTP](draft-branch-with-an-accent-fails-every-http-read.md)
 - [The diff of two versions showed a revert that was not there](draft-diff-of-versions-shows-a-revert-that-is-not-there.md)
