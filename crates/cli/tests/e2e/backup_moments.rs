@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 
 use rand::rngs::StdRng;
@@ -20,19 +20,23 @@ fn upgraded(cluster: Cluster) -> Cluster {
     cluster
 }
 
-/// Backs up to `safe` through a relay, which calls `change` before it passes on anything that the command sends.
+/// Backs up to `safe` through a relay, which calls `change` before it passes on each of the first 40 parts
+/// that the command sends.
 fn back_up_while(cluster: &Cluster, change: impl FnMut() + Send) {
     let (listener, replica) =
         (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node("replica-1").url);
     let (address, (scheme, target)) =
         (listener.local_addr().unwrap(), replica.split_once("://").unwrap());
     let (change, is_done) = (Mutex::new(change), AtomicBool::new(false));
+    let part_count = AtomicUsize::new(0);
     let relay = |near: TcpStream| {
         let (far, mut buffer) = (TcpStream::connect(target).unwrap(), [0; 1 << 16]);
         thread::scope(|scope| {
             scope.spawn(|| (io::copy(&mut &far, &mut &near), near.shutdown(Shutdown::Both)));
             while let Ok(length @ 1..) = (&near).read(&mut buffer) {
-                change.lock().unwrap()();
+                if part_count.fetch_add(1, Ordering::SeqCst) < 40 {
+                    change.lock().unwrap()();
+                }
                 let _ = (&far).write_all(&buffer[..length]);
             }
             let _ = far.shutdown(Shutdown::Both);
@@ -45,9 +49,11 @@ fn back_up_while(cluster: &Cluster, change: impl FnMut() + Send) {
             }
         });
         // On a busy machine the changes hold the relay up for longer than the command waits for a node.
-        let mut runs =
-            (0..50).map(|_| cluster.run(&format!("backup safe --url {scheme}://{address}")));
-        let run = runs.find(|run| run.code() != 75);
+        let mut runs = (0..8).map(|_| {
+            part_count.store(0, Ordering::SeqCst);
+            cluster.run(&format!("backup safe --url {scheme}://{address}"))
+        });
+        let run = runs.find(|run| !run.to_string().contains("does not answer"));
         is_done.store(true, Ordering::SeqCst);
         TcpStream::connect(address).unwrap();
         run
@@ -59,9 +65,9 @@ fn back_up_while(cluster: &Cluster, change: impl FnMut() + Send) {
 fn the_lands_results_tags_and_audit_events_of_a_busy_cluster_end_at_one_moment() {
     let cluster = upgraded(Cluster::small());
     let admin = Person::admin(&cluster);
-    let (version, mut rounds) = (admin.save("fix", &[("fix", "1")]), 1..=40);
+    let (version, mut rounds) = (admin.save("fix", &[("fix", "1")]), 1..);
     back_up_while(&cluster, || {
-        let Some(round) = rounds.next() else { return };
+        let round = rounds.next().unwrap();
         assert_eq!(cluster.land("Busy", &[("a", &round.to_string())]), round);
         admin.check("fix", "test", &format!("{round}+{version}"), true).ok();
         admin.send("PUT", &format!("/v1/tag/v{round}"), &json!({})).ok();

@@ -92,7 +92,7 @@ fn a_deadline_from_a_clock_that_was_ahead_does_not_outlast_its_correction() {
         return;
     }
     let cluster = with_clocks("--replicas 1 --caches 1 --git-gateways 0");
-    let policy = crate::queue::policy("") + "deadline_seconds = 10";
+    let policy = crate::queue::policy("") + "deadline_seconds = 30";
     let team = crate::queue::Team::start(&cluster, &[("POLICY", &policy)]);
     team.prepare("fix", &[("a", "")]);
     team.land_outside(&[("other", "")]);

@@ -334,16 +334,18 @@ fn a_draft_is_saved_once_read_and_submitted_while_the_store_is_silent() {
     let admin = Person::admin(&cluster);
     admin.save("first", &[("a", "The cluster is ready for drafts.")]);
     let leader = cluster.leader();
-    let log = || cluster.read(&format!("cluster/{leader}/node.log"));
-    let write_count = || log().matches("storing contents ahead of a land").count();
+    let logs = || cluster.shell("cat cluster/replica-*/node.log").ok();
+    let write_count = || logs().matches("storing contents ahead of a land").count();
+    wait_until("the first write is logged", || write_count() > 0);
     let before = write_count();
 
     (1..=3).for_each(|node| garage.signal(node, Signal::STOP));
     let draft = r#"{"base": 0, "message": "Slow", "changes": [{"path": "b", "text": "Slow"}]}"#;
     let save = || cluster.curl(&leader, "/v1/draft/slow", &["--request", "PUT", "--json", draft]);
     assert_eq!([save().status, save().status], [200, 200]);
-    assert_eq!(write_count(), before + 1);
+    wait_until("the write is logged", || write_count() > before);
     assert_eq!(cluster.run("cat b --at d2").ok(), "Slow");
+    assert_eq!(write_count(), before + 1);
     cluster.run("submit slow").ok();
     (1..=3).for_each(|node| garage.signal(node, Signal::CONT));
     cluster.wait_until_stored(1);

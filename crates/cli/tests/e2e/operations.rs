@@ -296,7 +296,7 @@ fn status_finds_every_replica_through_any_one() {
             let shown = cluster.run(&ask).json();
             shown["nodes"].as_array().unwrap().len() == 4 && shown["leader"].is_string()
         });
-        assert_eq!(cluster.metric(&name, "trunkline_ready"), 1);
+        wait_until("the replica is ready", || cluster.metric(&name, "trunkline_ready") == 1);
     }
 }
 

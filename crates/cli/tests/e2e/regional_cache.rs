@@ -147,35 +147,38 @@ fn jobs_on_a_congested_link_outlast_a_silent_cache_and_spare_the_origin() {
         cluster.expect_checkout("before", 1, 0..FILES);
         let contents = r#"trunkline_cache_upstream_objects_total{kind="content"}"#;
         wait_until("every file is on two caches", || cluster.total("cache", contents) >= 2 * FILES);
-        let contents_from_origin = || {
+        let caches = ["cache-1", "cache-2", "cache-3"];
+        let from_origin = |cache| {
             let sources =
                 [r#"{source="store",kind="content"}"#, r#"{source="replica",kind="content"}"#];
-            let survivors = ["cache-2", "cache-3"].into_iter();
-            let reads = survivors.flat_map(|cache| {
-                sources.map(|labels| cluster.metric(cache, &format!("{FROM_ANYWHERE}{labels}")))
-            });
-            reads.sum::<u64>()
+            let reads = sources.map(|it| cluster.metric(cache, &format!("{FROM_ANYWHERE}{it}")));
+            reads.iter().sum::<u64>()
         };
-        let before = contents_from_origin();
-        assert!(before > 0);
         let hits = |cache| cluster.metric(cache, "trunkline_cache_hits_total");
-        let hits_before = ["cache-1", "cache-2", "cache-3"].map(hits);
+        let (reads_before, hits_before) = (caches.map(from_origin), caches.map(hits));
+        let new_hits = |at: usize| hits(caches[at]) - hits_before[at];
 
         network.narrow(16);
+        // On a busy machine the jobs may avoid any one cache, so the busiest is silenced.
+        let mut silent = 0;
         std::thread::scope(|scope| {
             for machine in 0..MACHINES {
                 scope
                     .spawn(move || cluster.expect_checkout(&format!("job-{machine}"), 1, 0..FILES));
             }
-            wait_until("the cache is answering most of the jobs", || {
-                hits("cache-1") - hits_before[0] > MACHINES * FILES / 5
+            wait_until("a cache is answering most of the jobs", || {
+                let busy = (0..3).find(|at| new_hits(*at) > MACHINES * FILES / 5);
+                busy.inspect(|at| silent = *at).is_some()
             });
-            cluster.signal("cache-1", Signal::STOP);
+            cluster.signal(caches[silent], Signal::STOP);
         });
-        let survivors_hits = hits("cache-2") + hits("cache-3") - hits_before[1] - hits_before[2];
+        let survivors = [(silent + 1) % 3, (silent + 2) % 3];
+        let survivors_hits: u64 = survivors.map(new_hits).iter().sum();
         assert!(survivors_hits > MACHINES * FILES * 3 / 4, "the standbys took over too little");
-        assert_eq!(contents_from_origin(), before);
-        cluster.signal("cache-1", Signal::CONT);
+        let before = survivors.map(|at| reads_before[at]);
+        assert_ne!(before, [0, 0]);
+        assert_eq!(survivors.map(|at| from_origin(caches[at])), before);
+        cluster.signal(caches[silent], Signal::CONT);
     });
 }
 

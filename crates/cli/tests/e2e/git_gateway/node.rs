@@ -398,6 +398,7 @@ fn a_gateway_keeps_its_port_open_while_it_starts_afresh() {
     );
     unfinished.write_all(request.as_bytes()).unwrap();
     let starts = || cluster.read("cluster/git-1/node.log").matches("\"listening\"").count();
+    wait_until("the first start is logged", || starts() > 0);
     let starts_before = starts();
     std::fs::rename(cluster.path("cluster/git-1/data/git"), cluster.path("taken-away")).unwrap();
     wait_until("the gateway has started afresh", || {

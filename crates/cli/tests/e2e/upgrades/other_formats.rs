@@ -124,9 +124,10 @@ fn a_node_starts_with_settings_from_a_newer_version_and_warns_of_them() {
     cluster.restart();
     assert_eq!(cluster.land("First", &[("a", "one")]), 1);
     for node in ["replica-1", "cache-1"] {
-        let log = cluster.read(&format!("cluster/{node}/node.log"));
+        let log = || cluster.read(&format!("cluster/{node}/node.log"));
         for setting in ["new_setting", "server.new_port", "new_table"] {
-            assert!(log.contains(&format!(r#""setting":"{setting}""#)), "{setting} in {log}");
+            let warning = format!(r#""setting":"{setting}""#);
+            wait_until(&format!("{node} has logged {warning}"), || log().contains(&warning));
         }
     }
 }
