@@ -31,6 +31,11 @@ fn an_approval_lapses_when_the_edits_beneath_it_change_their_order() {
     let forth = ada.save_on(&back, "forth", &[("app/a", &edited)]);
     ada.save_on(&forth, "top", &[]);
     ada.save_on(&bottom, "spacer", &[]);
+    // That would bring back the edit that the spacer has given up.
+    ada.act("work", "rebase", Value::Null).refused(409, "conflict");
+    ada.submit("work").refused(409, "policy");
+
+    ada.save_on(&bottom, "spacer", &[("app/a", &edited)]);
     ada.act("work", "rebase", Value::Null).ok();
     assert_eq!(ada.own_needs("work"), ["approval of app/a from olga,pat"]);
 }
