@@ -13,8 +13,8 @@ use trunkline_state::{Command, FEATURE_LEVEL};
 
 use crate::State;
 
-/// The level of release 0.1.0. A cluster is below it only until all its members have first answered.
-pub(crate) const BASE_LEVEL: u32 = 4;
+/// The level of release 0.2.0. A cluster is below it only until all its members have first answered.
+pub(crate) const BASE_LEVEL: u32 = 5;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 

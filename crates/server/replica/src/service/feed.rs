@@ -94,7 +94,7 @@ impl Cursor {
         let mut events = Vec::new();
         if self.revocations_sent.replace(info.revocations_version) != Some(info.revocations_version)
         {
-            // A cache of 0.1.0 erases nothing and reports nothing. Purges must wait for its upgrade.
+            // Purges must wait for this cache, even if it has never reported an erasure.
             if self.is_regional_cache && info.purges.is_some() {
                 let (replica, token) = (self.replica.clone(), self.token.clone());
                 tokio::spawn(async move {

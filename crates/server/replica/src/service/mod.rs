@@ -342,7 +342,7 @@ impl Replica {
         Ok(admission.admit(&caller.account().into(), workload, caller.grant.is_full_admin())?)
     }
 
-    /// Waits briefly for the rules of release 0.1.0, on which drafts, policies and staging rely.
+    /// Waits briefly for the rules of release 0.2.0, on which drafts, policies and staging rely.
     async fn reach_base_level(&self) -> Result<StateInfo> {
         self.reach_feature_level(feature_level::BASE_LEVEL).await
     }

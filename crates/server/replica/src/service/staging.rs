@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use trunkline_model::{Chunk, Object, ObjectId, ObjectKind};
 use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, RETENTION_FEATURE_LEVEL, Refusal, Week};
+use trunkline_state::{Command, Refusal, Week};
 
 use super::contents::{Contents, LOGGED_OBJECT_BYTES_MAX, MOVE_BATCH_BYTES, remember_stored};
 use super::staged_blobs::{find_fresh, is_fresh, remember_staged};
@@ -155,11 +155,9 @@ pub(super) async fn store_for_good(
     let token = &context.caller().grant.name;
     tracing::info!(token, objects = objects.len(), "copying staged contents ahead of a land");
     // The replicas retain only what has passed through the log.
-    if replica.state.info().feature_level >= RETENTION_FEATURE_LEVEL {
-        let fits = |object: &mut Object| object.packed().len() <= LOGGED_OBJECT_BYTES_MAX;
-        let logged = objects.extract_if(.., fits).collect();
-        uploads::replicate_for_good(replica, context, logged).await?;
-    }
+    let fits = |object: &mut Object| object.packed().len() <= LOGGED_OBJECT_BYTES_MAX;
+    let logged = objects.extract_if(.., fits).collect();
+    uploads::replicate_for_good(replica, context, logged).await?;
     if objects.is_empty() {
         return Ok(());
     }

@@ -12,8 +12,8 @@ use trunkline_model::{Chunk, ChunkList, Object, ObjectId};
 use trunkline_protocol::{Caller, Error, ErrorCode, PackedObject, Result, Role};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, EntryHeader, Outcome, RETENTION_FEATURE_LEVEL, StateInfo, UploadNumber, UploadReceipt,
-    UploadedObject, unstored_object,
+    Command, EntryHeader, Outcome, StateInfo, UploadNumber, UploadReceipt, UploadedObject,
+    unstored_object,
 };
 use trunkline_store::Area;
 
@@ -158,12 +158,12 @@ async fn replicate_to(
     // Without a majority nothing can be stored, and the caller's retries must cost no quota.
     replica.confirm().await?;
     let charge = charge_and_log(replica, context, &objects)?;
-    let (command, can_log): (fn(_) -> _, _) = match area {
-        Area::Permanent => (Command::Upload, true),
-        Area::Staging(_) => (Command::StagedUpload, stages_through_log(replica)),
+    let command = match area {
+        Area::Permanent => Command::Upload,
+        Area::Staging(_) => Command::StagedUpload,
     };
     // Only the chunk list of a file far above the default size limit is too long for the log.
-    let fits_log = |object: &Object| can_log && object.packed().len() <= LOGGED_OBJECT_BYTES_MAX;
+    let fits_log = |object: &Object| object.packed().len() <= LOGGED_OBJECT_BYTES_MAX;
     let (logged, unlogged): (Vec<_>, Vec<_>) = objects.into_iter().partition(fits_log);
     if !unlogged.is_empty() {
         let quota_bytes = quota_bytes(&unlogged);
@@ -187,16 +187,9 @@ async fn put_unlogged(replica: &Replica, area: Area, objects: Vec<Object>) -> Re
     Ok(())
 }
 
-/// Replicas of release 0.1.0 can only put contents straight into staging.
-fn stages_through_log(replica: &Replica) -> bool {
-    replica.state.info().feature_level >= RETENTION_FEATURE_LEVEL
-}
-
 /// Stages the contents of uploads that are about to expire for lack of room. It does not wait for room.
 pub(crate) async fn stage_overflow(replica: &Replica, objects: Vec<Object>) -> Result<()> {
-    if !stages_through_log(replica) {
-        return Ok(replica.store.stage_all(replica.state.info().week(), objects).await?);
-    }
+    replica.reach_base_level().await?;
     let charge = QuotaCharge::spend(replica, &Budget::unlimited(), QuotaPurpose::Upload, 0)?;
     for entry in entries(objects, replica.entry_bytes) {
         propose(replica, None, &charge, entry, Command::StagedUpload).await?;
