@@ -35,6 +35,7 @@ section "What holds today", and leave the rest.
 | 315 | [When a leader gives up the lead](315-a-leader-that-cannot-work.md) |
 | 316 | [Rejoining after a crash beside dead replicas](316-standing-tickets.md) |
 | 323 | [The purges of a trunk that did not write the backup](323-purges-of-an-unknown-trunk.md) |
+| 324 | [What the fixes of 0.3.0 cost](324-what-the-fixes-of-0-3-0-cost.md) |
 
 ## Release 0.2.0
 

@@ -1,0 +1,25 @@
+# What the fixes of 0.3.0 cost
+
+## What holds today
+
+In short runs, lands and jobs take about as long as in release 0.2.0.
+
+## The method
+
+Release 0.2.0 (128a5779) and the candidate ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores and 125 GiB.
+Each run was `trunkline-bench run … --files 20000 --seed 7` with three workloads: `lands --seconds 10`, `ceiling --seconds 4`, and
+`burst --scale 0.01 --bursts 2 --regions 3 --spacing-s 12 --seconds 28`. Every answer was checked, and none was wrong.
+
+## Commit 45e13b59
+
+| Measurement | 0.2.0 | 45e13b59 |
+|---|---|---|
+| Land p50, ms | 4.4, 4.5, 4.7 | 4.2, **5.1, 5.1** |
+| Land p99, ms | 17.7, 19.8, 25.5 | 17.8, 18.6, 20.4 |
+| Lands a second | 8,617, 5,316, 9,922 | 9,046, 9,302, 9,594 |
+| Job p99, ms | 75, 81, 73 | 72, 73, 68 |
+| Worst job, ms | 81, 85, 79 | 78, **133**, 79 |
+| CPU time for a job, ms | 62.9, 67.0, 61.6 | 64.1, 64.1, 62.3 |
+| Whole run, s | 149, 145, 150 | **156, 158, 151** |
+
+The rate of lands varies too much to show a gain. The whole run took 4.7% longer, for an unknown reason.
