@@ -49,6 +49,7 @@ const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("TRUNKLINE_C
 /// To try it, run `trunkline up --detach`, which starts a cluster on this machine.
 ///
 /// Exit codes: 0 done, 1 failed, 2 bad usage, 3 conflict, 75 temporary failure (try again).
+/// `grep` exits with 1 if nothing matches, and with 2 if it fails.
 #[derive(Parser)]
 #[command(name = "trunkline", version = VERSION, max_term_width = 100)]
 pub struct Cli {

@@ -28,7 +28,7 @@ enum Action {
     Status,
     /// Stop the node cache once its running requests have finished
     ///
-    /// Checkouts are kept. Most cached file contents are dropped.
+    /// Checkouts are kept, and so are the compressed contents in the cache folder.
     Stop,
     /// Run a node cache in the foreground, for every user and container of this machine
     ///

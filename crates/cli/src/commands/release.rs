@@ -13,7 +13,7 @@ use crate::working_copy::CurrentWorkingCopy;
 ///
 /// Nothing is removed if the working copy holds uncommitted changes, commits that have not landed,
 /// a shelf, a Git repository or another working copy. The command first waits for any other command that is
-/// running there.
+/// running there, except that `--force` stops a mount at once.
 ///
 /// The emptied folder stays if it is a volume, if you name it by a symlink, or if you may not remove it.
 #[derive(clap::Args)]

@@ -93,7 +93,8 @@ enum Action {
     /// Revoke every token with a given name, or one token
     ///
     /// The tokens cannot land from that moment on. The command returns once no node
-    /// can serve their reads. That takes 5 seconds, or about a minute more if a node is down or cut off. A token that is created later with the same name is valid.
+    /// can serve their reads. That takes 5 seconds, or about a minute more if a node is down or cut off.
+    /// Only an offline token goes on working in a cut-off region, until it expires. A token that is created later with the same name is valid.
     Revoke {
         /// The name that the tokens were created with, or `CREATOR/NAME` as reviews and `audit` show it
         #[arg(required_unless_present = "serial")]

@@ -8,8 +8,8 @@ use crate::working_copy::take_command;
 
 /// Merge a draft, and the drafts beneath it, onto the head
 ///
-/// The server does the merge, as `pull` would. Each file that it merges needs a new approval, and the
-/// checks then run again. If the merge conflicts, nothing changes and the command exits with code 3. No working copy changes.
+/// The server does the merge, as `pull` would. Each file that it merges needs a new approval, unless
+/// a policy lists it under `merge`. The checks then run again. If the merge conflicts, nothing changes and the command exits with code 3. No working copy changes.
 /// It also exits with code 3 if you name a version, and somebody has saved the draft since.
 #[derive(clap::Args)]
 pub struct Args {
