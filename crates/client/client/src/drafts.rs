@@ -86,7 +86,12 @@ impl Client {
 
     /// What a layer does to a tree. Fails if its contents have expired.
     pub async fn overlay(&self, layer: Layer) -> Result<Overlay> {
-        self.call_in_bulk(OverlayCall(layer)).await
+        self.overlay_over(layer, None).await
+    }
+
+    /// Like [`Self::overlay`], without the parents that have landed by the number `over`.
+    pub async fn overlay_over(&self, layer: Layer, over: Option<Seq>) -> Result<Overlay> {
+        self.call_in_bulk(OverlayCall(layer, over)).await
     }
 
     /// The changes of one version whose paths sort after `after` (the root, for the first page).

@@ -1,8 +1,8 @@
 //! What a [`Layer`](crate::Layer) does to a tree, and over which trees it can be laid.
 //!
 //! The test for a conflict compares files, and not history. It therefore gives one answer for good,
-//! on any node, and also for a trunk number before the version's base. It accepts a tree in which a
-//! part of the stack has landed already.
+//! on any node, and also for a trunk number before the version's base. It accepts a tree that
+//! already holds some of the stack's files.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,10 @@ pub struct Overlay {
     /// Sorted by path.
     #[n(1)]
     paths: Vec<OverlaidPath>,
+    /// Set if the overlay includes the parents of a version. It then holds only up to `base`, because
+    /// a parent is left out over the numbers at which it has landed.
+    #[n(2)]
+    pub has_parents: Option<bool>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -41,7 +45,7 @@ impl Overlay {
             let last = Change { copied_from: None, ..change };
             paths.insert(last.path.clone(), OverlaidPath { last, earlier });
         }
-        Overlay { base, paths: paths.into_values().collect() }
+        Overlay { base, paths: paths.into_values().collect(), has_parents: None }
     }
 
     /// The view with this overlay on top. It keeps the number and the id of `trunk`. Unless `trunk`

@@ -73,8 +73,9 @@ pub(crate) async fn widen_doubtful_guard(
         path.as_str().is_none_or(|text| Guard::as_meant(text).as_ref() == Ok(path))
     };
     let paths = guard.paths().iter().filter(is_as_meant).cloned().collect();
-    let parts = host.compute(budget, move |_, live| LayerParts::read(live, layer)).await?;
-    let base = result.at.stated_seq().unwrap_or(parts.base);
+    let over = result.at.stated_seq();
+    let parts = host.compute(budget, move |_, live| LayerParts::read(live, layer, over)).await?;
+    let base = over.unwrap_or(parts.base);
     let mut absent = absent_paths(host, budget, base, paths).await?;
     if absent.is_empty() {
         return Ok(());

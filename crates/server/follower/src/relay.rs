@@ -83,8 +83,13 @@ impl ReadService for Relay {
         self.relay(context)?.head_at_least(min.max(self.0.status().head), freshness).await
     }
 
-    async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay> {
-        self.relay(context)?.overlay(layer).await
+    async fn overlay(
+        &self,
+        context: &RequestContext,
+        layer: Layer,
+        over: Option<Seq>,
+    ) -> Result<Overlay> {
+        self.relay(context)?.overlay_over(layer, over).await
     }
 
     async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView> {

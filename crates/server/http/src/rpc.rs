@@ -58,9 +58,9 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
             Ok(repo.overlay(Layer::Draft(number)).await?.base)
         })
         .raw(RoutePolicy::READ, |repo, DraftOverlayCall(number)| {
-            overlay(repo, Layer::Draft(number))
+            overlay(repo, OverlayCall(Layer::Draft(number), None))
         })
-        .raw(RoutePolicy::READ, |repo, OverlayCall(layer)| overlay(repo, layer))
+        .raw(RoutePolicy::READ, overlay)
         .call(RoutePolicy::READ, |repo, LayerBaseCall(layer)| async move {
             Ok(repo.overlay(layer).await?.base)
         })
@@ -186,8 +186,8 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .router
 }
 
-async fn overlay(repo: Repo, layer: Layer) -> Result<Body> {
-    let overlay = repo.overlay(layer).await?;
+async fn overlay(repo: Repo, OverlayCall(layer, over): OverlayCall) -> Result<Body> {
+    let overlay = repo.overlay_over(layer, over).await?;
     Ok(repo.context().compute(move || Ok(overlay.encode())).await?.into())
 }
 

@@ -102,8 +102,13 @@ impl ReadService for RegionalCache {
         self.trunk.view(|| self.replicas.client_for(context.caller()), &context.budget, at).await
     }
 
-    async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay> {
-        self.replicas.client_for(context.caller())?.overlay(layer).await
+    async fn overlay(
+        &self,
+        context: &RequestContext,
+        layer: Layer,
+        over: Option<Seq>,
+    ) -> Result<Overlay> {
+        self.replicas.client_for(context.caller())?.overlay_over(layer, over).await
     }
 
     async fn trees(

@@ -2,6 +2,7 @@
 //!
 //! A regional cache fetches a layer's overlay once, and lays it over its own views of the trunk.
 //! So many jobs that test one version on different heads cost the replicas one request.
+//! A version with parents costs one more for each head, because any parent may have landed by then.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -32,8 +33,11 @@ pub const FETCHES_PER_VIEW: usize = 256;
 /// A reader that waits behind the failed fetches of others is told to try again after this time.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// A layer, with the number beneath it if its overlay depends on that number.
+type OverlayKey = (Layer, Option<Seq>);
+
 pub(crate) struct LayerViews {
-    overlays: SharedBuilds<Layer, Arc<CachedOverlay>, MemoryWeight>,
+    overlays: SharedBuilds<OverlayKey, Arc<CachedOverlay>, MemoryWeight>,
     /// By the overlay's serial and the land beneath it.
     views: SharedBuilds<(u64, Seq, ChangesetId), Arc<View>, MemoryWeight>,
     next_serial: AtomicU64,
@@ -89,29 +93,46 @@ impl CachedOverlay {
 impl Repo {
     /// What a layer does to a tree. Fails if its contents have expired.
     pub async fn overlay(&self, layer: Layer) -> Result<Arc<Overlay>> {
-        Ok(self.cached_overlay(layer).await?.overlay.clone())
+        self.overlay_over(layer, None).await
     }
 
-    async fn cached_overlay(&self, layer: Layer) -> Result<Arc<CachedOverlay>> {
+    /// Like [`Self::overlay`], without the parents that have landed by the number `over`.
+    pub async fn overlay_over(&self, layer: Layer, over: Option<Seq>) -> Result<Arc<Overlay>> {
+        Ok(self.cached_overlay_over(layer, over).await?.overlay.clone())
+    }
+
+    async fn cached_overlay_over(
+        &self,
+        layer: Layer,
+        over: Option<Seq>,
+    ) -> Result<Arc<CachedOverlay>> {
+        let whole = self.cached_overlay((layer, None)).await?;
+        if whole.overlay.has_parents == Some(true) && over > Some(whole.overlay.base) {
+            return self.cached_overlay((layer, over)).await;
+        }
+        Ok(whole)
+    }
+
+    async fn cached_overlay(&self, key @ (layer, over): OverlayKey) -> Result<Arc<CachedOverlay>> {
         let LayerViews { overlays, next_serial, .. } = &self.node.layers;
-        if let Some(cached) = overlays.get(&layer) {
+        if let Some(cached) = overlays.get(&key) {
             if !cached.claim_recheck() {
                 return Ok(cached);
             }
-            let recheck = tokio::spawn(self.clone().evict_if_stale(layer, cached.clone()));
+            let recheck = tokio::spawn(self.clone().evict_if_stale(key, cached.clone()));
             if !matches!(timeout(RECHECK_WAIT, recheck).await, Ok(Ok(true))) {
                 return Ok(cached);
             }
         }
         let (budget, fetch) = (&self.context().budget, async {
-            let overlay = self.service().overlay(self.context(), layer).await?.into();
+            let overlay = self.service().overlay(self.context(), layer, over).await?.into();
             let serial = next_serial.fetch_add(1, Ordering::Relaxed);
             Ok(Arc::new(CachedOverlay { overlay, serial, checked_at: Instant::now().into() }))
         });
         let cached = timeout(FETCH_TIMEOUT, async {
             // The wait for the caller's own share comes first, so that no other caller waits with it.
             let _fetch = budget.fetches(FETCHES_PER_VIEW).await;
-            overlays.get_or_build(&layer, budget, fetch).await
+            overlays.get_or_build(&key, budget, fetch).await
         });
         cached
             .await
@@ -119,22 +140,26 @@ impl Repo {
     }
 
     /// Asks for the overlay again, and forgets it if it differs or is refused. Tells whether it did.
-    async fn evict_if_stale(self, layer: Layer, cached: Arc<CachedOverlay>) -> bool {
-        let fetch = self.service().overlay(self.context(), layer);
+    async fn evict_if_stale(
+        self,
+        key @ (layer, over): OverlayKey,
+        cached: Arc<CachedOverlay>,
+    ) -> bool {
+        let fetch = self.service().overlay(self.context(), layer, over);
         let is_stale = match timeout(RECHECK_TIMEOUT, fetch).await {
             Ok(Ok(overlay)) => overlay != *cached.overlay,
             Ok(Err(error)) => !error.is_retryable(),
             Err(_) => false,
         };
         if is_stale {
-            self.node.layers.overlays.remove_if(&layer, |it| it.serial == cached.serial);
+            self.node.layers.overlays.remove_if(&key, |it| it.serial == cached.serial);
         }
         is_stale
     }
 
     /// The view of a layer over a trunk number, or else over its own base.
     pub(crate) async fn layer_view(&self, over: Option<Seq>, layer: Layer) -> Result<HeldView> {
-        let cached = self.cached_overlay(layer).await?;
+        let cached = self.cached_overlay_over(layer, over).await?;
         let overlay = cached.overlay.clone();
         let trunk = self.service().view(self.context(), over.unwrap_or(overlay.base)).await?;
         let (key, mut memory) = ((cached.serial, trunk.seq(), trunk.id()), None);

@@ -101,8 +101,13 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
     /// The tree at a number of the trunk or of a branch.
     async fn view(&self, context: &RequestContext, at: Seq) -> Result<HeldView>;
 
-    /// What a layer does to a tree. Fails if its contents have expired.
-    async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay>;
+    /// What a layer does to the tree at `over`, or else to its own base. Fails if its contents have expired.
+    async fn overlay(
+        &self,
+        context: &RequestContext,
+        layer: Layer,
+        over: Option<Seq>,
+    ) -> Result<Overlay>;
 
     /// Loads tree nodes that [`TreeSource::node`] did not have in memory.
     async fn trees(

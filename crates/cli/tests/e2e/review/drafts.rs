@@ -347,3 +347,28 @@ fn a_requested_review_waits_until_its_vote_and_a_running_check_until_its_result(
     pat.save_with(&id, &[("a", "2")], json!({"replaces": "d1"})).ok();
     assert!(pat.draft(&id)["running_checks"].is_null());
 }
+
+#[test]
+fn a_version_over_a_number_leaves_out_the_parents_that_had_landed_by_then() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    ada.land("start", &[("api", "old"), ("main", "old")]).ok();
+    let low = ada.save("low", &[("api", "new"), ("added", "new")]);
+    let middle = ada.save_on(&low, "middle", &[("lib", "new")]);
+    let top = ada.save_on(&middle, "top", &[("main", "new")]);
+    let sequel = ada.save_on(&low, "sequel", &[("api", "newer")]);
+    let cat = |seq: u64, path: &str| cluster.run(&format!("cat --at {seq}+{top} {path}")).stdout();
+    ada.land("unrelated", &[("other", "1")]).ok();
+    assert_eq!(cat(2, "api"), "new");
+
+    ada.submit("low").ok();
+    ada.land("backout", &[("api", "old"), ("added", "-")]).ok();
+    ada.land("edit", &[("api", "edited")]).ok();
+    assert_eq!([2, 3, 4, 5].map(|seq| cat(seq, "api")), ["new", "new", "old", "edited"]);
+    assert_eq!([cat(5, "lib"), cat(5, "main")], ["new", "new"]);
+    ada.get(&format!("/v1/file/4+{top}/added")).refused(404, "not_found");
+    ada.get(&format!("/v1/file/4+{sequel}/api")).refused(409, "conflict");
+
+    assert_eq!(ada.submit("top").ok()["seq"], 7);
+    assert_eq!(cluster.run(&format!("diff --from 5+{top} --to 7")).stdout(), "");
+}

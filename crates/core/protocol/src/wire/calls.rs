@@ -133,9 +133,9 @@ pub struct DraftOverlayCall(#[n(0)] pub VersionNumber);
 #[derive(Debug, Encode, Decode)]
 pub struct DraftBaseCall(#[n(0)] pub VersionNumber);
 
-/// Asks what a layer does to a tree.
+/// Asks what a layer does to the tree at this number, or else to its own base.
 #[derive(Debug, Encode, Decode)]
-pub struct OverlayCall(#[n(0)] pub Layer);
+pub struct OverlayCall(#[n(0)] pub Layer, #[n(1)] pub Option<Seq>);
 
 /// Asks for the trunk number on which a layer was written. A regional cache answers this itself.
 #[derive(Debug, Encode, Decode)]

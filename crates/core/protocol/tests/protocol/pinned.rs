@@ -626,7 +626,7 @@ fn queue_samples() -> Vec<Sample> {
         message("ReleaseQuery for an imported commit", ReleaseQuery::FindImported("ab".into())),
         message("QueuePage", QueuePage { entries: vec![entry], next: Some(4), total: 5 }),
         message("DraftEvents of the queue", events),
-        message("OverlayCall of a candidate", OverlayCall(Layer::Candidate(number))),
+        message("OverlayCall of a candidate", OverlayCall(Layer::Candidate(number), None)),
     ]
 }
 

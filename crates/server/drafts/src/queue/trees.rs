@@ -9,16 +9,26 @@ use trunkline_model::{
     Seq, TreeSource, VersionNumber, View,
 };
 use trunkline_protocol::{Error, Result};
-use trunkline_state::{Tables, Week, disk_error, read_candidate};
+use trunkline_state::{Tables, Week, disk_error, read_branch, read_candidate};
 
 use crate::Host;
 use crate::base_tree::{find_all, with_changes};
 use crate::queue_limits::NAMED_CAUSES_MAX;
-use crate::records::{ancestry, read_changes, read_existing_version};
+use crate::records::{ancestry, read_changes, read_existing_version, read_record};
 
 fn read_existing_candidate(live: &dyn Tables, number: CandidateNumber) -> Result<Candidate> {
     let unknown = || Error::not_found(format!("there is no candidate {number}"));
     read_candidate(live, number).map_err(disk_error)?.ok_or_else(unknown)
+}
+
+/// Whether the history of the number `at` has the land of a version's draft.
+fn has_landed_by(live: &dyn Tables, version: &DraftVersion, at: Seq) -> Result<bool> {
+    let Some(landed) = read_record(live, &version.draft)?.landed_as else { return Ok(false) };
+    if let (Some(number), None) = (at.branch(), landed.branch()) {
+        let branch = read_branch(live, number).map_err(disk_error)?;
+        return Ok(branch.is_some_and(|branch| landed <= branch.base));
+    }
+    Ok(landed.branch() == at.branch() && landed <= at)
 }
 
 /// What a draft's version or a candidate is made of.
@@ -34,17 +44,28 @@ pub struct LayerParts {
 }
 
 impl LayerParts {
-    /// Reads the parts of a layer.
-    pub fn read(live: &dyn Tables, layer: Layer) -> Result<Self> {
+    /// Reads the parts of a layer that lies over the number `over`, or else over its own base.
+    pub fn read(live: &dyn Tables, layer: Layer, over: Option<Seq>) -> Result<Self> {
         match layer {
-            Layer::Draft(number) => Self::of_version(live, number),
+            Layer::Draft(number) => Self::of_version(live, number, over),
             Layer::Candidate(number) => Self::of_candidate(live, number),
         }
     }
 
-    fn of_version(live: &dyn Tables, number: VersionNumber) -> Result<Self> {
-        let versions = ancestry(live, Some(number))?;
-        let base = versions.last().expect("a stack includes its top").base;
+    /// A submit does not land a parent again, so a parent that has landed by `over` is left out.
+    fn of_version(live: &dyn Tables, number: VersionNumber, over: Option<Seq>) -> Result<Self> {
+        let top = read_existing_version(live, number)?;
+        let (base, mut versions) = (top.base, Vec::new());
+        for parent in ancestry(live, top.parent)? {
+            let has_landed = match over {
+                Some(over) => has_landed_by(live, &parent, over)?,
+                None => false,
+            };
+            if !has_landed {
+                versions.push(parent);
+            }
+        }
+        versions.push(top);
         Ok(LayerParts { base, versions, merged: Vec::new(), week: None })
     }
 
@@ -66,7 +87,7 @@ pub(super) struct Comparison<'a> {
     host: &'a dyn Host,
     budget: &'a Budget,
     tree: &'a View,
-    tested: HashMap<Revision, View>,
+    tested: HashMap<Revision, Vec<View>>,
 }
 
 impl<'a> Comparison<'a> {
@@ -87,35 +108,50 @@ impl<'a> Comparison<'a> {
         let Comparison { host, budget, tree, .. } = *self;
         let tested = &*match self.tested.entry(tested) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unread) => unread.insert(tested_view(host, budget, tested).await?),
+            Entry::Vacant(unread) => unread.insert(tested_views(host, budget, tested).await?),
         };
-        let compare = |trees: &dyn TreeSource, after: &RepoPath| {
-            tree.changes_since(trees, tested, guard, after, NAMED_CAUSES_MAX)
-        };
-        let (mut paths, mut next) = (Vec::new(), Some(RepoPath::root()));
-        // A page can be empty although more follow.
-        while let Some(after) = next.filter(|_| paths.is_empty()) {
-            let page = find_all(host, budget, &[after], compare).await?.remove(0);
-            paths.extend(page.items.into_iter().map(|change| change.path));
-            next = page.next;
+        let mut paths = Vec::new();
+        for tested in tested {
+            let compare = |trees: &dyn TreeSource, after: &RepoPath| {
+                tree.changes_since(trees, tested, guard, after, NAMED_CAUSES_MAX)
+            };
+            let mut next = Some(RepoPath::root());
+            // A page can be empty although more follow.
+            while let Some(after) = next.filter(|_| paths.is_empty()) {
+                let page = find_all(host, budget, &[after], compare).await?.remove(0);
+                paths.extend(page.items.into_iter().map(|change| change.path));
+                next = page.next;
+            }
         }
-        Ok((tested.seq(), paths))
+        Ok((tested[0].seq(), paths))
     }
 }
 
-async fn tested_view(host: &dyn Host, budget: &Budget, at: Revision) -> Result<View> {
+/// Each tree that a run at this revision may have read. There are two if a parent had landed by then,
+/// because release 0.2.0 lays such a parent over the number too, and a result does not say who served it.
+async fn tested_views(host: &dyn Host, budget: &Budget, at: Revision) -> Result<Vec<View>> {
     let own_budget = budget.clone();
     let read = move |_: &dyn Host, live: &dyn Tables| {
         let layer = at.layer().ok_or_else(|| Error::invalid(format!("{at} holds no draft")))?;
-        let LayerParts { base, versions, merged, .. } = LayerParts::read(live, layer)?;
-        let mut changes = Vec::new();
-        for version in &versions {
-            changes.extend(read_changes(live, &own_budget, version)?);
+        let mut readings = vec![LayerParts::read(live, layer, None)?];
+        let base = at.stated_seq().unwrap_or(readings[0].base);
+        if base != readings[0].base {
+            readings.push(LayerParts::read(live, layer, Some(base))?);
+            readings.dedup_by_key(|parts| parts.versions.len());
         }
-        changes.extend(merged);
-        Ok((at.stated_seq().unwrap_or(base), changes))
+        let changes_of = |LayerParts { versions, merged, .. }| {
+            let mut changes = Vec::new();
+            for version in &versions {
+                changes.extend(read_changes(live, &own_budget, version)?);
+            }
+            changes.extend(merged);
+            Ok(changes)
+        };
+        Ok((base, readings.into_iter().map(changes_of).collect::<Result<Vec<_>>>()?))
     };
-    let (base, changes) = host.compute(budget, read).await?;
+    let (base, readings) = host.compute(budget, read).await?;
     let trunk = host.trunk_view(budget, base).await?;
-    Ok(with_changes(&trunk, changes.iter().map(|edit| &edit.change)))
+    let view =
+        |changes: Vec<DraftChange>| with_changes(&trunk, changes.iter().map(|edit| &edit.change));
+    Ok(readings.into_iter().map(view).collect())
 }

@@ -295,7 +295,7 @@ impl ReadService for Node {
         unscripted()
     }
 
-    async fn overlay(&self, context: &RequestContext, _: Layer) -> Result<Overlay> {
+    async fn overlay(&self, context: &RequestContext, _: Layer, _: Option<Seq>) -> Result<Overlay> {
         self.script.lock().overlay_requests += 1;
         let Some((overlay, delay)) = self.script.lock().overlay.clone() else {
             return unscripted();

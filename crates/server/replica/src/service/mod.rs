@@ -479,8 +479,13 @@ impl ReadService for Replica {
         self.on_one_state(views::view(self, &context.budget, at)).await
     }
 
-    async fn overlay(&self, context: &RequestContext, layer: Layer) -> Result<Overlay> {
-        self.on_one_state(views::overlay(self, &context.budget, layer)).await
+    async fn overlay(
+        &self,
+        context: &RequestContext,
+        layer: Layer,
+        over: Option<Seq>,
+    ) -> Result<Overlay> {
+        self.on_one_state(views::overlay(self, &context.budget, layer, over)).await
     }
 
     async fn trees(

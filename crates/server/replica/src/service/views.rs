@@ -146,9 +146,18 @@ fn changes_between(live: &LiveState, after: Seq, through: Seq) -> io::Result<Vec
 }
 
 /// Combines a draft's version with its parents, or the parts of a candidate.
-pub(super) async fn overlay(replica: &Replica, budget: &Budget, layer: Layer) -> Result<Overlay> {
+pub(super) async fn overlay(
+    replica: &Replica,
+    budget: &Budget,
+    layer: Layer,
+    over: Option<Seq>,
+) -> Result<Overlay> {
     replica.check_ready()?;
-    let read = || replica.compute(budget, move |_, live| LayerParts::read(live, layer));
+    if let Some(over) = over {
+        // Only then does the state tell which parents have landed by that number.
+        replica.reach(over).await?;
+    }
+    let read = || replica.compute(budget, move |_, live| LayerParts::read(live, layer, over));
     let LayerParts { base, versions: stack, merged, week } = match read().await {
         Err(error) if error.code == ErrorCode::NotFound => {
             // The layer may have been made through another replica a moment ago.
@@ -184,7 +193,9 @@ pub(super) async fn overlay(replica: &Replica, budget: &Budget, layer: Layer) ->
             }
         }
         changes.extend(merged);
-        Ok(Overlay::new(base, changes))
+        let mut overlay = Overlay::new(base, changes);
+        overlay.has_parents = (matches!(layer, Layer::Draft(_)) && stack.len() > 1).then_some(true);
+        Ok(overlay)
     };
     replica.compute(budget, combine).await
 }

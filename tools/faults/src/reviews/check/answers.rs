@@ -328,17 +328,21 @@ impl Judge<'_> {
             Revision::Version(number) => (None, Some(number)),
             Revision::Over(seq, number) => (Some(seq), Some(number)),
         };
-        let chain = Vec::from_iter(self.model.chain(top).map(|it| it.1));
+        let mut chain = Vec::from_iter(self.model.chain(top).map(|it| it.1));
         let seq = seq.or(chain.first().map(|it| it.base));
         let Some(seq) = seq.filter(|_| chain.is_empty() == top.is_none()) else { return Ok(()) };
-        // The trunk may hold any content that the stack has had at a path, as it does once a part has landed.
+        let has_landed = |id: &str| self.model.numbers.get(id).is_some_and(|it| *it <= seq);
+        let top_id = chain.first().map(|it| &it.id);
+        chain.retain(|it| Some(&it.id) == top_id || !has_landed(&it.id));
+        // The trunk may hold any content that the rest of the stack has had at a path.
         let differs = chain.iter().flat_map(|it| it.files.keys()).any(|path| {
             let steps = chain
                 .iter()
                 .filter_map(|it| Some([self.model.before(it, path), it.files.get(path)?.as_ref()]));
             !steps.flatten().any(|body| body == self.model.file(seq, path))
         });
-        let body = self.model.file_over(seq, top, path);
+        let written = chain.iter().find_map(|it| it.files.get(path));
+        let body = written.map_or_else(|| self.model.file(seq, path), Option::as_ref);
         let due = if differs {
             Err("conflict")
         } else {
