@@ -27,4 +27,4 @@ After a restore into the old store, expired drafts stay until the operator runs 
 
 ## What is left
 
-A restored cluster has no claim between `restore` and its first start. Its first start notices a purge in that time, but not that the old cluster has collected a week which a restored draft needs.
+A restored cluster has no claim between `restore` and its first start. That start is refused if another cluster has deleted a needed content meanwhile. See [entry 341](341-a-restored-cluster-checks-its-drafts.md).

@@ -34,6 +34,8 @@ impl From<BackupError> for CommandError {
 /// Tells the user which files the backup lacks.
 pub fn note_lost_files(ui: &Ui, backup: &trunkline_backup::Backup) {
     for file in backup.lost_files() {
-        ui.note(format_args!("The backup lacks {file}, because the cluster had lost its content."));
+        ui.note(format_args!(
+            "The backup lacks {file}, because its content was lost or could not be copied."
+        ));
     }
 }

@@ -80,7 +80,7 @@ impl Backup {
         self.index_damage.as_deref()
     }
 
-    /// Names the files that the backup lacks, because the cluster had lost their contents.
+    /// Names the files that the backup lacks, because their contents could not be copied.
     pub fn lost_files(&self) -> Vec<String> {
         self.index.lost.0.iter().map(|lost| lost.name.clone()).collect()
     }

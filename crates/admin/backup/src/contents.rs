@@ -53,10 +53,10 @@ impl<'a> StoreArea<'a> {
         }
     }
 
-    pub(crate) async fn put(self, object: Object) -> Result<(), store::Error> {
+    pub(crate) async fn put(self, object: Object) -> Result<(), BackupError> {
         match self.week {
-            Some(week) => self.store.stage_all(week, vec![object]).await,
-            None => self.store.put(&object).await,
+            Some(week) => Ok(self.store.stage_all(week, vec![object]).await?),
+            None => Ok(self.store.put(&object).await?),
         }
     }
 }
@@ -69,9 +69,7 @@ impl<'a> ObjectSource<'a> {
     pub(crate) fn fetch(self, ids: Vec<ObjectId>) -> BoxStream<'a, FetchedObject> {
         match self {
             ObjectSource::Cluster(client) => {
-                let answers = from_cluster(client.clone(), ObjectRequester::Client, ids);
-                let judged = answers.map(move |answer| judge_unreadable(client, answer));
-                judged.buffer_unordered(OBJECTS_IN_FLIGHT).boxed()
+                from_cluster(client.clone(), ObjectRequester::Client, ids)
             }
             ObjectSource::StoresOfReplica(client, week) => {
                 let requester =
@@ -83,6 +81,31 @@ impl<'a> ObjectSource<'a> {
                 stream::iter(ids).map(read).buffer_unordered(OBJECTS_IN_FLIGHT).boxed()
             }
         }
+    }
+
+    pub(crate) async fn get(self, id: ObjectId) -> Result<Object, BackupError> {
+        self.fetch(vec![id]).next().await.expect("each id gets an answer").1
+    }
+
+    /// Applies [`lost_if_alone`] to the outcome of reading an object.
+    pub(crate) async fn judge(
+        self,
+        id: ObjectId,
+        outcome: Result<Object, BackupError>,
+    ) -> Result<Object, BackupError> {
+        let get = |id| async move {
+            match self {
+                ObjectSource::Cluster(client) => {
+                    ObjectSource::Cluster(&client.with_deadline(ASK_AGAIN_FOR)).get(id).await
+                }
+                other => other.get(id).await,
+            }
+        };
+        // No object has this id, and its key lies beside that of the object.
+        let mut absent = id;
+        absent.0[16..].fill(0);
+        let probe = || async move { matches!(get(absent).await, Err(BackupError::Damaged(_))) };
+        lost_if_alone(outcome, || get(id), probe).await
     }
 }
 
@@ -129,32 +152,29 @@ fn from_cluster(
     batches.flat_map(sort).boxed()
 }
 
-/// A bad sector fails every read of one object, with the same error as an outage. The object counts as
-/// lost if it fails once more between two answers of the blob store about another id.
-async fn judge_unreadable(client: &Client, (id, answer): FetchedObject) -> FetchedObject {
-    let blames_store = |answer: &Result<Object, BackupError>| match answer {
-        Err(BackupError::Cluster(error)) => store::Error::reports_refusal(error, id),
-        _ => false,
+/// One bad key fails with the same errors as an outage, such as a timeout or the status 500. So the error
+/// does not decide. The object counts as lost if its request fails once more between two successes of a
+/// `probe`, which makes the same kind of request about another key.
+pub(crate) async fn lost_if_alone<T, R, P>(
+    outcome: Result<T, BackupError>,
+    repeat: impl FnOnce() -> R,
+    probe: impl Fn() -> P,
+) -> Result<T, BackupError>
+where
+    R: Future<Output = Result<T, BackupError>>,
+    P: Future<Output = bool>,
+{
+    let is_unavailable = |outcome: &Result<T, BackupError>| match outcome {
+        Err(BackupError::Cluster(error)) => error.code == ErrorCode::Unavailable,
+        other => matches!(other, Err(BackupError::Store(store::Error::Unavailable(_)))),
     };
-    if !blames_store(&answer) {
-        return (id, answer);
+    if !is_unavailable(&outcome) || !probe().await {
+        return outcome;
     }
-    let client = client.with_deadline(ASK_AGAIN_FOR);
-    let ask = |id| {
-        let mut answers = from_cluster(client.clone(), ObjectRequester::Client, vec![id]);
-        async move { answers.next().await.map(|(_, answer)| answer) }
-    };
-    // No object has this id, and its key lies beside that of the object.
-    let mut absent = id;
-    absent.0[16..].fill(0);
-    let is_denied = |answer| matches!(answer, Some(Err(BackupError::Damaged(_))));
-    if !is_denied(ask(absent).await) {
-        return (id, answer);
-    }
-    let answer = ask(id).await.unwrap_or(answer);
-    match blames_store(&answer) && is_denied(ask(absent).await) {
-        true => (id, answer.map_err(|error| BackupError::Damaged(error.to_string()))),
-        false => (id, answer),
+    let outcome = repeat().await;
+    match is_unavailable(&outcome) && probe().await {
+        true => outcome.map_err(|error| BackupError::Damaged(error.to_string())),
+        false => outcome,
     }
 }
 

@@ -1,24 +1,24 @@
 //! Copies the contents of files into a blob store.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use trunkline_model::ObjectId;
+use trunkline_model::{Object, ObjectId};
 
 use crate::BackupError;
-use crate::contents::{OBJECTS_IN_FLIGHT, ObjectSource, StoreArea, chunks_of};
+use crate::contents::{OBJECTS_IN_FLIGHT, ObjectSource, StoreArea, chunks_of, lost_if_alone};
 use crate::listing::Listing;
 use crate::named_files::Files;
 
 /// One batch is read while another is written.
 const BATCHES_AT_ONCE: usize = 2;
 
-/// What the source has no intact copy of, and why.
+/// What could not be copied, and why.
 pub(crate) type Losses = HashMap<ObjectId, String>;
 
 /// Makes the contents of these files durable in `target`, and reports each object that it copies.
 ///
-/// Gives the files that `source` has lost. A source that does not answer has lost nothing, so that is an error.
+/// Gives the files that `source` has lost, or whose keys alone fail on either side. An outage is an error.
 pub(crate) async fn copy(
     files: &Files,
     source: ObjectSource<'_>,
@@ -75,25 +75,52 @@ async fn copy_batch(
     target: StoreArea<'_>,
     on_object: &(dyn Fn() + Sync),
 ) -> Result<Losses, BackupError> {
-    let (mut present, mut lacking) = (ObjectSource::Store(target).fetch(ids), Vec::new());
+    let mut present = ObjectSource::Store(target).fetch(ids);
+    let (mut lacking, mut failed) = (Vec::new(), Vec::new());
     while let Some((id, found)) = present.next().await {
         match found {
             Ok(_) => {}
             Err(BackupError::Damaged(_)) => lacking.push(id),
-            Err(other) => return Err(other),
+            Err(_) => failed.push((id, found)),
         }
     }
+    let unreadable = sort_out(ObjectSource::Store(target), failed).await?.1;
+    let unreadable = &HashSet::<_>::from_iter(unreadable.into_keys());
+    lacking.extend(unreadable);
     // The whole batch is read first, because a slow target would make the source's requests time out.
-    let (mut arrivals, mut objects, mut losses) =
-        (source.fetch(lacking), Vec::new(), Losses::new());
-    while let Some((id, found)) = arrivals.next().await {
+    let (objects, mut losses) = sort_out(source, source.fetch(lacking).collect().await).await?;
+    let put = |object: Object| async move {
+        let (id, write) = (object.id(), || target.put(object.clone()));
+        let probe = || target.store.takes_write_of(object.packed().len());
+        let mut outcome = lost_if_alone(write().await, write, probe).await;
+        if outcome.is_ok() && unreadable.contains(&id) {
+            outcome = ObjectSource::Store(target).judge(id, target.get(id).await).await.map(drop);
+        }
+        match outcome {
+            Ok(()) => on_object(),
+            Err(BackupError::Damaged(why)) => return Ok(Some((id, why))),
+            Err(other) => return Err(other),
+        }
+        Ok(None)
+    };
+    losses.extend(future::try_join_all(objects.into_iter().map(put)).await?.into_iter().flatten());
+    Ok(losses)
+}
+
+/// Splits what a source has answered into the objects and the losses.
+async fn sort_out(
+    source: ObjectSource<'_>,
+    answers: Vec<(ObjectId, Result<Object, BackupError>)>,
+) -> Result<(Vec<Object>, Losses), BackupError> {
+    let judge = |(id, answer)| async move { (id, source.judge(id, answer).await) };
+    let mut judged = stream::iter(answers).map(judge).buffer_unordered(OBJECTS_IN_FLIGHT);
+    let (mut objects, mut losses) = (Vec::new(), Losses::new());
+    while let Some((id, found)) = judged.next().await {
         match found {
             Ok(object) => objects.push(object),
             Err(BackupError::Damaged(why)) => drop(losses.insert(id, why)),
             Err(other) => return Err(other),
         }
     }
-    let put = |object| async move { target.put(object).await.map(|()| on_object()) };
-    future::try_join_all(objects.into_iter().map(put)).await?;
-    Ok(losses)
+    Ok((objects, losses))
 }

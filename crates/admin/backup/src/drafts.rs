@@ -123,6 +123,18 @@ pub(crate) fn is_copy_of(stored: &DraftEvent, current: &DraftEvent) -> bool {
     stored == current
 }
 
+/// The cluster's events after the number `after`, up to the number `end`.
+pub(crate) fn events_between(
+    client: &Client,
+    after: EventNumber,
+    end: EventNumber,
+) -> stream::BoxStream<'_, trunkline_protocol::Result<DraftEvent>> {
+    match end.saturating_sub(after) {
+        0 => stream::empty().boxed(),
+        count => client.draft_feed(Some(after + 1)).take(count as usize).boxed(),
+    }
+}
+
 /// Reads the next entries after the event `after`, at most up to `end`.
 pub(crate) async fn next_batch(
     client: &Client,
@@ -154,10 +166,7 @@ pub(crate) async fn next_batch(
             standing: None,
         })
     };
-    let events = match end.last_event.saturating_sub(after) {
-        0 => stream::empty().boxed(),
-        count => client.draft_feed(Some(after + 1)).take(count as usize).boxed(),
-    };
+    let events = events_between(client, after, end.last_event);
     let mut entries = events.map_ok(complete).try_buffered(VERSIONS_AT_ONCE);
     let (mut batch, mut weight) = (Vec::new(), 0);
     while weight < BATCH_WEIGHT

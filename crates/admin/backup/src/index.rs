@@ -57,6 +57,8 @@ pub(crate) struct Index {
     pub(crate) voided_lists: BTreeSet<String>,
     /// The trunk of the last run, and the serial of the newest revocation that those lists reflect.
     pub(crate) last_revocation: Option<(TrunkId, u64)>,
+    /// The sorted serials of all revocations that those lists reflect, if they are known.
+    pub(crate) revocation_serials: Option<Vec<u64>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +82,7 @@ struct IndexFields {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     voided_lists: BTreeSet<String>,
     last_revocation: Option<(TrunkId, u64)>,
+    revocation_serials: Option<Vec<u64>>,
 }
 
 /// How far an index has come. No number of a feed falls while the log grows, so the later of two
@@ -162,6 +165,7 @@ impl IndexCopy {
             admin,
             voided_lists,
             last_revocation,
+            revocation_serials,
         } = IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
@@ -180,6 +184,7 @@ impl IndexCopy {
             admin,
             voided_lists,
             last_revocation,
+            revocation_serials,
         };
         Ok(IndexCopy { index, checksum })
     }
@@ -217,6 +222,7 @@ impl Index {
             admin: AdminPart::default(),
             voided_lists: BTreeSet::new(),
             last_revocation: None,
+            revocation_serials: None,
         }
     }
 
@@ -303,6 +309,7 @@ impl Index {
             admin: if is_newest_format { self.admin.clone() } else { AdminPart::default() },
             voided_lists: self.voided_lists.clone(),
             last_revocation: self.last_revocation,
+            revocation_serials: self.revocation_serials.clone(),
         };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");

@@ -1,16 +1,19 @@
 //! The revocations that came after a backup's last run, as far as a reused blob store has copies of them.
 //!
 //! A backup does not know which token was behind a vote. So such a revocation voids all that its name has
-//! said in favour of the drafts that have not landed.
+//! said in favour of the drafts that have not landed. If it has no name, it voids what anybody has said.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{ChangeId, DraftEventKind, Vote};
+use trunkline_model::{ChangeId, DraftEventKind, TrunkId, Vote};
 use trunkline_protocol::Revocations;
 use trunkline_state::DraftHistoryEntry;
 use trunkline_store::{BlobStore, StoredRevocations};
 
 use crate::{Backup, BackupError};
+
+/// The holder in the revocation of one token that the cluster does not list, such as one from a sign-in.
+const UNKNOWN_HOLDER: &str = "";
 
 #[derive(Default)]
 pub(crate) struct LateRevocations {
@@ -21,14 +24,11 @@ pub(crate) struct LateRevocations {
 impl LateRevocations {
     pub(crate) async fn read(backup: &Backup, stores: &[&BlobStore]) -> Result<Self, BackupError> {
         let mut late = LateRevocations::default();
-        let Some((trunk, known)) = backup.index.last_revocation else { return Ok(late) };
-        for store in stores {
-            for name in
-                StoredRevocations::new((*store).clone(), trunk).names_revoked_after(known).await?
-            {
-                late.names.insert(
-                    Revocations::serial_in(&name).map_or(&*name, |(_, holder)| holder).into(),
-                );
+        for name in late_names(backup, stores).await? {
+            match Revocations::serial_in(&name) {
+                Some((_, holder)) => late.names.extend([holder.into()]),
+                // Release 0.1.0 recorded a loss of data as a revocation of the empty name.
+                None => late.names.extend(Some(name).filter(|name| !name.is_empty())),
             }
         }
         let mut after = 0;
@@ -58,7 +58,56 @@ impl LateRevocations {
         let issuer = event.actor.acts_for.as_deref();
         let parts = issuer.and_then(|it| Some([it, name.strip_prefix(it)?.strip_prefix('/')?]));
         is_in_favour
-            && parts.into_iter().flatten().chain([&**name]).any(|name| self.names.contains(name))
+            && parts
+                .into_iter()
+                .flatten()
+                .chain([name, UNKNOWN_HOLDER])
+                .any(|name| self.names.contains(name))
             && !self.landed_drafts.contains(&event.draft)
     }
+}
+
+/// What the trunk of the last run has revoked since, and what any trunk has revoked that may have succeeded it.
+async fn late_names(backup: &Backup, stores: &[&BlobStore]) -> Result<Vec<String>, BackupError> {
+    let copies_of = async |trunk: TrunkId| {
+        let mut copies = BTreeMap::new();
+        for store in stores {
+            copies.extend(StoredRevocations::new((*store).clone(), trunk).read_all().await?);
+        }
+        Ok::<_, BackupError>(copies)
+    };
+    // A name's newest revocation covers its earlier ones.
+    let newest = |copies: &BTreeMap<u64, String>| {
+        BTreeMap::from_iter(copies.iter().map(|(serial, name)| (name.clone(), *serial)))
+    };
+    let (index, decided) = (&backup.index, &backup.keeps_purges_of);
+    let mut others = BTreeSet::from_iter(decided.keys().copied());
+    let (mut own, mut names) = (BTreeMap::new(), Vec::new());
+    if let Some((trunk, last_known)) = index.last_revocation {
+        own = copies_of(trunk).await?;
+        let mut late = newest(&own);
+        late.retain(|_, serial| match &index.revocation_serials {
+            Some(known) => known.binary_search(serial).is_err(),
+            None => *serial > last_known,
+        });
+        names.extend(late.into_keys());
+        // The other trunks that have written the backup came before that of its last run.
+        let writers = backup.writers().await?;
+        for store in stores {
+            others.extend(store.claimants().await?.into_keys().filter(|it| !writers.contains(it)));
+        }
+        others.remove(&trunk);
+    }
+    for trunk in others.into_iter().filter(|trunk| decided.get(trunk) != Some(&false)) {
+        let mut late = newest(&copies_of(trunk).await?);
+        // A trunk that has followed a loss of data inherits the revocations, with the deployment's mark.
+        // A restored one inherits none, and counts its serials anew.
+        let is_shared = |name: &String, serial: &u64| own.get(serial) == Some(name);
+        let has_inherited = late.iter().any(|(name, serial)| {
+            name.starts_with(Revocations::DEPLOYMENT_PREFIX) && is_shared(name, serial)
+        });
+        late.retain(|name, serial| !(has_inherited && is_shared(name, serial)));
+        names.extend(late.into_keys());
+    }
+    Ok(names)
 }

@@ -1,4 +1,5 @@
-//! The files that a backup lacks, because the cluster had lost their contents before they were copied.
+//! The files that a backup lacks, because the cluster had lost their contents, or because their keys
+//! kept failing in the cluster's blob store or in the backup's.
 //!
 //! One lost content must not keep later lands out of the backup. So the index lists it, and each update
 //! asks for it again until it is repaired, purged or expired.

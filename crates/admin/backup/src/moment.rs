@@ -1,7 +1,8 @@
 //! Chooses the position of the cluster's log at which an update ends.
 //!
-//! The feeds only grow, so they can be read up to that position later. The hooks and the voided votes
-//! have no history. They are read first, and again if the position shows that they have changed since.
+//! The feeds only grow, so they can be read up to that position later. The hooks, the voided votes
+//! and the standings of drafts have no history. They are read together with the position, and again with a
+//! later position if they have changed in between.
 
 use std::time::{Duration, Instant};
 
@@ -10,29 +11,35 @@ use trunkline_protocol::{Error, ErrorCode, FeedPosition, HookList, LogPosition, 
 use trunkline_store::BlobStore;
 
 use crate::drafts::DraftsEnd;
+use crate::standings::Standings;
 use crate::{BackupError, voided};
 
-/// How long an update waits for a pause between revocations and changes of hooks.
+/// How long an update waits for a pause between revocations, changes of hooks, and changes of one draft.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Moment {
     pub(crate) position: LogPosition,
     /// The votes and results that were void at that position.
     pub(crate) voided_list: voided::VoidedList,
+    /// See [`trunkline_protocol::VoidedEvents::revocation_serials`].
+    pub(crate) revocation_serials: Option<Vec<u64>>,
     /// `None` if the token may read neither the hooks nor the audit stream.
     pub(crate) hooks: Option<HookList>,
 }
 
 impl Moment {
-    /// A moment after the call began. The backup is known to hold `audit_events`.
+    /// A moment after the call began, to which `standings` is brought. The backup is known to hold `audit_events`.
     pub(crate) async fn read(
         client: &Client,
         store: &BlobStore,
         audit_events: u64,
+        standings: &mut Standings,
     ) -> Result<Self, BackupError> {
         let mut first_failure = None;
         while first_failure.is_none_or(|time: Instant| time.elapsed() < PATIENCE) {
-            if let Some(moment) = Self::try_read(client, store, audit_events).await? {
+            if let Some(moment) = Self::try_read(client, store, audit_events).await?
+                && standings.advance(client, moment.position.feeds.drafts).await?
+            {
                 return Ok(moment);
             }
             first_failure.get_or_insert_with(Instant::now);
@@ -64,7 +71,9 @@ impl Moment {
             position.revocations_version == page.revocations_version
                 && hooks.as_ref().is_none_or(|list| list.version == position.hooks_version)
         };
-        Ok(position.filter(is_unchanged).map(|position| Moment { position, voided_list, hooks }))
+        let position = position.filter(is_unchanged);
+        let revocation_serials = page.revocation_serials;
+        Ok(position.map(|position| Moment { position, voided_list, revocation_serials, hooks }))
     }
 }
 

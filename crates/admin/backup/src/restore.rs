@@ -7,9 +7,9 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use trunkline_model::{Seq, codec};
 use trunkline_state::{Week, restore_receipt};
-use trunkline_store::BlobStore;
+use trunkline_store::{BlobStore, StagedList};
 
-use crate::contents::{ObjectSource, StoreArea};
+use crate::contents::{ObjectSource, StoreArea, chunks_of};
 use crate::copy::{copy, copy_unlisted};
 use crate::drafts::DraftsEnd;
 use crate::history_file::{HistoryWriter, announce_admin_records};
@@ -87,10 +87,12 @@ impl Backup {
         let (revocations, mut revoked_names) =
             (LateRevocations::read(self, &stores).await?, BTreeSet::new());
         let (mut after, voided) = (0, voided::read(&self.store, &index.voided_lists).await?);
+        let mut staged = StagedList::new();
         for segment in &index.drafts.segments {
             let entries = self.read_draft_segment(after, segment).await?;
             let files = by_week(&index.lost.held(named_files::of_drafts(&entries, week)));
-            self.restore_contents(files, &Listing::default(), target, &progress).await?;
+            self.restore_contents(files.clone(), &Listing::default(), target, &progress).await?;
+            list_staged(files, target, &mut staged).await?;
             for mut entry in entries {
                 if voided::hashes_of(&entry.event).iter().any(|hash| voided.contains(hash)) {
                     entry.is_void = Some(true);
@@ -112,6 +114,7 @@ impl Backup {
             .iter()
             .try_for_each(|record| history.append_event(&(admin_records.len(), record)))?;
         let receipt = restore_receipt(tip.id, index.release_event_count(), last_event);
+        target.put_staged_list(&receipt, week, &staged).await?;
         target.put_named(&receipt, Default::default()).await?;
         Ok(Restored { unread_through, purged_at_heads: purged_heads.names(), revoked_names })
     }
@@ -139,4 +142,23 @@ impl Backup {
         }
         Ok(())
     }
+}
+
+/// Adds the objects of these files of drafts, which `target` holds, to `list`.
+async fn list_staged(
+    files: BTreeMap<Option<Week>, Files>,
+    target: &BlobStore,
+    list: &mut StagedList,
+) -> Result<(), BackupError> {
+    let purged = target.erased().await;
+    for (week, files) in files {
+        let ids = list.entry(week.expect("the files of drafts expire")).or_default();
+        for (id, file) in files.into_iter().filter(|(id, _)| !purged.covers(*id)) {
+            ids.insert(id);
+            if file.is_chunked() {
+                ids.extend(chunks_of(&file, &StoreArea { store: target, week }.get(id).await?)?);
+            }
+        }
+    }
+    Ok(())
 }

@@ -27,6 +27,12 @@ impl Backup {
         Ok(self.store.tombstones_in(FOLDER).await.inspect(|own| self.store.learn(own))?)
     }
 
+    /// The trunks that have written to the backup.
+    pub(crate) async fn writers(&self) -> Result<Vec<TrunkId>, BackupError> {
+        let names = self.store.list_named(FOLDER).await?;
+        Ok(names.iter().filter_map(|it| it.strip_prefix(WRITER_PREFIX)?.parse().ok()).collect())
+    }
+
     /// Stores the tombstones, and deletes their objects. If one stays, the result says why, and the update goes on.
     ///
     /// Call this only once the backup is known to hold this cluster's history. Another history may need the objects.
@@ -42,6 +48,11 @@ impl Backup {
         let writer = format!("{FOLDER}/{WRITER_PREFIX}{}", client.trunk());
         if self.store.get_named(&writer).await?.is_none() {
             self.store.put_named(&writer, Default::default()).await?;
+        }
+        for (stored, completed) in own.iter().zip(own.completed_from(&current).iter()) {
+            if stored != completed {
+                self.store.put_tombstone(FOLDER, completed).await?;
+            }
         }
         // The backup has no file yet that needs a newly waived chunk, and perhaps no such file will land.
         // Its old key may go only if the waiver gives it a new one.
@@ -87,17 +98,17 @@ impl Backup {
         second_store: Option<&BlobStore>,
         history: &mut impl Write,
     ) -> Result<(), BackupError> {
-        let (mut all, names) = (self.tombstones().await?, self.store.list_named(FOLDER).await?);
-        let writers =
-            names.iter().filter_map(|name| name.strip_prefix(WRITER_PREFIX)?.parse().ok());
+        let (mut all, writers) = (self.tombstones().await?, self.writers().await?.into_iter());
         let kept = self.keeps_purges_of.iter().filter_map(|(trunk, keep)| keep.then_some(*trunk));
         let (heeded, mut undecided) = (Vec::from_iter(writers.chain(kept)), Vec::new());
         for store in [target].into_iter().chain(second_store) {
             let mut claimants = store.claimants().await?;
             all = all.union(&agreed_tombstones(&claimants));
             for &trunk in &heeded {
-                all = all.union(&store.tombstones_of(trunk).await?);
+                let stored = store.tombstones_of(trunk).await?;
+                all = all.union(&stored).completed_from(&stored);
             }
+            all = claimants.values().fold(all, |all, stored| all.completed_from(stored));
             claimants.retain(|trunk, _| !self.keeps_purges_of.contains_key(trunk));
             undecided.extend(claimants);
         }
@@ -115,6 +126,7 @@ impl Backup {
             }
         }
         if !all.is_empty() {
+            let all = all.with_repetitions_recognised();
             target.learn(&all);
             let encoded = codec::encode(&all);
             writeln!(history, "{LABEL} {} {}", encoded.len(), hash_of(&encoded))?;

@@ -21,7 +21,8 @@ use crate::moment::Moment;
 use crate::named_files::{self, BranchNames, NamedFile, is_live};
 use crate::releases::{self, ReleaseSegment};
 use crate::segments::{SEGMENT_FORMAT, Segment, write_file};
-use crate::{Backup, BackupError, OnProgress, ProgressCounter, index, standings};
+use crate::standings::Standings;
+use crate::{Backup, BackupError, OnProgress, ProgressCounter, index};
 
 /// How long an update asks for a content that an earlier one has found to be lost.
 const RETRY_LOST_FOR: Duration = Duration::from_secs(3);
@@ -40,6 +41,7 @@ pub struct Updated {
 struct Run<'a> {
     client: &'a Client,
     branches: BranchNames,
+    standings: Standings,
     progress: ProgressCounter<'a>,
 }
 
@@ -73,8 +75,10 @@ impl Backup {
         client: &Client,
         on_progress: OnProgress<'_>,
     ) -> Result<Updated, BackupError> {
-        let Moment { position, voided_list, hooks } =
-            Moment::read(client, &self.store, self.index.admin.last_audit_event()).await?;
+        let mut standings = Standings::after(self.draft_event_count());
+        let audit_events = self.index.admin.last_audit_event();
+        let Moment { position, voided_list, revocation_serials, hooks } =
+            Moment::read(client, &self.store, audit_events, &mut standings).await?;
         let (head, start) = (Seq(position.feeds.trunk), self.index.tip());
         if start.seq > head || ChainEnd::of_cluster(client, start.seq).await? != start {
             return Err(BackupError::OtherHistory(start.seq));
@@ -92,8 +96,9 @@ impl Backup {
         self.index.voided_lists.extend(voided_list.store(&self.store).await?);
         self.index.last_revocation =
             position.last_revocation.map(|serial| (client.trunk(), serial));
+        self.index.revocation_serials = revocation_serials;
         let progress = ProgressCounter::new(head.0 - start.seq.0, on_progress);
-        let mut run = Run { client, branches: BranchNames::default(), progress };
+        let mut run = Run { client, branches: BranchNames::default(), standings, progress };
         run.branches.follow(&release_events);
         self.retry_lost(&run).await?;
         // The drafts come first, because their contents expire.
@@ -156,7 +161,7 @@ impl Backup {
     async fn add_drafts(&mut self, run: &Run<'_>, end: DraftsEnd) -> Result<(), BackupError> {
         loop {
             let mut entries = drafts::next_batch(run.client, self.draft_event_count(), end).await?;
-            standings::add(run.client, &mut entries).await?;
+            run.standings.add_to(run.client, &mut entries).await?;
             let Some(last) = entries.last() else { return Ok(()) };
             self.add_contents(run, &named_files::of_drafts(&entries, self.index.drafts.week))
                 .await?;

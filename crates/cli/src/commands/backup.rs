@@ -44,7 +44,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     if !lost.is_empty() {
         let message = format!(
             "the backup holds everything up to {seq}, except these files, whose contents \
-             the cluster has lost"
+             the cluster has lost, or one of the stores keeps failing on"
         );
         return Err(CommandError::failed(message)
             .with_details(lost.clone(), json!({"seq": seq, "lost": lost}))

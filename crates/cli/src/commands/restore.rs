@@ -33,10 +33,10 @@ pub struct Args {
     /// A TOML file whose `[store]` table names the new cluster's blob store [default: D/blobs]
     #[arg(long, value_name = "FILE")]
     store: Option<PathBuf>,
-    /// Keep the purges of this trunk, which has used the blob store but has not written the backup
+    /// Keep the purges and revocations of this trunk, which has used the blob store but has not written the backup
     #[arg(long, value_name = "ID", requires = "store")]
     keep_purges_of: Vec<TrunkId>,
-    /// Restore the files that only this trunk has purged, such as in a trial
+    /// Restore the files that only this trunk has purged, such as in a trial, and ignore its revocations
     #[arg(long, value_name = "ID", requires = "store")]
     ignore_purges_of: Vec<TrunkId>,
 }
@@ -103,8 +103,8 @@ pub async fn run(context: &Context, args: Args) -> Result {
     }
     for name in revoked_names.iter().filter(|_| !is_repair) {
         context.ui.note(format_args!(
-            "A token of {name} was revoked after the backup's last run, so the approvals and passed \
-             checks of that name are void on every draft that has not landed."
+            "A token that may belong to {name} was revoked after the backup's last run, so the \
+             approvals and passed checks of that name are void on every draft that has not landed."
         ));
     }
     for file in &purged_at_heads {

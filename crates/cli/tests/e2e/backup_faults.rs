@@ -10,7 +10,7 @@ use trunkline_backup::Backup;
 use trunkline_store::{BlobStore, Config};
 
 use crate::backups::{destroy_and_restore, first_object, object_file};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_until};
 use crate::review::Person;
 
 #[test]
@@ -169,4 +169,68 @@ fn a_restore_heeds_the_later_purges_and_revocations_in_either_reused_store() {
         assert_eq!([&open["reviews"][0]["by"], &landed["reviews"][0]["by"]], ["pat", "olga"]);
         cluster
     });
+}
+
+#[test]
+fn a_key_that_fails_in_one_of_two_stores_keeps_no_later_land_out_of_a_backup() {
+    let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+    let add_store = r#"trunkline down --dir cluster; mkdir -p second/founders
+        printf '[second_store]\nfolder = "../second"\n' >> cluster/cluster.toml
+        trunkline init cluster/cluster.toml --dir cluster; trunkline up --detach --dir cluster"#;
+    cluster.shell(add_store).ok();
+    cluster.wait_until_only_stored(cluster.land("Old", &[("old", "old")]));
+    // The node's error then names neither the key nor the cause.
+    let [failing, missing] =
+        ["cluster/blobs", "second"].map(|store| object_file(&cluster, store, first_object("old")));
+    let intact = fs::read(&failing).unwrap();
+    fs::remove_file(&failing).and_then(|()| fs::create_dir(&failing)).unwrap();
+    fs::remove_file(missing).unwrap();
+    let seq = cluster.land("New", &[("new", "new")]);
+    let report = cluster.run("backup safe --json").error_json(1);
+    assert_eq!((&report["seq"], &report["lost"]), (&json!(seq), &json!(["\"old\" of land 1"])));
+
+    fs::remove_dir(&failing).and_then(|()| fs::write(&failing, intact)).unwrap();
+    cluster.shell("trunkline backup safe; trunkline verify --backup safe").ok();
+}
+
+#[test]
+fn a_key_that_fails_at_the_destination_keeps_no_later_land_out_of_a_backup() {
+    let cluster = Cluster::small();
+    cluster.run("backup safe").ok();
+    let failing = object_file(&cluster, "safe", first_object("old"));
+    fs::create_dir(&failing).unwrap();
+    for name in ["old", "new"] {
+        let seq = cluster.land("Work", &[(name, name)]);
+        let report = cluster.run("backup safe --json").error_json(1);
+        assert_eq!((&report["seq"], &report["lost"]), (&json!(seq), &json!(["\"old\" of land 1"])));
+    }
+    assert_eq!(cluster.run("restore safe --dir new --json").json()["seq"], 2);
+    fs::remove_dir(failing).unwrap();
+    cluster.shell("trunkline backup safe; trunkline verify --backup safe").ok();
+}
+
+#[test]
+fn a_restored_cluster_never_starts_without_a_draft_that_another_cluster_has_collected() {
+    let cluster = Cluster::small();
+    let version = Person::admin(&cluster).save("fix", &[("a", "only in the draft")]);
+    cluster.write("store.toml", "[store]\nfolder = 'cluster/blobs'\n");
+    cluster
+        .shell("trunkline backup safe; trunkline restore safe --dir new --store store.toml")
+        .ok();
+    crate::garbage::set_week(&cluster, 1);
+    wait_until("the week is deleted", || {
+        cluster.metric("replica-1", "trunkline_staging_weeks_deleted_total") > 0
+    });
+    cluster.run("down --dir cluster").ok();
+    let up = format!("up --detach --replicas 1 --caches 1 --port {} --dir", cluster.port(0));
+    let refusal = cluster.run(&format!("{up} new")).to_string();
+    assert!(refusal.contains("has deleted the contents of a draft"), "{refusal}");
+
+    cluster.run("restore safe --dir newer --store store.toml").ok();
+    cluster.run(&format!("{up} newer")).ok();
+    let read = format!(
+        "unset TRUNKLINE_URL TRUNKLINE_TOKEN TRUNKLINE_CA
+        TRUNKLINE_CONFIG=newer/client.toml trunkline cat a --at {version}"
+    );
+    assert_eq!(cluster.shell(&read).ok(), "only in the draft");
 }

@@ -139,6 +139,29 @@ fn the_audit_stream_outlives_an_overtaking_reader_and_takes_nothing_from_a_kille
         .ok();
 }
 
+#[test]
+fn a_result_on_a_candidate_that_is_replaced_during_the_run_is_restored() {
+    let cluster = upgraded(Cluster::small());
+    let policy = "approvals = 0\nqueue = true\n[check.test]\nby = 'ci'\n[check.lint]\nby = 'ci'\n";
+    cluster.land("Policy", &[("POLICY", policy)]);
+    let (admin, ci) = (Person::admin(&cluster), Person::named(&cluster, "ci"));
+    let version = admin.save("fix", &[("fix", "1")]);
+    ["test", "lint"].iter().for_each(|name| drop(ci.check("fix", name, &version, true).ok()));
+    admin.land_with("other", &[("other", "1")], json!({"override": "A test"})).ok();
+    admin.act("fix", "submit", json!({"wait": true}));
+    let candidate = at_rest(&admin, "fix")["queue"]["candidate"].clone();
+    let mut runs = 1..;
+    back_up_while(&cluster, || {
+        let link = format!("https://ci.example/{}", runs.next().unwrap());
+        let result = json!({"name": "lint", "at": candidate, "passed": true, "link": link});
+        ci.act("fix", "check", result).ok();
+    });
+
+    let cluster = destroy_and_restore(cluster, "safe");
+    let draft = Person::admin(&cluster).draft("fix");
+    assert_eq!(draft["checks"][2]["at"], candidate, "{draft}");
+}
+
 const DRAFTS: [&str; 4] = ["a", "b", "c", "d"];
 
 /// Waits until the queue has nothing left to do for a draft, and gives the draft.

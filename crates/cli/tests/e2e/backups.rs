@@ -400,7 +400,8 @@ fn a_backup_that_stops_while_it_copies_drafts_holds_no_land_without_its_event() 
     let script = "trunkline backup ../safe; trunkline checkout ../other
         (cd ../other; printf other > b; trunkline draft save -m Other); trunkline submit d1";
     cluster.shell(&format!("{SAVE_A_DRAFT}; {script}")).ok();
-    // The content of the second draft cannot be written where a folder is.
+    // Nothing can be written where a folder is. The probe fails too, so this counts as an outage.
+    fs::create_dir(cluster.path("safe/write-probe")).unwrap();
     let obstacle = cluster.path(&format!("safe/staging/0/{}", first_object("other")));
     fs::create_dir(&obstacle).unwrap();
     assert_ne!(cluster.run("backup safe").code(), 0);

@@ -8,6 +8,7 @@ use crate::harness::{Cluster, hide_mounts_from_other_tests, needs, wait_until};
 
 const MOUNT: &str = "mount --bind volume cluster/blobs";
 const UNMOUNT: &str = "umount -l cluster/blobs";
+const LIST_NOTES: &str = "grep -l cluster/blobs cluster/*/data/store-volume-????????????????";
 
 fn key_of(text: &str) -> String {
     BlobStore::key(pack_content(text.as_bytes(), Mode::File).1[0].id())
@@ -26,6 +27,12 @@ fn wait_until_dropped(cluster: &Cluster, seq: u64) {
     cluster.wait_until_stored(seq);
     wait_until("the content is dropped", || {
         cluster.total("replica", "trunkline_retained_bytes") == 0
+    });
+}
+
+fn wait_until_all_have_noted_the_volume(cluster: &Cluster) {
+    wait_until("each replica has noted the volume", || {
+        cluster.shell(LIST_NOTES).stdout().lines().count() == 3
     });
 }
 
@@ -66,10 +73,7 @@ fn an_old_copy_with_the_newest_seal_takes_neither_a_land_nor_a_repair() {
     cluster.shell(MOUNT).ok();
     cluster.restart();
     wait_until_dropped(&cluster, cluster.land("On the volume", &[("b", "two")]));
-    let list_notes = "grep -l cluster/blobs cluster/*/data/store-volume-????????????????";
-    wait_until("each replica has noted the volume", || {
-        cluster.shell(list_notes).stdout().lines().count() == 3
-    });
+    wait_until_all_have_noted_the_volume(&cluster);
     let copy_seals = "cp volume/founders/seal-* cluster/blobs/founders";
     cluster.shell(&format!("trunkline backup backup; {UNMOUNT}; {copy_seals}")).ok();
     let seq = cluster.land("While it is away", &[("c", "three")]);
@@ -100,4 +104,36 @@ fn a_copy_from_before_a_land_on_a_branch_is_refused_once_that_content_is_dropped
     cluster.shell("mv cluster/blobs away; mv copy cluster/blobs").ok();
     let repair = cluster.run("restore backup --dir scratch --store cluster/cluster.toml");
     assert!(repair.code() == 1 && repair.to_string().contains("an older copy"), "{repair}");
+}
+
+#[test]
+fn a_folder_that_replaces_a_lost_volume_is_used_by_every_replica_until_a_new_volume_covers_it() {
+    if !needs::root() {
+        return;
+    }
+    let cluster = copied_cluster(3);
+    let start_on_the_volume = || {
+        cluster.shell(MOUNT).ok();
+        cluster.restart();
+        wait_until_all_have_noted_the_volume(&cluster);
+    };
+    let refusals =
+        || cluster.run("cluster status").to_string().matches("cannot read a blob").count();
+    start_on_the_volume();
+    cluster.stop("replica-3", Signal::TERM);
+    cluster.shell(&format!("{UNMOUNT}; mv cluster/blobs old; mv volume lost")).ok();
+    // The records of the log spare the later restart a `cluster rewrite-record`.
+    cluster.shell("mkdir -p new/founders; cp -a lost/positions new; mv new cluster/blobs").ok();
+    wait_until_dropped(&cluster, cluster.land("Anew", &[("b", "two")]));
+    cluster.restart();
+    wait_until("every replica has accepted the folder", || {
+        cluster.shell(LIST_NOTES).stdout().is_empty() && refusals() == 0
+    });
+
+    cluster.shell("trunkline down --dir cluster; cp -a cluster/blobs volume").ok();
+    start_on_the_volume();
+    cluster.shell(&format!("{UNMOUNT}; cp volume/founders/seal-* cluster/blobs/founders")).ok();
+    wait_until("the folder is refused", || {
+        cluster.run("cluster status").to_string().contains("none is mounted there now")
+    });
 }

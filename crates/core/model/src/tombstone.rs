@@ -49,8 +49,7 @@ impl Tombstone {
     /// again, and the record can take chunks that no file needs any longer.
     #[must_use]
     pub fn into_repetition(self, earlier_count: u64) -> Tombstone {
-        let named = crate::codec::encode(&(self.content, earlier_count));
-        let content = ContentId(blake3::derive_key("trunkline repeated purge", &named));
+        let content = repetition_id(self.content, earlier_count);
         Tombstone { content, repeats: Some(self.content), ..self }
     }
 
@@ -91,6 +90,11 @@ impl Tombstone {
 }
 
 const REKEYING: &str = "trunkline rekeying waiver";
+
+fn repetition_id(purged: ContentId, earlier_count: u64) -> ContentId {
+    let named = crate::codec::encode(&(purged, earlier_count));
+    ContentId(blake3::derive_key("trunkline repeated purge", &named))
+}
 
 fn waiver_id(kind: &str, waived: ContentId, chunks: &[ObjectId]) -> ContentId {
     ContentId(blake3::derive_key(kind, &crate::codec::encode(&(waived, chunks))))
@@ -154,6 +158,38 @@ impl Tombstones {
     /// Whether this set has every content of `other`.
     pub fn includes(&self, other: &Tombstones) -> bool {
         other.by_content.keys().all(|content| self.by_content.contains_key(content))
+    }
+
+    /// The same records, with those fields from `other` that release 0.2.0 drops when it passes one on.
+    #[must_use]
+    pub fn completed_from(&self, other: &Tombstones) -> Tombstones {
+        let complete = |mut record: Tombstone| {
+            // Another cluster's purge of the same content may have kept other chunks.
+            if let Some(same) = other.get(record.content).filter(|it| it.chunks == record.chunks) {
+                record.kept_chunks = record.kept_chunks.or_else(|| same.kept_chunks.clone());
+                record.repeats = record.repeats.or(same.repeats);
+            }
+            record
+        };
+        self.iter().cloned().map(complete).collect()
+    }
+
+    /// The same records, with [`Tombstone::repeats`] worked out from the hash wherever it was dropped.
+    #[must_use]
+    pub fn with_repetitions_recognised(&self) -> Tombstones {
+        let recognise = |mut record: Tombstone| {
+            // Nearly every first purge has a Git id, so few records cost a search.
+            if record.repeats.or(record.waives).is_none() && record.git_blob.is_none() {
+                let mut firsts = Vec::from_iter(self.iter());
+                firsts.sort_by_key(|first| first.path != record.path);
+                record.repeats = firsts.into_iter().map(|first| first.content).find(|first| {
+                    (1..self.len() as u64)
+                        .any(|count| repetition_id(*first, count) == record.content)
+                });
+            }
+            record
+        };
+        self.iter().cloned().map(recognise).collect()
     }
 
     /// The tombstones of both sets.

@@ -552,6 +552,10 @@ pub struct VoidedEvents {
     /// Where the log stood after the page was read. Release 0.2.0 leaves it out.
     #[n(3)]
     pub position: Option<LogPosition>,
+    /// The serial of each name's newest revocation at that position, sorted. Revocations need not reach
+    /// the log in the order of their serials. Release 0.2.0 leaves it out.
+    #[n(4)]
+    pub revocation_serials: Option<Vec<u64>>,
 }
 
 /// The counters of the replicated state after one entry of the log. A backup ends at such a position.

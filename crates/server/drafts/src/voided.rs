@@ -45,8 +45,10 @@ pub async fn voided_events(
                 break;
             }
         }
-        let last_revocation =
-            revocations(live).map_err(disk_error)?.into_values().max().unwrap_or(0);
+        let mut serials = Vec::from_iter(revocations(live).map_err(disk_error)?.into_values());
+        serials.sort_unstable();
+        let last_revocation = serials.last().copied().unwrap_or(0);
+        page.revocation_serials = Some(serials);
         page.position =
             Some(position_of(&StateInfo::read(live).map_err(disk_error)?, last_revocation));
         Ok(page)

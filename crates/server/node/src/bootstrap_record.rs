@@ -46,8 +46,7 @@ impl BootstrapRecord {
     /// Fails unless the first blob store is the one that a restore has filled for this state. It could be an
     /// older copy, or a volume that was mounted only after the restore had written beneath it.
     pub(crate) async fn check_restored(&self, state: StateInfo) -> Result<(), ReplicaError> {
-        let receipt =
-            restore_receipt(state.head_id, state.releases().event_count, state.last_draft_event());
+        let receipt = receipt_of(&state);
         patiently(|| self.stores[0].get_named(&receipt))
             .await?
             .map(drop)
@@ -55,27 +54,35 @@ impl BootstrapRecord {
     }
 
     /// Claims the blob stores, so that no other cluster deletes what this one needs. `restored` holds the
-    /// tombstones of a restored history. This fails if a content has been purged since that restore.
+    /// state and the tombstones of a restored history. This fails if another cluster has purged a content
+    /// since that restore, or has deleted one as expired.
     pub(crate) async fn claim(
         &self,
         trunk: TrunkId,
-        restored: Option<Tombstones>,
+        restored: Option<(StateInfo, Tombstones)>,
     ) -> Result<(), ReplicaError> {
         // The first member has claimed the store, so a later member has missed no purge.
         let founded = patiently(|| self.stores[0].list_named(FOUNDERS)).await?;
         let mut restored = restored.filter(|_| !founded.contains(&trunk.to_string()));
         for store in &self.stores {
-            if let Some(restored) = &restored {
+            if let Some((_, restored)) = &restored {
                 // With a claim but no copies, this trunk would seem to need the purged contents.
                 let copies = StoredRevocations::new(store.clone(), trunk);
                 patiently(|| copies.put_tombstones(restored)).await?;
             }
             let others = patiently(|| store.claim(trunk)).await?;
             // A restore fills only the first store.
-            if restored.take().is_some_and(|own| !own.includes(&agreed_tombstones(&others))) {
-                patiently(|| store.withdraw_claim(trunk)).await?;
-                return Err(ReplicaError::PurgedSinceRestore);
-            }
+            let Some((state, own)) = restored.take() else { continue };
+            let receipt = receipt_of(&state);
+            let refusal = if !own.includes(&agreed_tombstones(&others)) {
+                ReplicaError::PurgedSinceRestore
+            } else if !patiently(|| store.has_staged_list(&receipt, state.week())).await? {
+                ReplicaError::CollectedSinceRestore
+            } else {
+                continue;
+            };
+            patiently(|| store.withdraw_claim(trunk)).await?;
+            return Err(refusal);
         }
         Ok(())
     }
@@ -86,6 +93,10 @@ impl BootstrapRecord {
         }
         Ok(())
     }
+}
+
+fn receipt_of(state: &StateInfo) -> String {
+    restore_receipt(state.head_id, state.releases().event_count, state.last_draft_event())
 }
 
 /// A folder without the notes may be a bare mount point. What was stored there would go out of sight

@@ -145,6 +145,12 @@ pub enum ReplicaError {
          `trunkline restore` again, into a new folder"
     )]
     PurgedSinceRestore,
+    /// The restored history has a draft whose contents have left the blob store since.
+    #[error(
+        "another cluster of the blob store has deleted the contents of a draft since this history was \
+         restored; run `trunkline restore` again, into a new folder"
+    )]
+    CollectedSinceRestore,
     /// The blob store's configuration is wrong, or the store does not answer during a bootstrap.
     #[error(transparent)]
     Store(#[from] trunkline_store::Error),
@@ -188,7 +194,7 @@ pub async fn create_replica(
     if is_restored {
         record.check_restored(state.info()).await?;
     }
-    record.claim(trunk_id, is_restored.then(|| state.tombstones())).await?;
+    record.claim(trunk_id, is_restored.then(|| (state.info(), state.tombstones()))).await?;
     // Late, so that a restore which is cut short can be repeated: without a log the disk is empty.
     record.write().await?;
     let log = DiskLog::new(config.data_dir.join("log"));

@@ -21,6 +21,7 @@ mod garbage;
 mod maintenance;
 mod mirror;
 mod read_back;
+mod scrub;
 mod seals;
 mod service;
 mod state;

@@ -284,7 +284,7 @@ async fn copy_objects_until_equal(replica: &Replica, pair: &Pair) {
     }
 }
 
-fn sections(replica: &Replica) -> Vec<Section> {
+pub(crate) fn sections(replica: &Replica) -> Vec<Section> {
     let staging = replica.state.info().open_weeks().map(Section::Staging);
     (0..=u8::MAX).map(Section::Permanent).chain(staging).collect()
 }

@@ -11,7 +11,7 @@ use std::fmt::Display;
 use std::io;
 use std::time::Duration;
 
-use futures::future::{join_all, ready, try_join5};
+use futures::future::{join, join_all, ready, try_join5};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metrics::counter;
@@ -29,7 +29,7 @@ use trunkline_store::Area;
 
 use crate::service::{Replica, stage_overflow, stored_revocations};
 use crate::state::LiveState;
-use crate::{mirror, read_back, seals};
+use crate::{mirror, read_back, scrub, seals};
 
 /// Puts are started in groups of up to this size, `at_once` ahead of the oldest that has not finished.
 #[derive(Clone, Copy)]
@@ -82,7 +82,7 @@ pub(crate) async fn keep_storing(replica: Replica) {
                 store_uploads(&replica),
                 read_back::keep_releasing(&replica, &sealer),
                 sealer.keep_sealing(&replica).map(Ok),
-                mirror::keep_matching(&replica).boxed().map(Ok),
+                join(mirror::keep_matching(&replica), scrub::keep_scrubbing(&replica)).boxed().map(Ok),
             ) => {
                 tracing::warn!(%cause, "write-behind cannot read the state; trying again");
                 sleep(RETRY_PAUSE).await;

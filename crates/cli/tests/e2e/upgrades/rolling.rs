@@ -219,6 +219,28 @@ fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones(
 }
 
 #[test]
+fn a_backup_by_an_old_job_keeps_a_repeated_purge_and_a_new_job_adds_the_kept_chunks() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let mut cluster = new.start_cluster("--replicas 1 --caches 1");
+    crate::review::evidence::wait_for_strict_rules(&cluster);
+    let leak = "trunkline checkout work --method plain; cd work; (seq 900000; echo secret) > large
+        trunkline land -m Leak; seq 900000 > large; trunkline land -m Clean";
+    new.shell(&cluster, leak);
+    let [first, _] = [(); 2].map(|()| cluster.purge("large", 1));
+    old.shell(&cluster, "trunkline backup by-old; cp -r by-old by-both");
+    new.shell(&cluster, "trunkline backup by-both");
+    for place in ["by-old", "by-both"] {
+        cluster = crate::backups::destroy_and_restore(cluster, place);
+        assert_eq!(
+            cluster.run("purge status --json").json()["purges"].as_array().unwrap().len(),
+            1
+        );
+    }
+    crate::review::evidence::wait_for_strict_rules(&cluster);
+    assert_eq!(cluster.purge("large", 1), first);
+}
+
+#[test]
 fn a_delegated_token_that_was_revoked_before_the_upgrade_backs_no_draft() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
     let cluster = old.start_cluster("--replicas 1 --caches 1");

@@ -477,8 +477,12 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 revocations_version: 2,
                 events: Vec::new(),
                 next: Some(ChangeId::new("a").unwrap()),
-                position: None,
+                ..Default::default()
             },
+        ),
+        message(
+            "VoidedEvents with serials",
+            VoidedEvents { revocation_serials: Some(vec![1, 2]), ..Default::default() },
         ),
         message(
             "VoidedEvents with a position",

@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Error;
 
@@ -34,11 +36,12 @@ impl CircuitBreaker {
         }
     }
 
-    /// Runs a read unless the store is unresponsive. The read that detects this continues as the
-    /// probe.
+    /// Runs a read unless the store is unresponsive. The read that detects this continues as one
+    /// probe. `other_read` is a second probe, because perhaps only the first read's key hangs.
     pub(super) async fn guard<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl Future<Output = Result<T, Error>> + Send + 'static,
+        other_read: impl FnOnce() -> BoxFuture<'static, bool>,
     ) -> Result<T, Error> {
         if !self.is_probing.load(Ordering::Relaxed) {
             let mut read = Box::pin(self.clone().timed(read));
@@ -48,7 +51,7 @@ impl CircuitBreaker {
                     *self.last_answer.lock() = Instant::now();
                     return answer;
                 }
-                () = self.until_unresponsive() => self.probe_with(read),
+                () = self.until_unresponsive() => self.probe_with(read, other_read()),
             }
         }
         let patience = *self.patience.lock();
@@ -79,12 +82,24 @@ impl CircuitBreaker {
         }
     }
 
-    fn probe_with(self: &Arc<Self>, read: impl Future + Send + 'static) {
+    fn probe_with(
+        self: &Arc<Self>,
+        read: impl Future + Send + 'static,
+        other_read: BoxFuture<'static, bool>,
+    ) {
         if !self.is_probing.swap(true, Ordering::Relaxed) {
             let circuit_breaker = self.clone();
             tokio::spawn(async move {
-                read.await;
+                let mut read = Box::pin(read.map(drop));
+                // A store that is slow for every key needs the patience that the first probe measures.
+                let is_alone = tokio::select! {
+                    () = &mut read => false,
+                    Ok(true) = timeout(UNRESPONSIVE_AFTER, other_read) => true,
+                };
                 circuit_breaker.is_probing.store(false, Ordering::Relaxed);
+                if is_alone {
+                    read.await;
+                }
             });
         }
     }
@@ -92,6 +107,8 @@ impl CircuitBreaker {
 
 #[cfg(test)]
 mod tests {
+    use std::future::{pending, ready};
+
     use tokio::time::sleep;
 
     use super::*;
@@ -104,7 +121,7 @@ mod tests {
                 sleep(Duration::from_secs(seconds)).await;
                 Ok(())
             };
-            circuit_breaker.guard(read).await.is_ok()
+            circuit_breaker.guard(read, || pending().boxed()).await.is_ok()
         };
         assert!(!read_taking(4).await);
         sleep(Duration::from_secs(2)).await;
@@ -113,5 +130,13 @@ mod tests {
         let began = Instant::now();
         assert!(!read_taking(600).await);
         assert_eq!(began.elapsed(), UNRESPONSIVE_AFTER);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_key_that_hangs_fails_no_read_of_another() {
+        let (circuit_breaker, other) = (Arc::new(CircuitBreaker::new()), || ready(true).boxed());
+        assert!(circuit_breaker.guard::<()>(pending(), other).await.is_err());
+        sleep(Duration::from_millis(1)).await;
+        assert!(circuit_breaker.guard(ready(Ok(())), other).await.is_ok());
     }
 }

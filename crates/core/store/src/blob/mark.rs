@@ -15,7 +15,7 @@ use trunkline_protocol::Seal;
 
 use super::folder::Folder;
 use super::partners::id_note;
-use super::volume::Volume;
+use super::volume::{Volume, made_anew_name};
 use super::{BlobStore, Error, FOUNDERS};
 
 /// What a folder must hold in order to be used. The default requires nothing.
@@ -136,6 +136,10 @@ impl BlobStore {
             self.require_seal(trunk, previous);
         }
         for store in self.each().into_iter().filter(BlobStore::is_folder) {
+            // A replica that is down now will never see the empty subfolder.
+            if store.list_named(FOUNDERS).await?.is_empty() {
+                store.put_named(&made_anew_name(number), Bytes::new()).await?;
+            }
             store
                 .put_named(&format!("{FOUNDERS}/{}", seal_name(trunk, number)), Bytes::new())
                 .await?;

@@ -28,6 +28,7 @@ mod read;
 mod repair;
 mod revocations;
 mod single;
+mod staged_list;
 mod staging;
 mod transfer;
 mod upload_budget;
@@ -38,7 +39,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::ObjectStore;
-use trunkline_model::{DamagedObject, Object, ObjectId};
+use trunkline_model::{DamagedObject, Object};
 
 pub use config::{Config, S3Config};
 use folder::Folder;
@@ -48,6 +49,7 @@ use pair::Member;
 pub use read::ReadResult;
 pub use revocations::StoredRevocations;
 use single::SingleStore;
+pub use staged_list::StagedList;
 
 /// The prefix of the records that bootstrapping a trunk leaves in its blob store.
 pub const FOUNDERS: &str = "founders";
@@ -73,13 +75,6 @@ impl Error {
     /// Whether a node's answer comes from [`Self::Damaged`]. Release 0.2.0 tells that only by its words.
     pub fn reports_damage(answer: &trunkline_protocol::Error) -> bool {
         answer.message.contains("in the blob store, object ")
-    }
-
-    /// Whether a node's answer says that a disk has failed to read this object, or that a bucket has
-    /// denied it. A timeout or a request to slow down is neither.
-    pub fn reports_refusal(answer: &trunkline_protocol::Error, id: ObjectId) -> bool {
-        let says = |words: &str| answer.message.contains(words);
-        says(&id.to_string()) && (says("unavailable (cannot read ") || says("403 Forbidden"))
     }
 }
 
@@ -195,6 +190,11 @@ impl BlobStore {
     /// value changes may go back to any earlier value.
     pub async fn put_named(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         self.write(|store| store.put_named(name, bytes.clone())).await
+    }
+
+    /// Whether the store takes a value of this size now, under a name that nothing else uses.
+    pub async fn takes_write_of(&self, bytes: usize) -> bool {
+        self.put_named("write-probe", vec![0; bytes].into()).await.is_ok()
     }
 
     /// The names of the values and subfolders directly inside a folder, without the folder's name.

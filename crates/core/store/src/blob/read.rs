@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -100,8 +100,12 @@ impl SingleStore {
             let read = |(id, keys): (ObjectId, Vec<String>)| async move {
                 for key in keys {
                     let read = self.clone().read_remote(key);
+                    let other_read = || {
+                        let read = self.clone().read_remote(BlobStore::key(ObjectId([0; 32])));
+                        read.map(|answer| answer.is_ok()).boxed()
+                    };
                     let found = match &self.circuit_breaker {
-                        Some(circuit_breaker) => circuit_breaker.guard(read).await,
+                        Some(circuit_breaker) => circuit_breaker.guard(read, other_read).await,
                         None => read.await,
                     };
                     match found {

@@ -4,6 +4,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use futures::future::ok;
+use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{Tombstone, Tombstones, TrunkId};
 use trunkline_protocol::Revocations;
 
@@ -121,11 +123,17 @@ impl StoredRevocations {
         self.read_listed(&keys, known).await
     }
 
-    /// The names in the stored revocations whose serials are above `serial`.
-    pub async fn names_revoked_after(mut self, serial: u64) -> Result<Vec<String>, Error> {
-        let mut keys = self.store.list_named(&self.folder).await?;
-        keys.retain(|key| key.parse().is_ok_and(|through: u64| through > serial));
-        Ok(self.read_listed(&keys, &Revocations::default()).await?.0.into_keys().collect())
+    /// The revoked name in each copy, by its serial.
+    pub async fn read_all(&self) -> Result<BTreeMap<u64, String>, Error> {
+        let keys = self.store.list_named(&self.folder).await?;
+        let read = |serial| async move { Ok(self.read_name(serial).await?.map(|it| (serial, it))) };
+        let reads = stream::iter(keys.into_iter().filter_map(|key| key.parse().ok())).map(read);
+        reads.buffered(self.store.reads_max()).try_filter_map(ok).try_collect().await
+    }
+
+    async fn read_name(&self, serial: u64) -> Result<Option<String>, Error> {
+        let copy = self.store.get_named(&format!("{}/{serial}", self.folder)).await?;
+        Ok(copy.map(|name| String::from_utf8_lossy(&name).into_owned()))
     }
 
     async fn read_listed(
@@ -139,8 +147,7 @@ impl StoredRevocations {
         // The newest come first, because the older ones are mostly covered by `known`.
         serials.sort_by_key(|serial| std::cmp::Reverse(*serial));
         for through in serials {
-            if let Some(name) = self.store.get_named(&format!("{}/{through}", self.folder)).await? {
-                let name = String::from_utf8_lossy(&name).into_owned();
+            if let Some(name) = self.read_name(through).await? {
                 let highest = self.missing.0.entry(name).or_default();
                 *highest = through.max(*highest);
                 self.read_serials.insert(through);

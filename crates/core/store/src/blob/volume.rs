@@ -4,7 +4,7 @@
 //!
 //! - A replica that finds the store on a volume leaves a *label* there, an empty file with a random name.
 //!   It notes the label and the mount point in its data folder. While nothing is mounted at that point,
-//!   it refuses a folder that lacks the label.
+//!   it refuses a folder that lacks the label, unless an operator has made the store anew since then.
 //! - A replica holds its folder open. If a volume with a copy of the store is mounted over it, the replica
 //!   can still read the covered folder, and gives the volume every file that it lacks.
 //!
@@ -27,6 +27,9 @@ use super::single::SingleStore;
 use super::{BlobStore, Error, FOUNDERS, keys};
 
 const LABELS: &str = "volumes";
+/// How the name of a file among the labels begins that says that the store was made anew. The number of
+/// the new folder's first seal follows.
+const MADE_ANEW: &str = "made-anew-";
 
 /// What a replica knows about the volume of one folder.
 #[derive(Default)]
@@ -45,6 +48,28 @@ struct Note {
     mount_point: PathBuf,
 }
 
+impl Note {
+    /// What [`made_anew_at`] gave when the label was written. It follows a dash in the label.
+    fn made_anew_at(&self) -> u64 {
+        self.label.split_once('-').and_then(|(_, seal)| seal.parse().ok()).unwrap_or(0)
+    }
+}
+
+/// The name of the file that says that this seal is the first in a folder which an operator has made anew.
+pub(super) fn made_anew_name(seal: u64) -> String {
+    format!("{LABELS}/{MADE_ANEW}{seal}")
+}
+
+/// The first seal since the store was last made anew, or 0.
+fn made_anew_at(folder: &Path) -> io::Result<u64> {
+    let mut newest = None;
+    for entry in if_present(fs::read_dir(folder.join(LABELS)))?.into_iter().flatten() {
+        let name = entry?.file_name();
+        newest = newest.max(name.to_str().and_then(|it| it.strip_prefix(MADE_ANEW)?.parse().ok()));
+    }
+    Ok(newest.unwrap_or(0))
+}
+
 impl Volume {
     /// Fails if this is what lies beneath the store's volume.
     pub(super) fn check(&self, folder: &Path) -> io::Result<()> {
@@ -54,6 +79,7 @@ impl Volume {
         if label.try_exists()?
             || mount_point_of(folder)?.starts_with(&note.mount_point)
             || fs::read_dir(folder.join(FOUNDERS))?.next().is_none()
+            || made_anew_at(folder)? > note.made_anew_at()
         {
             return Ok(());
         }
@@ -126,14 +152,17 @@ impl Volume {
     }
 
     fn label(&self, folder: &Path, mount_point: &Path) -> io::Result<()> {
+        let made_anew_at = made_anew_at(folder)?;
         let is_noted = match self.note(folder)? {
             Some(note) => {
-                note.mount_point == mount_point && folder.join(&note.label).try_exists()?
+                note.mount_point == mount_point
+                    && note.made_anew_at() == made_anew_at
+                    && folder.join(&note.label).try_exists()?
             }
             None => mount_point.parent().is_none(),
         };
         let Some(file) = self.note_file(folder).filter(|_| !is_noted) else { return Ok(()) };
-        let label = format!("{LABELS}/{:016x}", rand::random::<u64>());
+        let label = format!("{LABELS}/{:016x}-{made_anew_at}", rand::random::<u64>());
         write_named(folder, Path::new(&label), b"")?;
         // If the volume has just gone, the label may be beneath it.
         if mount_point_of(folder)? == mount_point {

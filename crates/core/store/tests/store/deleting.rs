@@ -1,10 +1,14 @@
 //! No deletion takes a key that anybody needs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
 use trunkline_model::{ContentId, ObjectId, Tombstone, Tombstones, TrunkId};
 use trunkline_store::{BlobStore, Section, StoredRevocations, agreed_tombstones};
 
@@ -90,4 +94,37 @@ async fn a_waived_chunk_under_its_first_key_is_found_and_then_survives_a_late_er
         connect().delete_purged(&Tombstones::from_iter([purge])).await.unwrap();
         assert!(store.get(id).await.unwrap().is_some());
     }
+}
+
+/// Each request takes 10 ms, so the claim begins between any two requests of the erasure, and the reverse.
+#[tokio::test(start_paused = true)]
+async fn a_trunk_that_claims_during_an_erasure_sees_the_purge_or_keeps_the_content() {
+    let ([old, new], id) = ([1, 2].map(|byte| TrunkId([byte; 16])), object(1).id());
+    let purge = Tombstone { content: ContentId(id.0), ..purge_of(0, Vec::new()) };
+    let (purged, mut outcomes) = (Tombstones::from_iter([purge]), BTreeSet::new());
+    for claim_at_ms in (0..600).step_by(5) {
+        let time = Duration::from_millis(10);
+        let config = ThrottleConfig {
+            wait_get_per_call: time,
+            wait_put_per_call: time,
+            wait_delete_per_call: time,
+            wait_list_with_delimiter_per_call: time,
+            ..ThrottleConfig::default()
+        };
+        let bucket = Arc::new(ThrottledStore::new(InMemory::new(), config));
+        let [first, second] = [(); 2].map(|()| BlobStore::behind(vec![bucket.clone()]));
+        first.claim(old).await.unwrap();
+        first.put(&object(1)).await.unwrap();
+        let erase = async {
+            sleep(Duration::from_millis(200)).await;
+            StoredRevocations::new(first, old).erase(&purged).await
+        };
+        let claim = async {
+            sleep(Duration::from_millis(claim_at_ms)).await;
+            agreed_tombstones(&second.claim(new).await.unwrap()).covers(id)
+        };
+        let (_, sees_purge) = tokio::join!(erase, claim);
+        outcomes.insert((sees_purge, second.get(id).await.unwrap().is_some()));
+    }
+    assert_eq!(outcomes, [(false, true), (true, true), (true, false)].into());
 }

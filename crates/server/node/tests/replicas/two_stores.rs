@@ -286,3 +286,27 @@ async fn a_horizon_names_no_batch_that_is_still_to_be_read_back() {
     };
     assert_eq!(until(async || horizon()).await, "1");
 }
+
+#[tokio::test]
+async fn a_copy_that_is_damaged_later_is_repaired_although_nobody_reads_it() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    let stores = [cluster.store_folder().to_owned(), add_second_store(&mut cluster).await];
+    let mut copies = Vec::new();
+    for (store, name) in stores.iter().zip(["first", "second"]) {
+        let landed = land(&cluster, name).await;
+        let staged = stage(&cluster, &format!("{name}-draft")).await.1;
+        for (id, key) in [(landed, BlobStore::key(landed)), (staged, format!("staging/0/{staged}"))]
+        {
+            wait_until_dropped(&cluster, id).await;
+            let path = store.join(key);
+            copies.push((until(async || fs::read(&path).ok()).await, path));
+        }
+    }
+    cluster.stop_all().await;
+    copies.iter().for_each(|(_, path)| fs::write(path, "damage").unwrap());
+    cluster.configs.iter_mut().for_each(|config| config.limits.week_s = 8);
+    cluster.start_all().await;
+    for (intact, path) in copies {
+        until(async || fs::read(&path).ok().filter(|now| *now == intact)).await;
+    }
+}
