@@ -110,8 +110,18 @@ impl Grant {
 
     /// Whether a land by this token may touch `path`.
     pub fn may_touch(&self, path: &RepoPath) -> bool {
-        self.role >= Role::Land
-            && (self.paths.is_empty() || self.paths.iter().any(|prefix| prefix.covers(path)))
+        // Release 0.2.0 made tokens with an empty path, as from a variable that was not set.
+        let allows = |prefix: &RepoPath| !prefix.is_root() && prefix.covers(path);
+        self.role >= Role::Land && (self.paths.is_empty() || self.paths.iter().any(allows))
+    }
+
+    /// The token's paths, for a message that says what it is limited to.
+    pub fn describe_paths(&self) -> String {
+        let mistake = match self.paths.iter().any(RepoPath::is_root) {
+            true => " (an empty `--path` allows nothing, so ask for a new token)",
+            false => "",
+        };
+        format!("{:?}{mistake}", self.paths)
     }
 }
 
@@ -137,6 +147,8 @@ pub struct Caller {
 impl Caller {
     /// The log never counts this far within a trunk, and JSON tools keep such numbers exact.
     pub const RANDOM_SERIALS: Range<u64> = 1 << 51..1 << 52;
+    /// See [`Self::waiting_submit_expiry`].
+    pub const WAITING_SUBMIT_GRACE_S: i64 = 7 * 24 * 3600;
 
     /// The serial number that users see, and that `token revoke --serial` takes.
     pub fn own_serial(&self) -> u64 {
@@ -145,10 +157,10 @@ impl Caller {
 
     /// The last second in which a submit that the caller has left waiting may land.
     ///
-    /// A token from a sign-in is short by design, and a review may take days. But the provider may have
-    /// removed the account meanwhile, so the submit outlasts such a token only by a week.
+    /// A token from a sign-in is short by design, and a review may take days. So the submit outlasts such
+    /// a token by a week, in which it lands only if the provider still vouches for the person.
     pub fn waiting_submit_expiry(&self) -> Timestamp {
-        let grace_s = if self.random_serial.is_some() { 7 * 24 * 3600 } else { 0 };
+        let grace_s = if self.random_serial.is_some() { Self::WAITING_SUBMIT_GRACE_S } else { 0 };
         Timestamp(self.expires.0.saturating_add(grace_s))
     }
 
@@ -572,6 +584,15 @@ pub enum AdminReply {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_empty_path_in_an_old_token_allows_nothing() {
+        let paths = vec![RepoPath::root(), "team".parse().unwrap()];
+        let grant = Grant { name: "ada".into(), role: Role::Admin, paths, acts_for: None };
+        let may_touch = |path: &str| grant.may_touch(&path.parse().unwrap());
+        assert!(may_touch("team/a") && !may_touch("billing/a") && !grant.is_full_admin());
+        assert!(grant.describe_paths().contains("ask for a new token"));
+    }
 
     #[test]
     fn a_waiting_submit_outlasts_only_a_sign_in_and_only_by_a_week() {

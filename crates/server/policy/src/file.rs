@@ -149,6 +149,10 @@ impl Policy {
             .chain(self.check.values().map(|check| &check.by))
     }
 
+    pub(crate) fn uses_group(&self, group: &str) -> bool {
+        self.names().any(|name| name.strip_prefix('@') == Some(group))
+    }
+
     fn check_form(&self, is_root: bool) -> Result<(), String> {
         if !is_root && !self.groups.is_empty() {
             return Err("only the root's POLICY may define `[groups]`".into());

@@ -32,6 +32,7 @@ mod refused_content;
 mod release_owners;
 mod rules;
 mod set;
+mod stored_mistakes;
 
 pub use content_pattern::ContentPattern;
 pub use file::{InvalidPolicy, Policy, is_misnamed_policy, policy_folder, simplified_name};

@@ -87,6 +87,10 @@ pub enum Standing {
 /// A need without its paths. Files with equal lacks share one need.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Lack<'a> {
+    MendedPolicy {
+        folder: &'a RepoPath,
+        mistake: &'a str,
+    },
     /// No owners means that anyone may approve.
     Approvals {
         missing: u32,
@@ -152,6 +156,12 @@ impl<'a> Governed<'a> {
         for rule in self.rules_in_use() {
             if lacks.is_full() {
                 break;
+            }
+            for file in self.chain_of_files(rule) {
+                if let Some(mistake) = self.policies.mistake_in(file) {
+                    let lack = Lack::MendedPolicy { folder: &file.folder, mistake };
+                    lacks.add(lack, rule.files().map(|file| &file.path));
+                }
             }
             if let Some(bytes_max) = self.file_bytes_max(rule) {
                 let large = rule.own_files.iter().filter(|file| file.size > Some(bytes_max));
@@ -349,6 +359,11 @@ impl<'a> Governed<'a> {
             }
             Lack::SmallerFile { bytes_max } => {
                 need(NeedKind::SmallerFile, &format!("to stay within {bytes_max} bytes a file"))
+            }
+            Lack::MendedPolicy { folder, mistake } => {
+                let separator = if folder.is_root() { "" } else { "/" };
+                let what = format!("an administrator to mend {folder}{separator}POLICY: {mistake}");
+                need(NeedKind::Approval, &what)
             }
             Lack::ShallowerPath => need(
                 NeedKind::Approval,

@@ -1,11 +1,12 @@
-//! The rules that only a new `POLICY` file must meet. A file that has landed stays in force without them.
+//! The rules that only a new `POLICY` file must meet. A file that has landed still parses without them,
+//! and [stops lands](crate::stored_mistakes) only if it guards less than it says.
 
 use crate::Policy;
 use crate::limits::{CONTENT_PATTERN_BYTES_MAX, UNICODE_CLASSES_MAX};
 
 pub(crate) fn check(policy: &Policy) -> Result<(), String> {
     check_group_names(policy)?;
-    check_file_patterns(policy)?;
+    check_file_patterns(policy, |_| true)?;
     check_content_patterns(policy)
 }
 
@@ -15,19 +16,25 @@ fn check_group_names(policy: &Policy) -> Result<(), String> {
         let alone = toml::Table::from_iter([(name.to_owned(), toml::Value::Array(Vec::new()))]);
         alone.try_into::<Policy>().is_ok()
     };
-    let is_used = |group: &str| policy.names().any(|name| name.strip_prefix('@') == Some(group));
-    match policy.groups.keys().find(|group| is_key(group) && !is_used(group)) {
-        None => Ok(()),
-        Some(key) => Err(format!(
-            "`{key}` comes after `[groups]`, so it would only name a group; move it above \
-             `[groups]`, or give the group another name"
-        )),
-    }
+    let misplaced = policy.groups.keys().find(|group| is_key(group) && !policy.uses_group(group));
+    misplaced.map_or(Ok(()), |key| Err(misplaced_key(key)))
 }
 
-fn check_file_patterns(policy: &Policy) -> Result<(), String> {
+pub(crate) fn misplaced_key(key: &str) -> String {
+    format!(
+        "`{key}` comes after `[groups]`, so it would only name a group; move it above \
+         `[groups]`, or give the group another name"
+    )
+}
+
+/// Checks the patterns under `files`, and those under `merge` that `is_checked` accepts.
+pub(crate) fn check_file_patterns(
+    policy: &Policy,
+    is_checked: fn(&str) -> bool,
+) -> Result<(), String> {
     let mut owned = policy.patterns().iter().map(|pattern| &pattern.files);
-    let mut lines = owned.clone().chain(&policy.merge).flat_map(|patterns| &patterns.lines);
+    let merged = policy.merge.iter().flat_map(|merge| &merge.lines).filter(|line| is_checked(line));
+    let mut lines = owned.clone().flat_map(|patterns| &patterns.lines).chain(merged);
     if let Some(line) = lines.find(|line| line.contains([',', '{', '|'])) {
         return Err(format!(
             "{line:?} looks like a list; give each pattern by itself, and write `?` for such a \
@@ -68,7 +75,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_mistake_is_refused_in_a_new_file_and_locks_no_folder_whose_file_has_landed() {
+    fn a_mistake_is_refused_in_a_new_file_and_still_parses_in_a_file_that_has_landed() {
         let long = format!("refuse_content = ['{}']", "a".repeat(5000));
         let slow = format!("refuse_content = ['(?u)k{}']", r"[\s\S]{0}".repeat(33));
         for (text, cause) in [

@@ -15,6 +15,8 @@ pub struct Policies {
     by_folder: BTreeMap<Arc<[u8]>, Arc<PolicyFile>>,
     bytes: u64,
     content_rules_digest: u64,
+    /// The key that the root's file has after `[groups]`. It is sought on first use.
+    pub(crate) misplaced_key: OnceLock<Option<String>>,
 }
 
 #[derive(Debug)]
@@ -26,6 +28,8 @@ pub(crate) struct PolicyFile {
     text: Box<str>,
     /// Parsed on first use, so that applying the log never parses a file.
     parsed: OnceLock<Policy>,
+    /// What is wrong with the file's patterns. It is sought on first use.
+    pub(crate) pattern_mistake: OnceLock<Option<String>>,
 }
 
 impl PolicyFile {
@@ -66,13 +70,21 @@ impl Policies {
         text: Option<&str>,
         is_imported: bool,
     ) {
+        self.misplaced_key.take();
         if let Some(replaced) = self.by_folder.remove(folder.as_bytes()) {
             self.bytes -= replaced.bytes();
             self.content_rules_digest ^= replaced.content_rules_digest();
         }
         if let Some(text) = text {
             let (text, parsed) = (text.into(), OnceLock::new());
-            let file = PolicyFile { folder: folder.clone(), is_imported, writer, text, parsed };
+            let file = PolicyFile {
+                folder: folder.clone(),
+                is_imported,
+                writer,
+                text,
+                parsed,
+                pattern_mistake: OnceLock::new(),
+            };
             self.bytes += file.bytes();
             self.content_rules_digest ^= file.content_rules_digest();
             self.by_folder.insert(folder.as_bytes().into(), Arc::new(file));
@@ -124,6 +136,12 @@ impl Policies {
             Some(group) => self.members(group).into_iter().flatten().map(String::as_str).collect(),
             None => vec![listed],
         }
+    }
+
+    pub(crate) fn uses_group(&self, group: &str) -> bool {
+        let listed = format!("@{group}");
+        let mut files = self.by_folder.values();
+        files.any(|file| file.text.contains(&listed) && file.policy().uses_group(group))
     }
 
     pub(crate) fn members(&self, group: &str) -> Option<&BTreeSet<String>> {

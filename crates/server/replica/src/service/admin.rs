@@ -255,9 +255,9 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
     };
     if !is_allowed {
         return Err(Error::forbidden(format!(
-            "this admin token is limited to {:?}, so it may only create read tokens, and land \
+            "this admin token is limited to {}, so it may only create read tokens, and land \
              tokens for those paths; use an admin token with no path limit",
-            caller.paths
+            caller.describe_paths()
         )));
     }
     Ok(())

@@ -33,8 +33,9 @@ fn check_access(changeset: &NewChangeset, grant: &Grant) -> Result<()> {
     }
     match changeset.changes.iter().find(|change| !grant.may_touch(&change.path)) {
         Some(outside) => Err(Error::forbidden(format!(
-            "this token may not land in {:?}; it is limited to {:?}",
-            outside.path, grant.paths
+            "this token may not land in {:?}; it is limited to {}",
+            outside.path,
+            grant.describe_paths()
         ))),
         None => Ok(()),
     }
