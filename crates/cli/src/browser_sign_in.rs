@@ -62,7 +62,13 @@ pub async fn sign_in(ui: &Ui, client: &Client, port: u16) -> Result<Session> {
         }
     };
     let reply = client.sign_in(SignInRequest::Finish { pending, query }).await;
-    let session = reply.and_then(SignInReply::into_session);
+    let session = reply.and_then(SignInReply::into_session).map_err(|error| {
+        // A code works only once, so an outage ends in this refusal. The next `login` gets a new code.
+        match error.message.contains(SignInReply::SPENT_CODE) {
+            true => trunkline_protocol::Error::unavailable(error.message),
+            false => error,
+        }
+    });
     let text = match &session {
         Ok(session) => {
             format!("Signed in to Trunkline as {}. You can close this page.", session.name)

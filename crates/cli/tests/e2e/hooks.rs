@@ -357,3 +357,30 @@ fn a_checks_event_names_the_files_that_were_tested() {
         Value::from_iter(receiver.events(4).iter().map(|it| it["data"]["revision_ref"].clone()));
     assert_eq!(refs, json!([null, null, "refs/drafts/d1", null]));
 }
+
+#[test]
+fn a_revocation_pauses_the_hooks_that_its_token_added_or_last_resumed() {
+    let cluster = Cluster::small();
+    let receiver = Receiver::start(200);
+    let [eve, max] =
+        ["eve", "max"].map(|name| Person::named(&cluster, &format!("{name} --role admin")));
+    let run_as = |person: &Person, command: &str| {
+        cluster
+            .shell(&format!("TRUNKLINE_TOKEN={} trunkline {command} --json", person.token))
+            .json()
+    };
+    let added = run_as(&eve, &format!("hook add '{}' --on landed", receiver.url));
+    Receiver::start(200).add_to(&cluster, "--on landed");
+    let paused = || [0, 1].map(|place| listed(&cluster, place)["paused"] == true);
+    cluster.run("token revoke eve --no-wait").ok();
+    assert_eq!(paused(), [true, false]);
+
+    cluster.land("Later", &[("a", "1")]);
+    run_as(&max, &format!("hook resume {}", added["id"]));
+    cluster.run("token revoke eve --no-wait").ok();
+    assert_eq!(paused(), [false, false]);
+    receiver.expect(&["landed 1"]);
+    let serial = trunkline_auth::claimed_caller(&max.token).unwrap().own_serial();
+    cluster.run(&format!("token revoke --serial {serial} --no-wait")).ok();
+    assert_eq!(paused(), [true, false]);
+}

@@ -69,6 +69,9 @@ pub enum SignInReply {
 }
 
 impl SignInReply {
+    /// The reason in the refusal of a code that the provider does not take any more.
+    pub const SPENT_CODE: &str = "its code has expired, or a request that failed has used it up";
+
     /// The session, for a step that must give one.
     pub fn into_session(self) -> crate::Result<Session> {
         match self {

@@ -117,6 +117,9 @@ pub trait Host: TreeSource + Send + Sync {
         objects: Vec<PackedObject>,
     ) -> Result<Week>;
 
+    /// Fails if the submitter of a waiting submit is a person for whom the identity provider no longer vouches.
+    async fn confirm_submitter(&self, submitter: &Caller) -> Result<()>;
+
     /// Lands a submit. `drafts` holds the review of each changeset.
     async fn land_drafts(
         &self,

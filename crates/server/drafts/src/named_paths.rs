@@ -6,7 +6,7 @@ use trunkline_admission::Budget;
 use trunkline_model::{CheckResult, Guard, RepoPath, Selection, Seq, TreeSource, VersionNumber};
 use trunkline_policy::{DefaultGuards, Exemptions};
 use trunkline_protocol::{Error, Result};
-use trunkline_state::Tables;
+use trunkline_state::{Tables, disk_error, files_beneath, last_write};
 
 use crate::base_tree::find_all;
 use crate::records::{ancestry, read_changes};
@@ -57,6 +57,35 @@ async fn absent_paths(
     Ok(find_all(host, budget, &paths, if_absent).await?.into_iter().flatten().collect())
 }
 
+/// The nearest folder above one of a policy's `inputs`, if that input names nothing at the head or among
+/// the `written` paths. A misspelt name cannot be told from a file that is yet to come, so any name in that
+/// folder may be the one that is meant.
+pub(crate) fn folder_for_absent_input(
+    live: &dyn Tables,
+    input: &RepoPath,
+    written: &Selection,
+) -> Result<Option<RepoPath>> {
+    if input.is_root() || written.overlaps(input) {
+        return Ok(None);
+    }
+    let exists = |path: &RepoPath| -> Result<bool> {
+        Ok(files_beneath(live, path).map_err(disk_error)? > 0
+            || last_write(live, path).map_err(disk_error)?.is_some())
+    };
+    if exists(input)? {
+        return Ok(None);
+    }
+    let mut nearest = RepoPath::root();
+    for folder in input.folders_above() {
+        let folder = RepoPath::new(folder)?;
+        if !exists(&folder)? {
+            break;
+        }
+        nearest = folder;
+    }
+    Ok(Some(nearest))
+}
+
 /// Adds the policies' default guard to that of a passed result, if one of its paths names nothing in the
 /// tested tree. That path may be mistyped, and a mistake must not make the guard weaker than none.
 pub(crate) async fn widen_doubtful_guard(
@@ -97,7 +126,10 @@ pub(crate) async fn widen_doubtful_guard(
             policies.govern(&files, Exemptions::default()).add_default_guards(&mut defaults);
         }
         defaults.retain(|(check, _), _| *check == name);
-        let added = Vec::from_iter(defaults.into_values().flatten());
+        let (mut added, nothing) = (Vec::new(), Selection::from(Vec::new()));
+        for input in defaults.into_values().flatten() {
+            added.push(folder_for_absent_input(live, &input, &nothing)?.unwrap_or(input));
+        }
         // Any policy may come to require a check that none requires yet.
         Ok((absent, if added.is_empty() { vec![RepoPath::root()] } else { added }))
     };

@@ -151,7 +151,12 @@ impl PolicyGate {
             && gate.override_reason.is_none()
             && let Some(terms) = gate.queue_terms(&host.policies().1)
         {
-            Box::pin(terms.prove(host, &context.budget, request)).await?;
+            let stated = terms.clone();
+            let cover = move |_: &dyn Host, live: &dyn Tables| {
+                stated.with_absent_inputs_covered(live).map(Box::new)
+            };
+            let covering = Box::pin(host.compute(&context.budget, cover)).await?;
+            Box::pin(covering.prove(host, &context.budget, request)).await?;
             gate.proved = Some(terms);
         }
         // Boxed, so that the rare case does not enlarge the future of every land.

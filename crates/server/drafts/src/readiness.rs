@@ -16,32 +16,36 @@ use crate::stack::{LoadedVersion, Stack};
 pub(crate) enum Route {
     Queue(Terms),
     Direct,
-    /// Directly, once it has been rebased, because a parent under a queue has landed as a clean rebase.
+    /// Directly, once its waiting submit has rebased it, because the server has rebased a parent.
     DirectAfterRebase,
 }
 
-/// Loads the stack of `top`. Only under a queue do the clean rebases of its parents stand for them.
+/// Loads the stack of `top`. Under a queue, the clean rebases of its parents stand for them. Elsewhere
+/// only the server's own rebases do, and only for a submit that `is_waiting`.
 pub(crate) fn load_stack(
     live: &dyn Tables,
     budget: &Budget,
     info: &StateInfo,
     policies: &Policies,
     top: LoadedVersion,
+    is_waiting: bool,
     exemptions: impl Fn(&ReviewedVersion) -> Exemptions,
 ) -> Result<(Stack, Route)> {
     let mut stack = Stack::load(live, budget, info, top)?.follow_rebases(live, budget, info)?;
     if let Some(terms) = Terms::of(policies, &stack.reviews(), exemptions) {
-        return Ok((stack, Route::Queue(terms)));
-    } else if !stack.has_rebased_parent {
+        return Ok((stack, Route::Queue(terms.with_absent_inputs_covered(live)?)));
+    } else if stack.stand_ins.is_empty() {
         return Ok((stack, Route::Direct));
     }
-    let landed = Vec::from_iter(&stack.landed_rebases);
-    let route = match Terms::of(policies, &landed, |_| Exemptions::default()) {
-        Some(_) if stack.parent_needs.is_empty() => Route::DirectAfterRebase,
-        _ => Route::Direct,
-    };
+    let landed = Vec::from_iter(stack.landed_stand_ins());
+    // Below feature level 6, a record does not say that the server has rebased its draft.
+    let is_by_server = stack.stand_ins.iter().all(|it| it.record.is_rebased_for_submit.is_some())
+        || Terms::of(policies, &landed, |_| Exemptions::default()).is_some();
+    if is_waiting && is_by_server && stack.parent_needs.is_empty() {
+        return Ok((stack, Route::DirectAfterRebase));
+    }
     let top = stack.drafts.pop().expect("a stack holds the draft that was asked for");
-    Ok((Stack::load(live, budget, info, top)?, route))
+    Ok((Stack::load(live, budget, info, top)?, Route::Direct))
 }
 
 /// The refusal that no approval, result or rebase can end.
@@ -83,8 +87,11 @@ pub(crate) fn stack_needs(
     why: Option<&str>,
 ) -> Result<(Stack, Vec<Need>)> {
     let (_, policies) = host.policies();
+    let is_waiting = top.reviewed.record.waiting.is_some();
     let (stack, route) =
-        load_stack(live, budget, &host.info(), &policies, top, |_| Exemptions::default())?;
+        load_stack(live, budget, &host.info(), &policies, top, is_waiting, |_| {
+            Exemptions::default()
+        })?;
     let record = &stack.top().record;
     let refusal = lasting_refusal(host, live, &stack, false)?;
     let mut needs = Vec::from_iter(refusal.map(|refusal| Need {
@@ -92,14 +99,16 @@ pub(crate) fn stack_needs(
         who: record.authors.clone(),
         ..paths_need(NeedKind::Reopen, &record.id, refusal.paths.iter(), "")
     }));
-    if !matches!(route, Route::Queue(_)) {
+    let Route::Queue(terms) = route else {
         needs.extend([stack.other_needs(), stack.policy_needs(&policies, None, false)].concat());
         return Ok((stack, needs));
-    }
+    };
+    let queue_need =
+        |why: &str| queue_need(&record.id, &format!("{why}{}", terms.absent_input_note()));
     needs.extend([stack.parent_needs.clone(), stack.policy_needs(&policies, None, true)].concat());
     let conflict = record.ejection.as_ref().filter(|it| it.cause == EjectionCause::Conflict);
     needs.extend(match (why, conflict) {
-        (Some(why), _) => Some(queue_need(&record.id, why)),
+        (Some(why), _) => Some(queue_need(why)),
         _ if !stack.needs_rebase() => None,
         (None, Some(conflict)) => {
             let what = "a pull in a working copy, to resolve its conflicts";
@@ -107,7 +116,7 @@ pub(crate) fn stack_needs(
         }
         (None, None) => {
             let why = "a waiting submit tries to merge it with the lands after its base";
-            Some(queue_need(&record.id, why))
+            Some(queue_need(why))
         }
     });
     Ok((stack, needs))

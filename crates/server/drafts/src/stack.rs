@@ -169,10 +169,8 @@ pub(crate) struct Stack {
     pub(crate) conflicts: Vec<PathConflict>,
     /// What is wrong with the drafts beneath the top.
     pub(crate) parent_needs: Vec<Need>,
-    /// Whether a clean rebase stands in for a parent. Only a rebase makes such a stack fit together.
-    pub(crate) has_rebased_parent: bool,
-    /// Those of the stand-ins that have landed.
-    pub(crate) landed_rebases: Vec<Arc<ReviewedVersion>>,
+    /// The clean rebases that stand in for parents. Only a rebase makes such a stack fit together.
+    pub(crate) stand_ins: Vec<Arc<ReviewedVersion>>,
 }
 
 impl Stack {
@@ -231,14 +229,14 @@ impl Stack {
         let DraftVersion { draft: top_id, number: top_number, base: written_on, .. } =
             top.reviewed.version.clone();
         let (mut drafts, mut landed, mut parent_needs) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut has_rebased_parent, mut landed_rebases) = (false, Vec::new());
+        let mut stand_ins = Vec::new();
         for mut version in ancestry(live, top.reviewed.version.parent)? {
             let record = read_record(live, &version.draft)?;
             let written_on = version.number;
             if follows_rebases && record.newest() != version.number {
                 let newest = read_existing_version(live, record.newest())?;
                 if is_clean_rebase(live, &newest, version.number)? {
-                    (version, has_rebased_parent) = (newest, true);
+                    version = newest;
                 }
             }
             let need = |kind, what: String| Need {
@@ -251,7 +249,7 @@ impl Stack {
             {
                 landed.push((seq, drafts.len()));
                 if parent != written_on {
-                    landed_rebases.push(LoadedVersion::of(live, budget, record, version)?.reviewed);
+                    stand_ins.push(LoadedVersion::of(live, budget, record, version)?.reviewed);
                 }
             } else if record.landed_as.is_some() || record.newest() != version.number {
                 let what = format!("a rebase, because {parent} beneath it has been replaced");
@@ -263,7 +261,9 @@ impl Stack {
                 parent_needs
                     .push(Need { who: record.authors.clone(), ..need(NeedKind::Reopen, what) });
             } else {
-                drafts.push(LoadedVersion::of(live, budget, record, version)?);
+                let draft = LoadedVersion::of(live, budget, record, version)?;
+                stand_ins.extend((parent != written_on).then(|| draft.reviewed.clone()));
+                drafts.push(draft);
             }
         }
         drafts.push(top);
@@ -290,11 +290,15 @@ impl Stack {
             }
         }
         let base = landed.into_iter().map(|(seq, _)| seq).fold(written_on, Seq::max);
-        Ok(Stack { drafts, base, conflicts, parent_needs, has_rebased_parent, landed_rebases })
+        Ok(Stack { drafts, base, conflicts, parent_needs, stand_ins })
     }
 
     pub(crate) fn needs_rebase(&self) -> bool {
-        self.has_rebased_parent || !self.conflicts.is_empty()
+        !self.stand_ins.is_empty() || !self.conflicts.is_empty()
+    }
+
+    pub(crate) fn landed_stand_ins(&self) -> impl Iterator<Item = &Arc<ReviewedVersion>> {
+        self.stand_ins.iter().filter(|it| it.record.landed_as.is_some())
     }
 
     pub(crate) fn ids(&self) -> Vec<ChangeId> {

@@ -293,7 +293,11 @@ pub(crate) async fn attempt(
             landed_as(live, &own_target, &own_context.caller().actor())?
                 .map_or(planned, |seq| Ok(Plan::Report(Attempt::Landed(seq))))
         };
-        match host.compute(&context.budget, plan).await? {
+        let plan = host.compute(&context.budget, plan).await?;
+        if target.waiting.is_some() && matches!(plan, Plan::Land(..)) {
+            host.confirm_submitter(context.caller()).await?;
+        }
+        match plan {
             Plan::Report(attempt) => {
                 match &attempt {
                     Attempt::Landed(_) => {}
@@ -397,17 +401,31 @@ fn plan(
         |draft: &ReviewedVersion| draft.exemptions(&caller.actor(), grant.is_full_admin());
     let (stack, route) = match target.override_reason {
         Some(_) => (Stack::load(live, &context.budget, &info, top)?, Route::Direct),
-        None => load_stack(live, &context.budget, &info, &policies, top, exemptions)?,
+        None => load_stack(
+            live,
+            &context.budget,
+            &info,
+            &policies,
+            top,
+            target.waiting.is_some(),
+            exemptions,
+        )?,
     };
     if let Some(refusal) = lasting_refusal(host, live, &stack, target.override_reason.is_some())? {
         return Err(refusal);
     }
     let terms = match route {
         Route::Queue(terms) => Some(terms),
-        Route::DirectAfterRebase if target.waiting.is_some() => {
-            return Ok(Plan::Rebase(stack, info.head));
+        Route::DirectAfterRebase => {
+            // Two submits on one open parent would rebase it in turn for as long as they wait. So the
+            // rebase comes last, unless it takes a landed parent out of the stack, which happens once.
+            let needs = stack.policy_needs(&policies, Some(caller), false);
+            return Ok(match needs.is_empty() || stack.landed_stand_ins().next().is_some() {
+                true => Plan::Rebase(stack, info.head),
+                false => Plan::Report(Attempt::Unmet(stack, needs)),
+            });
         }
-        Route::Direct | Route::DirectAfterRebase => None,
+        Route::Direct => None,
     };
     let changesets = stack.drafts.iter().map(|draft| {
         let changes = draft.changes.iter().map(|edit| edit.change.clone());

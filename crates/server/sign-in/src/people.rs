@@ -1,7 +1,7 @@
 //! OpenID Connect's code flow with PKCE, and the renewal of a sign-in.
 //!
-//! The replicas keep nothing between two steps. The caller carries that state, encrypted with a key
-//! that only replicas have. So a caller never holds the provider's refresh token, with which it could
+//! The caller carries the state between two steps, encrypted with a key that
+//! only replicas have. So a caller never holds the provider's refresh token, with which it could
 //! start a new sign-in after its own has been revoked.
 
 use std::path::Path;
@@ -97,6 +97,9 @@ pub struct Renewal {
     pub subject: String,
     /// The provider's newest refresh token.
     pub refresh_token: RefreshToken,
+    /// How many renewals the caller has received.
+    #[serde(default)]
+    pub count: u64,
 }
 
 /// The provider at which people sign in.
@@ -183,9 +186,10 @@ impl People {
         let _place = self.redemptions.try_acquire().map_err(|_| self.issuer.too_many_waiting())?;
         let client = self.client().await?.set_redirect_uri(pending.redirect_uri);
         let request = client.exchange_code(code).set_pkce_verifier(pending.verifier);
-        let tokens = request.request_async(self).await.map_err(|error| {
-            self.token_error(error, "its code has expired, or a request that failed has used it up")
-        })?;
+        let tokens = request
+            .request_async(self)
+            .await
+            .map_err(|error| self.token_error(error, SignInReply::SPENT_CODE))?;
         let id_token = tokens.extra_fields().id_token.as_deref().unwrap_or_default();
         let claims = IdentityToken::parse(id_token)?.verify(&self.issuer).await?;
         let (client_id, party) = (&self.settings.client_id, &claims.others["azp"]);

@@ -178,6 +178,7 @@ fn execute(
         }
         Command::HoldNames(used) => used.iter().try_for_each(|name| names::hold(state, name))?,
         Command::RecordWorkloadName(name) => crate::name_history::add_workload(state, &name)?,
+        Command::RecordSignIn(record) => crate::sign_ins::record(state, *record)?,
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::Purge { token, time, purge } => return purges::purge(state, &token, time, *purge),
         Command::RestoreTombstone(tombstone) => purges::add(state, &tombstone)?,
@@ -207,13 +208,17 @@ fn execute(
         }
         Command::UploadsStored(numbers) => uploads::mark_stored(state, &numbers)?,
         Command::ExpireUploads(through) => uploads::expire(state, through)?,
-        Command::Revoke { name, through } => tokens::revoke(state, name, through)?,
+        Command::Revoke { name, through } => {
+            tokens::revoke(state, name, through)?;
+            hooks::pause_revoked(state)?;
+        }
         Command::RaiseFeatureLevel(level) => {
             check_feature_level(level)?;
             let level_before = state.info.feature_level;
             state.info.feature_level = level_before.max(level);
             crate::name_history::catch_up(state, level_before)?;
             tokens::extend_old_revocations(state, level_before)?;
+            hooks::pause_revoked(state)?;
         }
         Command::RestoreDraftEvent(entry) => drafts::restore(state, *entry)?,
         Command::FinishRestore => {

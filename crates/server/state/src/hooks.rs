@@ -10,7 +10,9 @@ use trunkline_protocol::{AuditEntry, AuditKind, FeedPosition, Hook, HookChange, 
 
 use crate::tables::read;
 use crate::transaction::Transaction;
-use crate::{Outcome, Refusal, Reply, StateInfo, Table, Tables, TokenId, audit, tokens};
+use crate::{
+    Outcome, Refusal, Reply, StateInfo, Table, Tables, TokenId, audit, hook_holders, tokens,
+};
 
 /// From this level on, the state holds hooks, running checks and requests for a review.
 pub const HOOKS_FEATURE_LEVEL: u32 = 5;
@@ -66,6 +68,11 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: HookCommand) -> io::Re
     }
     if version != state.info.hooks_version {
         return Ok(Ok(Outcome::Done));
+    }
+    match &change {
+        HookChange::Add(settings) => hook_holders::set(state, &settings.id, Some(&token))?,
+        HookChange::Resume(id) => hook_holders::set(state, id, Some(&token))?,
+        HookChange::Pause(id) | HookChange::Remove(id) => hook_holders::set(state, id, None)?,
     }
     let mut hooks = read_hooks(state)?;
     let mut set_paused = |id: &str, is_paused| {
@@ -139,6 +146,15 @@ pub(crate) fn pause_all(state: &mut Transaction<'_>) -> io::Result<()> {
     let mut hooks = read_hooks(state)?;
     if !hooks.is_empty() {
         hooks.iter_mut().for_each(|hook| hook.is_paused = true);
+        put_new_version(state, &hooks);
+    }
+    Ok(())
+}
+
+/// A hook reads on the authority of a token, and so must not outlive that token's revocation.
+pub(crate) fn pause_revoked(state: &mut Transaction<'_>) -> io::Result<()> {
+    let mut hooks = read_hooks(state)?;
+    if hook_holders::pause_revoked(state, &mut hooks)? {
         put_new_version(state, &hooks);
     }
     Ok(())

@@ -44,6 +44,7 @@ pub mod git_index;
 pub mod git_layers;
 mod history;
 mod history_scan;
+mod hook_holders;
 mod hooks;
 mod index;
 mod info;
@@ -63,6 +64,7 @@ mod reply;
 mod restore;
 mod retained;
 mod rule;
+mod sign_ins;
 mod staged_contents;
 mod staging;
 mod tables;
@@ -123,6 +125,7 @@ pub use restore::{
     AdminRecord, DraftHistoryEntry, HistoryItem, ReleaseHistoryEntry, restore_receipt,
 };
 pub use retained::{RetainedBatch, is_retained};
+pub use sign_ins::{SignInRecord, sign_ins_of};
 pub use staged_contents::{StagedReceipt, staged_object};
 pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};

@@ -153,3 +153,26 @@ fn an_entry_whose_content_is_purged_leaves_the_queue_and_holds_up_nobody() {
     team.report("next", true);
     assert_eq!(team.landed("next"), 3);
 }
+
+#[test]
+fn the_servers_rebases_of_a_shared_parent_end_no_waiting_submit() {
+    let cluster = Cluster::small();
+    let files =
+        [("app/POLICY", "queue = true"), ("app/a", LINES), ("doc/POLICY", "owners = ['olga']")];
+    let team = Team::start(&cluster, &files);
+    let wait = |id| assert_eq!(team.ada.act(id, "submit", json!({"wait": true})).0, 202);
+    let shared = team.ada.save("shared", &[("tools/a", "1")]);
+    team.ada.save_on(&shared, "code", &[("app/a", &LINES.replace('a', "A"))]);
+    let middle = team.ada.save_on(&shared, "middle", &[("tools/b", "1")]);
+    let pages = ["one", "two", "three"]
+        .map(|id| (id, team.ada.save_on(&middle, id, &[(&format!("doc/{id}"), "1")])));
+    pages.iter().for_each(|(id, _)| wait(*id));
+    team.land_outside(&[("app/a", &LINES.replace('i', "I"))]);
+    wait("code");
+    team.landed("code");
+    for (id, version) in pages {
+        team.land_outside(&[("unrelated", id)]);
+        team.olga.vote(id, &version, "approve");
+        team.landed(id);
+    }
+}

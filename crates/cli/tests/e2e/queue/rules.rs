@@ -228,3 +228,26 @@ fn a_new_leader_keeps_the_order_and_the_candidates() {
     }
     assert_eq!(ids.map(|id| team.landed(id)), [3, 4, 5]);
 }
+
+#[test]
+fn an_input_that_names_nothing_stands_for_the_nearest_folder_that_exists() {
+    let cluster = Cluster::small();
+    let (file, folder) = (policy("inputs = ['lib/bsae.h']"), policy("inputs = ['Lib/base.h']"));
+    let files = [("file/POLICY", &*file), ("folder/POLICY", &folder), ("lib/base.h", "old")];
+    let team = Team::start(&cluster, &files);
+    team.prepare("early", &[("file/early", "1")]);
+    team.land_outside(&[("doc/a", "new")]);
+    team.ada.submit("early").ok();
+
+    for id in ["file", "folder"] {
+        team.prepare(id, &[(&format!("{id}/a"), "1")]);
+        team.land_outside(&[("lib/base.h", id)]);
+        team.ada.submit(id).refused(409, "policy");
+        team.enqueue(&[id]);
+        team.candidate(id);
+        let need = team.ada.draft(id)["needs"][0]["message"].to_string();
+        assert!(need.contains("names nothing"), "{need}");
+        team.report(id, true);
+        team.landed(id);
+    }
+}

@@ -42,7 +42,7 @@ fn a_guard_with_a_path_that_names_nothing_also_covers_the_default() {
     let cluster = Cluster::small();
     let [ada, ci] = ["ada", "ci"].map(|name| Person::named(&cluster, name));
     let policy = "queue = true\ndirect = ['admin']\ninputs = ['gen']\n[check.test]\nby = 'ci'";
-    cluster.land("Start", &[("app/POLICY", policy), ("lib/a", "old")]);
+    cluster.land("Start", &[("app/POLICY", policy), ("gen/a", "old"), ("lib/a", "old")]);
     let at = ada.save("fix", &[("app/new/a", "new")]);
     let report = |guard: &[&str]| {
         ci.act("fix", "check", json!({"name": "test", "at": at, "passed": true, "guard": guard}))

@@ -246,6 +246,32 @@ fn an_expired_sign_in_voids_no_approval_and_cancels_no_waiting_submit() {
     let admin = Person::admin(&cluster);
     admin.check("one", "test", &format!("1+{version}"), true).ok();
     wait_until("the draft lands", || admin.head() == 2);
+    // The leader has used the refresh token, which this provider accepts only once.
+    run_as(&cluster, "1", "trunkline head").ok();
+}
+
+#[test]
+fn the_waiting_submit_of_a_person_whom_the_provider_has_removed_does_not_land() {
+    let Some((cluster, _provider)) = start_with_lifetime("8s") else { return };
+    let (check, admin) = ("[check.test]\nby = 'admin'", Person::admin(&cluster));
+    cluster.land("Rules", &[("POLICY", check), ("queued/POLICY", "queue = true")]);
+    run_as(&cluster, "1", "trunkline login").ok();
+    let drafts = ["direct", "queued"].map(|id| (id, admin.save(id, &[(&format!("{id}/a"), "a")])));
+    for (id, version) in &drafts {
+        wait_until("the submit waits", || {
+            let ada = Person { cluster: &cluster, token: current_token(&cluster, "1") };
+            ada.act(id, "submit", json!({"wait": true, "version": version})).0 == 202
+        });
+    }
+    let last_token = current_token(&cluster, "1");
+    set_names(&cluster, &[]);
+    wait_until_expired(&cluster, &last_token);
+    for (id, version) in &drafts {
+        admin.check(id, "test", version, true).ok();
+        wait_until("the submit ends", || admin.draft(id)["waiting"].is_null());
+        expect_text(admin.draft(id), "the identity provider does not renew it");
+    }
+    assert_eq!(admin.head(), 1);
 }
 
 #[test]

@@ -55,7 +55,7 @@ provider.use((context, next) => {
 });
 provider.use(async (context, next) => {
   const { path } = context;
-  if (path == "/me" && hasOnce("userinfo-fails-once")) return (context.status = 503);
+  if (path == "/me" && (has("userinfo-fails") || hasOnce("userinfo-fails-once"))) return (context.status = 503);
   if (path.startsWith("/token") && has("basic-only") && !context.get("authorization")) return (context.status = 401);
   await next();
   if (path == "/token" && has("odd-numbers")) context.body.expires_in = "3600";

@@ -42,6 +42,7 @@ fn odd_forms_of_keys_and_numbers_and_one_failed_request_stop_no_sign_in() {
     let Some((cluster, provider)) = start_with_addresses() else { return };
     drop(provider);
     cluster.write("quirks/odd-numbers", "");
+    cluster.write("quirks/bare-email", "");
     cluster.write("quirks/userinfo-fails-once", "");
     let _with_new_keys = start_provider(&cluster);
     run_as(&cluster, "1", "trunkline login").ok();
@@ -62,4 +63,23 @@ fn a_sign_in_outlasts_a_slow_renewal_an_unwritable_home_and_a_time_offline() {
     expire();
     cluster.run("down --dir cluster").ok();
     expect_text(run_as(&cluster, "1", "cd work; echo new > a; trunkline diff").ok(), "-old");
+}
+
+#[test]
+fn a_sign_in_outlasts_a_renewal_whose_answer_is_lost() {
+    let Some((cluster, _provider)) = start_with_lifetime("4s") else { return };
+    run_as(&cluster, "1", "trunkline login; cp -a ~/.config copy").ok();
+    let saved = run_as(&cluster, "1", "jq -r .session.token copy/trunkline/logins/*").ok();
+    wait_until_expired(&cluster, saved.trim());
+    run_as(&cluster, "1", "trunkline token print; cp -aT copy ~/.config; trunkline token print")
+        .ok();
+}
+
+#[test]
+fn a_login_during_an_outage_of_userinfo_can_be_retried() {
+    let Some((cluster, _provider)) = start_with_addresses() else { return };
+    cluster.write("quirks/bare-email", "");
+    cluster.write("quirks/userinfo-fails", "");
+    assert_eq!(run_as(&cluster, "1", "trunkline login").code(), 75);
+    run_as(&cluster, "1", "rm quirks/userinfo-fails; trunkline login").ok();
 }

@@ -1,27 +1,32 @@
 //! What a stack must prove in order to land through the queue, and the proof.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trunkline_admission::Budget;
-use trunkline_model::{CandidateNumber, CheckReport, CheckResult, Guard, Revision};
+use trunkline_model::{CandidateNumber, CheckReport, CheckResult, Guard, RepoPath, Revision};
 use trunkline_policy::{DEADLINE_SECONDS_DEFAULT, DefaultGuards, Exemptions, Governed, Policies};
 use trunkline_protocol::{Error, ErrorCode, LandRequest, Result};
+use trunkline_state::Tables;
 
 use super::trees::Comparison;
 use crate::base_tree::with_changes;
+use crate::named_paths::folder_for_absent_input;
 use crate::{Host, ReviewedVersion};
 
 /// The checks that a stack under a queue requires, with the results that may meet them.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Terms {
     pub(super) checks: Vec<RequiredCheck>,
     /// Covers the stack's files.
     pub(super) writes: Guard,
     /// Covers those files, and the guard of each check.
     pub(super) guard: Guard,
+    /// The `inputs` that name nothing, each with the folder that is guarded in its place.
+    absent_inputs: BTreeMap<RepoPath, RepoPath>,
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) struct RequiredCheck {
     pub(super) name: String,
     /// The guard of each passed result below, with the stack's own files.
@@ -30,6 +35,8 @@ pub(super) struct RequiredCheck {
     /// is the right one decides.
     pub(super) results: Vec<CheckResult>,
     pub(super) deadline_seconds: u32,
+    /// The part of the guard that comes from the policies.
+    defaults: Vec<RepoPath>,
 }
 
 fn candidate_of(report: &&CheckReport) -> Option<CandidateNumber> {
@@ -68,13 +75,15 @@ impl Terms {
             let newest = results.iter().find(|result| result.passed || result.guard.is_some());
             let sent = newest.and_then(|result| result.guard.clone());
             results.retain(|result| !result.passed || result.guard == sent);
-            let inputs = sent.map_or_else(|| Vec::from_iter(default), |sent| sent.paths().to_vec());
+            let defaults = Vec::from_iter(default.into_iter().filter(|_| sent.is_none()));
+            let inputs = sent.as_ref().map_or(&defaults[..], |sent| sent.paths());
             let deadlines = governed.iter().filter_map(|draft| draft.deadline_seconds(&name));
             checks.push(RequiredCheck {
-                guard: inputs.into_iter().chain(writes.paths().iter().cloned()).collect(),
+                guard: inputs.iter().chain(writes.paths()).cloned().collect(),
                 deadline_seconds: deadlines.max().expect("a policy requires the check"),
                 name,
                 results,
+                defaults,
             });
         }
         // A failure has replaced the pass whose guard chose the candidate's entries. Any of them may be its cause.
@@ -82,7 +91,44 @@ impl Terms {
         let tested = top.entry.as_ref().filter(|_| has_failure).map(|entry| &entry.guard);
         let guards = checks.iter().map(|check| &check.guard).chain([&writes]).chain(tested);
         let guard = guards.flat_map(|guard| guard.paths()).cloned().collect();
-        Some(Terms { checks, writes, guard })
+        Some(Terms { checks, writes, guard, absent_inputs: BTreeMap::new() })
+    }
+
+    /// Widens each guard that has an input which names nothing at the head.
+    pub(crate) fn with_absent_inputs_covered(mut self, live: &dyn Tables) -> Result<Terms> {
+        let widened = |guard: &Guard, folders: &[RepoPath]| {
+            guard.paths().iter().chain(folders).cloned().collect()
+        };
+        for check in &mut self.checks {
+            let mut folders = Vec::new();
+            for input in &check.defaults {
+                if let Some(folder) = folder_for_absent_input(live, input, &self.writes)? {
+                    self.absent_inputs.insert(input.clone(), folder.clone());
+                    folders.push(folder);
+                }
+            }
+            if !folders.is_empty() {
+                check.guard = widened(&check.guard, &folders);
+                self.guard = widened(&self.guard, &folders);
+            }
+        }
+        Ok(self)
+    }
+
+    /// The end of a message that says why the stack waits. It is empty unless an input names nothing.
+    pub(crate) fn absent_input_note(&self) -> String {
+        let note = |(input, folder): (&RepoPath, &RepoPath)| {
+            let place = if folder.is_root() {
+                "the whole tree".into()
+            } else {
+                format!("all of {folder:?}")
+            };
+            format!(
+                "; a policy's input {input:?} names nothing, so its checks depend on {place} until \
+                 that input is corrected"
+            )
+        };
+        self.absent_inputs.first_key_value().map(note).unwrap_or_default()
     }
 
     pub(super) fn longest_deadline_seconds(&self) -> u32 {

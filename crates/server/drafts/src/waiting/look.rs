@@ -92,6 +92,7 @@ async fn try_to_land(
     };
     match Box::pin(advance(host, &context, &queued, neighbours)).await? {
         Wake::Land => {
+            host.confirm_submitter(context.caller()).await?;
             let seq = land_from_queue(host, &context, *queued).await?;
             seq.map(|_| None).ok_or_else(keeps_changing)
         }

@@ -221,6 +221,10 @@ impl Host for Replica {
         staging::stage(self, context, stack, objects).await
     }
 
+    async fn confirm_submitter(&self, submitter: &Caller) -> Result<()> {
+        super::renewals::confirm_submitter(self, submitter).await
+    }
+
     async fn land_drafts(
         &self,
         context: &RequestContext,

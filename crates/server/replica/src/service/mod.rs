@@ -26,6 +26,7 @@ mod pacing;
 mod purges;
 mod quota;
 mod releases;
+mod renewals;
 mod sign_in;
 mod staged_blobs;
 mod staging;

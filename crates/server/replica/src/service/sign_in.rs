@@ -12,12 +12,12 @@ use trunkline_protocol::{
 use trunkline_repo::ReadService;
 use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
 use trunkline_state::{
-    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, NameHistory, Refusal, TokenId,
-    is_name_free, name_last_given, name_of_person,
+    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, NameHistory, Refusal, SignInRecord,
+    TokenId, is_name_free, name_last_given, name_of_person,
 };
 
 use super::admin::check_subject;
-use super::{Replica, admin, deployment, disk_error, token_list};
+use super::{Replica, admin, deployment, disk_error, renewals, token_list};
 use crate::state::{LiveState, refusal_error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -40,7 +40,8 @@ pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<Si
             Box::pin(renew(replica, people, people.unseal(&renewal)?)).await?
         }
         (SignInRequest::End(renewal), Some(people)) => {
-            return people.end(people.unseal(&renewal)?).await.map(|()| SignInReply::Ended);
+            let renewal = renewals::updated(replica, people, people.unseal(&renewal)?).await?;
+            return people.end(renewal).await.map(|()| SignInReply::Ended);
         }
     };
     Ok(SignInReply::Session(session))
@@ -87,16 +88,29 @@ async fn finish(replica: &Replica, people: &People, pending: &str, query: &str) 
         sign(replica, terms_of_person(replica, people, &name).await?, subject.clone());
     let kind = AuditKind::SignedIn { identity, serial: session.serial };
     let entry = AuditEntry { time: trunkline_auth::now(), by: name.clone(), kind }.into();
-    let command =
-        Command::Audited { entry, command: Command::Noop.encode(), retry_id: None }.encode();
+    let first_token = session.token.clone();
+    session.renewal = refresh_token.map(|refresh_token| {
+        people.seal(&Renewal { first_token, subject: subject.clone(), refresh_token, count: 0 })
+    });
+    let record = SignInRecord {
+        name: name.clone(),
+        serial: session.serial,
+        time: trunkline_auth::now(),
+        expires: session.expires,
+        renewal: session.renewal.clone(),
+    };
+    let record = renewals::vouched(replica, record);
+    let command = Command::Audited {
+        entry,
+        command: record.unwrap_or(Command::Noop).encode(),
+        retry_id: None,
+    }
+    .encode();
     match replica.propose_slow(command, Default::default()).await? {
         Ok(_) => {}
         Err(Refusal::NameHeld) => return Err(refused_name(&name, IS_HELD, &subject)),
         Err(refusal) => return Err(refusal_error(refusal)),
     }
-    let first_token = session.token.clone();
-    session.renewal = refresh_token
-        .map(|refresh_token| people.seal(&Renewal { first_token, subject, refresh_token }));
     Ok(session)
 }
 
@@ -111,9 +125,15 @@ async fn renew(replica: &Replica, people: &People, renewal: Renewal) -> Result<S
     }
     let terms = terms_of_person(replica, people, &first.grant.name).await?;
     let terms = TokenTerms { serial: first.serial, random_serial: first.random_serial, ..terms };
+    let renewal = renewals::updated(replica, people, renewal).await?;
     // The provider may use up the refresh token, so nothing that can fail comes after this.
-    let renewal = Some(people.seal(&people.refresh(renewal).await?));
-    Ok(Session { renewal, ..sign(replica, terms, subject) })
+    let (renewal, expires) =
+        renewals::refresh(replica, Renewal { count: renewal.count + 1, ..renewal }).await?;
+    // The token counts from the provider's answer, however long that took.
+    Ok(Session {
+        renewal: Some(renewal),
+        ..sign(replica, TokenTerms { expires, ..terms }, subject)
+    })
 }
 
 async fn terms_of_person(replica: &Replica, people: &People, name: &str) -> Result<TokenTerms> {

@@ -234,6 +234,9 @@ pub enum Command {
     /// Records that a trust rule has this name, which no first sign-in can then take.
     #[n(133)]
     RecordWorkloadName(#[n(0)] String),
+    /// Records that the identity provider has vouched for a person. A late duplicate changes nothing.
+    #[n(134)]
+    RecordSignIn(#[n(0)] Box<crate::SignInRecord>),
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -592,9 +595,9 @@ impl Command {
             Command::Purge { .. } | Command::RestoreTombstone(_) | Command::RecordErasure(_) => {
                 crate::PURGE_FEATURE_LEVEL
             }
-            Command::Audited { retry_id: Some(_), .. } | Command::RecordWorkloadName(_) => {
-                crate::AUTHORITY_FEATURE_LEVEL
-            }
+            Command::Audited { retry_id: Some(_), .. }
+            | Command::RecordWorkloadName(_)
+            | Command::RecordSignIn(_) => crate::AUTHORITY_FEATURE_LEVEL,
             Command::Audited { .. } | Command::RestoreAuditEvent(_) => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,

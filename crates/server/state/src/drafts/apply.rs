@@ -128,6 +128,7 @@ pub(super) fn new_record(id: ChangeId) -> DraftRecord {
         branch: None,
         administrators: None,
         last_save: None,
+        is_rebased_for_submit: None,
     }
 }
 
@@ -398,6 +399,9 @@ impl<'a, 'b> Edit<'a, 'b> {
             }
         }
         record.branch = version.base.branch();
+        record.is_rebased_for_submit = (for_submit.is_some()
+            && self.state.info.feature_level >= crate::AUTHORITY_FEATURE_LEVEL)
+            .then_some(true);
         if let Some(token) = self.token.clone().filter(|_| record.branch.is_some() && !is_rebase)
             && self.state.info.feature_level >= crate::AUTHORITY_FEATURE_LEVEL
         {

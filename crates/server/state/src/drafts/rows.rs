@@ -187,6 +187,9 @@ pub struct DraftRecord {
     /// Of a draft for a branch, since [`AUTHORITY_FEATURE_LEVEL`](crate::AUTHORITY_FEATURE_LEVEL).
     #[n(82)]
     pub last_save: Option<LastSave>,
+    /// Set if the server has made the newest version, for the waiting submit of this draft or of one above it.
+    #[n(83)]
+    pub is_rebased_for_submit: Option<bool>,
 }
 
 impl DraftRecord {
