@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{ChangeId, DraftEventKind, TrunkId, Vote};
-use trunkline_protocol::Revocations;
-use trunkline_state::DraftHistoryEntry;
+use trunkline_protocol::{AuditEntry, AuditKind, Revocations};
+use trunkline_state::{AdminRecord, DraftHistoryEntry};
 use trunkline_store::{BlobStore, StoredRevocations};
 
 use crate::{Backup, BackupError};
@@ -22,10 +22,17 @@ pub(crate) struct LateRevocations {
 }
 
 impl LateRevocations {
-    pub(crate) async fn read(backup: &Backup, stores: &[&BlobStore]) -> Result<Self, BackupError> {
+    pub(crate) async fn read(
+        backup: &Backup,
+        stores: &[&BlobStore],
+        admin_records: &[AdminRecord],
+    ) -> Result<Self, BackupError> {
         let mut late = LateRevocations::default();
         for name in late_names(backup, stores).await? {
             match Revocations::serial_in(&name) {
+                Some((serial, UNKNOWN_HOLDER)) => {
+                    late.names.extend([holder_of_sign_in(admin_records, serial).into()])
+                }
                 Some((_, holder)) => late.names.extend([holder.into()]),
                 // Release 0.1.0 recorded a loss of data as a revocation of the empty name.
                 None => late.names.extend(Some(name).filter(|name| !name.is_empty())),
@@ -67,6 +74,16 @@ impl LateRevocations {
     }
 }
 
+fn holder_of_sign_in(admin_records: &[AdminRecord], revoked: u64) -> &str {
+    let holder = admin_records.iter().find_map(|record| match record {
+        AdminRecord::Audit(AuditEntry { kind: AuditKind::SignedIn { serial, .. }, by, .. }) => {
+            (*serial == revoked).then_some(by.as_str())
+        }
+        _ => None,
+    });
+    holder.unwrap_or(UNKNOWN_HOLDER)
+}
+
 /// What the trunk of the last run has revoked since, and what any trunk has revoked that may have succeeded it.
 async fn late_names(backup: &Backup, stores: &[&BlobStore]) -> Result<Vec<String>, BackupError> {
     let copies_of = async |trunk: TrunkId| {
@@ -82,6 +99,10 @@ async fn late_names(backup: &Backup, stores: &[&BlobStore]) -> Result<Vec<String
     };
     let (index, decided) = (&backup.index, &backup.keeps_purges_of);
     let mut others = BTreeSet::from_iter(decided.keys().copied());
+    for store in stores {
+        others.extend(store.claimants().await?.into_keys());
+    }
+    // Release 0.2.0 does not record which revocations a run has seen, so any of them may be late.
     let (mut own, mut names) = (BTreeMap::new(), Vec::new());
     if let Some((trunk, last_known)) = index.last_revocation {
         own = copies_of(trunk).await?;
@@ -93,10 +114,7 @@ async fn late_names(backup: &Backup, stores: &[&BlobStore]) -> Result<Vec<String
         names.extend(late.into_keys());
         // The other trunks that have written the backup came before that of its last run.
         let writers = backup.writers().await?;
-        for store in stores {
-            others.extend(store.claimants().await?.into_keys().filter(|it| !writers.contains(it)));
-        }
-        others.remove(&trunk);
+        others.retain(|it| *it != trunk && (decided.contains_key(it) || !writers.contains(it)));
     }
     for trunk in others.into_iter().filter(|trunk| decided.get(trunk) != Some(&false)) {
         let mut late = newest(&copies_of(trunk).await?);

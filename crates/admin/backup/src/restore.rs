@@ -85,7 +85,7 @@ impl Backup {
         }
         let stores = Vec::from_iter([target].into_iter().chain(second_store));
         let (revocations, mut revoked_names) =
-            (LateRevocations::read(self, &stores).await?, BTreeSet::new());
+            (LateRevocations::read(self, &stores, &admin_records).await?, BTreeSet::new());
         let (mut after, voided) = (0, voided::read(&self.store, &index.voided_lists).await?);
         let mut staged = StagedList::new();
         for segment in &index.drafts.segments {

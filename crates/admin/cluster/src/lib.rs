@@ -47,4 +47,6 @@ pub use sign_in_file::read_sign_in;
 pub use status::{ClusterStatus, NodeStatus};
 pub use store_file::{is_of_a_cluster, read_mounted_store, read_store, read_used_second_store};
 pub use survey::{SurveyedNode, survey};
-pub use used_store::{check_is_current_store, claimants_of};
+pub use used_store::{
+    check_is_current_store, claimants_of, discard_restored_history, trunk_described_by,
+};

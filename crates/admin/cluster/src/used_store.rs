@@ -6,18 +6,21 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use serde::Deserialize;
+use trunkline_auth::SigningKey;
 use trunkline_model::TrunkId;
 use trunkline_protocol::{AdminReply, AdminRequest};
 use trunkline_store::{BlobStore, Config};
 
-use crate::folder::ClusterFolder;
+use crate::folder::{ClusterFolder, RestoredHistory};
 
 /// The cluster may be gone for good, so a restore does not wait long for it.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 
 /// Fails if a replica of the cluster that `file` belongs to would refuse this folder as an older copy.
-pub async fn check_is_current_store(file: &Path, config: &Config) -> Result<()> {
-    let Config::Folder(folder) = config else { return Ok(()) };
+/// The result is false if no replica has answered, so that the folder may still be such a copy.
+pub async fn check_is_current_store(file: &Path, config: &Config) -> Result<bool> {
+    let Config::Folder(folder) = config else { return Ok(true) };
+    let mut has_answer = false;
     let store = BlobStore::open_for_node(config, None)?;
     let check = async || {
         let outcome = store.check_mounted().await.map_err(|cause| anyhow::anyhow!("{cause}"));
@@ -47,6 +50,7 @@ pub async fn check_is_current_store(file: &Path, config: &Config) -> Result<()> 
                 if let Ok(AdminReply::StoreSeal(seal)) = answer {
                     store.require_recorded_seal(client.trunk(), seal);
                     check().await?;
+                    has_answer = true;
                 }
             }
         }
@@ -55,7 +59,18 @@ pub async fn check_is_current_store(file: &Path, config: &Config) -> Result<()> 
         store.require_volumes_of(data_dir);
         check().await?;
     }
-    Ok(())
+    Ok(has_answer)
+}
+
+/// The trunk of the cluster that a `cluster.toml` or a replica's `node.toml` belongs to, if its key is left.
+pub fn trunk_described_by(file: &Path) -> Option<TrunkId> {
+    let load = |name| SigningKey::load(&file.with_file_name(name)).ok();
+    ["keys/signing.key", "signing.key"].into_iter().find_map(load).map(|key| key.trunk())
+}
+
+/// Leaves a restore in `dir` as if it had not finished, so that no cluster can be started from it.
+pub fn discard_restored_history(dir: &Path) -> Result<()> {
+    Ok(std::fs::remove_file(RestoredHistory::in_folder(dir).history())?)
 }
 
 /// The trunks that have a claim on a blob store.

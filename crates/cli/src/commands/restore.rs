@@ -1,10 +1,10 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use trunkline_backup::Restored;
+use trunkline_backup::{Backup, BackupError, Restored};
 use trunkline_cluster::{
-    check_is_current_store, claimants_of, is_of_a_cluster, open_backup, read_mounted_store,
-    read_used_second_store, restore,
+    ClusterError, check_is_current_store, claimants_of, discard_restored_history, is_of_a_cluster,
+    open_backup, read_mounted_store, read_used_second_store, restore, trunk_described_by,
 };
 use trunkline_model::TrunkId;
 
@@ -42,7 +42,7 @@ pub struct Args {
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let Args { src, dir, store, keep_purges_of, mut ignore_purges_of } = args;
+    let Args { src, dir, store, keep_purges_of, ignore_purges_of } = args;
     let cluster_file = store.clone().filter(|file| is_of_a_cluster(file));
     let is_repair = cluster_file.is_some();
     let second_store = store.as_deref().map(read_used_second_store).transpose()?.flatten();
@@ -50,29 +50,42 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let used_store = store.clone();
     let check_store = async || match cluster_file.as_ref().zip(used_store.as_ref()) {
         Some((file, store)) => check_is_current_store(file, store).await,
-        None => Ok(()),
+        None => Ok(true),
     };
     check_store().await?;
     let mut backup = open_backup(&src).await?;
-    // After a repair, each cluster of the store still refuses what it has purged.
-    for store in store.iter().chain(&second_store).filter(|_| is_repair) {
-        ignore_purges_of.extend(claimants_of(store).await?);
+    if let Some(own) = cluster_file.as_deref().and_then(trunk_described_by) {
+        backup.decide_purges_of(own, true);
     }
     for (trunks, keep) in [(ignore_purges_of, false), (keep_purges_of, true)] {
         trunks.into_iter().for_each(|trunk| backup.decide_purges_of(trunk, keep));
     }
     let lands_to_read = if is_repair { u64::MAX } else { RECENT_LANDS };
-    let Restored { unread_through, purged_at_heads, revoked_names } = restore(
-        &backup,
-        &dir,
-        store,
-        second_store,
-        lands_to_read,
-        &progress_bar(&context.ui, "Restoring"),
-    )
-    .await?;
+    let attempt = async |backup: &Backup| {
+        let progress = progress_bar(&context.ui, "Restoring");
+        restore(backup, &dir, store.clone(), second_store.clone(), lands_to_read, &progress).await
+    };
+    let mut outcome = attempt(&backup).await;
+    let is_only_a_repair = is_repair
+        && matches!(
+            outcome,
+            Err(ClusterError::Backup(
+                BackupError::UndecidedPurges { .. } | BackupError::PurgedByOtherTrunk
+            ))
+        );
+    if is_only_a_repair {
+        // Each cluster of the store still refuses what it has purged. A new cluster would not.
+        for store in store.iter().chain(&second_store) {
+            for trunk in claimants_of(store).await? {
+                backup.decide_purges_of(trunk, false);
+            }
+        }
+        outcome = Ok(attempt(&backup).await?);
+        discard_restored_history(&dir)?;
+    }
+    let Restored { unread_through, purged_at_heads, revoked_names } = outcome?;
     // The volume may have gone meanwhile.
-    check_store().await?;
+    let is_current = check_store().await?;
     if let Some(store) = used_store.as_ref().filter(|_| !is_repair) {
         for trunk in claimants_of(store).await? {
             context.ui.note(format_args!(
@@ -88,6 +101,11 @@ pub async fn run(context: &Context, args: Args) -> Result {
              later ones, and its cluster refuses it; run `trunkline verify` there.",
             backup.seq()
         ));
+        if !is_current {
+            context.ui.note(
+                "No replica has answered, so nothing shows that this folder is the cluster's current store.",
+            );
+        }
     } else if unread_through.0 > 0 {
         context.ui.note(format_args!(
             "Up to land {unread_through}, the contents that the blob store had were not read; run \
@@ -95,16 +113,17 @@ pub async fn run(context: &Context, args: Args) -> Result {
         ));
     }
     note_lost_files(&context.ui, &backup);
-    if !is_repair {
+    if !is_only_a_repair {
         context.ui.note(
             "The backup knows no purge that came after its last run, and no such revocation. Unless \
-             the blob store had a record of them, repeat them before you hand out tokens.",
+             the blob store had a record of them, repeat them in a restored cluster before you hand \
+             out tokens. Revoke by name there, because the old serials mean nothing to it.",
         );
     }
-    for name in revoked_names.iter().filter(|_| !is_repair) {
+    for name in revoked_names.iter().filter(|_| !is_only_a_repair) {
         context.ui.note(format_args!(
             "A token that may belong to {name} was revoked after the backup's last run, so the \
-             approvals and passed checks of that name are void on every draft that has not landed."
+             approvals and passed checks of that name are void on every restored draft that has not landed."
         ));
     }
     for file in &purged_at_heads {
@@ -120,6 +139,10 @@ pub async fn run(context: &Context, args: Args) -> Result {
     }
     let (seq, dir) = (backup.seq(), dir.display());
     let next_step = match is_repair {
+        true if is_only_a_repair => format!(
+            "Another cluster of the blob store has purged files that the backup holds, so no cluster \
+             can be started from the folder {dir}. Delete it."
+        ),
         true => format!(
             "The blob store belongs to an existing cluster, so delete the folder {dir} unless that \
              cluster is gone for good."
@@ -127,6 +150,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
         false => format!("Start it with: trunkline up --detach --dir {dir}"),
     };
     let mut result = json!({"seq": seq});
+    if !is_current {
+        result["store_unchecked"] = json!(true);
+    }
     for (name, files) in [("lost", backup.lost_files()), ("purged", purged_at_heads)] {
         if !files.is_empty() {
             result[name] = json!(files);

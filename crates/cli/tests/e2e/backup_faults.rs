@@ -234,3 +234,21 @@ fn a_restored_cluster_never_starts_without_a_draft_that_another_cluster_has_coll
     );
     assert_eq!(cluster.shell(&read).ok(), "only in the draft");
 }
+
+#[test]
+fn a_restore_by_an_old_description_starts_no_cluster_that_undoes_a_purge() {
+    let cluster = Cluster::small();
+    cluster.land("Leak", &[("key", "secret")]);
+    cluster.land("Clean", &[("key", "clean")]);
+    cluster.shell("trunkline backup safe; trunkline down --dir cluster; cp -a cluster first").ok();
+    cluster.write("store.toml", "[store]\nfolder = 'first/blobs'\n");
+    let cluster = destroy_and_restore(cluster, "safe --store store.toml");
+    cluster.purge("key", 1);
+    cluster.shell("trunkline down --dir cluster; cp -a cluster second").ok();
+
+    let repair = cluster.run("restore safe --dir scratch --store first/cluster.toml --json").json();
+    assert_eq!(repair["store_unchecked"], true);
+    assert!(!cluster.path("scratch/restored/history").exists());
+    let cluster = destroy_and_restore(cluster, "safe --store second/cluster.toml");
+    assert_eq!(cluster.run("cat key --at 1 --json").error_json(1)["error"], "purged");
+}

@@ -1,6 +1,8 @@
-//! A restore into a used blob store revives no approval whose token has been revoked.
+//! A restore survives revocations, and undoes none of which the backup or the blob store knows.
 
-use serde_json::Value;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
 
 use crate::backups::destroy_and_restore;
 use crate::harness::{Cluster, Sandbox};
@@ -57,4 +59,54 @@ fn a_restore_heeds_a_revocation_that_a_later_one_has_overtaken() {
         printf olga > $(($(ls | sort -n | tail -1) - 1))";
     cluster.shell(script).ok();
     assert_eq!(approvers(&destroy_and_restore(cluster, RESTORE)), ["pat"]);
+}
+
+#[test]
+fn drafts_for_a_branch_are_restored_equal_after_random_revocations() {
+    const PEOPLE: [&str; 3] = ["olga", "ada", "root --role admin"];
+    let (mut cluster, mut random) = (Cluster::small(), StdRng::seed_from_u64(0));
+    wait_for_strict_rules(&cluster);
+    let mut people = PEOPLE.map(|name| Person::named(&cluster, name));
+    cluster.land("Policy", &[("POLICY", "release_owners = ['olga']")]);
+    cluster.run("branch create release").ok();
+    let ids = Vec::from_iter((0..12).map(|number| format!("fix-{number}")));
+    for id in &ids {
+        let mut version = Value::Null;
+        for step in 0..7 {
+            let at = random.random_range(0..PEOPLE.len());
+            match if step == 0 { 0 } else { random.random_range(0..5) } {
+                0 => {
+                    let fields = json!({"base": 0, "branch": "release", "replaces": version});
+                    let saved = people[at].save_with(id, &[(id, &step.to_string())], fields);
+                    version = saved.ok()["version"].clone();
+                }
+                1 => drop(people[at].act(
+                    id,
+                    "review",
+                    json!({"version": version, "vote": "approve"}),
+                )),
+                2 => drop(cluster.run("backup safe").ok()),
+                _ => {
+                    let name = PEOPLE[at].split(' ').next().unwrap();
+                    cluster.run(&format!("token revoke --no-wait {name}")).ok();
+                    people[at] = Person::named(&cluster, PEOPLE[at]);
+                }
+            }
+        }
+        if random.random_ratio(2, 3) {
+            people[0].act(id, "review", json!({"version": version, "vote": "approve"}));
+            people[2].act(id, "submit", json!({"version": version}));
+        }
+    }
+    let drafts =
+        |cluster: &Cluster| Vec::from_iter(ids.iter().map(|id| Person::admin(cluster).draft(id)));
+    let before = drafts(&cluster);
+    cluster.shell("trunkline backup safe; trunkline backup anew").ok();
+    for place in ["safe", "anew"] {
+        cluster = destroy_and_restore(cluster, place);
+        wait_for_strict_rules(&cluster);
+        for (after, before) in drafts(&cluster).iter().zip(&before) {
+            assert!(after == before, "{place}:\n{before}\n{after}");
+        }
+    }
 }

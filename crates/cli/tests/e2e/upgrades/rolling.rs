@@ -5,6 +5,7 @@ use rustix::process::Signal;
 use super::version::Version;
 use crate::harness::{Cluster, Load, wait_until};
 use crate::operations::wait_for_voters;
+use crate::review::Person;
 
 /// Upgrades a cache, each replica, then the other cache. Writers and CI jobs run throughout, and
 /// none may fail. `place_of_leader` says when the replica that leads at first is upgraded.
@@ -238,6 +239,19 @@ fn a_backup_by_an_old_job_keeps_a_repeated_purge_and_a_new_job_adds_the_kept_chu
     }
     crate::review::evidence::wait_for_strict_rules(&cluster);
     assert_eq!(cluster.purge("large", 1), first);
+}
+
+#[test]
+fn the_restore_of_an_old_jobs_backup_heeds_a_later_revocation() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = new.start_cluster("--replicas 1 --caches 1");
+    let version = Person::admin(&cluster).save("fix", &[("a", "1")]);
+    Person::named(&cluster, "olga").vote("fix", &version, "approve");
+    old.shell(&cluster, "trunkline backup safe; trunkline token revoke olga");
+    new.shell(&cluster, "trunkline down --dir cluster; mv cluster/blobs blobs");
+    cluster.write("store.toml", "[store]\nfolder = 'blobs'\n");
+    let cluster = crate::backups::destroy_and_restore(cluster, "safe --store store.toml");
+    assert!(Person::admin(&cluster).draft("fix")["reviews"][0].is_null());
 }
 
 #[test]

@@ -93,7 +93,7 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
     let is_save_or_vote =
         matches!(operation, DraftOperation::Save(_) | DraftOperation::Review { vote: Some(_), .. });
     if branch.is_some() && is_save_or_vote {
-        edit.note_administrator(is_by_administrator == Some(true));
+        edit.record.note_administrator(&edit.actor, is_by_administrator == Some(true));
     }
     edit.perform(operation)?;
     let receipt = edit.finish();
@@ -370,14 +370,6 @@ impl<'a, 'b> Edit<'a, 'b> {
             Some(token) => self.record.endorsements.get_or_insert_default().insert(key, token),
             None => self.record.endorsements.as_mut().and_then(|all| all.remove(&key)),
         };
-    }
-
-    pub(super) fn note_administrator(&mut self, is_administrator: bool) {
-        if is_administrator {
-            self.record.administrators.get_or_insert_default().insert(self.actor.name.clone());
-        } else if let Some(names) = &mut self.record.administrators {
-            names.remove(&self.actor.name);
-        }
     }
 
     pub(super) fn save(&mut self, new: NewVersion, number: VersionNumber) {

@@ -51,6 +51,14 @@ fn may_be_revoked(tables: &dyn Tables, actor: &Actor) -> io::Result<bool> {
 }
 
 impl DraftRecord {
+    pub(super) fn note_administrator(&mut self, actor: &Actor, is_administrator: bool) {
+        if is_administrator {
+            self.administrators.get_or_insert_default().insert(actor.name.clone());
+        } else if let Some(names) = &mut self.administrators {
+            names.remove(&actor.name);
+        }
+    }
+
     pub(super) fn note_save(&mut self, actor: &Actor, token: TokenId) {
         let is_by_administrator = self.administrators.iter().any(|it| it.contains(&actor.name));
         self.last_save = Some(LastSave { token, is_by_administrator, is_void: false });

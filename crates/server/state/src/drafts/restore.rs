@@ -35,6 +35,8 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         return Err(wrong());
     }
     let mut record = existing.unwrap_or_else(|| new_record(draft));
+    // A revocation changes this without an event, so it cannot be worked out from the earlier events.
+    record.note_administrator(&actor, event.is_by_administrator == Some(true));
     let traces = standing.as_ref().map(|standing| {
         let token = is_void.is_none().then(|| TokenId::standing_for(&actor));
         standing.traces_after(
@@ -56,7 +58,6 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         let token = Some(TokenId::standing_for(&actor));
         let mut edit = Edit::begin(state, record, actor, time);
         (edit.token, edit.notes_tokens) = (token, true);
-        edit.note_administrator(event.is_by_administrator == Some(true));
         edit.has_free_upkeep = true;
         let is_known = edit.record.versions.contains(&version);
         match (kind, new_version) {

@@ -259,7 +259,13 @@ impl DraftRecord {
             _ => event.is_void(&self.reviews, &self.checks),
         };
         let events = self.events.iter().map(|number| read_draft_event(tables, *number));
-        events.filter(|event| event.as_ref().map_or(true, is_void)).collect()
+        let events = events.filter(|event| event.as_ref().map_or(true, is_void));
+        let mut events = events.collect::<io::Result<Vec<_>>>()?;
+        // An earlier save may be by an administrator whose token is still good.
+        let is_save = |event: &DraftEvent| event.kind == DraftEventKind::Saved;
+        let last_save = events.iter().rfind(|event| is_save(event)).map(|event| event.number);
+        events.retain(|event| !is_save(event) || Some(event.number) == last_save);
+        Ok(events)
     }
 
     /// The results on candidates that may still count, oldest first.
