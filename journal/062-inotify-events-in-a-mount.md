@@ -35,5 +35,5 @@ cached that the folder was missing. Files in a deleted folder now get no events 
 ## Limits
 
 - If a program looks up a name between the invalidation and the replay, a new file gets `IN_MODIFY` without `IN_CREATE`, and a deleted file gets no event in its folder.
-- An executable file gets no `IN_CLOSE_WRITE`, because it could not be started while the thread has it open for writing.
+- An executable file could not be started while the thread has it open for writing, so its `IN_CLOSE_WRITE` comes from [a stand-in](bugs/wc-pull-in-a-mount-raises-no-close-event-for-an-executable.md).
 - Telling a new name from a modified one needs the tree nodes of both bases. They are fetched for the folders that the kernel knows, whether or not anybody watches.

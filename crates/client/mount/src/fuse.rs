@@ -26,7 +26,7 @@ use crate::limits::{BACKGROUND_REQUESTS_MAX, NAME_BYTES_MAX, WRITE_BYTES_MAX};
 use crate::loopback;
 use crate::server::MountServer;
 use crate::tree::{NewEntry, fuse_kind};
-use crate::watch_events::{NameChange, Replay};
+use crate::watch_events::{NameChange, Replay, STAND_IN_INODE};
 
 /// Nothing expires, because a move of the base invalidates what it changes.
 const CACHE_TIME: &Duration = &Duration::from_secs(1 << 30);
@@ -34,8 +34,6 @@ const GENERATION: Generation = Generation(0);
 
 /// Unlike `ENOENT`, this answer to a lookup lets the kernel cache that the name does not exist.
 const NO_INODE: INodeNo = INodeNo(0);
-/// An inode number that no file has, for a deleted name whose deletion is being replayed.
-const DELETED_INODE: INodeNo = INodeNo(u64::MAX - 1);
 
 pub(crate) struct FuseAdapter {
     pub server: Arc<MountServer>,
@@ -53,6 +51,18 @@ fn reply_entry(reply: ReplyEntry, outcome: Result<FileAttr, Errno>) {
     match outcome {
         Ok(attributes) => reply.entry(CACHE_TIME, &attributes, GENERATION),
         Err(errno) => reply.error(errno),
+    }
+}
+
+/// The loopback thread must be able to look up an executable's name again, to get a stand-in for it.
+fn reply_entry_to(is_loopback: bool, reply: ReplyEntry, outcome: Result<FileAttr, Errno>) {
+    match outcome {
+        Ok(it)
+            if is_loopback && it.kind == fuser::FileType::RegularFile && it.perm & 0o111 != 0 =>
+        {
+            reply.entry_with_ttls(CACHE_TIME, &Duration::ZERO, &it, GENERATION);
+        }
+        other => reply_entry(reply, other),
     }
 }
 
@@ -83,7 +93,7 @@ impl FuseAdapter {
                     tree.look_up_kind(fetched, folder, &name, kind)
                 }
             },
-            reply_entry,
+            move |reply, outcome| reply_entry_to(is_replay, reply, outcome),
         );
     }
 
@@ -92,7 +102,7 @@ impl FuseAdapter {
     /// can see it.
     fn look_up_before_change(&self, folder: INodeNo, change: NameChange, reply: ReplyEntry) {
         let (ino, kind) = match change {
-            NameChange::Deleted(kind) => (DELETED_INODE, kind),
+            NameChange::Deleted(kind) => (STAND_IN_INODE, kind),
             NameChange::Created(_) | NameChange::Modified => (NO_INODE, FileType::RegularFile),
         };
         match self.server.tree.lock().attributes(folder) {
@@ -125,9 +135,8 @@ impl Filesystem for FuseAdapter {
     }
 
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        if loopback::has_sent(request)
-            && let Some(change) = self.replay.change_of(folder, name)
-        {
+        let is_loopback = loopback::has_sent(request);
+        if is_loopback && let Some(change) = self.replay.change_of(folder, name) {
             return self.look_up_before_change(folder, change, reply);
         }
         let (name, replay) = (name.to_owned(), self.replay.clone());
@@ -141,7 +150,7 @@ impl Filesystem for FuseAdapter {
                 Ok(missing) if missing.ino == NO_INODE && replay.has_pending_events() => {
                     reply.error(Errno::ENOENT);
                 }
-                other => reply_entry(reply, other),
+                other => reply_entry_to(is_loopback, reply, other),
             },
         );
     }

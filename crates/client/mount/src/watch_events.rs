@@ -10,14 +10,16 @@
 
 use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, ResolveFlags, Timespec, Timestamps};
+use rustix::fs::{
+    self, AtFlags, FileType, Mode, OFlags, ResolveFlags, StatxFlags, Timespec, Timestamps,
+};
 use trunkline_model::{Mode as FileMode, PathEntry, TreeSource, View, resolve};
 
 use crate::error::Result;
@@ -25,6 +27,9 @@ use crate::limits::WATCH_EVENTS_WAIT;
 use crate::loopback;
 use crate::source::TrunkSource;
 use crate::tree::{BaseMove, disk_path};
+
+/// An inode number that no file has. Only the loopback thread is shown it.
+pub(crate) const STAND_IN_INODE: INodeNo = INodeNo(u64::MAX - 1);
 
 /// What happened to one name in a folder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -139,29 +144,52 @@ impl Replay {
         *self.current.lock() = None;
         // A creation fails if a program has looked up the new name first, so this follows it in any case.
         if !matches!(event.change, NameChange::Deleted(_)) {
-            let _ = replay_write(folder, name);
+            let _ = self.replay_write(folder, event);
         }
+    }
+
+    /// Raises `IN_MODIFY` and, for a regular file, `IN_CLOSE_WRITE`.
+    fn replay_write(&self, folder: &OwnedFd, event: &WatchEvent) -> rustix::io::Result<()> {
+        // Something may be mounted on the name by now, and must keep its times.
+        let open = |flags| {
+            let flags = flags | OFlags::NOFOLLOW;
+            fs::openat2(folder, &*event.name, flags, Mode::empty(), ResolveFlags::NO_XDEV)
+        };
+        let entry = open(OFlags::PATH)?;
+        let mode = fs::fstat(&entry)?.st_mode;
+        let _written = match FileType::from_raw_mode(mode) {
+            FileType::RegularFile if mode & 0o111 == 0 => {
+                open(OFlags::WRONLY | OFlags::NONBLOCK).ok()
+            }
+            // A program cannot be started while it is open for writing, so a stand-in is opened instead.
+            // The kernel does not ask for one if another program has looked up the new file already.
+            FileType::RegularFile => {
+                let change = NameChange::Deleted(FileType::RegularFile);
+                *self.current.lock() = Some(WatchEvent { change, ..event.clone() });
+                let found = open(OFlags::PATH);
+                *self.current.lock() = None;
+                found.ok().and_then(|found| open_stand_in(&found))
+            }
+            _ => None,
+        };
+        // Setting only the mtime counts as a modification. Setting both times would raise `IN_ATTRIB`.
+        let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
+        let times = Timestamps {
+            last_access: time(fs::UTIME_OMIT),
+            last_modification: time(fs::UTIME_NOW),
+        };
+        fs::utimensat(&entry, "", &times, AtFlags::EMPTY_PATH)
     }
 }
 
-/// Raises `IN_MODIFY` and, for a regular file that is not executable, `IN_CLOSE_WRITE`.
-fn replay_write(folder: &OwnedFd, name: &OsStr) -> rustix::io::Result<()> {
-    // Something may be mounted on the name by now, and must keep its times.
-    let open = |flags| {
-        fs::openat2(folder, name, flags | OFlags::NOFOLLOW, Mode::empty(), ResolveFlags::NO_XDEV)
-    };
-    let entry = open(OFlags::PATH)?;
-    // Setting only the mtime counts as a modification. Setting both times would raise `IN_ATTRIB`.
-    let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
-    let times =
-        Timestamps { last_access: time(fs::UTIME_OMIT), last_modification: time(fs::UTIME_NOW) };
-    fs::utimensat(&entry, "", &times, AtFlags::EMPTY_PATH)?;
-    // A program could not be started while it is open for writing.
-    let mode = fs::fstat(&entry)?.st_mode;
-    if FileType::from_raw_mode(mode) == FileType::RegularFile && mode & 0o111 == 0 {
-        open(OFlags::WRONLY | OFlags::NONBLOCK)?;
-    }
-    Ok(())
+/// Opens `found` for writing, unless it is a real file.
+fn open_stand_in(found: &OwnedFd) -> Option<OwnedFd> {
+    let cached = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    fs::statx(found, "", cached, StatxFlags::INO)
+        .ok()
+        .filter(|it| it.stx_ino == STAND_IN_INODE.0)?;
+    let path = format!("/proc/thread-self/fd/{}", found.as_raw_fd());
+    fs::open(path, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty()).ok()
 }
 
 /// Compares the two bases at each stale name.

@@ -47,14 +47,17 @@ fn a_pull_in_a_mount_raises_inotify_events_and_changes_nothing_more() {
         return;
     }
     let cluster = Kind::Mount.in_new_cluster(
-        "mkdir -p src/gone src/deep; cd src; echo 1 | tee read unread deleted kind same gone/a > deep/a; ln -s read link",
+        "mkdir -p src/gone src/deep; cd src; echo 1 | tee read unread deleted kind same gone/a > deep/a; ln -s read link
+         echo 1 | tee read.sh > unread.sh; chmod +x *.sh",
     );
     assert_eq!(cluster.read("work/src/read"), "1\n");
+    assert_eq!(cluster.read("work/src/read.sh"), "1\n");
     let mut watcher = Watcher::of(&cluster, &["work/src", "work/src/read", "work/src/gone"]);
     elsewhere(
         &cluster,
         "cd src; echo 2 | tee read unread new > deep/a; rm -r deleted gone kind
-         mkdir kind folder; touch kind/a folder/a; ln -sf new link; ln -s new new-link",
+         mkdir kind folder; touch kind/a folder/a; ln -sf new link; ln -s new new-link
+         echo 2 | tee read.sh unread.sh > new.sh; chmod +x new.sh",
     );
     cluster.run_in("work", "pull").ok();
 
@@ -70,8 +73,9 @@ fn a_pull_in_a_mount_raises_inotify_events_and_changes_nothing_more() {
         ("gone", ReadFlags::DELETE_SELF),
         ("kind", ReadFlags::CREATE | folder),
     ];
-    let writes =
-        ["read", "unread", "new"].into_iter().flat_map(|name| written.map(|flag| (name, flag)));
+    let writes = ["read", "unread", "new", "read.sh", "unread.sh", "new.sh"]
+        .into_iter()
+        .flat_map(|name| written.map(|flag| (name, flag)));
     for (name, flags) in expected.into_iter().chain(writes) {
         wait_until(&format!("{name} has had {flags:?}"), || {
             watcher.has_heard(&format!("work/src/{name}"), flags)
@@ -86,7 +90,7 @@ fn a_pull_in_a_mount_raises_inotify_events_and_changes_nothing_more() {
     }
 
     let shown = cluster.shell("cd work; trunkline status; cd src; ls; cat read unread new link; test ! -e deleted -a ! -e gone");
-    let expected = "Based on trunk 2. Nothing to commit. deep folder kind link new new-link read same unread 2 2 2 2 ";
+    let expected = "Based on trunk 2. Nothing to commit. deep folder kind link new new-link new.sh read read.sh same unread unread.sh 2 2 2 2 ";
     assert_eq!(shown.ok().replace('\n', " "), expected);
     // The events have copied nothing into the folder beneath the mount.
     assert_eq!(cluster.shell("trunkline daemon stop > /dev/null; ls -A work").ok(), ".trunkline\n");
