@@ -571,6 +571,20 @@ mod renewal_as_save {
 pub struct RetryId(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
 
 impl RetryId {
+    const SECRET_PREFIX: [u8; 4] = *b"\xffkey";
+
+    /// Marks a random id as one that only its maker knows. 96 of its bits stay random.
+    #[must_use]
+    pub fn marked_secret(mut self) -> Self {
+        self.0[..Self::SECRET_PREFIX.len()].copy_from_slice(&Self::SECRET_PREFIX);
+        self
+    }
+
+    /// Whether knowing this id proves that a caller has made the request. Other ids may be guessed.
+    pub fn is_secret(&self) -> bool {
+        self.0.starts_with(&Self::SECRET_PREFIX)
+    }
+
     /// The id that a caller's own text or bytes stand for.
     pub fn of(bytes: impl AsRef<[u8]>) -> Self {
         let mut id = [0; 16];

@@ -34,8 +34,9 @@ impl LandRequest {
     /// The most paths that a land may assert to be unchanged.
     pub const UNCHANGED_MAX: usize = 1000;
 
-    /// A request with an empty stack withdraws the land that has the same `retry_id`. The request is refused as
-    /// `invalid`, and that refusal holds for every copy of the land that the log has not taken yet.
+    /// A request with an empty stack withdraws the land that has the same `retry_id`. The answer is the
+    /// number 0 if no copy of that land can enter the log any more, whichever token has sent it. That
+    /// needs a [secret](RetryId::is_secret) id and feature level 6. Otherwise the answer is `invalid`.
     pub fn withdrawn_attempt(&self) -> Option<RetryId> {
         self.retry_id.filter(|_| self.stack.is_empty())
     }

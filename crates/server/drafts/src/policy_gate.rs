@@ -92,6 +92,9 @@ pub struct PolicyGate {
     token_paths: Vec<RepoPath>,
     override_reason: Option<String>,
     attempt: Option<RetryId>,
+    /// Of a direct land. It takes the place of `attempt` once the land can be withdrawn, so that a
+    /// user whose token has changed can still do that.
+    secret_attempt: Option<RetryId>,
     /// What a submit under a queue has proved.
     proved: Option<Box<Terms>>,
     /// Stands for the patterns for which the land's files were searched.
@@ -123,6 +126,7 @@ impl PolicyGate {
         let (_, policies) = host.policies();
         let mut gate = PolicyGate {
             branch: request.base.branch(),
+            secret_attempt: request.retry_id.filter(|id| id.is_secret() && drafts.is_empty()),
             subjects: match drafts.is_empty() {
                 true => request.stack.iter().map(direct).collect(),
                 false => drafts.into_iter().map(Subject::Draft).collect(),
@@ -274,13 +278,21 @@ impl PolicyGate {
             && verdict.as_ref().is_err_and(|refusal| refusal.code == ErrorCode::Policy)
             && !self.has_landed_id(host, budget).await?
         {
-            refuse_for_good(host, budget, attempt).await?;
+            // The level may rise before another copy is judged.
+            let by_name = self.attempt_in_log(host).filter(|named| *named == attempt);
+            for attempt in by_name.into_iter().chain(self.secret_attempt) {
+                refuse_for_good(host, budget, attempt).await?;
+            }
         }
         // The ids are read after the policies, because this very land may have changed the policies.
         if verdict.is_err() && !self.has_landed_id(host, budget).await? {
             verdict?;
         }
         Ok(judgement)
+    }
+
+    fn attempt_in_log(&self, host: &dyn Host) -> Option<RetryId> {
+        self.secret_attempt.filter(|_| can_withdraw_lands(host)).or(self.attempt)
     }
 
     async fn judge_now(
@@ -291,10 +303,11 @@ impl PolicyGate {
     ) -> Result<(Judgement, Result<()>)> {
         let (policy_version, policies) = host.policies();
         // Until a land can be withdrawn, the log records its refusal only if a policy has refused it.
-        let may_be_withdrawn = host.info().feature_level >= WITHDRAWALS_FEATURE_LEVEL;
+        let may_be_withdrawn = can_withdraw_lands(host);
         let is_direct = matches!(self.subjects[..], [Subject::Direct { .. }, ..]);
-        let attempt =
-            self.attempt.filter(|_| may_be_withdrawn || policy_version.is_some() || !is_direct);
+        let attempt = self
+            .attempt_in_log(host)
+            .filter(|_| may_be_withdrawn || policy_version.is_some() || !is_direct);
         if !reads_drafts && self.is_quick_to_judge(&policies) {
             let judgement = Judgement { policy_version, drafts_revision: None, attempt };
             return Ok((judgement, self.verdict(&policies, &DraftsOfLand::new())));
@@ -480,13 +493,21 @@ pub async fn refuse_for_good(host: &dyn Host, budget: &Budget, attempt: RetryId)
 /// From this level on, the entry of every land names its attempt, so that the attempt can be refused.
 const WITHDRAWALS_FEATURE_LEVEL: u32 = 6;
 
-/// Keeps every later copy of the caller's land with this `retry_id` from taking effect.
+fn can_withdraw_lands(host: &dyn Host) -> bool {
+    host.info().feature_level >= WITHDRAWALS_FEATURE_LEVEL
+}
+
+/// Refuses the later copies of the land with this `retry_id`. Says whether that is sure to stop them all.
 pub async fn withdraw_land(
     host: &dyn Host,
     context: &RequestContext,
     retry_id: RetryId,
-) -> Result<()> {
-    refuse_for_good(host, &context.budget, attempt_of(context.caller(), retry_id)).await
+) -> Result<bool> {
+    // Another replica may know of a higher level already.
+    host.confirm().await?;
+    let is_sure = retry_id.is_secret() && can_withdraw_lands(host);
+    let attempt = if is_sure { retry_id } else { attempt_of(context.caller(), retry_id) };
+    refuse_for_good(host, &context.budget, attempt).await.map(|()| is_sure)
 }
 
 /// For each `POLICY` file of a stack: its changeset's place, its folder, and its new entry.

@@ -108,7 +108,9 @@ pub(super) async fn land(
 ) -> Result<Seq> {
     if let Some(retry_id) = request.withdrawn_attempt() {
         replica.check_ready()?;
-        Box::pin(withdraw_land(replica, context, retry_id)).await?;
+        if Box::pin(withdraw_land(replica, context, retry_id)).await? {
+            return Ok(Seq::ZERO);
+        }
     }
     let start = Instant::now();
     let verdict = decide(replica, context, request, drafts).await;
