@@ -1,6 +1,7 @@
 # 300. Taking a commit back ends the requests that would land it
 
 **Today.** Every operation of a working copy passes one check. If the operation changes or removes a commit, the check cancels that commit's waiting submit and withdraws its unanswered land.
+[Entry 335](335-withdrawing-at-once.md) extends this to other tokens, and to submits from elsewhere.
 
 ## The problem
 

@@ -55,7 +55,7 @@ pub struct Args {
     /// If DIR is a working copy, replace it, and discard all its changes and other files
     ///
     /// This is for a CI runner that keeps its folder between jobs. DIR is emptied, and keeps its
-    /// owner, mode and attributes. End the last job's processes first.
+    /// owner, mode and attributes. The command refuses while a process of the last job uses DIR.
     #[arg(long)]
     reuse: bool,
     /// Mount the overlay checkout in DIR again after a reboot, with all its local work
@@ -85,9 +85,15 @@ pub fn run(context: &Context, args: Args) -> Result {
     let spinner = trunkline_daemon::without_signals(|| context.ui.progress("Checking out", None));
     let selection = Selection::from(paths);
     let earlier = if reuse { EarlierCheckout::Reuse } else { EarlierCheckout::Refuse };
+    let wants_overlay = method == Method::Overlay;
     let CheckedOut { revision, base, files, fetched_bytes, method, absent, conversions, purged } =
         daemon.check_out(&folder, at, &selection, method, earlier)?;
     drop(spinner);
+    if wants_overlay && method == Method::Plain {
+        context.ui.note(
+            "warning: wrote plain files, because an overlay's would not get this folder's group or ACL",
+        );
+    }
     let revision = context.named(revision)?.over(base);
     crate::working_copy::warn_of_unobeyed_attributes(context, conversions);
 
@@ -122,35 +128,25 @@ fn report_purged(context: &Context, purged: &[RepoPath], body: &mut serde_json::
     }
 }
 
-/// Takes the purged files that a resume has left out from the working copy's base, as a new checkout
-/// does, so that they do not count as deleted. Gives their paths.
-fn forget_purged(context: &Context, root: &Path, purged: &[FileChange]) -> Result<Vec<RepoPath>> {
+/// The purged files that a resumed working copy lacks, although its base has them.
+fn left_out(context: &Context, root: &Path, purged: Vec<FileChange>) -> Result<Vec<RepoPath>> {
     if purged.is_empty() {
         return Ok(Vec::new());
     }
     let current = CurrentWorkingCopy::at(context, root)?;
-    let mut working_copy = current.open()?;
-    let mut edits = working_copy.edits(&purged.iter().map(|file| file.path.clone()).collect())?;
-    edits.retain(|edit| {
-        let is_purged = purged.contains(&FileChange { path: edit.path.clone(), file: edit.old });
-        // The user may have put a folder in the file's place.
-        is_purged
-            && root
-                .join(OsStr::from_bytes(edit.path.as_bytes()))
-                .symlink_metadata()
-                .is_err_and(|cause| cause.kind() == io::ErrorKind::NotFound)
-    });
-    let missing = Vec::from_iter(edits.into_iter().map(|edit| edit.path));
-    if !missing.is_empty() {
-        working_copy.revert(&missing.clone().into())?;
-    }
-    Ok(missing)
+    let working_copy = current.open()?;
+    let in_base = working_copy.base_files(&purged.iter().map(|it| it.path.clone()).collect())?;
+    let is_left_out = |FileChange { path, file }: &FileChange| {
+        file.is_some_and(|file| in_base.contains(&file))
+            && root.join(OsStr::from_bytes(path.as_bytes())).symlink_metadata().is_err()
+    };
+    Ok(purged.into_iter().filter(is_left_out).map(|change| change.path).collect())
 }
 
 fn run_resume(context: &Context, dir: &Path) -> Result {
     let (root, mut body) = (std::path::absolute(dir)?, json!({"resumed": true}));
     let purged = daemon::client(context.settings()?)?.resume(&root)?;
-    report_purged(context, &forget_purged(context, &root, &purged)?, &mut body);
+    report_purged(context, &left_out(context, &root, purged)?, &mut body);
     context.ui.result(
         &body,
         format_args!("Resumed {}. A shell that is in it must `cd` there anew.", dir.display()),

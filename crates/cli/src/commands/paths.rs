@@ -42,7 +42,7 @@ pub fn run(context: &Context, args: Args) -> Result {
             current.note_displaced(working_copy.just_displaced());
             if !unresolved.is_empty() {
                 return Err(conflicts(
-                    "the trunk has other files of the same names as these",
+                    "the repository has other files of the same names as these",
                     unresolved,
                     working_copy.unfinished_pull().as_ref(),
                 ));

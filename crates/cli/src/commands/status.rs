@@ -181,7 +181,7 @@ fn advice(trouble: ConflictKind) -> &'static str {
         ConflictKind::Stranded => {
             "its folder has been renamed; move it too, or `resolve` it where it is"
         }
-        ConflictKind::MovedAside => "it was in the trunk's way; move it, remove it or `resolve` it",
+        ConflictKind::MovedAside => "it was in a land's way; move it, remove it or `resolve` it",
     }
 }
 

@@ -175,6 +175,13 @@ impl<'a> NodeHost<'a> {
         })
     }
 
+    fn read_draft(&self, client: &Client, id: &ChangeId) -> Result<Option<Draft>> {
+        match self.context.block_on(client.draft(id.clone())) {
+            Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+            other => Ok(Some(other?)),
+        }
+    }
+
     fn call<C: Call>(&self, call: C) -> Result<C::Reply> {
         self.ask_daemon(|daemon| daemon.call(&call))
     }
@@ -333,10 +340,20 @@ impl WorkingCopyHost for NodeHost<'_> {
     }
 
     fn draft(&self, id: &ChangeId) -> Result<Option<Draft>> {
-        match self.context.block_on(self.client()?.draft(id.clone())) {
-            Err(error) if error.code == ErrorCode::NotFound => Ok(None),
-            other => Ok(Some(other?)),
-        }
+        self.read_draft(self.client()?, id)
+    }
+
+    fn draft_soon(&self, id: &ChangeId) -> Result<Option<Draft>> {
+        self.read_draft(&self.client()?.with_deadline(OPTIONAL_FETCH_WAIT), id)
+    }
+
+    fn is_own_draft(&self, draft: &Draft) -> bool {
+        let token = self.context.settings().and_then(|settings| settings.token()).ok();
+        token.and_then(|token| trunkline_auth::claimed_actor(token).ok()).is_some_and(|user| {
+            let submitter = draft.waiting.iter().map(|actor| &actor.name);
+            let mut names = draft.authors.iter().chain(submitter);
+            names.any(|name| *name == user.name)
+        })
     }
 
     fn cancel_submit(&self, id: &ChangeId) -> Result<()> {

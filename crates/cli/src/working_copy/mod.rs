@@ -240,7 +240,7 @@ impl<'a> CurrentWorkingCopy<'a> {
             working_copy.land_status(),
             LandStatus::Unanswered | LandStatus::Acknowledged(_)
         ) {
-            let why = "an earlier `land` was cut short, and must be settled with the trunk first";
+            let why = "an earlier `land` was cut short, and must be settled with the cluster first";
             self.context.ui.note(match working_copy.settle_land() {
                 Ok(Some(seq)) => notices::text(&Notice::EarlierLandFinished(
                     working_copy.origin().number_text(seq),

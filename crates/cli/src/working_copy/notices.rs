@@ -6,12 +6,14 @@ use super::report::{NOTED_PATHS_MAX, path_text};
 
 pub(super) fn text(notice: &Notice) -> String {
     match notice {
-        Notice::ChangedAfterLand { is_acknowledged: true } => {
+        Notice::LandHasHappened => {
             "warning: these commits have already landed as they were; run `trunkline pull`".to_owned()
         }
-        Notice::ChangedAfterLand { is_acknowledged: false } => {
-            "warning: a land of these commits was cut short. It will not be sent again, but may have \
-             landed already; `trunkline pull` finds out".to_owned()
+        Notice::LandWithdrawn => "Withdrew the land that was cut short. It has not landed.".to_owned(),
+        Notice::LandMayStillArrive => {
+            "warning: the cluster has not confirmed that the land which was cut short is withdrawn. It \
+             will not be sent again, but its commits can still land as they were; `trunkline pull` \
+             shows whether they have".to_owned()
         }
         Notice::EarlierLandFinished(seq) => format!("The land that was cut short has landed as {seq}."),
         Notice::SubmitCancelled(version) => format!(

@@ -81,7 +81,7 @@ pub fn conflicts(
     let mut error = listing(message, paths)
         .hint("edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one")
         .hint("or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines")
-        .hint("or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too");
+        .hint("or take the landed one with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too");
     error.lists_local_conflicts = true;
     if let Some(UnfinishedPull { set_aside, .. }) = pull {
         error = error

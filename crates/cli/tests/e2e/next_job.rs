@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 
 use serde_json::json;
+use trunkline_client::{Client, Config};
 
 use crate::harness::{Cluster, needs, wait_until};
 
@@ -36,10 +37,10 @@ fn files_get_the_group_of_a_folder_with_the_set_group_id_bit() {
         return;
     }
     let script = "mkdir -p team/auto; chgrp -R 7 team; chmod -R g+s team
-        for method in auto volatile memory; do
+        for method in auto volatile memory overlay; do
             trunkline checkout team/$method --method $method >&2; stat -c %g team/$method/sources/main.c
         done";
-    assert_eq!(large_cluster().shell(script).ok(), "7\n7\n7\n");
+    assert_eq!(large_cluster().shell(script).ok(), "7\n7\n7\n7\n");
 }
 
 #[test]
@@ -145,6 +146,64 @@ fn a_resume_names_a_purged_file_and_does_not_take_it_for_deleted() {
     assert_eq!(resumed["purged"], json!(["key"]));
     let script = "cd job; cat edited; trunkline pull >&2; cat key";
     assert_eq!(cluster.shell(script).ok(), "clean\nclean\n");
+}
+
+#[test]
+fn a_killed_resume_does_not_make_a_purged_file_a_deleted_one() {
+    if !(needs::root() && needs::overlays() && needs::programs(&["strace"])) {
+        return;
+    }
+    crate::harness::hide_mounts_from_other_tests();
+    let cluster = Cluster::small();
+    let leak = cluster.land("Leak", &[("key", "secret\n"), ("code", "text\n")]);
+    cluster.shell("for job in 1 2 3; do trunkline checkout job$job --method overlay; done").ok();
+    cluster.land("Clean", &[("key", "clean\n")]);
+    cluster.purge("key", leak);
+    let script = "for job in 1 2 3; do umount job$job
+        strace -f -o /dev/null -e inject=rename,renameat,renameat2:signal=KILL:when=$job \\
+            trunkline checkout job$job --resume >&2 || true
+        trunkline checkout job$job --resume >&2; (cd job$job; ls; trunkline diff --name-only); done";
+    assert_eq!(cluster.shell(script).ok(), "code\ncode\ncode\n");
+}
+
+#[test]
+fn a_purged_file_that_revert_leaves_out_of_a_mount_is_not_a_deleted_one() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    let leak = cluster.land("Leak", &[("app/key", "secret\n")]);
+    cluster.shell("trunkline mount work; echo mine > work/app/key").ok();
+    cluster.land("Other", &[("other", "text\n")]);
+    cluster.land("Clean", &[("app/key", "clean\n")]);
+    cluster.purge("app/key", leak);
+    // A listing makes the node cache learn of the purge.
+    cluster.run("checkout job").ok();
+    let script = "set -e; cd work; trunkline revert app/key >&2; trunkline diff --name-only
+        trunkline pull --to 2 >&2; trunkline diff --name-only; trunkline pull >&2; cat app/key
+        rm app/key; trunkline diff --name-only";
+    assert_eq!(cluster.shell(script).ok(), "clean\napp/key\n");
+}
+
+#[test]
+fn a_folder_with_a_long_path_can_be_moved_in_a_default_checkout() {
+    let (cluster, deep) = (large_cluster(), ["a-long-package-name"; 14].join("/"));
+    cluster.land("Deep", &[(&format!("{deep}/util/a"), "text\n")]);
+    cluster.run("checkout job --method auto").ok();
+    fs::rename(cluster.path(&format!("job/{deep}/util")), cluster.path("job/util")).unwrap();
+}
+
+#[test]
+fn a_running_client_notices_that_the_ca_file_was_replaced() {
+    let [cluster, other] = [(); 2].map(|()| Cluster::with("--replicas 1 --caches 1 --tls"));
+    let setting = |name: &str| cluster.shell(&format!("printenv TRUNKLINE_{name}")).ok();
+    let config = Config::new(&setting("URL"), &setting("TOKEN"));
+    cluster.write("ca.pem", other.shell("cat $TRUNKLINE_CA").ok());
+    let client = Client::new(Config { ca_file: Some(cluster.path("ca.pem")), ..config }).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    assert!(runtime.block_on(client.open_transport(&client.urls()[0])).is_err());
+    cluster.write("ca.pem", cluster.shell("cat $TRUNKLINE_CA").ok());
+    runtime.block_on(client.view(trunkline_model::Seq::ZERO)).unwrap();
 }
 
 #[test]

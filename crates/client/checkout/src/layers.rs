@@ -22,11 +22,15 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
-use trunkline_working_copy::{ChangedPaths, Origin, STATE_FOLDER, Unsynced, WorkingCopyLock};
+use trunkline_working_copy::{
+    ChangedPaths, OpenFolder, Origin, STATE_FOLDER, Unsynced, WorkingCopyLock,
+};
 
 use crate::attach::{has_readable_marks, is_in_memory, is_overlay};
 use crate::error::At;
-use crate::layout::{LAYERS, README, README_TEXT, WORK, is_dormant, upper};
+use crate::layout::{
+    LAYERS, LAYERS_NAME, README, README_TEXT, UPPER, WORK, is_dormant, open_beneath, upper,
+};
 use crate::overlay::path_of;
 use crate::{Durability, Error, Listing, Result, Supplier, remove, rights};
 
@@ -68,21 +72,21 @@ pub(crate) fn prepare(
     files: &Listing,
     modified: SystemTime,
 ) -> io::Result<Unsynced> {
-    let (layers, upper) = (root.join(LAYERS), upper(root));
-    for folder in [&layers, &upper, &layers.join(WORK)] {
-        fs::create_dir(folder)?;
-    }
+    let state = open_beneath(root, STATE_FOLDER)?;
+    let layers = OpenFolder::make(&state.join(LAYERS_NAME))?;
+    let upper = OpenFolder::make(&layers.join(UPPER))?;
+    fs::create_dir(layers.join(WORK))?;
     // The mount's root looks like the upper folder, which must thus look like the folder it hides.
     rights::copy(root, &upper)?;
     let mut readme = File::create_new(root.join(README))?;
     readme.write_all(README_TEXT.as_bytes())?;
-    let mut record = File::create(layers.join(ORIGIN))?;
+    let mut record = File::create_new(layers.join(ORIGIN))?;
     record.write_all(&trunkline_model::codec::encode(origin))?;
     record.set_modified(modified)?;
     let files = files.iter().map(|(path, file)| (path, file));
     let mut unsynced = trunkline_working_copy::create(&upper, origin.clone(), files)?;
     unsynced.0.insert(0, record);
-    for folder in [&layers, &root.join(STATE_FOLDER), root] {
+    for folder in [&*layers, &*state, root] {
         unsynced.0.push(File::open(folder)?);
     }
     Ok(unsynced)
@@ -90,7 +94,8 @@ pub(crate) fn prepare(
 
 pub(crate) fn undo_prepare(root: &Path) -> io::Result<()> {
     remove::written_files(root)?;
-    remove::tree(&root.join(LAYERS))
+    let state = open_beneath(root, STATE_FOLDER)?;
+    remove::tree(&state.join(LAYERS_NAME))
 }
 
 /// Fails if the user has saved anything in `root`, which an overlay would hide.
@@ -115,7 +120,8 @@ pub(crate) fn mount(
     durability: Durability,
     supplier: &mut impl Supplier,
 ) -> Result<()> {
-    trunkline_working_copy::mark_as_overlay(&upper(root)).at(root)?;
+    let upper = open_beneath(root, Path::new(LAYERS).join(UPPER));
+    upper.and_then(|upper| trunkline_working_copy::mark_as_overlay(&upper)).at(root)?;
     supplier.wait_for_layers()?;
     attach(root, lock, durability, supplier)
 }

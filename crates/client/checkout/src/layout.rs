@@ -1,11 +1,14 @@
 //! The names of the files and folders that show what state a checkout is in.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use trunkline_model::{FileEntry, Mode, RepoPath, pack_content};
-use trunkline_working_copy::RELEASED_MARKER;
+use trunkline_working_copy::{OpenFolder, RELEASED_MARKER};
 
 pub(crate) const LAYERS: &str = ".trunkline/layers";
+/// The last element of [`LAYERS`].
+pub(crate) const LAYERS_NAME: &str = "layers";
 pub(crate) const UPPER: &str = "upper";
 pub(crate) const WORK: &str = "work";
 
@@ -37,4 +40,11 @@ pub(crate) fn upper(root: &Path) -> PathBuf {
 pub(crate) fn readme_listing() -> Vec<(RepoPath, FileEntry)> {
     let path = RepoPath::new(README.as_bytes()).expect("it is a valid name");
     vec![(path, pack_content(README_TEXT.as_bytes(), Mode::File).0)]
+}
+
+/// Opens the folder at the relative path `inner`, and follows no symlink beneath `root`. Root may work in
+/// a job's folder while that job renames what is in it, so every write and removal goes through here.
+pub(crate) fn open_beneath(root: &Path, inner: impl AsRef<Path>) -> io::Result<OpenFolder> {
+    let top = OpenFolder::open(&root.join("."))?;
+    inner.as_ref().iter().try_fold(top, |folder, name| OpenFolder::open(&folder.join(name)))
 }

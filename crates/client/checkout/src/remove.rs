@@ -8,14 +8,17 @@ use std::{fs, io};
 use trunkline_working_copy::{MOUNT_UPPER, RELEASED_MARKER, STATE_FOLDER, checked_at, is_released};
 
 use crate::error::At;
-use crate::layout::{LAYERS, MARKER_FILES, UPPER, is_dormant, readme_listing};
+use crate::layout::{
+    LAYERS, LAYERS_NAME, MARKER_FILES, UPPER, is_dormant, open_beneath, readme_listing,
+};
 use crate::sweep::{Removable, sweep};
 use crate::{Error, Result, unfinished};
 
 /// Empties the root of a working copy that has been marked as released, or of the layers of one.
 pub(crate) fn working_copy(root: &Path, force: bool) -> Result<()> {
     // Layers that have lost some of their files must not be mounted again.
-    let _ = fs::rename(root.join(LAYERS), root.join(STATE_FOLDER).join(RELEASED_MARKER));
+    let _ = open_beneath(root, STATE_FOLDER)
+        .and_then(|state| fs::rename(state.join(LAYERS_NAME), state.join(RELEASED_MARKER)));
     let kept = match force {
         true => sweep(root, Removable::Everything, &[STATE_FOLDER]),
         false => checked_files(root),
@@ -42,7 +45,9 @@ fn checked_files(root: &Path) -> io::Result<Vec<PathBuf>> {
     let mut kept = sweep(root, Removable::Written(&written), &[STATE_FOLDER])?;
     if upper.is_dir() {
         let time = checked_at(&upper).or_else(|_| checked_at(root))?;
-        kept.extend(sweep(&upper, Removable::UnchangedSince(time), &[STATE_FOLDER])?);
+        let open = open_beneath(root, upper.strip_prefix(root).map_err(io::Error::other)?)?;
+        let left = sweep(&open, Removable::UnchangedSince(time), &[STATE_FOLDER])?;
+        kept.extend(left.iter().map(|path| upper.join(path.strip_prefix(&*open).unwrap_or(path))));
     }
     Ok(kept)
 }
@@ -50,7 +55,7 @@ fn checked_files(root: &Path) -> io::Result<Vec<PathBuf>> {
 /// Removes the files that an unfinished checkout has written, and gives the paths of all others.
 pub(crate) fn written_files(root: &Path) -> io::Result<Vec<PathBuf>> {
     // The files must not be landed as deletions while they disappear.
-    match fs::remove_file(root.join(STATE_FOLDER).join("state")) {
+    match open_beneath(root, STATE_FOLDER).and_then(|state| fs::remove_file(state.join("state"))) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
         other => other?,
     }

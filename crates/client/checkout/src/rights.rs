@@ -7,7 +7,7 @@ use std::path::Path;
 
 use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
 use rustix::io::Errno;
-use trunkline_working_copy::STATE_FOLDER;
+use trunkline_working_copy::{OpenFolder, STATE_FOLDER};
 
 pub(crate) const OWNER_RIGHTS: u32 = 0o700;
 const SET_GROUP_ID: u32 = 0o2000;
@@ -64,8 +64,8 @@ pub(crate) fn reopen_working_copy(root: &Path) {
     };
     let Ok(before) = root.metadata() else { return };
     let (was_closed, state) = (reopen(root, &before), root.join(STATE_FOLDER));
-    match state.symlink_metadata() {
-        Ok(found) => _ = reopen(&state, &found),
+    match OpenFolder::open(&state) {
+        Ok(state) => _ = state.itself().metadata().map(|found| reopen(state.itself(), &found)),
         Err(_) if was_closed => _ = fs::set_permissions(root, before.permissions()),
         Err(_) => {}
     }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, Stat};
 use rustix::io::Errno;
 use trunkline_model::{FileEntry, Mode, RepoPath, identify_content};
-use trunkline_working_copy::{CheckedFiles, FileTime};
+use trunkline_working_copy::{CheckedFiles, FileTime, OpenFolder};
 
 use crate::rights::OWNER_RIGHTS;
 use crate::unlinked::UnlinkedFiles;
@@ -64,11 +64,12 @@ struct Sweep<'a> {
 
 /// Empties `top`, except for the `spared` names in it. Gives the other paths that had to stay.
 pub(crate) fn sweep(top: &Path, removable: Removable, spared: &[&str]) -> io::Result<Vec<PathBuf>> {
-    let mode = fs::lstat(top)?.st_mode;
-    if FileType::from_raw_mode(mode) == FileType::Directory && mode & OWNER_RIGHTS != OWNER_RIGHTS {
-        let _ = fs::chmod(top, (mode | OWNER_RIGHTS).into());
+    let open = OpenFolder::open(top)?;
+    let mode = fs::stat(open.itself())?.st_mode;
+    if mode & OWNER_RIGHTS != OWNER_RIGHTS {
+        let _ = fs::chmod(open.itself(), (mode | OWNER_RIGHTS).into());
     }
-    let folder = fs::open(top, FOLDER | OFlags::NOFOLLOW, fs::Mode::empty())?;
+    let folder = fs::open(&*open, FOLDER, fs::Mode::empty())?;
     let mut level = Level::read(&folder, 0)?;
     level.names_left.retain(|listed| spared.iter().all(|spared| listed.name != *spared));
     let (path, kept) = Default::default();

@@ -5,7 +5,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,25 +51,40 @@ pub trait Proxy: Send + Sync + 'static {
     fn connect(&self, url: &str) -> BoxFuture<'static, Result<Box<dyn Transport>>>;
 }
 
-/// The certificate authorities to trust. They are loaded when the first `https` URL is used.
+/// How a client checks certificates.
 pub(crate) struct TlsTrust {
-    ca_file: Option<PathBuf>,
-    connector: OnceLock<Result<TlsConnector>>,
+    authorities: Arc<Authorities>,
     /// If set, it makes all connections and checks the certificates.
     pub(crate) proxy: Option<Arc<dyn Proxy>>,
 }
 
 impl TlsTrust {
     pub(crate) fn new(ca_file: Option<PathBuf>, proxy: Option<Arc<dyn Proxy>>) -> Self {
-        TlsTrust { ca_file, connector: OnceLock::new(), proxy }
+        TlsTrust { authorities: Arc::new(Authorities { ca_file, loaded: Mutex::default() }), proxy }
     }
+}
 
+/// The certificate authorities to trust. They are loaded when the first `https` URL is used, and again
+/// for a new connection if their file has changed. A mount keeps one client for months.
+struct Authorities {
+    ca_file: Option<PathBuf>,
+    /// With what the file held then.
+    loaded: Mutex<Option<(TlsConnector, Option<Vec<u8>>)>>,
+}
+
+impl Authorities {
     fn connector(&self) -> Result<TlsConnector> {
-        let load = || match trunkline_auth::client_tls(self.ca_file.as_deref()) {
-            Ok(config) => Ok(config.into()),
-            Err(cause) => Err(Error::invalid(cause.to_string())),
-        };
-        self.connector.get_or_init(load).clone()
+        let text = self.ca_file.as_ref().and_then(|path| std::fs::read(path).ok());
+        let mut loaded = self.loaded.lock();
+        if let Some((connector, _)) = loaded.as_ref().filter(|(_, known)| *known == text) {
+            return Ok(connector.clone());
+        }
+        match (trunkline_auth::client_tls(self.ca_file.as_deref()), &*loaded) {
+            (Ok(config), _) => Ok(loaded.insert((config.into(), text)).0.clone()),
+            // The file may be missing or half written while it is replaced.
+            (Err(_), Some((connector, _))) => Ok(connector.clone()),
+            (Err(cause), None) => Err(Error::invalid(cause.to_string())),
+        }
     }
 }
 
@@ -78,7 +93,7 @@ pub(crate) struct Endpoint {
     pub(crate) url: String,
     host: String,
     port: u16,
-    tls: Option<(TlsConnector, ServerName<'static>)>,
+    tls: Option<(Arc<Authorities>, ServerName<'static>)>,
     proxy: Option<Arc<dyn Proxy>>,
     /// How long the newest TCP handshake took, and when it ended.
     newest_handshake: Mutex<Option<(Duration, Instant)>>,
@@ -97,7 +112,8 @@ impl Endpoint {
             Some("https") if trust.proxy.is_some() => (None, 443),
             Some("https") => {
                 let name = ServerName::try_from(host.clone()).map_err(|_| malformed())?;
-                (Some((trust.connector()?, name)), 443)
+                trust.authorities.connector()?;
+                (Some((trust.authorities.clone(), name)), 443)
             }
             Some("http") if is_loopback => (None, 80),
             Some("http") => {
@@ -149,9 +165,11 @@ impl Endpoint {
         *self.newest_handshake.lock() = Some((round_trip, Instant::now()));
         socket.set_nodelay(true).map_err(|cause| self.unreachable(&cause))?;
         grow_receive_buffer(socket.as_raw_fd()).map_err(|cause| self.unreachable(&cause))?;
-        let Some((connector, name)) = &self.tls else { return Ok((Box::new(socket), round_trip)) };
+        let Some((authorities, name)) = &self.tls else {
+            return Ok((Box::new(socket), round_trip));
+        };
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-        let socket = connector.connect(name.clone(), socket).await;
+        let socket = authorities.connector()?.connect(name.clone(), socket).await;
         Ok((Box::new(socket.map_err(|cause| self.handshake_failed(&cause))?), round_trip))
     }
 

@@ -14,10 +14,10 @@ use crate::disk::{Disk, DiskEntry, SyncMethod, folders_above};
 use crate::error::{Error, Result};
 use crate::files::{FileEdit, FileList};
 use crate::hash_cache::Rechunker;
-use crate::held_open::{self, refuses_lease};
-use crate::parallel;
+use crate::private_files::PrivateFolders;
 use crate::staging::{Slot, Staging, new_file};
 use crate::state::DiskMove;
+use crate::{held_open, parallel};
 
 /// Makes the move of one operation.
 pub(crate) struct Mover<'a> {
@@ -129,15 +129,14 @@ impl Mover<'_> {
         Ok(leftovers)
     }
 
-    /// Removes each replaced file right after a last look at it, unless it is open for writing. Gives the
+    /// Removes each replaced file right after a last look at it, unless it may be open for writing. Gives the
     /// steps whose replaced files have changed, and so stay in their slots. No saved move may need the slots.
     pub(crate) fn discard_old_files(&self, steps: &[FileEdit]) -> Result<Vec<FileEdit>> {
         let staging = self.staging(self.operation);
         let raced = parallel::map(steps, 32, |step| {
             // In the other order, a program could write and close the file between the two looks.
             let is_open = step.old.is_some()
-                && refuses_lease(&staging.slot(step))
-                && !refuses_lease(&staging.closed_file());
+                && held_open::is_open(&staging.slot(step), &staging.closed_file()) != Some(false);
             match staging.read(std::slice::from_ref(step))?[..] {
                 [Slot::Changed] => return Ok(Some(step.clone())),
                 [Slot::Old] if is_open => held_open::keep(self.disk, step, &staging.slot(step))?,
@@ -266,7 +265,9 @@ impl Mover<'_> {
         let unmade = leftovers.late_edits.iter().chain(&leftovers.postponed);
         let unmade = HashSet::<_>::from_iter(unmade.map(|edit| edit.path.clone()));
         for step in steps.iter().filter(|step| is_link(step.new) && !unmade.contains(&step.path)) {
-            if let Some(obstacle) = self.make_folders(&step.path, &mut HashSet::new())? {
+            if let Some(obstacle) =
+                self.make_folders(&step.path, &mut HashSet::new(), &PrivateFolders::of(self.disk))?
+            {
                 leftovers.obstacles.insert(obstacle);
                 leftovers.postponed.push(FileEdit { old: None, ..step.clone() });
             }
@@ -276,13 +277,14 @@ impl Mover<'_> {
 
     fn write(&self, writes: Vec<DueStep<'_>>, leftovers: &mut Leftovers) -> Result<()> {
         let (mut folders, mut ready) = (HashSet::new(), Vec::new());
+        let private = PrivateFolders::of(self.disk);
         for (step, seen) in writes {
             if let Some(DiskEntry::File(_)) = seen {
                 ready.push((step, seen));
                 continue;
             }
             let mut obstacle =
-                self.make_folders(&step.path.parent().unwrap_or_default(), &mut folders)?;
+                self.make_folders(&step.path.parent().unwrap_or_default(), &mut folders, &private)?;
             if self.disk.stat(&step.path)?.is_some()
                 && seen.is_some()
                 && !self.disk.remove_empty_tree(&step.path)?
@@ -333,6 +335,7 @@ impl Mover<'_> {
         &self,
         path: &RepoPath,
         made: &mut HashSet<RepoPath>,
+        private: &PrivateFolders,
     ) -> Result<Option<RepoPath>> {
         let upward = std::iter::successors(Some(path.clone()), RepoPath::parent);
         let unknown = Vec::from_iter(upward.take_while(|folder| !made.contains(folder)));
@@ -340,7 +343,7 @@ impl Mover<'_> {
             match self.disk.stat(&folder)? {
                 Some(DiskEntry::Folder) => {}
                 Some(_) => return Ok(Some(folder)),
-                None => self.disk.make_folder(&folder)?,
+                None => self.disk.make_folder_with(&folder, private.mode_of(&folder))?,
             }
             made.insert(folder);
         }

@@ -97,9 +97,9 @@ pub enum Error {
     #[error("there is no land {seq}; the head is {head}")]
     BeyondHead {
         /// The number that was asked for.
-        seq: Seq,
+        seq: String,
         /// The newest number.
-        head: Seq,
+        head: String,
     },
     /// On an older base, a part of the local work would change nothing, and would be lost on the way
     /// forward again.
@@ -209,7 +209,7 @@ pub enum Error {
     #[error("the local commits change nothing")]
     OnlyEmptyCommits,
     /// A local commit and the trunk have changed a submodule link in different ways.
-    #[error("one of your commits and the trunk have both changed the submodule link {0}")]
+    #[error("one of your commits and a land have both changed the submodule link {0}")]
     LinkConflict(RepoPath),
     /// A backout or a pick would have to change one file in two ways.
     #[error("a file of that land has been renamed to {0:?}, which the land changed too")]
@@ -230,12 +230,12 @@ pub enum Error {
     #[error("cannot finish changing the files: {0}")]
     PlanBlocked(Box<Error>),
     /// A number that the working copy does not hold.
-    #[error("{seq} is not among the lands that this working copy holds, which are 1 to {base}")]
+    #[error("{seq} is not among the lands that this working copy holds, which end at {base}")]
     NotInBase {
         /// The number asked for.
-        seq: Seq,
+        seq: String,
         /// The working copy's base.
-        base: Seq,
+        base: String,
     },
     /// Only checkouts have a selection.
     #[error("a mount always holds the whole tree")]
@@ -259,6 +259,9 @@ pub enum LaterChange {
 impl LaterChange {
     fn and_its_loss(self) -> String {
         match self {
+            Self::LandAfter(seq) if seq.is_on_branch() => {
+                "a later land of the branch, so going back would lose it".to_owned()
+            }
             Self::LandAfter(seq) => {
                 format!("a land after {seq}, so going back to {seq} would lose it")
             }
@@ -344,7 +347,14 @@ impl<T, E: Into<io::Error>> WithPath<T> for Result<T, E> {
 /// The path as the user knows it. A path through `/proc/self/fd` is replaced by the real one.
 pub(crate) fn display_path(path: &Path) -> PathBuf {
     let descriptor = path.ancestors().find(|it| it.parent() == Some(Path::new(DESCRIPTORS)));
-    let resolve = |link: &Path| Some(link.read_link().ok()?.join(path.strip_prefix(link).ok()?));
+    let resolve = |link: &Path| {
+        let mut folder = link.read_link().ok()?;
+        // The kernel gives the root of a detached mount that name.
+        if folder == Path::new("/") {
+            folder = ".".into();
+        }
+        Some(folder.join(path.strip_prefix(link).ok()?))
+    };
     descriptor.and_then(resolve).unwrap_or_else(|| path.to_owned())
 }
 
@@ -390,4 +400,18 @@ pub struct UnfinishedPull {
     pub waiting_count: usize,
     /// Uncommitted edits that come back into the files after the last commit.
     pub set_aside: Vec<RepoPath>,
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn a_root_that_has_lost_its_name_is_not_called_the_root_of_the_machine() {
+        let root = std::fs::File::open("/").unwrap();
+        let path = format!("{DESCRIPTORS}/{}/.trunkline", root.as_raw_fd());
+        assert_eq!(display_path(Path::new(&path)), Path::new("./.trunkline"));
+    }
 }

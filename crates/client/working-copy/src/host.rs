@@ -30,18 +30,19 @@ pub enum ChangedPaths {
 /// Something that the user must know about work that may land, or will not land after all.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Notice {
-    /// The command has changed or removed a commit that an earlier land had sent.
-    ChangedAfterLand {
-        /// Whether that land is known to have succeeded.
-        is_acknowledged: bool,
-    },
+    /// It was too late to withdraw an earlier land.
+    LandHasHappened,
+    /// An earlier land has not happened, and never will.
+    LandWithdrawn,
+    /// An earlier land is not sent again, but the cluster has not promised to refuse a delayed copy.
+    LandMayStillArrive,
     /// Before its own land, the command has finished an earlier land with this number, as users write it.
     EarlierLandFinished(String),
     /// The command has cancelled the waiting submit of this version.
     SubmitCancelled(VersionNumber),
     /// It was too late to cancel the submit of this version.
     SubmitHasLanded(VersionNumber),
-    /// The commit of this version has left the stack, and its draft is unchanged.
+    /// The commit of this version has changed or has left the stack, and its draft is unchanged.
     DraftStays(VersionNumber),
     /// A save has reopened the abandoned draft of this version.
     Reopened(VersionNumber),
@@ -138,6 +139,16 @@ pub trait WorkingCopyHost: Sync {
 
     /// The draft with this change id, if there is one, as a quorum confirms it.
     fn draft(&self, id: &ChangeId) -> Result<Option<Draft>>;
+
+    /// Like [`Self::draft`], for a command that must also work offline. It fails rather than wait long.
+    fn draft_soon(&self, id: &ChangeId) -> Result<Option<Draft>> {
+        self.draft(id)
+    }
+
+    /// Whether the user is an author of the draft, or has made its waiting submit.
+    fn is_own_draft(&self, _: &Draft) -> bool {
+        true
+    }
 
     /// Takes back the waiting submit of a draft.
     fn cancel_submit(&self, id: &ChangeId) -> Result<()>;

@@ -20,12 +20,13 @@
 //! | `moves` | Finds the moves that cross an ignore rule, and those of submodule links |
 //! | `held_open` | Replaced files that a program may still write to |
 //! | `staging` | The new files of a move, and the record of which steps were made |
+//! | `left_out` | The purged files whose absence is no edit |
 //! | `checked_files` | The files that a release may remove |
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
 //! | `state` | The operation log and the rest of `.trunkline`, with the formats of earlier releases |
 //! | `work` | Commits, edits and conflicts as plain values, and their replay on a base |
 //! | `contents`, `lock` | File contents that have not landed; the lock that each command holds |
-//! | `disk`, `host`, `mount_table` | The local file system, and everything outside the working copy |
+//! | `disk`, `host`, `mount_table`, `open_folder` | The local file system, and everything outside the working copy |
 //! | `files`, `parallel`, `error`, `limits` | Plain data and helpers |
 
 mod checked_files;
@@ -38,6 +39,7 @@ mod hash_cache;
 mod held_open;
 mod host;
 mod ignores;
+mod left_out;
 mod limits;
 mod lineage;
 mod lock;
@@ -45,6 +47,7 @@ mod mapped_writes;
 mod merge;
 mod mount_table;
 mod moves;
+mod open_folder;
 mod parallel;
 mod patch;
 mod private_files;
@@ -61,9 +64,11 @@ pub use disk::{STATE_FOLDER, SYNC_ATTRIBUTE};
 pub use error::{DoubtfulMove, Error, LaterChange, Result, UnfinishedPull, unless_purged};
 pub use files::{FileEdit, Rename};
 pub use host::{ChangedPaths, Notice, WorkingCopyHost, edits_between};
+pub use left_out::mark_left_out;
 pub use limits::TEXT_BYTES_MAX;
 pub use lock::{FileTime, RELEASED_MARKER, WorkingCopyLock, checked_at, is_released};
 pub use mount_table::{Mounted, mounts_within, parse_mount_table};
+pub use open_folder::OpenFolder;
 pub use patch::{patch, rename_patch};
 pub use renames::{recorded_renames, renames_in_commit, stored_renames};
 pub use state::{

@@ -39,3 +39,6 @@ pub(crate) const OPERATION_COUNT_MAX: usize = 1000;
 /// This many operations are kept whatever their size and age, so the last command can always be
 /// undone, even if it had to merge late edits at every attempt.
 pub(crate) const OPERATION_COUNT_MIN: usize = FILE_ATTEMPTS_MAX + 2;
+
+/// Every command looks at the times of each replaced file that may be open. This many take about 20 ms.
+pub(crate) const POSSIBLY_OPEN_FILES_MAX: usize = 2000;

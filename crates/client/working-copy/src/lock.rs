@@ -33,7 +33,7 @@ pub const RELEASED_MARKER: &str = "released";
 const CHECKED_MARKER: &str = "checked";
 
 /// No file system has coarser times.
-const CLOCK_TICK_MAX: Duration = Duration::from_secs(3);
+pub(crate) const CLOCK_TICK_MAX: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A time by the clock of a file system, in seconds and nanoseconds.

@@ -17,8 +17,8 @@ use crate::hash_cache::{self, Rechunker};
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
 use crate::moves::moved_links;
-use crate::parallel;
 use crate::state::{Layout, State};
+use crate::{left_out, parallel};
 
 /// How the files differ from a tree.
 pub(crate) struct Differences {
@@ -63,7 +63,9 @@ pub(crate) fn compare(
         is_nested: BTreeMap::new(),
     };
     let mount = host.filter(|_| state.head.origin.layout == Layout::Mount);
-    scan.run(roots, Rechunker::new(disk, contents), mount)
+    let mut found = scan.run(roots, Rechunker::new(disk, contents), mount)?;
+    left_out::hide(disk, &mut found.edits);
+    Ok(found)
 }
 
 struct Scan<'a> {

@@ -20,8 +20,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     let draft = args.draft.find(context)?.update(context, DraftAction::Abandon)?;
     let newest = draft.newest();
     if let Ok(current) = CurrentWorkingCopy::here(context)
-        && current.open().is_ok_and(|it| it.stack().iter().any(|it| it.change_id == draft.id))
+        && let Ok(mut working_copy) = current.open()
+        && working_copy.stack().iter().any(|it| it.change_id == draft.id)
     {
+        working_copy.withdraw_land_of(&draft.id)?;
         context.ui.note("Its commit stays in your stack until you run `trunkline drop`.");
     }
     context

@@ -86,15 +86,13 @@ fn going_back_to_a_purged_version_leaves_the_file_out() {
     cluster.run("checkout other").ok();
     for (name, _) in kinds {
         let run = |script: &str| cluster.shell(&format!("set -e; cd {name}; {script}")).ok();
-        // A mount's base lists the file, so there it shows as deleted.
-        let changed = if name == "mounted" { "conf\n" } else { "" };
         for (there, back) in [("revert conf", "undo"), ("shelve", "undo"), ("shelve", "unshelve")] {
             assert!(run(&format!("trunkline {there} 2>&1")).contains("has purged:\n  conf\n"));
-            assert_eq!(run("test ! -e conf; trunkline diff --name-only"), changed, "{name}");
+            assert_eq!(run("test ! -e conf; trunkline diff --name-only"), "", "{name}");
             let again = format!("trunkline {back} >&2 || test $? = 3; grep -x mine conf");
             assert_eq!(run(&again), "mine\n", "{name}");
         }
-        let onward = "trunkline revert conf; trunkline pull || trunkline revert conf";
+        let onward = "trunkline revert conf; trunkline pull";
         assert_eq!(run(&format!("({onward}) >&2; cat *; trunkline diff")), "a\nb\nc\nthree\n");
     }
 }

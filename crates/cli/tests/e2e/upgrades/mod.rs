@@ -4,5 +4,6 @@ mod earlier_loss;
 mod mounts;
 mod other_formats;
 mod rolling;
+mod shelves;
 mod stored_data;
 mod version;

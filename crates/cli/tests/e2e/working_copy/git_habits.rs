@@ -162,7 +162,7 @@ fn going_back_never_loses_a_change_that_undoes_a_later_land() {
       a
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
     Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
-    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
+    Hint: or take the landed one with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline pull --abort; ls; xargs < a
@@ -198,7 +198,7 @@ fn land_pulls_and_tries_again_only_while_the_merge_is_clean() {
       a
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
     Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
-    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
+    Hint: or take the landed one with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline head

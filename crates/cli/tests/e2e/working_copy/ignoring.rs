@@ -49,6 +49,14 @@ fn a_very_large_new_file_does_not_ride_along_unless_it_is_named() {
 }
 
 #[test]
+fn neither_revert_nor_shelve_loses_a_very_large_new_file() {
+    let cluster = Kind::Plain.in_new_cluster("echo 1 > file");
+    let script = "set -e; truncate -s 101M core; echo end >> core; code shelve core
+        quietly revert core; ls; quietly undo; tail -c 4 core";
+    assert_eq!(super::printed(&cluster, script), "1\nfile\nend\n");
+}
+
+#[test]
 fn naming_a_folder_does_not_name_the_very_large_new_file_in_it() {
     let cluster = Kind::Plain.in_new_cluster("mkdir src; echo 1 > src/file");
     cluster.shell("cd work/src; echo 2 > file; truncate -s 101M core").ok();

@@ -17,6 +17,7 @@ mod moved_folders;
 mod neighbours;
 mod nothing_lost;
 mod old_kernel;
+mod open_files;
 mod plans;
 mod power;
 mod programs;

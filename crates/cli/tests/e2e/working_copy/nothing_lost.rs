@@ -41,7 +41,7 @@ fn a_committed_version_that_the_file_no_longer_holds_is_kept() {
       <id> Ours (empty)
     Conflicts to resolve:
       list: edit it until the markers are gone
-      n~local: it was in the trunk's way; move it, remove it or `resolve` it
+      n~local: it was in a land's way; move it, remove it or `resolve` it
     Not committed, and set aside until the pull is finished:
       list
       n~local

@@ -119,7 +119,7 @@ fn what_may_be_either_damage_or_an_edit_lands_only_when_the_user_says_so() {
       moved/1
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
     Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
-    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
+    Hint: or take the landed one with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     exit 3
     Reverted 2 files.
     Resolved 2 conflicts.

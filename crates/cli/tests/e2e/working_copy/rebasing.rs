@@ -29,7 +29,7 @@ fn every_commit_keeps_its_message_and_its_edits() {
       list
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
     Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
-    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
+    Hint: or take the landed one with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     Hint: your uncommitted edits to 1 file are set aside until then
     [exit 3]

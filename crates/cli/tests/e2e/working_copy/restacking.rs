@@ -47,7 +47,7 @@ fn the_hints_for_a_conflict_with_the_draft_beneath_keep_both_changes() {
       lib
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
     Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
-    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
+    Hint: or take the landed one with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ cat lib; printf 'zero\nfixed\ntwo\n' > lib

@@ -1,5 +1,8 @@
 //! Checkouts into a folder that holds a working copy already.
 
+use std::fs::File;
+use std::process::{Command, Stdio};
+
 use super::Kind;
 use super::interrupted::at_every_point;
 use crate::harness::{hide_mounts_from_other_tests, needs};
@@ -67,4 +70,25 @@ fn a_killed_reuse_of_plain_files_is_finished_by_the_next() {
 #[test]
 fn a_killed_reuse_of_an_overlay_is_finished_by_the_next() {
     a_killed_reuse_is_finished_by_the_next(Kind::Overlay, Kind::Overlay);
+}
+
+#[test]
+fn reuse_is_refused_while_a_process_of_the_last_job_uses_the_folder() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster(FILES);
+        let mut cases = [Command::new("cat"), Command::new("cat")];
+        cases[0].current_dir(cluster.path("work/old"));
+        cases[1].stdout(File::create(cluster.path("work/log")).unwrap());
+        for mut command in cases {
+            let mut leftover = command.stdin(Stdio::piped()).spawn().unwrap();
+            let run = cluster.run("checkout work --reuse");
+            leftover.wait().unwrap();
+            assert!(run.to_string().contains(&format!("{} (cat)", leftover.id())), "{run}");
+            assert_eq!(cluster.read("work/log"), "");
+        }
+        cluster.run("checkout work --reuse --method plain").ok();
+        // The next job's own processes do not count.
+        let said = cluster.shell("cd work; trunkline checkout . --reuse 2>&1 | cat | cat").ok();
+        assert!(said.starts_with("Checked out"), "{said}");
+    }
 }

@@ -3,7 +3,7 @@
 use super::interrupted::{killer, was_killed};
 use super::landed::commit_count;
 use super::{Kind, printed};
-use crate::harness::{Cluster, needs};
+use crate::harness::{Cluster, needs, wait_until};
 use crate::review::Person;
 
 const FILES: &str = "seq 1 20 > a; echo b > b";
@@ -142,13 +142,7 @@ fn an_unanswered_land_of_an_abandoned_draft_is_not_sent_again() {
     }
     let cluster = Kind::Plain.in_new_cluster(FILES);
     printed(&cluster, "echo bad > b; quietly draft save -m Bad");
-    // The request is synced before it leaves.
-    for count in 1.. {
-        assert!(was_killed(&cluster, &killer("fsync,fdatasync", count), "land"));
-        if cluster.run_in("work", "status --json").json()["land_unsettled"] == true {
-            break;
-        }
-    }
+    cut_a_land_short(&cluster);
     printed(&cluster, "set -e; quietly draft abandon; quietly pull");
     assert_eq!(cluster.run("cat b").ok(), "b\n");
 }
@@ -163,5 +157,100 @@ fn the_server_does_not_rebase_a_stack_that_would_undo_an_equal_land() {
             elsewhere 'sed -i s/^2$/fix/ a'; cd ..; code draft rebase d2"
         );
         assert_eq!(printed(&cluster, &script), "3\n", "{take_back}");
+    }
+}
+
+/// Kills `land` after it has saved its request, and before the request has left.
+fn cut_a_land_short(cluster: &Cluster) {
+    for count in 1.. {
+        assert!(was_killed(cluster, &killer("fsync,fdatasync", count), "land"));
+        if cluster.run_in("work", "status --json").json()["land_unsettled"] == true {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_delayed_request_does_not_land_what_was_taken_back_with_any_token() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    wait_until("the feature level is raised", || {
+        cluster.run("cluster status --json").json()["feature_level"].as_u64() > Some(5)
+    });
+    let other = Person::named(&cluster, "laptop").token;
+    for take_back in [
+        "rm secret; quietly commit --amend",
+        "quietly shelve",
+        "quietly undo --to 1",
+        "quietly draft abandon",
+        &format!("TRUNKLINE_TOKEN={other} quietly drop"),
+    ] {
+        let script = "set -e; cd ..; quietly checkout work --reuse --method plain; cd work
+            echo new > a; echo key > secret; quietly draft save -m Fix";
+        printed(&cluster, script);
+        cut_a_land_short(&cluster);
+        // The copy sends the very same request.
+        let script = format!(
+            "set -e; cp -a . ../copy; {take_back}; cd ../copy; quietly pull; rm -r ../copy"
+        );
+        printed(&cluster, &script);
+        assert_eq!(cluster.run("ls").ok(), "a\nb\n", "{take_back}");
+    }
+}
+
+#[test]
+fn a_land_that_cannot_be_withdrawn_is_said_to_be_able_to_land() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let reader = cluster.run("token create --name reader --role read --json").json();
+    printed(&cluster, "echo key > secret; quietly commit -m Fix");
+    cut_a_land_short(&cluster);
+    for command in ["shelve", "pull"] {
+        let script = format!("TRUNKLINE_TOKEN={} quietly {command}; cat ../said", reader["token"]);
+        let said = printed(&cluster, &script);
+        assert!(said.contains("can still land"), "{said}");
+    }
+}
+
+#[test]
+fn only_an_authors_amendment_cancels_a_submit_that_was_made_elsewhere() {
+    let cluster = Kind::Plain.in_new_cluster(r#"mkdir app; echo "owners = ['olga']" > app/POLICY"#);
+    let olga = Person::named(&cluster, "olga");
+    let script = format!(
+        "set -e; echo 1 | tee app/a > app/secret; quietly draft save -m Fix
+        cd ..; quietly submit d1 --wait; export TRUNKLINE_TOKEN={}
+        quietly checkout olga; cd olga; quietly draft take d1; quietly drop",
+        olga.token
+    );
+    printed(&cluster, &script);
+    let status = cluster.run_in("work", "status --json").json();
+    let id = status["commits"][0]["change_id"].as_str().unwrap();
+    assert!(!olga.draft(id)["waiting"].is_null());
+    // The command does not wait long for a busy cluster, and then says so.
+    wait_until("an amendment has cancelled the submit", || {
+        let script = "rm -f app/secret; echo 2 >> app/a; quietly commit --amend; cat ../said";
+        let said = printed(&cluster, script);
+        assert!(said.contains("submit"), "{said}");
+        olga.draft(id)["waiting"].is_null()
+    });
+}
+
+#[test]
+fn going_back_to_an_unsent_version_does_not_revert_the_version_that_has_landed() {
+    let draft = ("draft save -m Feature", "quietly draft save; quietly submit; quietly pull");
+    for (begin, finish) in [draft, ("commit -m Feature", "quietly land")] {
+        let cluster = Kind::Plain.in_new_cluster(FILES);
+        let script = format!(
+            "set -e; sed -i s/^3$/feature/ a; quietly {begin}
+            sed -i 's/^10$/more/; s/^14$/debug/' a; quietly commit --amend
+            sed -i 's/^18$/fix/; s/debug/14/' a; quietly commit --amend; {finish}
+            quietly undo --to 4; quietly revert a; quietly pull; grep '[a-z]' a"
+        );
+        assert_eq!(printed(&cluster, &script), "feature\nmore\nfix\n", "{begin}");
+        assert_eq!(commit_count(&cluster), 0);
     }
 }

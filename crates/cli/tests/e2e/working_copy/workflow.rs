@@ -299,7 +299,7 @@ fn back_out_a_land() {
       bad
     $ elsewhere 'sed -i s/^19$/nineteen/ src/util/list.c'
     $ trunkline backout 2
-    Error: 2 is not among the lands that this working copy holds, which are 1 to 1
+    Error: 2 is not among the lands that this working copy holds, which end at 1
     Hint: `trunkline pull` brings in newer lands
     [exit 1]
     $ trunkline pull
@@ -376,7 +376,7 @@ fn a_checkout_is_widened_and_narrowed() {
       src/main.c
     Hint: edit each until no `<<<<<<<` or `>>>>>>>` line is left; remove or rename any `~local` one
     Hint: or keep a file as it is with `trunkline resolve PATH`, adding `--keep-markers` if it has such lines
-    Hint: or take the trunk's with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
+    Hint: or take the landed one with `trunkline revert PATH`; after an uncommitted rename, move away whatever is at the old name, and revert that name too
     Hint: then run `trunkline pull --continue`, or go back with `trunkline pull --abort`
     [exit 3]
     $ trunkline revert src/main.c; trunkline land

@@ -29,6 +29,8 @@ use crate::{Error, Listing, Method, Owner, Result};
 
 /// Fewer files are written in a few milliseconds, which does not make up for being a mount.
 const OVERLAY_FILES_MIN: usize = 256;
+/// By default, overlayfs cannot move a folder whose path is longer, counting a slash in front of it.
+const MOVED_PATH_BYTES_MAX: usize = 256;
 /// Damaged files are fetched again, and those that another job has fetched meanwhile are checked again.
 const ATTEMPTS_MAX: usize = 4;
 
@@ -61,7 +63,13 @@ impl LowerLayers {
             Method::Plain => false,
             Method::Overlay => true,
             Method::Auto | Method::Volatile | Method::Memory => {
-                files.len() >= OVERLAY_FILES_MIN && kernel::is_allowed() && owner.can_have_overlay()
+                let is_movable = |path: &[u8]| {
+                    path.get(MOVED_PATH_BYTES_MAX..).is_none_or(|rest| !rest.contains(&b'/'))
+                };
+                files.len() >= OVERLAY_FILES_MIN
+                    && kernel::is_allowed()
+                    && owner.can_have_overlay()
+                    && files.iter().all(|(path, _)| is_movable(path.as_bytes()))
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Read;
 use std::os::fd::BorrowedFd;
+use std::time::SystemTime;
 
 use trunkline_checkout::{Durability, Error, Method, Result, Supplier, Target};
 use trunkline_model::Mode;
@@ -61,4 +62,23 @@ async fn an_emptied_mount_does_not_pass_for_the_new_one_and_goes_with_the_next_r
     machine.checkout(&root, &files, Method::Memory).await.unwrap();
     machine.release(root.clone(), true).unwrap();
     assert!(!root.exists());
+}
+
+#[tokio::test]
+async fn a_state_folder_that_is_swapped_for_a_symlink_leads_no_write_elsewhere() {
+    let machine = Machine::new(1 << 30);
+    let (listing, other) = (machine.list(&tree(&[("a", "one")])), machine.path("other"));
+    fs::create_dir(&other).unwrap();
+    fs::write(other.join("state"), "precious").unwrap();
+    for (name, layers_modified) in [("plain", None), ("overlay", Some(SystemTime::now()))] {
+        let root = machine.path(name);
+        let target = Target::claim(&root).unwrap();
+        fs::rename(root.join(".trunkline"), root.with_extension("moved")).unwrap();
+        std::os::unix::fs::symlink(&other, root.join(".trunkline")).unwrap();
+        let filled =
+            target.fill(&origin(), &listing, Method::Auto, layers_modified, &mut Faulty(b"one"));
+        assert_eq!(fs::read_dir(&other).unwrap().count(), 1, "{name}");
+        assert_eq!(fs::read(other.join("state")).unwrap(), b"precious", "{name}");
+        assert!(filled.is_err());
+    }
 }

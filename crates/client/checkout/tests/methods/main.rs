@@ -74,12 +74,21 @@ async fn give_exactly_the_tree(machine: Machine, tree: Tree) {
     }
 }
 
+/// The awkward tree, without the folders that an overlay could not move.
+fn shallow_awkward_tree() -> Tree {
+    let mut tree = awkward_tree();
+    tree.retain(|path, _| path.iter().rposition(|byte| *byte == b'/') < Some(256));
+    tree
+}
+
 #[tokio::test]
 async fn auto_takes_an_overlay_only_for_many_files_and_where_it_can() {
-    let (machine, many) = (Machine::new(1 << 30), awkward_tree());
+    let (machine, many, deep) = (Machine::new(1 << 30), shallow_awkward_tree(), awkward_tree());
     let few: Tree = many.clone().into_iter().take(5).collect();
     let best = *machine.methods().await.last().unwrap();
-    for (name, tree, expected) in [("few", &few, Method::Plain), ("many", &many, best)] {
+    for (name, tree, expected) in
+        [("few", &few, Method::Plain), ("many", &many, best), ("deep", &deep, Method::Plain)]
+    {
         let method = machine.checkout(&machine.path(name), tree, Method::Auto).await.unwrap();
         assert_eq!(method, expected);
     }
@@ -177,7 +186,8 @@ async fn an_overlay_outlives_its_cache_and_comes_back_with_its_work() {
         (Machine::new(capacity_bytes).busy(1 << 30), Method::Volatile),
         (Machine::with_memory(capacity_bytes, 0), Method::Overlay),
     ] {
-        outlive_the_cache(&machine, &awkward_tree(), method).await;
+        let tree = if method == Method::Overlay { awkward_tree() } else { shallow_awkward_tree() };
+        outlive_the_cache(&machine, &tree, method).await;
     }
 }
 

@@ -15,7 +15,7 @@ use trunkline_checkout::{
 };
 use trunkline_model::{FileChange, Layer, RepoPath, Revision, RevisionName, Selection, Seq};
 use trunkline_protocol::ErrorCode;
-use trunkline_working_copy::{Layout, Origin};
+use trunkline_working_copy::{Layout, Origin, STATE_FOLDER, mark_left_out};
 
 use super::{Connection, DaemonClient, offer_resources_once, real_path};
 use crate::calls::{
@@ -87,7 +87,6 @@ impl DaemonClient {
             Method::Overlay if is_on_fuse => {
                 return Err(Failure::NoOverlay("the folder is inside a FUSE mount".to_owned()));
             }
-            Method::Overlay => {}
             _ if is_on_fuse || has_special_rights(folder) => method = Method::Plain,
             _ => {}
         }
@@ -171,6 +170,7 @@ impl DaemonClient {
         // real one must follow the release, so that a new overlay inherits the old one's files.
         let nothing = Selection::from(Vec::new());
         self.call_with_resources(|resources| begin(at, draft, &nothing, Method::Plain, resources))?;
+        super::leftovers::refuse_if_any(root)?;
         self.take_down(root, true, EmptiedRoot::Keep)
     }
 
@@ -249,6 +249,8 @@ impl DaemonClient {
             if origin_and_files(call, listing)?.0.base_id != saved.base_id {
                 return refuse("a land that the trunk has lost");
             }
+            let state_folder = dormant.upper_folder().join(STATE_FOLDER);
+            mark_left_out(&state_folder, &purged).map_err(Error::from)?;
             dormant.resume(&mut session)?;
             Ok(purged)
         })

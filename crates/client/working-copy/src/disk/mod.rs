@@ -190,6 +190,13 @@ impl Disk {
         Ok(is_regular.then_some((found.st_mode & 0o777, found.st_gid)))
     }
 
+    /// Like [`Self::permissions`], for a folder.
+    pub(crate) fn folder_permissions(&self, path: &RepoPath) -> Result<Option<(u32, u32)>> {
+        let Some(folder) = self.folder(path)? else { return Ok(None) };
+        let found = fs::fstat(&folder.fd).at(self.display_path(path))?;
+        Ok(Some((found.st_mode & 0o777, found.st_gid)))
+    }
+
     /// A file's bytes, or a symlink's target.
     pub(crate) fn reader(&self, path: &RepoPath, mode: Mode) -> Result<Box<dyn Read>> {
         let (folder, name) =
@@ -407,9 +414,14 @@ impl Disk {
 
     /// Makes one folder, in a folder that exists.
     pub(crate) fn make_folder(&self, path: &RepoPath) -> Result<()> {
+        self.make_folder_with(path, 0o777)
+    }
+
+    /// Like [`Self::make_folder`]. The folder gets those rights of `mode` that the umask allows.
+    pub(crate) fn make_folder_with(&self, path: &RepoPath, mode: u32) -> Result<()> {
         let (folder, name) =
             self.open_parent(path)?.ok_or(Errno::NOENT).at(self.display_path(path))?;
-        fs::mkdirat(&folder.fd, name.as_bytes(), 0o777.into()).at(self.display_path(path))
+        fs::mkdirat(&folder.fd, name.as_bytes(), mode.into()).at(self.display_path(path))
     }
 
     /// Removes a folder if it is empty, and says whether none is there now.

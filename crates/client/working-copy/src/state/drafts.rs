@@ -74,6 +74,11 @@ impl SavedDraft {
         Some(earlier)
     }
 
+    /// Of the files of the last version that this working copy has saved or taken.
+    pub(crate) fn newest_digest(&self) -> Option<ChangesDigest> {
+        Some(self.held.as_ref()?.last()?.digest)
+    }
+
     /// The newest version that this working copy has saved or taken, and that is not known to be lost.
     pub(crate) fn own_number(&self) -> Option<VersionNumber> {
         let last_held = || Some(self.held.as_ref()?.last()?.number);

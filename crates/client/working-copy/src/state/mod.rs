@@ -28,6 +28,7 @@ use trunkline_protocol::{Freshness, NewChangeset};
 
 use self::base::BaseFiles;
 use self::version_7::StoredState;
+use crate::OpenFolder;
 use crate::disk::{STATE_FOLDER, slot_folder};
 use crate::error::{Error, Result, WithPath, display_path};
 use crate::host::WorkingCopyHost;
@@ -143,22 +144,29 @@ pub fn create<'a>(
     origin: Origin,
     files: impl IntoIterator<Item = (&'a RepoPath, &'a FileEntry)>,
 ) -> io::Result<Unsynced> {
-    let folder = root.join(STATE_FOLDER);
-    fs::create_dir_all(&folder)?;
-    hide_from_git(&folder)?;
+    // Another user may own the root, so no symlink is followed and no file is overwritten.
+    let folder = OpenFolder::make(&root.join(STATE_FOLDER))?;
     let write = |path: PathBuf, bytes: Vec<u8>| {
-        File::create(path).and_then(|mut file| file.write_all(&bytes).map(|()| file))
+        File::create_new(path).and_then(|mut file| file.write_all(&bytes).map(|()| file))
     };
+    write(folder.join(GIT_RULES_FILE), GIT_RULES.into())?;
     let (base, list) = BaseFiles::of(files);
     let list = write(base.first_list(&folder).expect("a new base has its first list"), list)?;
     let state = write(folder.join(STATE_FILE), file::encode(&StoredState::new(origin, base)))?;
-    Ok(Unsynced(vec![list, state, File::open(&folder)?, File::open(root)?]))
+    Ok(Unsynced(vec![list, state, File::open(&*folder)?, File::open(root)?]))
 }
+
+const GIT_RULES_FILE: &str = ".gitignore";
+const GIT_RULES: &str = "*\n";
 
 /// Keeps a Git repository around the working copy from adding, stashing or cleaning the state.
 pub(crate) fn hide_from_git(state_folder: &Path) -> io::Result<()> {
-    let rules = state_folder.join(".gitignore");
-    if rules.metadata().is_ok_and(|file| file.len() > 0) { Ok(()) } else { fs::write(rules, "*\n") }
+    let rules = state_folder.join(GIT_RULES_FILE);
+    if rules.metadata().is_ok_and(|file| file.len() > 0) {
+        Ok(())
+    } else {
+        fs::write(rules, GIT_RULES)
+    }
 }
 
 /// What the working copy at `root` is a copy of. The rest of the state is skipped, so a node cache

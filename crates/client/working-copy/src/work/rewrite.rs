@@ -212,7 +212,9 @@ impl Work {
                 None if !maybe_withdrawn.contains(&path) && is_within(edit.new, theirs)? => {
                     continue;
                 }
-                None if is_within(theirs, edit.new)? => Edit::between(theirs, edit.new),
+                None if !maybe_withdrawn.contains(&path) && is_within(theirs, edit.new)? => {
+                    Edit::between(theirs, edit.new)
+                }
                 None => Edit::between(theirs, edit.new).disputed(ConflictCause::Unconfirmed),
             };
             edits.insert(path, rest);

@@ -23,6 +23,7 @@ impl WorkingCopy<'_> {
         self.finish_resolving()?;
         let base = self.state.head.origin.base;
         if seq == Seq::ZERO || seq > base {
+            let [seq, base] = [seq, base].map(|it| self.origin().number_text(it));
             return Err(Error::NotInBase { seq, base });
         }
         self.state.head.origin.confirm_base(self.host)?;

@@ -2,7 +2,8 @@
 //!
 //! The state has one record for each draft, and the commit in the stack counts as an amendment of the
 //! version in that record. A commit that returns from a shelf or from the operation log may never have
-//! held that version, and would then seem to undo it. So such a commit brings its own record back.
+//! held that version, and would then seem to undo it. So such a commit brings its own record back. If
+//! that record is not known, the commit gets an empty one, and a pull asks the log (see `ancestry`).
 
 use super::WorkingCopy;
 use crate::error::Result;
@@ -18,12 +19,26 @@ impl WorkingCopy<'_> {
         )
     }
 
-    /// Those of a shelf's records whose drafts this working copy has taken or saved since.
-    pub(super) fn outdated_draft_records(&self, mut shelved: DraftRecords) -> DraftRecords {
+    /// The records that must come back with a shelf's `work`, because this working copy may have taken or
+    /// saved their drafts since. Release 0.2.0 `shelved` no records.
+    pub(super) fn outdated_draft_records(
+        &self,
+        work: &Work,
+        mut shelved: DraftRecords,
+    ) -> Result<DraftRecords> {
+        for (commit, local) in work.changesets()?.iter().zip(&work.stack) {
+            let id = &commit.change_id;
+            if !shelved.contains_key(id)
+                && self.draft_record(id).is_some_and(|record| !record.has_files_of(commit))
+                && !self.commit_log(id, 0)?.is_untouched_since_shelved(local)
+            {
+                shelved.insert(id.clone(), SavedDraft::default());
+            }
+        }
         shelved.retain(|id, record| {
             record.own_number() != self.draft_record(id).and_then(SavedDraft::own_number)
         });
-        shelved
+        Ok(shelved)
     }
 
     /// The records that must come back along with the `view` that the operation `number` began with.
@@ -45,12 +60,18 @@ impl WorkingCopy<'_> {
             }
         }
         // A commit that a land has taken off the stack is no amendment of the version that has landed.
-        if view.origin.base < self.origin().base {
-            for commit in view.work.changesets()? {
-                let id = commit.change_id.clone();
-                let has_left = self.state.stack.iter().all(|present| present.change_id != id);
-                let record = records.get(&id).or(self.draft_record(&id)).filter(|_| has_left);
-                let earlier = record.and_then(|record| record.as_of(commit, view.origin.base));
+        for commit in view.work.changesets()? {
+            let id = commit.change_id.clone();
+            let Some(record) = records.get(&id).or(self.draft_record(&id)) else { continue };
+            let successors = self.commit_log(&id, number)?.successors_until_land();
+            let has_left = view.origin.base < self.origin().base
+                && self.state.stack.iter().all(|present| present.change_id != id);
+            if has_left || successors.is_some() {
+                let newest = record.newest_digest().filter(|it| *it != commit.changes.digest());
+                let is_saved_later =
+                    newest.is_some() && successors.iter().flatten().any(|it| it.digest() == newest);
+                let earlier = record.as_of(commit, view.origin.base);
+                let earlier = earlier.or(is_saved_later.then(SavedDraft::default));
                 records.extend(earlier.map(|earlier| (id, earlier)));
             }
         }

@@ -146,12 +146,12 @@ impl WorkingCopy<'_> {
                 base_id: self.origin().base_id,
                 stack: self.state.commits_to_land().cloned().collect(),
                 conditions: conditions.clone(),
-                retry_id: Some(trunkline_protocol::new_retry_id()),
+                retry_id: Some(trunkline_protocol::new_retry_id().marked_secret()),
                 operation: self.state.head.newest(),
                 is_withdrawn: None,
             });
             self.save()?;
-            match self.send(inline_objects) {
+            match self.send(inline_objects, false) {
                 Err(Error::Trunk(refusal))
                     if may_retry
                         && resends.should_follow(&refusal)
@@ -176,9 +176,8 @@ impl WorkingCopy<'_> {
                 seq
             }
             LandStatus::Unanswered if self.is_land_withdrawn()? => {
-                self.stop_other_copies()?;
                 let is_conditional = !self.sent().conditions.unchanged.is_empty();
-                let found = self.find_stack()?;
+                let found = self.give_up_land()?;
                 self.note_answer(found)?;
                 match found {
                     Some(seq) => seq,
@@ -192,7 +191,7 @@ impl WorkingCopy<'_> {
             }
             LandStatus::Unanswered => {
                 let is_conditional = !self.sent().conditions.unchanged.is_empty();
-                match self.send(self.stage(&self.local_objects(&self.sent().stack)?)?) {
+                match self.send(self.stage(&self.local_objects(&self.sent().stack)?)?, true) {
                     Err(Error::Trunk(refusal))
                         if self.state.head.land_status == LandStatus::Idle =>
                     {
@@ -214,15 +213,45 @@ impl WorkingCopy<'_> {
             || self.abandoned_commits()?.iter().any(|(commit, _)| stack.contains(commit)))
     }
 
-    /// Has the log refuse every copy of the sent land that is still on its way.
-    fn stop_other_copies(&self) -> Result<()> {
+    /// Asks the log to refuse every copy of the sent land that is still on its way. Says whether the
+    /// cluster has promised that.
+    fn stop_other_copies(&self) -> Result<bool> {
         let &SentLand { base, retry_id, .. } = self.sent();
         match self.host.land(LandRequest { base, retry_id, ..LandRequest::default() }) {
-            // `invalid` is the usual answer. A token that may no longer land must not freeze the stack.
+            // An older cluster, or a token that may no longer land, must not freeze the stack.
             Err(Error::Trunk(it)) if !it.is_retryable() && it.code != ErrorCode::WrongTrunk => {
-                Ok(())
+                Ok(false)
             }
-            other => other.map(drop),
+            other => other.map(|_| true),
+        }
+    }
+
+    /// Stops the sent land before it is forgotten, and gives its number if it has landed.
+    fn give_up_land(&self) -> Result<Option<Seq>> {
+        let (is_stopped, found) = (self.stop_other_copies()?, self.find_stack()?);
+        if !is_stopped && found.is_none() {
+            self.host.tell(Notice::LandMayStillArrive);
+        }
+        Ok(found)
+    }
+
+    /// Withdraws the sent land, also if the cluster does not answer, and says what has become of it.
+    /// The caller saves the state.
+    pub(super) fn withdraw_land(&mut self) -> Notice {
+        self.state.head.sent.iter_mut().for_each(|sent| sent.is_withdrawn = Some(true));
+        if self.state.head.land_status != LandStatus::Unanswered {
+            return Notice::LandHasHappened;
+        }
+        match self.stop_other_copies().and_then(|is_stopped| Ok((is_stopped, self.find_stack()?))) {
+            Ok((_, Some(_))) => Notice::LandHasHappened,
+            Ok((true, None)) => {
+                // The next `land` must not drop a condition unnoticed, so it settles such a land itself.
+                if self.sent().conditions.unchanged.is_empty() {
+                    (self.state.head.land_status, self.state.head.sent) = (LandStatus::Idle, None);
+                }
+                Notice::LandWithdrawn
+            }
+            Ok((false, None)) | Err(_) => Notice::LandMayStillArrive,
         }
     }
 
@@ -251,7 +280,7 @@ impl WorkingCopy<'_> {
     }
 
     /// Sends the stack, and records the answer if one comes.
-    fn send(&mut self, objects: Vec<PackedObject>) -> Result<Seq> {
+    fn send(&mut self, objects: Vec<PackedObject>, is_resent: bool) -> Result<Seq> {
         let SentLand { base, base_id, stack, conditions, retry_id, .. } = self.sent().clone();
         let (LandConditions { unchanged, override_reason }, base_id) = (conditions, Some(base_id));
         let request = LandRequest {
@@ -274,11 +303,11 @@ impl WorkingCopy<'_> {
         };
         let verdict = match answer {
             // The trunk recognises the change ids, but later lands may have undone their changes.
-            Ok(seq) if seq <= base => Err(landed_before_base(seq)),
+            Ok(seq) if seq <= base => Err(landed_before_base(seq, &self.origin().number_text(seq))),
             Ok(seq) => Ok(seq),
             // A lost content may never be repaired, so it must not keep the stack frozen.
             Err(Error::Trunk(refusal)) if !refusal.is_retryable() || refusal.is_lost_content() => {
-                self.confirm(refusal)?
+                self.confirm(refusal, is_resent)?
             }
             Err(unanswered) => return Err(unanswered),
         };
@@ -299,15 +328,15 @@ impl WorkingCopy<'_> {
     fn confirm(
         &self,
         refusal: trunkline_protocol::Error,
+        is_resent: bool,
     ) -> Result<trunkline_protocol::Result<Seq>> {
         if matches!(refusal.code, ErrorCode::Conflict | ErrorCode::ChangeIdReused) {
             return Ok(Err(refusal));
         }
-        if refusal.code == ErrorCode::WrongTrunk {
-            // The request may have reached a stranger's node, while an earlier copy waits in our cluster.
-            self.stop_other_copies()?;
-        }
-        Ok(self.find_stack()?.ok_or(refusal))
+        // The request may have reached a stranger's node, while an earlier copy waits in our cluster.
+        let may_have_copies = is_resent || refusal.code == ErrorCode::WrongTrunk;
+        let found = if may_have_copies { self.give_up_land() } else { self.find_stack() };
+        Ok(found?.ok_or(refusal))
     }
 
     /// The number that the stack has landed as. A commit keeps its change id when it is amended, so the
@@ -365,7 +394,7 @@ impl WorkingCopy<'_> {
     }
 }
 
-fn landed_before_base(seq: Seq) -> trunkline_protocol::Error {
-    let message = format!("this commit's change id landed as {seq}, which its base includes");
+fn landed_before_base(seq: Seq, number: &str) -> trunkline_protocol::Error {
+    let message = format!("this commit's change id landed as {number}, which its base includes");
     trunkline_protocol::Error::new(ErrorCode::ChangeIdReused, message).with_seq(seq)
 }

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use trunkline_model::{Change, ChangeId, Changes, Mode, RepoPath, Seq};
 
 use super::WorkingCopy;
+use super::ancestry::{Ancestor, CommitLog, LoggedVersion};
 use super::commit::new_change_id;
 use super::transaction::Transaction;
 use crate::error::Result;
@@ -18,7 +19,7 @@ use crate::files::FileList;
 use crate::host::edits_between;
 use crate::merge::{Labels, Merged, Versions};
 use crate::state::{DraftRecords, SavedVersion};
-use crate::work::{Layer, Outcomes, Work, short_id};
+use crate::work::{Commit, Outcomes, Work, short_id};
 
 /// The land of a commit's change id.
 #[derive(Default)]
@@ -40,15 +41,6 @@ impl Land {
     pub(super) fn former_paths(&self) -> impl Iterator<Item = &RepoPath> {
         self.saved.keys().chain(&self.maybe_withdrawn)
     }
-}
-
-/// What the operation log remembers of one commit.
-#[derive(Default)]
-struct LoggedVersions {
-    /// Each version's base and edits, oldest first.
-    layers: Vec<(Seq, Layer)>,
-    /// Whether the commit is older than the log.
-    lacks_oldest: bool,
 }
 
 impl WorkingCopy<'_> {
@@ -99,17 +91,24 @@ impl WorkingCopy<'_> {
                 _ if is_own_land => self.landed_on(base, outcomes_of(&landed), seq)?,
                 _ if landed.is_empty() => Outcomes::new(),
                 _ => {
-                    let (versions, files) =
-                        (self.logged_versions(&commit.change_id)?, outcomes_of(&landed));
-                    let is_landed = |(written_on, edits): &&(Seq, Layer)| {
-                        let written = edits.iter().map(|(path, edit)| (path, &edit.new));
-                        *written_on < seq && written.eq(&files)
+                    let (log, files) =
+                        (self.commit_log(&commit.change_id, 0)?, outcomes_of(&landed));
+                    let ancestors = log.ancestors_of(LoggedVersion { base, commit: local.clone() });
+                    let was_sent = |version: &LoggedVersion| {
+                        let (digest, mut saves) =
+                            (version.digest(), draft.iter().flat_map(|draft| &draft.versions));
+                        written_by(version) == files || saves.any(|it| Some(it.digest) == digest)
                     };
-                    match versions.layers.iter().rfind(is_landed) {
-                        Some((written_on, _)) => self.saved_on(base, files, *written_on)?,
+                    // What was sent has replaced all of the version that it was made of.
+                    let is_settled = |Ancestor { version, successors }: &&Ancestor| {
+                        version.base < seq && successors.iter().chain([version]).any(was_sent)
+                    };
+                    match ancestors.iter().find(is_settled) {
+                        Some(Ancestor { version, .. }) => {
+                            self.saved_on(base, written_by(version), version.base)?
+                        }
                         None => {
-                            maybe_withdrawn =
-                                self.maybe_withdrawn(&versions, &local.edits, files)?;
+                            maybe_withdrawn = self.maybe_withdrawn(&log, local, files)?;
                             Outcomes::new()
                         }
                     }
@@ -143,47 +142,34 @@ impl WorkingCopy<'_> {
             let Some(seq) = self.host.find_change(id)?.filter(|seq| *seq <= to) else { continue };
             let landed = outcomes_of(&self.host.changes(seq)?);
             let mut maybe_withdrawn =
-                self.maybe_withdrawn(&self.logged_versions(id)?, &commit.edits, landed.clone())?;
+                self.maybe_withdrawn(&self.commit_log(id, 0)?, commit, landed.clone())?;
             maybe_withdrawn.retain(|path| self.origin().selection.covers(path));
             lands.insert(id.clone(), Land { seq, landed, maybe_withdrawn, ..Land::default() });
         }
         Ok(lands)
     }
 
-    fn logged_versions(&self, id: &ChangeId) -> Result<LoggedVersions> {
-        let (head, mut versions) = (&self.state.head, LoggedVersions::default());
-        for entry in &head.log {
-            let view = head.read(&self.disk.state_folder(), entry.number)?.before;
-            let shelved = view.shelves.values().map(|shelf| (shelf.base, &shelf.work));
-            for (base, work) in shelved.chain([(view.origin.base, &view.work)]) {
-                let commit = work.stack.iter().find(|commit| commit.change_id == *id);
-                versions.lacks_oldest |= commit.is_some() && *entry == head.log[0];
-                versions.layers.extend(commit.map(|commit| (base, commit.edits.clone())));
-                versions.layers.dedup();
-            }
-        }
-        Ok(versions)
-    }
-
     /// The `landed` files that hold a change which an earlier version of the commit had, and which the
     /// `present` version lacks.
     fn maybe_withdrawn(
         &self,
-        versions: &LoggedVersions,
-        present: &Layer,
+        log: &CommitLog,
+        present: &Commit,
         landed: Outcomes,
     ) -> Result<BTreeSet<RepoPath>> {
-        if versions.lacks_oldest {
+        if log.lacks_oldest() {
             return Ok(landed.into_keys().collect());
         }
         let mut paths = BTreeSet::new();
-        for (path, earlier) in versions.layers.iter().flat_map(|(_, layer)| layer) {
+        let ancestors =
+            log.ancestors_of(LoggedVersion { base: self.origin().base, commit: present.clone() });
+        for (path, earlier) in ancestors.iter().flat_map(|it| &it.version.commit.edits) {
             let Some(landed) = landed.get(path).filter(|_| earlier.is_plain()) else { continue };
             let is_within = |outer| -> Result<bool> {
                 let versions = Versions { ancestor: earlier.old, ours: earlier.new, theirs: outer };
                 Ok(self.merger().merge_preferring_ours(versions)? == outer)
             };
-            let now = present.get(path).map_or(earlier.old, |edit| edit.new);
+            let now = present.edits.get(path).map_or(earlier.old, |edit| edit.new);
             paths.extend((!is_within(now)? && is_within(*landed)?).then(|| path.clone()));
         }
         Ok(paths)
@@ -258,6 +244,10 @@ impl WorkingCopy<'_> {
         }
         Ok(saved)
     }
+}
+
+fn written_by(version: &LoggedVersion) -> Outcomes {
+    version.commit.edits.iter().map(|(path, edit)| (path.clone(), edit.new)).collect()
 }
 
 pub(super) fn outcomes_of(changes: &[Change]) -> Outcomes {

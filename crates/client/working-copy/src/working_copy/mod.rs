@@ -2,6 +2,7 @@
 //!
 //! Each submodule adds one group of commands to [`WorkingCopy`].
 
+mod ancestry;
 mod attributes;
 mod backout;
 mod blocked_move;

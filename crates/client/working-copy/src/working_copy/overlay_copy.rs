@@ -14,6 +14,7 @@ use trunkline_model::{RepoPath, Selection};
 
 use super::WorkingCopy;
 use super::power_cut::is_marked_unsynced;
+use crate::OpenFolder;
 use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{Error, Result, display_path};
 use crate::state::{Layout, State};
@@ -29,7 +30,11 @@ const UPPER_ATTRIBUTES: [&str; 4] =
 
 /// Records that the working copy whose state is in `upper` is whole only through an overlay.
 pub fn mark_as_overlay(upper: &Path) -> io::Result<()> {
-    fs::write(upper.join(STATE_FOLDER).join(OVERLAY_MARKER), "")
+    let folder = OpenFolder::open(&upper.join(STATE_FOLDER))?;
+    match fs::File::create_new(folder.join(OVERLAY_MARKER)) {
+        Err(cause) if cause.kind() != io::ErrorKind::AlreadyExists => Err(cause),
+        _ => Ok(()),
+    }
 }
 
 /// Fails if the root is, or may be a copy of, the upper folder of an overlay checkout.

@@ -21,6 +21,7 @@ use trunkline_model::{Mode, RepoPath, Selection, identify_content};
 use super::WorkingCopy;
 use super::overlay_copy::mark_as_plain;
 use super::transaction::Transaction;
+use crate::OpenFolder;
 use crate::disk::{Disk, DiskEntry, STATE_FOLDER, Stat, sync_path};
 use crate::error::{Result, WithPath};
 use crate::files::FileEdit;
@@ -50,7 +51,8 @@ pub struct PowerCutRecovery {
 
 /// Notes that the files just written in `root` are not synced. Call it before [`crate::create`].
 pub fn mark_unsynced(root: &Path) -> io::Result<()> {
-    symlink(boot_id()?, root.join(STATE_FOLDER).join(MARK))
+    let folder = OpenFolder::open(&root.join(STATE_FOLDER))?;
+    symlink(boot_id()?, folder.join(MARK))
 }
 
 /// Durably notes that any write in `root` may have been lost, synced or not.

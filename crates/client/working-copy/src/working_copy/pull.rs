@@ -44,6 +44,7 @@ impl WorkingCopy<'_> {
         let head = self.host.head(self.origin().base, Freshness::Confirmed)?;
         let seq = seq.unwrap_or(head);
         if seq > head {
+            let [seq, head] = [seq, head].map(|it| self.origin().number_text(it));
             return Err(Error::BeyondHead { seq, head });
         }
         self.record_missed_renames()?;

@@ -19,7 +19,6 @@ use crate::error::{Error, Result, WithPath};
 use crate::files::{FileEdit, FileList, is_aside_name};
 use crate::ignores::is_rules_path;
 use crate::limits::NEW_FILE_BYTES_MAX;
-use crate::parallel;
 use crate::scan::Differences;
 use crate::staging::new_file;
 use crate::state::{
@@ -27,6 +26,7 @@ use crate::state::{
     View, state_file_bytes,
 };
 use crate::work::{Edit, Layer, Outcomes, Tree, TrunkMoves, Work, layer_of};
+use crate::{left_out, parallel};
 
 /// Most file systems give a file its room in blocks of this size.
 const BLOCK_BYTES: u64 = 4096;
@@ -220,14 +220,32 @@ impl WorkingCopy<'_> {
         refuse_link_conflicts(&transaction.after.work)?;
         let notices = self.withdraw_what_leaves(command, &transaction)?;
         let bases = self.bases(&transaction, transaction.untracked.keys())?;
-        let on_disk = transaction.before.work.shown(&bases.old);
+        let mut on_disk = transaction.before.work.shown(&bases.old);
         let mut wanted = transaction.after.work.shown(&bases.new);
         for (path, file) in transaction.untracked.clone() {
             if wanted.get(&path).is_none() && wanted.obstacle(&path).is_none() {
                 wanted.set(path, file);
             }
         }
+        let in_base = |path: &RepoPath| {
+            let file = wanted.get(path).filter(|file| bases.new.get(path) == Some(*file));
+            file.is_some().then(|| FileChange { path: path.clone(), file })
+        };
+        left_out::mark_left_out(
+            &folder,
+            &Vec::from_iter(transaction.purged.iter().filter_map(in_base)),
+        )?;
         transaction.purged.iter().for_each(|path| wanted.set(path.clone(), None));
+        for (path, file) in left_out::files(&folder) {
+            if on_disk.get(&path) == Some(file)
+                && !matches!(self.disk.stat(&path)?, Some(DiskEntry::File(_)))
+            {
+                if wanted.get(&path) == Some(file) {
+                    wanted.set(path.clone(), None);
+                }
+                on_disk.set(path, None);
+            }
+        }
         let mut planned = DiskMove {
             steps: on_disk.edits_to(&wanted, &bases.edits),
             ..transaction.disk_move.clone()

@@ -325,7 +325,7 @@ impl WorkingCopy<'_> {
         let purged = self.refuse_work_of_its_own()?;
         // The checkout may have lost some of these paths since.
         self.select(&work.changed_base_paths().into_iter().collect())?;
-        let mut drafts = self.outdated_draft_records(drafts.unwrap_or_default());
+        let mut drafts = self.outdated_draft_records(&work, drafts.unwrap_or_default())?;
         let (mut lands, mut old_base) = (BTreeMap::new(), FileList::default());
         if base < self.origin().base {
             lands = self.find_lands_with(&work, &mut drafts, base, self.origin().base)?;

@@ -2,13 +2,13 @@
 //!
 //! Two requests can land a commit after their command has ended: a land that got no answer, and a
 //! submit that waits. Every operation passes through here, and ends those requests if it changes or
-//! removes their commits. The submit is cancelled before the operation takes effect. The land is never
-//! sent again, and the next command that needs the trunk withdraws it there (see `land`).
+//! removes their commits. Both are ended before the operation takes effect. If the cluster does not
+//! confirm the end of a land, the user is told, and the next command that needs the trunk tries again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{ChangeId, VersionNumber};
-use trunkline_protocol::NewChangeset;
+use trunkline_protocol::{Draft, NewChangeset};
 
 use super::WorkingCopy;
 use super::transaction::Transaction;
@@ -16,9 +16,9 @@ use crate::disk::{sync_path, write_durably};
 use crate::error::{Error, Result, WithPath};
 use crate::host::Notice;
 use crate::state::file::{encode, read_cache};
-use crate::state::{Command, LandStatus, SavedDraft};
+use crate::state::{Command, SavedDraft};
 
-/// Lists the submits that this working copy has left waiting. Commits without one need no network.
+/// Lists the submits that this working copy has left waiting. Other commits can be taken back offline.
 const SUBMITS_FILE: &str = "waiting-submits";
 
 /// The submitted version of each draft.
@@ -56,6 +56,16 @@ impl WorkingCopy<'_> {
         self.save()
     }
 
+    /// Withdraws the land that an earlier command has left unfinished, if it holds this commit.
+    pub fn withdraw_land_of(&mut self, id: &ChangeId) -> Result<()> {
+        if self.state.head.sent.iter().flat_map(|sent| &sent.stack).any(|it| it.change_id == *id) {
+            let notice = self.withdraw_land();
+            self.save()?;
+            self.host.tell(notice);
+        }
+        Ok(())
+    }
+
     /// Ends the requests that would land what the transaction takes back. Gives what the user must be
     /// told once the transaction has taken effect.
     pub(super) fn withdraw_what_leaves(
@@ -73,27 +83,60 @@ impl WorkingCopy<'_> {
         let has_left = |id: &ChangeId| staying.iter().all(|commit| commit.change_id != *id);
         let ids = self.state.stack.iter().map(|commit| &commit.change_id);
         let left = ids.filter(|id| has_left(id)).filter_map(|id| self.draft_record(id));
-        let left = Vec::from_iter(left.filter_map(SavedDraft::own_number));
+        let mut unmentioned = BTreeSet::from_iter(left.filter_map(SavedDraft::own_number));
         staying.retain(|commit| !commit.changes.is_empty());
 
-        let has_cancelled = self.cancel_submits(&staying, transaction)?;
-        let unmentioned = left.into_iter().filter(|_| !has_cancelled);
+        let mut has_cancelled = false;
+        let mut is_online = true;
+        let (submits, as_saved_count) = (self.waiting_submits(), self.as_saved_count(&staying));
+        for id in self.changed_commits(&staying, transaction) {
+            let is_saved = staying[..as_saved_count].iter().any(|commit| commit.change_id == *id);
+            let saved =
+                self.draft_record(id).and_then(SavedDraft::own_number).filter(|_| !is_saved);
+            if let Some(&version) = submits.get(id) {
+                has_cancelled |= self.cancel_submit(self.host.draft(id), version)?;
+                self.note_waiting_submit(id, None)?;
+            } else if let Some(version) = saved {
+                // The draft may have been submitted from elsewhere. A reviewer's copy takes nothing back.
+                match is_online.then(|| self.host.draft_soon(id)) {
+                    Some(Ok(Some(draft))) if draft.waiting.is_some() => {
+                        if self.host.is_own_draft(&draft) {
+                            has_cancelled |= self.cancel_submit(Ok(Some(draft)), version)?;
+                        }
+                        unmentioned.insert(version);
+                    }
+                    Some(Ok(_)) => {}
+                    _ => {
+                        is_online = false;
+                        unmentioned.insert(version);
+                    }
+                }
+            }
+        }
+        let unmentioned = unmentioned.into_iter().filter(|_| !has_cancelled);
         let mut notices = Vec::from_iter(unmentioned.map(Notice::DraftStays));
-        let before = Vec::from_iter(self.state.commits_to_land().cloned());
-        if let Some(sent) = &mut self.state.head.sent
-            && !staying.starts_with(&sent.stack)
-            && staying != before
+        if self.state.head.sent.as_ref().is_some_and(|sent| !staying.starts_with(&sent.stack))
+            && self.state.commits_to_land().ne(&staying)
         {
-            sent.is_withdrawn = Some(true);
-            let is_acknowledged = self.state.head.land_status != LandStatus::Unanswered;
-            notices.push(Notice::ChangedAfterLand { is_acknowledged });
+            notices.push(self.withdraw_land());
         }
         Ok(notices)
     }
 
-    /// Cancels each waiting submit that would land a commit which is not `staying` as it is. Says whether
-    /// the user has been told what became of one.
-    fn cancel_submits(&self, staying: &[NewChangeset], transaction: &Transaction) -> Result<bool> {
+    /// How many of the lowest commits have the files of their drafts.
+    fn as_saved_count(&self, stack: &[NewChangeset]) -> usize {
+        let is_saved = |commit: &&NewChangeset| {
+            self.draft_record(&commit.change_id).is_some_and(|record| record.has_files_of(commit))
+        };
+        stack.iter().take_while(is_saved).count()
+    }
+
+    /// The commits that are not `staying` as they are, and those above them.
+    fn changed_commits(
+        &self,
+        staying: &[NewChangeset],
+        transaction: &Transaction,
+    ) -> Vec<&ChangeId> {
         // Going back before a pull brings back the same version on another base.
         let is_same_version = |commit: &NewChangeset| {
             let records =
@@ -106,35 +149,29 @@ impl WorkingCopy<'_> {
             old == new || old.change_id == new.change_id && is_same_version(new)
         };
         let unchanged_count = self.state.commits_to_land().zip(staying).take_while(stays).count();
-        let (submits, mut has_told) = (self.waiting_submits(), false);
-        for NewChangeset { change_id: id, .. } in self.state.commits_to_land().skip(unchanged_count)
-        {
-            let Some(version) = submits.get(id).copied() else { continue };
-            let cancelled = self.cancel_submit(id, version).map_err(|error| match error {
-                Error::Trunk(cause) => Error::SubmitMayWait(version, cause),
-                other => other,
-            });
-            if let Some(notice) = cancelled? {
-                self.host.tell(notice);
-                has_told = true;
-            }
-            self.note_waiting_submit(id, None)?;
-        }
-        Ok(has_told)
+        self.state.commits_to_land().skip(unchanged_count).map(|it| &it.change_id).collect()
     }
 
-    fn cancel_submit(&self, id: &ChangeId, version: VersionNumber) -> Result<Option<Notice>> {
-        let Some(mut draft) = self.host.draft(id)? else { return Ok(None) };
-        // A submit of a later save is not this working copy's.
-        let is_waiting = draft.waiting.is_some() && draft.newest().saved_as() <= version;
-        if is_waiting {
-            let cancelled = self.host.cancel_submit(id);
-            draft = self.host.draft(id)?.unwrap_or(draft);
-            if draft.seq.is_none() {
-                return cancelled.map(|()| Some(Notice::SubmitCancelled(draft.newest().number)));
+    /// Cancels the draft's waiting submit of `version`. Says whether the user has been told what became of it.
+    fn cancel_submit(&self, draft: Result<Option<Draft>>, version: VersionNumber) -> Result<bool> {
+        let cancel = || {
+            let Some(mut draft) = draft? else { return Ok(None) };
+            // A submit of a later save does not land this working copy's commit.
+            if draft.waiting.is_some() && draft.newest().saved_as() <= version {
+                let cancelled = self.host.cancel_submit(&draft.id);
+                draft = self.host.draft(&draft.id)?.unwrap_or(draft);
+                if draft.seq.is_none() {
+                    return cancelled
+                        .map(|()| Some(Notice::SubmitCancelled(draft.newest().number)));
+                }
             }
-        }
-        Ok(draft.seq.map(|_| Notice::SubmitHasLanded(version)))
+            Ok(draft.seq.map(|_| Notice::SubmitHasLanded(version)))
+        };
+        let notice = cancel().map_err(|error| match error {
+            Error::Trunk(cause) => Error::SubmitMayWait(version, cause),
+            other => other,
+        })?;
+        Ok(notice.map(|notice| self.host.tell(notice)).is_some())
     }
 }
 

@@ -42,3 +42,26 @@ fn no_command_opens_a_private_file_to_other_users() {
     sandbox.open().undo().unwrap();
     assert_private(&all);
 }
+
+#[test]
+fn no_command_opens_what_lay_in_a_private_folder() {
+    let sandbox = Sandbox::new(&[("old/list", &numbers(1))]);
+    let mode = |path| sandbox.path(path).metadata().unwrap().permissions().mode() & 0o777;
+    sandbox.write("keys/deep/deploy", "secret");
+    sandbox.replace("old/list", "9", "secret");
+    for path in ["keys", "old"] {
+        fs::set_permissions(sandbox.path(path), PermissionsExt::from_mode(0o700)).unwrap();
+    }
+    sandbox.open().shelve("task").unwrap();
+    assert!(!sandbox.path("keys").exists());
+    sandbox.open().unshelve("task").unwrap();
+    assert_eq!(mode("keys"), 0o700);
+
+    sandbox
+        .trunk
+        .land_texts(&[("new/list", Some(&numbers(1)), Some("old/list")), ("old/list", None, None)]);
+    sandbox.open().pull().unwrap();
+    assert_eq!(mode("new/list"), 0o600);
+    sandbox.open().undo().unwrap();
+    assert_eq!(mode("old"), 0o700);
+}
