@@ -82,6 +82,8 @@ pub enum Call {
     Restore { backed_up: u64, answer: Answer<u64>, old_token: [Answer<u64>; 2] },
     /// A request of a run with drafts and policies.
     Review(Box<Exchange>),
+    /// The week of staging at some moment of the call.
+    Week(u64),
     /// Something was broken, and then repaired. `stuck` says what did not recover.
     Fault { name: String, stuck: Option<String> },
 }

@@ -26,6 +26,7 @@ pub fn judge(event: &Event) -> Judgement {
         Call::Review(exchange) => {
             (exchange.answer.as_ref().err(), exchange.request.final_codes(), true)
         }
+        Call::Week(_) => return Ok(()),
         Call::Fault { stuck, .. } => {
             return require(stuck.is_none(), Promise::Available, || "it did not recover".into());
         }

@@ -106,6 +106,7 @@ impl Findings {
             Call::Merge { answer, .. } => ("merge", outcome(answer)),
             Call::Restore { answer, .. } => ("restore", outcome(answer)),
             Call::Review(exchange) => (exchange.request.kind(), outcome(&exchange.answer)),
+            Call::Week(_) => return,
             Call::Fault { name, .. } => return *self.faults.entry(name.clone()).or_default() += 1,
         };
         let place = if event.phase == Phase::Restored { "restored " } else { "" };

@@ -184,5 +184,29 @@ fn start_clients(
             Vec::new()
         });
     }
+    for url in team.client.shared.access.replicas.iter().filter(|_| week_s.is_some()) {
+        let (team, url, stop) = (team.clone(), url.clone(), stop.clone());
+        clients.spawn(async move {
+            stop.run_until_cancelled(record_weeks(&team, &url)).await;
+            Vec::new()
+        });
+    }
     clients
+}
+
+/// Keeps recording the week, as one replica knows it after it has caught up.
+async fn record_weeks(team: &Team, url: &str) {
+    let (api, recorder) = (&team.client.api, &team.client.shared.recorder);
+    loop {
+        let sent_us = recorder.now_us();
+        let has_caught_up = api.head(url, 0, true).await.is_ok();
+        // The metric follows the replica's state a moment later.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        if has_caught_up
+            && api.head(url, 0, true).await.is_ok()
+            && let Ok(week) = api.metric(url, "trunkline_staging_week").await
+        {
+            recorder.add(url, sent_us, Phase::Faulty, Call::Week(week as u64));
+        }
+    }
 }

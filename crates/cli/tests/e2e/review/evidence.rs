@@ -41,6 +41,26 @@ fn an_approval_lapses_when_the_edits_beneath_it_change_their_order() {
 }
 
 #[test]
+fn an_approval_lapses_when_the_drafts_beneath_it_only_swap_places() {
+    let cluster = Cluster::small();
+    let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));
+    cluster.land("Start", &[OWNED, ("app/a", &text(&[]))]);
+    let (one, two) = (text(&[1]), text(&[3]));
+    let first = ada.save("first", &[("app/a", &one)]);
+    let second = ada.save_on(&first, "second", &[("app/a", &two)]);
+    let top = ada.save_on(&second, "top", &[]);
+    olga.vote("work", &ada.save_on(&top, "work", &[("app/a", &text(&[3, 7]))]), "approve");
+    assert_eq!(ada.own_needs("work"), NONE);
+
+    // The same drafts write the same bytes, and no draft comes or goes.
+    let second = ada.save("second", &[("app/a", &two)]);
+    let first = ada.save_on(&second, "first", &[("app/a", &one)]);
+    ada.save_on(&first, "top", &[]);
+    ada.act("work", "rebase", Value::Null).ok();
+    assert_eq!(ada.own_needs("work"), ["approval of app/a from olga,pat"]);
+}
+
+#[test]
 fn an_approval_stays_when_the_draft_beneath_lands_and_the_rest_is_saved_on_it() {
     let cluster = Cluster::small();
     let [ada, olga] = ["ada", "olga"].map(|name| Person::named(&cluster, name));

@@ -31,6 +31,7 @@ pub struct Judge<'a> {
     pub heads: Bounds,
     pub feed_lengths: Bounds,
     pub week_s: Option<u64>,
+    pub weeks: Bounds,
     pub digests: RefCell<HashMap<Content, Digest>>,
 }
 
@@ -126,14 +127,14 @@ impl Judge<'_> {
                 self.judge_conflict(event, id, refusal, ConflictWith::TrunkOrParents)
             }
             (Request::Rebase { id, .. }, _, Some(refusal)) if refusal.error == "stale" => {
-                self.judge_protected_submit(event, by, id)
+                self.judge_protected_submit(event, by, id, refusal)
             }
             (Request::Save { id, replaces, parent, .. }, _, Some(refusal))
                 if refusal.error == "stale" =>
             {
                 let newest = self.model.newest(id, self.feed_lengths.at_most(event.answered_us()));
                 let is_due = newest != *replaces
-                    || self.is_protected(event, by, id)
+                    || self.is_protected(event, by, id, refusal)
                     || refusal.message.contains("would expire before it")
                         && self.has_replaced_landed_parent(event, *parent);
                 require(is_due, Promise::DraftRecords, || "it named the newest version".into())
@@ -176,17 +177,30 @@ impl Judge<'_> {
     }
 
     /// A rebase is stale only if it would cancel a submit that the caller may not cancel.
-    fn judge_protected_submit(&self, event: &Event, by: &str, id: &str) -> Judgement {
+    fn judge_protected_submit(
+        &self,
+        event: &Event,
+        by: &str,
+        id: &str,
+        refusal: &Refusal,
+    ) -> Judgement {
         let (model, last) = (self.model, self.feed_lengths.at_most(event.answered_us()));
         let stack = model.events_until(id, last).flat_map(|it| model.chain(Some(it.version.0)));
         let mut ids = stack.map(|(_, it)| &*it.id).chain([id]);
-        let is_due = ids.any(|id| self.is_protected(event, by, id));
+        let is_due = ids.any(|id| self.is_protected(event, by, id, refusal));
         require(is_due, Promise::Submits, || "no submit of somebody else waited".into())
     }
 
     /// Whether, at some moment of a request, its caller was no author of a draft, and could not cancel the
-    /// waiting submit of that draft or of one above it.
-    fn is_protected(&self, event: &Event, by: &str, id: &str) -> bool {
+    /// waiting submit of that draft or of one above it. The refusal must name that very submit.
+    fn is_protected(&self, event: &Event, by: &str, id: &str, refusal: &Refusal) -> bool {
+        // A draft that has landed gets no new version, and so ends no submit.
+        if self.model.numbers.get(id).is_some_and(|seq| *seq <= self.heads_during(event).0) {
+            return false;
+        }
+        let names = |submitter: &str, top: &str| {
+            refusal.message.contains(&format!("by {submitter} waits for the draft {top:?}"))
+        };
         let (model, first) = (self.model, self.feed_lengths.at_least(event.sent_us));
         let last = self.feed_lengths.at_most(event.answered_us());
         let is_author = |id, moment| {
@@ -197,20 +211,31 @@ impl Judge<'_> {
             later.chain([first]).any(|moment| {
                 model.chain(model.newest(top, moment)).any(|(_, version)| version.id == id)
                     && waiting_submit(model, top, moment)
-                        .is_some_and(|it| person(&it.by) != person(by))
+                        .is_some_and(|it| person(&it.by) != person(by) && names(&it.by, top))
                     && !is_author(id, moment)
                     && !is_author(top, moment)
             })
         })
     }
 
-    /// Such a parent cannot be renewed, so a version on it could not live for five weeks.
+    /// Such a parent cannot be renewed. If it is from an earlier week, a version on it could not live for five.
     fn has_replaced_landed_parent(&self, event: &Event, parent: Option<u64>) -> bool {
         let (model, head) = (self.model, self.heads_during(event).1);
+        let is_from_earlier_week = |number| {
+            // A version's message is the tag of its save.
+            let save = self
+                .index
+                .versions
+                .get(&number)
+                .and_then(|it| self.index.operations.get(&*it.message));
+            self.weeks.at_least(save.map_or(0, |it| it.sent_us))
+                < self.weeks.at_most(event.answered_us())
+        };
         self.week_s.is_some()
             && model.chain(parent).any(|(number, version)| {
                 model.numbers.get(&*version.id).is_some_and(|seq| *seq <= head)
                     && model.newest(&version.id, u64::MAX) != Some(number)
+                    && is_from_earlier_week(number)
             })
     }
 

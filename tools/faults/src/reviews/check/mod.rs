@@ -55,6 +55,7 @@ fn check(record: &[Event], week_s: Option<u64>) -> (Findings, BTreeMap<String, u
         heads,
         feed_lengths,
         week_s,
+        weeks: week_bounds(record),
         digests,
     };
     for event in record {
@@ -93,4 +94,13 @@ fn head_bounds(record: &[Event], index: &Index) -> Bounds {
         Some((index.operations_on(&changeset.change_id).next()?.sent_us, *seq))
     });
     Bounds::new(heads.chain(lands).collect(), first_requests.collect())
+}
+
+fn week_bounds(record: &[Event]) -> Bounds {
+    let samples = record.iter().filter_map(|event| match event.call {
+        Call::Week(week) => Some(((event.answered_us(), week), (event.sent_us, week + 1))),
+        _ => None,
+    });
+    let (reached, not_reached) = samples.unzip();
+    Bounds::new(reached, not_reached)
 }
