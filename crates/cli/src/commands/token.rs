@@ -129,8 +129,16 @@ pub async fn run(context: &Context, args: Args) -> Result {
             let grant = Grant { name, role, paths, acts_for };
             let lifetime_s = expires_in.as_secs();
             let request = match offline {
-                true => AdminRequest::CreateOfflineToken { grant, lifetime_s },
-                false => AdminRequest::CreateToken { grant, lifetime_s },
+                true => AdminRequest::CreateOfflineToken {
+                    grant,
+                    lifetime_s,
+                    retry_id: Some(trunkline_protocol::new_retry_id()),
+                },
+                false => AdminRequest::CreateToken {
+                    grant,
+                    lifetime_s,
+                    retry_id: Some(trunkline_protocol::new_retry_id()),
+                },
             };
             let AdminReply::Token(token) = client.admin(request).await? else {
                 return Err(CommandError::failed("the cluster answered with no token"));
@@ -155,7 +163,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
         }
         Action::List => list(context, &client).await,
         Action::Revoke { serial: Some(serial), no_wait, .. } => {
-            let reply = client.admin(AdminRequest::RevokeSerial(serial)).await?;
+            let reply = client
+                .admin(AdminRequest::RevokeSerial(serial, Some(trunkline_protocol::new_retry_id())))
+                .await?;
             wait_for_nodes(context, &client, reply, no_wait).await;
             let text = format!("Revoked the token with the serial number {serial}.");
             context.ui.result(&json!({"serial": serial}), text)
@@ -174,7 +184,12 @@ async fn revoke(context: &Context, client: &Client, name: &str, no_wait: bool) -
         listed => listed.unwrap_or_default(),
     };
     note_running(context, client, None).await;
-    let reply = client.admin(AdminRequest::RevokeTokenAndWait { name: name.into() }).await?;
+    let reply = client
+        .admin(AdminRequest::RevokeTokenAndWait {
+            name: name.into(),
+            retry_id: Some(trunkline_protocol::new_retry_id()),
+        })
+        .await?;
     wait_for_nodes(context, client, reply, no_wait).await;
     let names_of = |TokenInfo { grant, issuer, .. }: &TokenInfo| {
         BTreeSet::from([grant.name.clone(), grant.actor(issuer.as_ref()).name])

@@ -128,3 +128,26 @@ fn each_node_logs_who_read_what_but_not_each_file_and_never_a_token() {
     }
     assert_eq!(cluster.shell("grep tl1 cluster/*/data/access.log").code(), 1);
 }
+
+#[test]
+fn a_node_that_was_added_to_a_stopped_cluster_gets_its_event_once_the_cluster_runs() {
+    let cluster = Cluster::small();
+    cluster.run("down --dir cluster").ok();
+    let cache = format!(
+        "[[caches]]\nname = 'late'\nregion = 'far'\nhost = '127.0.0.1'\nport = {}",
+        cluster.port(20)
+    );
+    cluster.write(
+        "cluster/cluster.toml",
+        format!("{}\n{cache}", cluster.read("cluster/cluster.toml")),
+    );
+    cluster.run("init cluster/cluster.toml --dir cluster").ok();
+    let cluster = cluster.start_again("");
+    cluster.run("cluster status --dir cluster").ok();
+    let events = cluster.audit_events("");
+    assert_eq!(
+        events.iter().filter(|event| event["name"] == "cache:late").count(),
+        1,
+        "{events:?}"
+    );
+}

@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use trunkline_model::{Actor, Page, RepoPath, Timestamp, Tombstones};
+use trunkline_model::{Actor, Page, RepoPath, RetryId, Timestamp, Tombstones};
 
 /// What a token may do. Each role includes those before it.
 #[derive(
@@ -329,6 +329,9 @@ pub enum AdminRequest {
         /// How long it lasts.
         #[n(1)]
         lifetime_s: u64,
+        /// A later copy of the request gets the same token.
+        #[n(2)]
+        retry_id: Option<RetryId>,
     },
     /// Revokes every existing token with this name.
     #[n(1)]
@@ -396,6 +399,9 @@ pub enum AdminRequest {
         /// The name in the tokens' grants.
         #[n(0)]
         name: String,
+        /// A later copy of the request spares the tokens that have been created since.
+        #[n(1)]
+        retry_id: Option<RetryId>,
     },
     /// Lists the replicas and regional caches that have not confirmed the revocations.
     #[n(31)]
@@ -406,7 +412,7 @@ pub enum AdminRequest {
     },
     /// Like [`Self::RevokeTokenAndWait`], for the one token with this [serial](Caller::own_serial).
     #[n(40)]
-    RevokeSerial(#[n(0)] u64),
+    RevokeSerial(#[n(0)] u64, #[n(1)] Option<RetryId>),
     /// Like [`Self::CreateToken`], for a read token that caches serve while they are cut off.
     #[n(41)]
     CreateOfflineToken {
@@ -416,6 +422,9 @@ pub enum AdminRequest {
         /// How long it lasts.
         #[n(1)]
         lifetime_s: u64,
+        /// A later copy of the request gets the same token.
+        #[n(2)]
+        retry_id: Option<RetryId>,
     },
     /// Reads a page of the audit stream, from this event on.
     #[n(42)]
@@ -431,7 +440,7 @@ pub enum AdminRequest {
         subject: String,
         /// A later request with the same id changes nothing.
         #[n(2)]
-        retry_id: Option<trunkline_model::RetryId>,
+        retry_id: Option<RetryId>,
     },
 }
 

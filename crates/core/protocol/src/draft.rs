@@ -511,11 +511,27 @@ pub struct DraftSummary {
     #[n(10)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub submit_cancelled: Option<String>,
+    /// Set if it was the merge queue that ended that submit.
+    #[n(11)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ejection_cause: Option<trunkline_model::EjectionCause>,
     /// The release branch that the draft is for. Its `seq` and each `base` are numbers on that branch.
     #[n(80)]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub branch: Option<RefName>,
+}
+
+impl DraftSummary {
+    /// A few words for the end of the draft's last submit, and its reason.
+    pub fn end_of_submit(&self) -> Option<(&'static str, &str)> {
+        let words = if self.ejection_cause.is_some() {
+            "ejected from the queue"
+        } else {
+            "submit cancelled"
+        };
+        Some((words, self.submit_cancelled.as_deref()?))
+    }
 }
 
 /// Consecutive events from the feed of all drafts.

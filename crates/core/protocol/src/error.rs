@@ -258,6 +258,11 @@ impl Error {
         self.code == ErrorCode::Unavailable && self.message.contains(LOST_BY_STORE)
     }
 
+    /// Whether a retryable error blames the blob store.
+    pub fn is_about_blob_store(&self) -> bool {
+        self.is_retryable() && self.message.contains("blob store")
+    }
+
     /// A read names a purged object.
     pub fn purged(id: impl std::fmt::Display) -> Self {
         let message =

@@ -99,6 +99,9 @@ pub trait Host: TreeSource + Send + Sync {
     /// Whether [`Self::admit_chunks`] would have anything to do.
     async fn bars_chunks(&self, budget: &Budget, chunks: Vec<ObjectId>) -> Result<bool>;
 
+    /// Tries the blob stores, and tells whether one of them cannot be read.
+    async fn is_blob_store_down(&self) -> bool;
+
     /// Reads contents from wherever the cluster has them.
     async fn read_objects(
         &self,

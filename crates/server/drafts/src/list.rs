@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use trunkline_admission::Budget;
-use trunkline_model::{ChangeId, DraftEventKind, DraftState, Vote};
+use trunkline_model::{ChangeId, DraftEventKind, DraftState, EjectionCause, Vote};
 use trunkline_policy::{Exemptions, Policies, Standing};
 use trunkline_protocol::{DraftPage, DraftQuery, DraftSummary, Need, NeedKind, Result};
 use trunkline_repo::RequestContext;
@@ -137,6 +137,7 @@ impl Search<'_> {
             failed_checks: None,
             waiting: waiting.map(|submit| submit.actor),
             submit_cancelled: None,
+            ejection_cause: None,
         };
         if let Some(draft) = &draft {
             self.add_review(&mut summary, draft);
@@ -148,7 +149,9 @@ impl Search<'_> {
             }
         }
         if let Some(draft) = draft {
-            summary.submit_cancelled = self.cancellation(&draft.reviewed.record)?;
+            if let Some((reason, cause)) = self.cancellation(&draft.reviewed.record)? {
+                (summary.submit_cancelled, summary.ejection_cause) = (Some(reason), cause);
+            }
             summary.needs = self.needs_of_stack(draft)?;
         }
         let title = summary.newest.message.lines().next().unwrap_or_default();
@@ -212,11 +215,16 @@ impl Search<'_> {
         POLICY_WORK * governed.policy_count() as u64
     }
 
-    fn cancellation(&mut self, record: &DraftRecord) -> Result<Option<String>> {
+    fn cancellation(
+        &mut self,
+        record: &DraftRecord,
+    ) -> Result<Option<(String, Option<EjectionCause>)>> {
         for &number in record.events.iter().rev().take(RECENT_EVENTS) {
             self.work += DRAFT_WORK;
             match read_draft_event(self.live, number).map_err(disk_error)?.kind {
-                DraftEventKind::SubmitCancelled { reason, .. } => return Ok(Some(reason)),
+                DraftEventKind::SubmitCancelled { reason, cause } => {
+                    return Ok(Some((reason, cause)));
+                }
                 DraftEventKind::SubmitWaiting | DraftEventKind::Saved => break,
                 _ => {}
             }

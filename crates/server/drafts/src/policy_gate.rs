@@ -213,6 +213,11 @@ impl PolicyGate {
         self.is_unsearched
     }
 
+    /// Whether the land changes a policy, and so can make other lands be judged again.
+    pub fn edits_policies(&self) -> bool {
+        !self.edits.is_empty()
+    }
+
     /// Adds to the header of the changeset at this place what the history must record.
     pub fn complete_header(&self, at: usize, mut header: Header) -> Result<Header> {
         let from = self.edits.partition_point(|it| it.changeset < at);

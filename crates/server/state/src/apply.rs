@@ -164,9 +164,9 @@ fn execute(
                 if let Err(refusal) = execute(state, header, Command::decode(&command)?)? {
                     return Ok(Err(refusal));
                 }
-                state.put(Table::History, &receipt_key, &true);
                 names::follow(state, &entry)?;
                 audit::append(state, *entry);
+                audit::put_receipt(state, &receipt_key, retry_id);
             }
         }
         Command::ChangeHooks(command) => return hooks::apply(state, *command),

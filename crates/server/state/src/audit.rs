@@ -6,7 +6,7 @@ use std::io;
 use trunkline_model::{Extensions, Header, ReleaseEvent, RetryId, Revision, Seq, Timestamp};
 use trunkline_protocol::{AuditEntry, AuditEvent, AuditKind};
 
-use crate::tables::decode;
+use crate::tables::{decode, read};
 use crate::transaction::Transaction;
 use crate::{KeyRange, PolicyEdit, Table, Tables, TokenId, branch_name};
 
@@ -49,11 +49,35 @@ pub(crate) fn receipt_key(
     retry_id: Option<RetryId>,
 ) -> Vec<u8> {
     if let Some(retry_id) = retry_id {
-        return [RECEIPT_PREFIX, &retry_id.step(&entry.by).0].concat();
+        return retry_key(&entry.by, retry_id);
     }
     let hash =
         blake3::Hasher::new().update(&crate::tables::encode(entry)).update(command).finalize();
     [RECEIPT_PREFIX, &hash.as_bytes()[..16]].concat()
+}
+
+fn retry_key(by: &str, retry_id: RetryId) -> Vec<u8> {
+    [RECEIPT_PREFIX, &retry_id.step(by).0].concat()
+}
+
+/// Records that the command with this receipt's key has made the newest event.
+pub(crate) fn put_receipt(state: &mut Transaction<'_>, key: &[u8], retry_id: Option<RetryId>) {
+    match retry_id.and(state.info.last_audit_event) {
+        Some(number) => state.put(Table::History, key, &number),
+        None => state.put(Table::History, key, &true),
+    }
+}
+
+/// The event that the request of `by` with this retry id has made.
+pub fn audit_event_of_request(
+    tables: &dyn Tables,
+    by: &str,
+    retry_id: RetryId,
+) -> io::Result<Option<AuditEvent>> {
+    let Some(number) = read(tables, Table::History, &retry_key(by, retry_id))? else {
+        return Ok(None);
+    };
+    read(tables, Table::History, &event_key(number))
 }
 
 /// Whether landing a changeset with this header makes an event.

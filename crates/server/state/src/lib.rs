@@ -77,7 +77,7 @@ mod written_files;
 
 pub use apply::{Applied, apply, apply_preloaded};
 pub use attempts::{REFUSED_ATTEMPTS_FEATURE_LEVEL, is_attempt_refused};
-pub use audit::{AUDIT_FEATURE_LEVEL, audit_events_after};
+pub use audit::{AUDIT_FEATURE_LEVEL, audit_event_of_request, audit_events_after};
 pub use backlog::{BacklogBatch, QueuedBatch, backlog_object};
 pub use command::{
     Command, DraftCommand, DraftOperation, EntryHeader, Fragment, InlineObject, NewVersion,

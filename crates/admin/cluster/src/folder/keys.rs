@@ -97,6 +97,9 @@ impl ClusterKeys {
     /// Writes a node's own read token, under the name by which `token revoke` revokes it.
     pub fn install_token(&self, node: &Path, name: &str) -> Result<PathBuf> {
         let present = fs::read_to_string(node.join("token")).ok();
+        if present.is_none() && self.folder.with_file_name(super::DESCRIPTION).exists() {
+            replace_file(&node.join(super::UNAUDITED_TOKEN), "")?;
+        }
         if present.is_none_or(|token| self.succession.has_outdated(&token)) {
             let token = self.token(name, Role::Read, FIRST_TOKENS_LIFETIME_S);
             replace_file(&node.join("token"), token)?;

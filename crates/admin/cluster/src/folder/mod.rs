@@ -6,6 +6,7 @@
 //! keys/                the signing key, which identifies the trunk, and the certificate authority
 //! NAME/node.toml       one node's configuration, beside the keys that the node needs
 //! NAME/node.bootstrap  a first replica's starting history, until its data has been created
+//! NAME/token.unaudited marks a node that was added while the cluster could not record that
 //! ```
 //!
 //! After `init`, an operator copies the node folders to their machines. `up` runs them in place.
@@ -47,6 +48,7 @@ const KEYS: &str = "keys";
 /// have signed a history, and must never start another.
 const NEW_KEYS_MARK: &str = "keys.new";
 const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+const UNAUDITED_TOKEN: &str = "token.unaudited";
 
 /// A complete cluster folder.
 pub struct ClusterFolder {
@@ -250,8 +252,9 @@ impl ClusterFolder {
         if !dir.join(KEYS).join(SIGNING_KEY).exists() {
             return Ok(());
         }
-        if let Some(cluster) = Self::open(dir)?
-            && cluster.nodes().iter().any(has_bootstrap_file)
+        let Some(cluster) = Self::open(dir)? else { return Ok(()) };
+        cluster.audit_added_nodes().await;
+        if cluster.nodes().iter().any(has_bootstrap_file)
             && ClusterKeys::open(&dir.join(KEYS), false, false)?.trunk() == trunk
         {
             remove_bootstrap_files(&cluster)?;
@@ -265,7 +268,11 @@ impl ClusterFolder {
             (self.admin_token()?, self.client()?.with_deadline(TOKEN_CHECK_TIMEOUT));
         let grant =
             Grant { name: "admin".into(), role: Role::Admin, paths: Vec::new(), acts_for: None };
-        let request = AdminRequest::CreateToken { grant, lifetime_s: FIRST_TOKENS_LIFETIME_S };
+        let request = AdminRequest::CreateToken {
+            grant,
+            lifetime_s: FIRST_TOKENS_LIFETIME_S,
+            retry_id: Some(trunkline_protocol::new_retry_id()),
+        };
         let AdminReply::Token(bound) = client.admin(request).await? else {
             bail!("the cluster answered with no token")
         };
@@ -292,7 +299,18 @@ impl ClusterFolder {
         // A token expires with its creator, and the operator may keep a brief one in the settings.
         let token =
             Self::create_read_token(self.client_from_key()?, name, FIRST_TOKENS_LIFETIME_S).await?;
-        replace_file(&node.folder.join("token"), token)
+        replace_file(&node.folder.join("token"), token)?;
+        Ok(crate::files::ignore_not_found(fs::remove_file(node.folder.join(UNAUDITED_TOKEN)))?)
+    }
+
+    /// Has the cluster issue the tokens of the nodes that were added without it. What fails is left for
+    /// the next call, because those nodes work with the tokens that they have.
+    pub(crate) async fn audit_added_nodes(&self) {
+        for node in self.nodes().iter().filter(|node| node.folder.join(UNAUDITED_TOKEN).exists()) {
+            if self.issue_node_token(node).await.is_err() {
+                return;
+            }
+        }
     }
 
     /// Gives a read token back, or a new one of that name if the cluster refuses it. A token that is
@@ -308,7 +326,11 @@ impl ClusterFolder {
 
     async fn create_read_token(client: Client, name: String, lifetime_s: u64) -> Result<String> {
         let grant = Grant { name, role: Role::Read, paths: Vec::new(), acts_for: None };
-        let request = AdminRequest::CreateToken { grant, lifetime_s };
+        let request = AdminRequest::CreateToken {
+            grant,
+            lifetime_s,
+            retry_id: Some(trunkline_protocol::new_retry_id()),
+        };
         match client.admin(request).await? {
             AdminReply::Token(token) => Ok(token),
             _ => bail!("the cluster answered with no token"),

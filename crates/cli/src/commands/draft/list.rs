@@ -85,7 +85,7 @@ fn row(draft: &DraftSummary) -> Vec<String> {
     );
     status.extend(draft.failed_checks.as_ref().map(|_| "; a check failed"));
     status.extend(draft.waiting.as_ref().map(|_| "; submit waiting"));
-    status.extend(draft.submit_cancelled.as_ref().map(|_| "; submit cancelled"));
+    status.extend(draft.end_of_submit().map(|(words, _)| format!("; {words}")));
     vec![
         style(newest.number).yellow().bold().to_string(),
         style(time(newest.time)).cyan().to_string(),

@@ -168,3 +168,40 @@ fn the_retry_of_a_conflicting_submit_names_the_conflict_again() {
         assert_eq!(refusal.refused(409, "conflict")["paths"], json!(["a"]));
     }
 }
+
+#[test]
+fn an_entry_that_needs_the_blob_store_waits_outside_until_the_store_is_back() {
+    let cluster = Cluster::with("--caches 1");
+    let team = Team::start(&cluster, &[("app/POLICY", "queue = true\n[check.test]\nby = 'ci'")]);
+    let save = |id: &'static str| (id, team.ada.save(id, &[(&format!("app/{id}"), id)]));
+    let old = ["one", "two", "three", "four"].map(save);
+    cluster.wait_until_only_stored(1);
+    cluster.shell("mv cluster/blobs away").ok();
+    for (id, version) in old.iter().chain([&save("new")]) {
+        assert_eq!(team.ada.act(id, "submit", json!({"wait": true})).0, 202);
+        team.ci.check(id, "test", version, true).ok();
+        team.draft_once(id, |draft| {
+            draft["events"].as_array().unwrap().iter().any(|it| it["kind"] == "queued")
+        });
+    }
+    let run_checks_until_landed = |id| {
+        crate::harness::wait_until("the draft lands", || {
+            let queue = team.ci.get("/v1/queue").ok();
+            for entry in
+                queue["entries"].as_array().unwrap().iter().filter(|it| it["state"] == "testing")
+            {
+                team.ci.check(
+                    entry["id"].as_str().unwrap(),
+                    "test",
+                    entry["candidate"].as_str().unwrap(),
+                    true,
+                );
+            }
+            team.ada.draft(id)["state"] == "landed"
+        })
+    };
+    run_checks_until_landed("new");
+    assert_eq!(team.ada.draft("one")["state"], "open");
+    cluster.shell("mv away cluster/blobs").ok();
+    old.iter().for_each(|(id, _)| run_checks_until_landed(id));
+}

@@ -190,6 +190,37 @@ fn imported_history_may_hold_any_file_named_policy() {
 }
 
 #[test]
+fn a_large_land_gets_through_while_its_own_policy_keeps_changing() {
+    let cluster = Cluster::small();
+    let [ada, bot] = ["ada", "bot"].map(|name| Person::named(&cluster, name));
+    let paths = Vec::from_iter((0..20_000).map(|n| format!("lib/{}/file-{n}", n % 200)));
+    let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), "the same")));
+    let body = json!({"base": 0, "change_id": "sweep", "changes": super::changes(&files)});
+    cluster.write("sweep.json", body.to_string());
+    let body = format!("@{}", cluster.path("sweep.json").display());
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for folder in 0..4 {
+            let (ada, is_over) = (&ada, &is_over);
+            scope.spawn(move || {
+                for round in (0..5000).take_while(|_| !is_over.load(Relaxed)) {
+                    let (path, text) = (format!("lib/{folder}/POLICY"), format!("# {round}"));
+                    ada.land(&format!("edit {folder} {round}"), &[(&path, &text)]).ok();
+                }
+            });
+        }
+        wait_until("the policies are changing", || ada.head() > 8);
+        let answer = cluster.curl(
+            "replica-1",
+            "/v1/land",
+            &["--oauth2-bearer", &bot.token, "--json", &body],
+        );
+        is_over.store(true, Relaxed);
+        assert_eq!(answer.status, 200, "{}", answer.json());
+    });
+}
+
+#[test]
 fn a_large_land_gets_through_while_other_policies_keep_changing() {
     let cluster = Cluster::start();
     let (admin, bot) = (Person::admin(&cluster), Person::named(&cluster, "bot"));

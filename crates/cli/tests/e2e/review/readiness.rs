@@ -34,6 +34,10 @@ fn a_draft_that_was_ejected_for_a_conflict_needs_a_rebase() {
     team.land_outside(&[("app/a", "theirs")]);
     assert_eq!(team.ejection("fix")["cause"], "conflict");
     assert_eq!(team.ada.draft("fix")["needs"][0]["kind"], "rebase");
+    let page = String::from_utf8(cluster.get("cache-1", "/drafts?state=open").body).unwrap();
+    for list in [page, cluster.run("draft list").ok()] {
+        assert!(list.contains("ejected from the queue"), "{list}");
+    }
 }
 
 #[test]

@@ -68,8 +68,8 @@ fn a_sign_in_outlasts_a_slow_renewal_an_unwritable_home_and_a_time_offline() {
 #[test]
 fn a_sign_in_outlasts_a_renewal_whose_answer_is_lost() {
     let Some((cluster, _provider)) = start_with_lifetime("4s") else { return };
-    run_as(&cluster, "1", "trunkline login; cp -a ~/.config copy").ok();
-    let saved = run_as(&cluster, "1", "jq -r .session.token copy/trunkline/logins/*").ok();
+    run_as(&cluster, "1", "trunkline login").ok();
+    let saved = run_as(&cluster, "1", "trunkline token print; cp -a ~/.config copy").ok();
     wait_until_expired(&cluster, saved.trim());
     run_as(&cluster, "1", "trunkline token print; cp -aT copy ~/.config; trunkline token print")
         .ok();

@@ -150,7 +150,10 @@ pub fn samples() -> Vec<Sample> {
             }),
         ),
         message("AdminRequest::AddReplica", AdminRequest::AddReplica { name: name(), address }),
-        message("AdminRequest::CreateToken", AdminRequest::CreateToken { grant, lifetime_s: 7 }),
+        message(
+            "AdminRequest::CreateToken",
+            AdminRequest::CreateToken { grant, lifetime_s: 7, retry_id: None },
+        ),
         message("AdminRequest::GetFileLimit", AdminRequest::GetFileLimit),
         message("AdminRequest::ListTokens", AdminRequest::ListTokens { after }),
         message("AdminRequest::RemoveReplica", AdminRequest::RemoveReplica { name: name() }),
@@ -171,7 +174,7 @@ pub fn samples() -> Vec<Sample> {
         message("FeedCall of a caller that knows serials", FeedCall(Seq(1), Some(true))),
         message("SignInRequest::Exchange", SignInRequest::Exchange("t".into())),
         message("SignInReply::Session", SignInReply::Session(session)),
-        message("AdminRequest::RevokeSerial", AdminRequest::RevokeSerial(2)),
+        message("AdminRequest::RevokeSerial", AdminRequest::RevokeSerial(2, None)),
         message(
             "AdminReply::Audit",
             AdminReply::Audit(vec![AuditEvent { number: 1, entry: signed_in }]),
@@ -359,6 +362,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         failed_checks: None,
         waiting: None,
         submit_cancelled: None,
+        ejection_cause: None,
         newest: version(),
         state,
         seq: Some(base),
@@ -413,7 +417,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     vec![
         message(
             "AdminRequest::CreateToken for",
-            AdminRequest::CreateToken { grant, lifetime_s: 7 },
+            AdminRequest::CreateToken { grant, lifetime_s: 7, retry_id: None },
         ),
         message("Draft", draft),
         message("DraftBaseCall", DraftBaseCall(number)),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::Instant;
 use trunkline_admission::{Budget, Workload};
 use trunkline_auth::VerifiedToken;
 use trunkline_model::ChangeId;
@@ -21,30 +22,75 @@ const LOST_CONTENT_WAIT: Duration = Duration::from_secs(20);
 /// An entry that cannot take its step for this long gives up its place. Otherwise a submitter who has
 /// used up a quota would hold up everyone behind.
 const STUCK_ENTRY_WAIT: Duration = Duration::from_secs(30);
+/// An entry gives up its place this soon if it needs the blob store, and that is down.
+const BLOB_STORE_WAIT: Duration = Duration::from_secs(2);
+/// It then stays outside while a blob store is down, but no longer than this, because one of two may do.
+const OUTSIDE_WAIT_MAX: Duration = Duration::from_secs(600);
+
+/// Since when the looks at a submit have ended in retryable errors, and the cause of the last.
+#[derive(Clone, Copy)]
+pub(super) struct Failing {
+    since: Instant,
+    cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    LostContent,
+    BlobStore,
+    Other,
+}
+
+impl Failing {
+    /// How things stand after one more failed look.
+    pub(super) fn after(earlier: Option<Failing>, error: &protocol::Error) -> Failing {
+        let cause = if error.is_lost_content() {
+            Cause::LostContent
+        } else if error.is_about_blob_store() {
+            Cause::BlobStore
+        } else {
+            Cause::Other
+        };
+        // Only a lost content ends the submit, so its time is counted apart from that of all other causes.
+        let earlier =
+            earlier.filter(|it| (it.cause == Cause::LostContent) == (cause == Cause::LostContent));
+        Failing { since: earlier.map_or_else(Instant::now, |it| it.since), cause }
+    }
+
+    async fn awaits_blob_store(self, host: &dyn Host) -> bool {
+        self.cause == Cause::BlobStore
+            && (BLOB_STORE_WAIT..OUTSIDE_WAIT_MAX).contains(&self.since.elapsed())
+            && host.is_blob_store_down().await
+    }
+}
 
 /// The drafts of the stack, or none if the submit no longer waits, and when to look again.
 type Outcome = (Vec<ChangeId>, Wake);
 
-/// `failing_for` is how long the looks at this submit have ended in retryable errors.
+/// `failing` is set if the last look at this submit has failed.
 pub(super) async fn look_at(
     host: &dyn Host,
     id: &ChangeId,
     neighbours: Option<&Neighbours>,
-    failing_for: Duration,
+    failing: Option<Failing>,
 ) -> Result<Outcome> {
     let (own_id, open_count) = (id.clone(), host.open_count());
     let record =
         host.compute(&Budget::unlimited(), move |_, live| read_record(live, &own_id)).await?;
     let ended = (Vec::new(), Wake::OnEvent);
     let Some(waiting) = &record.waiting else { return Ok(ended) };
-    let error = match try_to_land(host, id, waiting, neighbours).await {
+    let error = match try_to_land(host, id, waiting, neighbours, failing).await {
         Ok(outcome) => return Ok(outcome.unwrap_or(ended)),
         Err(error) => error,
     };
     let reason = format!("{:.1000}", error.message);
+    let failing = Failing::after(failing, &error);
+    let failing_for = failing.since.elapsed();
     if error.is_retryable() && (failing_for < LOST_CONTENT_WAIT || !error.is_lost_content()) {
         if record.entry.is_some() && failing_for >= STUCK_ENTRY_WAIT {
             return take_step(host, &record, QueueStep::Leave(reason)).await.map(|()| ended);
+        } else if record.entry.is_some() && failing.awaits_blob_store(host).await {
+            take_step(host, &record, QueueStep::Leave(reason)).await?;
         }
         return Err(error);
     } else if host.open_count() != open_count {
@@ -60,6 +106,7 @@ async fn try_to_land(
     id: &ChangeId,
     waiting: &WaitingSubmit,
     neighbours: Option<&Neighbours>,
+    failing: Option<Failing>,
 ) -> Result<Option<Outcome>> {
     let target = Target {
         id: id.clone(),
@@ -90,6 +137,11 @@ async fn try_to_land(
         }
         Attempt::Queued(queued) => queued,
     };
+    if let Some(failing) = failing.filter(|_| queued.stack.top().record.entry.is_none())
+        && failing.awaits_blob_store(host).await
+    {
+        return Err(protocol::Error::unavailable("the blob store is still down"));
+    }
     match Box::pin(advance(host, &context, &queued, neighbours)).await? {
         Wake::Land => {
             host.confirm_submitter(context.caller()).await?;

@@ -21,7 +21,7 @@ use trunkline_model::ChangeId;
 use trunkline_protocol::{Error, Result};
 use trunkline_state::{Tables, disk_error};
 
-use self::look::look_at;
+use self::look::{Failing, look_at};
 use self::news::{News, last_old_land};
 use self::schedule::Schedule;
 use self::sweep::{Sweep, rules_version};
@@ -47,8 +47,7 @@ pub async fn land_waiting_drafts(shared_host: Arc<dyn Host>) -> Result<()> {
         read(host, move |live| last_old_land(live, start.head.0, LANDS_AT_ONCE)).await?;
     let (mut sweep, mut next_tick) = (Sweep::default(), Instant::now());
     let mut running = JoinSet::new();
-    // For each draft whose looks fail: since when, and whether for a lost content.
-    let mut failing = BTreeMap::<ChangeId, (Instant, bool)>::new();
+    let mut failing = BTreeMap::<ChangeId, Failing>::new();
     loop {
         let (info, mut swept) = (host.info(), Vec::new());
         if schedule.line.entries().len() == 0 {
@@ -68,10 +67,10 @@ pub async fn land_waiting_drafts(shared_host: Arc<dyn Host>) -> Result<()> {
             schedule.note(read(host, |live| News::read(live, events, lands, swept)).await?);
         }
         while let Some((id, neighbours)) = schedule.start_next(last_event) {
-            let failing_for = failing.get(&id).map_or(Duration::ZERO, |(since, _)| since.elapsed());
+            let failing = failing.get(&id).copied();
             let host = shared_host.clone();
             running.spawn(async move {
-                let outcome = look_at(&*host, &id, neighbours.as_ref(), failing_for).await;
+                let outcome = look_at(&*host, &id, neighbours.as_ref(), failing).await;
                 if outcome.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
@@ -95,11 +94,7 @@ pub async fn land_waiting_drafts(shared_host: Arc<dyn Host>) -> Result<()> {
                 look.map_err(|_| Error::unavailable("this replica is stopping"))?;
             let earlier = failing.remove(&id);
             if let Err(error) = &outcome {
-                let now = (Instant::now(), error.is_lost_content());
-                failing.insert(
-                    id.clone(),
-                    earlier.filter(|(_, was_lost)| *was_lost == now.1).unwrap_or(now),
-                );
+                failing.insert(id.clone(), Failing::after(earlier, error));
             }
             let (stack, wake) = outcome.ok().unzip();
             schedule.agenda.finish(id, stack);

@@ -162,7 +162,11 @@ pub async fn writer(admin: &Client, name: &str) -> Client {
 }
 
 async fn create_token(admin: &Client, name: &str) -> Result<String> {
-    let create = AdminRequest::CreateToken { grant: grant(name, Role::Land, &[]), lifetime_s: 600 };
+    let create = AdminRequest::CreateToken {
+        grant: grant(name, Role::Land, &[]),
+        lifetime_s: 600,
+        retry_id: None,
+    };
     match admin.admin(create).await? {
         AdminReply::Token(token) => Ok(token),
         _ => panic!("no token was made"),

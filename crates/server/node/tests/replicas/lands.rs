@@ -95,7 +95,11 @@ async fn a_token_lands_only_where_as_whom_and_while_it_may() {
     let cluster = Cluster::start(3).await;
     let create = async || {
         let grant = grant("ada", Role::Land, &["docs"]);
-        match cluster.client.admin(AdminRequest::CreateToken { grant, lifetime_s: 600 }).await {
+        match cluster
+            .client
+            .admin(AdminRequest::CreateToken { grant, lifetime_s: 600, retry_id: None })
+            .await
+        {
             Ok(AdminReply::Token(token)) => cluster.client.with_token(&token).unwrap(),
             _ => panic!("no token was made"),
         }

@@ -24,7 +24,7 @@ async fn verdict(client: &Client, land: LandRequest) -> Result<u64, ErrorCode> {
 
 /// A client that holds a new token, which `issuer` has created.
 async fn delegate(issuer: &Client, grant: Grant, lifetime_s: u64) -> Result<Client, ErrorCode> {
-    match issuer.admin(AdminRequest::CreateToken { grant, lifetime_s }).await {
+    match issuer.admin(AdminRequest::CreateToken { grant, lifetime_s, retry_id: None }).await {
         Ok(AdminReply::Token(token)) => Ok(issuer.with_token(&token).unwrap()),
         Ok(_) => panic!("the reply holds no token"),
         Err(refusal) => Err(refusal.code),
@@ -455,4 +455,37 @@ async fn a_copy_of_a_withdrawn_land_is_refused() {
     let land = one_file("secret", "password", Mode::File);
     verdict(client, LandRequest { retry_id, ..land.clone() }).await.unwrap_err();
     assert_eq!(verdict(client, land).await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_repeated_request_creates_one_token_and_revokes_no_later_one() {
+    let cluster = Cluster::start(1).await;
+    let create = async |id: &str, role| {
+        let (grant, retry_id) = (grant("ada", role, &[]), Some(trunkline_model::RetryId::of(id)));
+        match cluster
+            .client
+            .admin(AdminRequest::CreateToken { grant, lifetime_s: 600, retry_id })
+            .await
+        {
+            Ok(AdminReply::Token(token)) => trunkline_auth::claimed_caller(&token).unwrap().serial,
+            _ => panic!("no token was created"),
+        }
+    };
+    let retry_id = Some(trunkline_model::RetryId::of("revoke"));
+    let revoke = AdminRequest::RevokeTokenAndWait { name: "ada".into(), retry_id };
+    let first = create("first", Role::Read).await;
+    assert_eq!(create("first", Role::Read).await, first);
+    assert_ne!(create("first", Role::Land).await, first);
+    assert!(cluster.client.admin(revoke.clone()).await.is_ok());
+    let later = create("later", Role::Read).await;
+    assert!(cluster.client.admin(revoke).await.is_ok());
+
+    let Ok(AdminReply::Tokens(listed)) =
+        cluster.client.admin(AdminRequest::ListTokens { after: None }).await
+    else {
+        panic!("no tokens were listed")
+    };
+    let valid = listed.items.iter().filter(|token| !token.is_revoked);
+    assert_eq!(Vec::from_iter(valid.map(|token| token.serial)), [Some(later)]);
+    assert_eq!(cluster.client.audit_events(1).await.unwrap().len(), 4);
 }

@@ -43,20 +43,21 @@ pub(super) async fn admin(
     }
     context.token.check_revocation(&replica.state.progress().revocations)?;
     let done = |outcome: Result<(), _>| outcome.map(|()| AdminReply::Done).map_err(log_error);
+    let retry_id = audit::id_of(replica, caller, &request).await;
     match request {
-        AdminRequest::CreateToken { grant, lifetime_s } => {
-            create_token(replica, context, grant, lifetime_s, false).await
+        AdminRequest::CreateToken { grant, lifetime_s, .. } => {
+            create_token(replica, context, grant, lifetime_s, false, retry_id).await
         }
-        AdminRequest::CreateOfflineToken { grant, lifetime_s } => {
-            create_token(replica, context, grant, lifetime_s, true).await
+        AdminRequest::CreateOfflineToken { grant, lifetime_s, .. } => {
+            create_token(replica, context, grant, lifetime_s, true, retry_id).await
         }
-        AdminRequest::RevokeSerial(serial) => {
+        AdminRequest::RevokeSerial(serial, _) => {
             replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
             let holder = match Caller::RANDOM_SERIALS.contains(&serial) {
                 true => String::new(),
                 false => token_list::name_with_serial(replica, context, serial).await?,
             };
-            revoke(replica, caller, Revocations::name_of_serial(serial, &holder)).await?;
+            revoke(replica, caller, Revocations::name_of_serial(serial, &holder), retry_id).await?;
             list_uninformed(replica, context, replica.state.info().revocations_version).await
         }
         AdminRequest::BindName { name, subject, retry_id } => {
@@ -69,10 +70,10 @@ pub(super) async fn admin(
             Ok(AdminReply::Tokens(token_list::list(replica, context, after).await?))
         }
         AdminRequest::RevokeToken { name } => {
-            revoke_name(replica, context, name).await.map(|()| AdminReply::Done)
+            revoke_name(replica, context, name, None).await.map(|()| AdminReply::Done)
         }
-        AdminRequest::RevokeTokenAndWait { name } => {
-            revoke_name(replica, context, name.clone()).await?;
+        AdminRequest::RevokeTokenAndWait { name, .. } => {
+            revoke_name(replica, context, name.clone(), retry_id).await?;
             super::token_names::report_missed_sign_in(replica, context, name).await?;
             list_uninformed(replica, context, replica.state.info().revocations_version).await
         }
@@ -123,6 +124,7 @@ async fn create_token(
     grant: Grant,
     lifetime_s: u64,
     is_offline: bool,
+    retry_id: Option<RetryId>,
 ) -> Result<AdminReply> {
     let (head, problem) = (replica.state.info().head, "the token's path would match no file");
     refuse_patterns(replica, &context.budget, head, &grant.paths, problem).await?;
@@ -133,7 +135,7 @@ async fn create_token(
         is_offline,
         ..TokenTerms::new(grant, serial, lifetime_s).created_by(context.caller())
     };
-    token_list::record(replica, context.caller(), terms.clone()).await?;
+    let terms = token_list::record(replica, context.caller(), terms, retry_id).await?;
     Ok(AdminReply::Token(replica.key.sign_terms(terms)))
 }
 
@@ -163,28 +165,50 @@ async fn bind_name(
     replica.propose(command.encode()).await?;
     replica.confirm().await?;
     for taken in names_taken_by_binding(replica, context, name, identity).await? {
-        revoke(replica, caller, taken).await?;
+        revoke(replica, caller, taken, None).await?;
     }
     Ok(())
 }
 
-async fn revoke_name(replica: &Replica, context: &RequestContext, name: String) -> Result<()> {
-    // A node of release 0.2.0 does not know a token as `CREATOR/NAME`, and must refuse it too.
-    for serial in token_list::delegated_serials(replica, context, name.clone()).await? {
-        revoke(replica, context.caller(), Revocations::name_of_serial(serial, &name)).await?;
+async fn revoke_name(
+    replica: &Replica,
+    context: &RequestContext,
+    name: String,
+    retry_id: Option<RetryId>,
+) -> Result<()> {
+    if audit::event_of(replica, context.caller(), retry_id).await?.is_none() {
+        // A node of release 0.2.0 does not know a token as `CREATOR/NAME`, and must refuse it too.
+        for serial in token_list::delegated_serials(replica, context, name.clone()).await? {
+            revoke(replica, context.caller(), Revocations::name_of_serial(serial, &name), None)
+                .await?;
+        }
     }
-    revoke(replica, context.caller(), name).await
+    revoke(replica, context.caller(), name, retry_id).await
 }
 
-async fn revoke(replica: &Replica, caller: &Caller, name: String) -> Result<()> {
+async fn revoke(
+    replica: &Replica,
+    caller: &Caller,
+    name: String,
+    retry_id: Option<RetryId>,
+) -> Result<()> {
     let through = take_serial(replica, token_id(caller)).await?;
     let kind = match Revocations::serial_in(&name) {
         Some((serial, _)) => AuditKind::SerialRevoked { serial },
         None => AuditKind::NameRevoked { name: name.clone() },
     };
-    audit::propose(replica, caller, kind, Command::Revoke { name: name.clone(), through }).await?;
+    let command = Command::Revoke { name: name.clone(), through };
+    audit::propose_once(replica, caller, kind, command, retry_id).await?;
     // Catch up, so that this replica refuses the token's reads by the time that it replies.
     replica.confirm().await?;
+    // The log may have ignored this command for an earlier copy, which covers fewer serials.
+    let through = replica
+        .state
+        .progress()
+        .revocations
+        .0
+        .get(&name)
+        .map_or(through, |logged| through.min(*logged));
     stored_revocations::store(replica, name, through).await
 }
 
@@ -267,10 +291,10 @@ fn check_form(request: &AdminRequest) -> Result<()> {
     match request {
         AdminRequest::CreateToken { grant, .. } => grant.check_form(),
         AdminRequest::BindName { name, subject, .. } => check_binding(name, subject),
-        AdminRequest::CreateOfflineToken { grant, lifetime_s } => {
+        AdminRequest::CreateOfflineToken { grant, lifetime_s, .. } => {
             grant.check_form().and(grant.check_offline(*lifetime_s))
         }
-        AdminRequest::RevokeToken { name } | AdminRequest::RevokeTokenAndWait { name } => {
+        AdminRequest::RevokeToken { name } | AdminRequest::RevokeTokenAndWait { name, .. } => {
             Grant::check_name(name)
         }
         AdminRequest::AddReplica { name, address } => {

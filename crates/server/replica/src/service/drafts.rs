@@ -193,6 +193,10 @@ impl Host for Replica {
         super::waivers::admit(self, budget, chunks.into_iter().collect()).await
     }
 
+    async fn is_blob_store_down(&self) -> bool {
+        super::disk_info::check_stores(self).await.is_some()
+    }
+
     async fn read_objects(
         &self,
         context: &RequestContext,

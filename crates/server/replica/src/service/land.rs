@@ -428,6 +428,10 @@ async fn propose_judged(
     entry: Bytes,
     cost: LandCost,
 ) -> Result<Accepted> {
+    // An edit that has itself been refused does not wait again, because the pause may be for its own sake.
+    if gate.edits_policies() {
+        Box::pin(replica.state.policy_pause().wait()).await;
+    }
     for _ in 0..JUDGEMENTS_MAX {
         match propose_verdict(replica, budget, judgement.mark(&entry)?, cost).await? {
             Ok(Outcome::Landed(seq)) => return Ok(Accepted { seq, is_first_copy: true }),

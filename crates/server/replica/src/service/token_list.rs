@@ -1,7 +1,7 @@
 //! The list of the tokens that the replicas have created.
 
 use trunkline_auth::TokenTerms;
-use trunkline_model::{Actor, Page, Timestamp, codec};
+use trunkline_model::{Actor, Page, RetryId, Timestamp, codec};
 use trunkline_protocol::{AuditKind, Caller, Error, Result, Revocations, TokenCursor, TokenInfo};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, Tables, TokenRecord, token_records};
@@ -14,12 +14,17 @@ use crate::state::LiveState;
 const PAGE_TOKENS: usize = 256;
 
 /// Lists a new token before anyone gets it. A new cluster keeps no list until all its replicas
-/// have started.
-pub(super) async fn record(replica: &Replica, creator: &Caller, terms: TokenTerms) -> Result<()> {
+/// have started. Gives the terms that were listed, which for a repeated request are those of its first copy.
+pub(super) async fn record(
+    replica: &Replica,
+    creator: &Caller,
+    terms: TokenTerms,
+    retry_id: Option<RetryId>,
+) -> Result<TokenTerms> {
     if !feature_level::is_enabled(&replica.log, &replica.state, feature_level::BASE_LEVEL).await {
-        return Ok(());
+        return Ok(terms);
     }
-    let TokenTerms { grant, serial, issuer, expires, is_offline, .. } = terms;
+    let TokenTerms { grant, serial, issuer, expires, is_offline, .. } = terms.clone();
     let Actor { name, acts_for } = grant.actor(issuer.as_ref());
     let (role, paths) = (grant.role, grant.paths.iter().map(ToString::to_string).collect());
     let kind = AuditKind::TokenCreated {
@@ -43,7 +48,17 @@ pub(super) async fn record(replica: &Replica, creator: &Caller, terms: TokenTerm
         is_offline: is_offline.then_some(true),
     };
     let record = TokenRecord { serial, created, expires, description: codec::encode(&info).into() };
-    audit::propose(replica, creator, kind, Command::RecordToken(record)).await
+    audit::propose_once(replica, creator, kind, Command::RecordToken(record), retry_id).await?;
+    if retry_id.is_none() {
+        return Ok(terms);
+    }
+    replica.confirm().await?;
+    match audit::event_of(replica, creator, retry_id).await? {
+        Some(AuditKind::TokenCreated { serial, expires, .. }) => {
+            Ok(TokenTerms { serial, expires, ..terms })
+        }
+        _ => Err(Error::unavailable("this replica cannot find the new token; try again")),
+    }
 }
 
 /// The name on the listed token with this serial.

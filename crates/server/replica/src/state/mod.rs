@@ -8,6 +8,7 @@ mod flush_marker;
 mod ingestion_marker;
 mod limits;
 mod live;
+mod policy_pause;
 mod preloads;
 mod restore;
 mod restore_lands;
@@ -46,6 +47,7 @@ use limits::{
 };
 use live::ApplyingTables;
 pub(crate) use live::LiveState;
+use policy_pause::PolicyPause;
 pub(crate) use trunkline_state::{proposal_error, refusal_error, summary, token_id};
 use upload_shares::UploadShares;
 use verdict_pause::VerdictPause;
@@ -93,6 +95,7 @@ struct Shared {
     backlog_shares: Mutex<BacklogShares>,
     upload_shares: Mutex<UploadShares>,
     verdict_pause: VerdictPause,
+    policy_pause: PolicyPause,
     waiters: Mutex<Vec<Waiter>>,
     flush_wanted: Notify,
     flush_ended: Notify,
@@ -117,6 +120,7 @@ impl State {
             backlog_shares: Mutex::default(),
             upload_shares: Mutex::default(),
             verdict_pause: VerdictPause::default(),
+            policy_pause: PolicyPause::default(),
             waiters: Mutex::default(),
             flush_wanted: Notify::new(),
             flush_ended: Notify::new(),
@@ -125,6 +129,10 @@ impl State {
 
     pub(crate) fn verdict_pause(&self) -> &VerdictPause {
         &self.0.verdict_pause
+    }
+
+    pub(crate) fn policy_pause(&self) -> &PolicyPause {
+        &self.0.policy_pause
     }
 
     pub(crate) fn threads(&self) -> &Threads {
@@ -365,6 +373,7 @@ impl State {
             counter!("trunkline_preloaded_lands_total").increment(preloads.len() as u64);
             trunkline_state::apply_preloaded(&ApplyingTables(live), entries, preloads)
         })
+        .inspect(|replies| self.0.policy_pause.follow(entries, replies))
     }
 
     /// Makes the writes that `apply` computes, and announces their effects.

@@ -1,10 +1,10 @@
 //! The audit stream has each event once, and only for what took effect.
 
-use trunkline_model::{Extensions, Seq, Timestamp};
-use trunkline_protocol::{AuditEntry, AuditKind, Identity};
+use trunkline_model::{Extensions, Selection, Seq, Timestamp};
+use trunkline_protocol::{AuditEntry, AuditKind, HookChange, HookSettings, Identity};
 use trunkline_state::{
-    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, NameHistory, Proposal,
-    audit_events_after,
+    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, HookCommand, NameHistory, Proposal,
+    TokenId, audit_events_after, read_hooks,
 };
 
 use crate::support::{Trunk, changes, header, token};
@@ -63,4 +63,36 @@ fn the_history_of_names_includes_the_events_from_before_its_feature_level() {
         accounts.dedup();
         assert_eq!(accounts, [account("1")]);
     }
+}
+
+#[test]
+fn a_hook_from_an_earlier_level_is_paused_only_by_a_later_revocation() {
+    let mut trunk = Trunk::default();
+    trunk.command(Command::RaiseFeatureLevel(AUDIT_FEATURE_LEVEL)).unwrap();
+    let revoke = |trunk: &mut Trunk, name: &str, through| {
+        let entry = entry(AuditKind::NameRevoked { name: name.into() }).into();
+        let command = Command::Revoke { name: name.into(), through }.encode();
+        trunk.command(Command::Audited { entry, command, retry_id: None }).unwrap();
+    };
+    let paused =
+        |trunk: &Trunk| Vec::from_iter(read_hooks(&trunk.0).unwrap().iter().map(|it| it.is_paused));
+    revoke(&mut trunk, "max", 1);
+    for (name, version) in [("eve", None), ("max", Some(1))] {
+        let settings = HookSettings {
+            id: name.into(),
+            url: String::new(),
+            secret: [0; 32],
+            kinds: Vec::new(),
+            paths: Selection::everything(),
+        };
+        let (token, change) = (TokenId::new(name.into(), 2), HookChange::Add(settings));
+        let command = HookCommand { token, time: Timestamp(7), version, change, host: None };
+        trunk.command(Command::ChangeHooks(command.into())).unwrap();
+    }
+    revoke(&mut trunk, "eve", 3);
+    assert_eq!(paused(&trunk), [false, false]);
+    trunk.command(Command::RaiseFeatureLevel(AUTHORITY_FEATURE_LEVEL)).unwrap();
+    assert_eq!(paused(&trunk), [true, false]);
+    revoke(&mut trunk, "max", 4);
+    assert_eq!(paused(&trunk), [true, true]);
 }

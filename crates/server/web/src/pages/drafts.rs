@@ -156,7 +156,7 @@ fn tags(draft: &DraftSummary) -> Markup {
             @if let Some(parent) = draft.newest.parent { a.tag href=(review_link(parent)) { "on top of " (parent) } }
         @if approvals > 0 { span.tag.added { (text::count(approvals as u64, "approval")) } }
             @if draft.waiting.is_some() { span.tag { "submit waiting" } }
-            @if let Some(reason) = &draft.submit_cancelled { span.tag.removed title=(reason) { "submit cancelled" } }
+            @if let Some((words, reason)) = draft.end_of_submit() { span.tag.removed title=(reason) { (words) } }
             @for &need in &draft.needs {
                 span.tag.removed[!matches!(need, NeedKind::Approval | NeedKind::Queue) && (need != NeedKind::Check || has_failed)] {
                     (match need {
