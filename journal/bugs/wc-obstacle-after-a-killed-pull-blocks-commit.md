@@ -1,9 +1,9 @@
 # A killed pull that cannot finish blocks other commands (open)
 
-Tier 3. Cases: `wc-obstacle-after-a-killed-pull-blocks-commit`, `wc-killed-pull-in-a-mount-needs-the-cluster`. Found by tests that kill commands.
+Tier 3. Cases: `wc-obstacle-after-a-killed-pull-blocks-commit`. Found by tests that kill commands.
 
 **How it showed.** It is what [an earlier fix](wc-obstacle-after-a-killed-pull-blocks-every-command.md) leaves. While a folder is read-only, `commit` and `undo` refuse.
-In a mount whose node cache has ended too, commands wait for the cluster. Nothing is lost, and the error names the cause.
+They also wait for the cluster if a later edit in a mount must be merged with a version that is not cached. Nothing is lost, and the error names the cause.
 
 **Cause.** The state has room for one unfinished move, and that move's slots belong to the newest operation. So no operation can be appended before the move has ended.
 

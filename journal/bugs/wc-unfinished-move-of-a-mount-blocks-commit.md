@@ -10,4 +10,4 @@ Tier 3. Cases: `wc-unfinished-move-of-a-mount-blocks-commit`.
 
 **Cost.** None.
 
-**Fixed with [the working copy of snapshots](../164-a-working-copy-of-snapshots.md).** A move of a mount now records the state file from before it. If the node cache answers that it cannot get the new base, no file has changed yet, and that state file comes back. This also works after a land, which is then acknowledged and not yet moved past. The killed command's request cannot move the mount later, because the node cache takes the moves of a mount in turn, and has answered ours. Without an answer, nothing is taken back. The test is `a_killed_pull_is_taken_back_if_the_mount_cannot_move_without_the_cluster`. A mount that must first be started again still needs the cluster.
+**Fixed with [the working copy of snapshots](../164-a-working-copy-of-snapshots.md).** A move of a mount now records the state file from before it. If the node cache answers that it cannot get the new base, no file has changed yet, and that state file comes back. This also works after a land, which is then acknowledged and not yet moved past. The killed command's request cannot move the mount later, because the node cache takes the moves of a mount in turn, and has answered ours. Without an answer, nothing is taken back. The test is `a_killed_pull_is_taken_back_if_the_mount_cannot_move_without_the_cluster`. A mount that must first be started again [was fixed later](wc-killed-pull-in-a-mount-needs-the-cluster.md).

@@ -1,6 +1,4 @@
-use std::ffi::OsStr;
 use std::io::Read;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -8,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use trunkline_checkout::Method;
 use trunkline_daemon::{CheckedOut, EarlierCheckout};
-use trunkline_model::{FileChange, RepoPath, Selection};
+use trunkline_model::{RepoPath, Selection};
 
 use crate::context::Context;
 use crate::daemon;
@@ -128,25 +126,15 @@ fn report_purged(context: &Context, purged: &[RepoPath], body: &mut serde_json::
     }
 }
 
-/// The purged files that a resumed working copy lacks, although its base has them.
-fn left_out(context: &Context, root: &Path, purged: Vec<FileChange>) -> Result<Vec<RepoPath>> {
-    if purged.is_empty() {
-        return Ok(Vec::new());
-    }
-    let current = CurrentWorkingCopy::at(context, root)?;
-    let working_copy = current.open()?;
-    let in_base = working_copy.base_files(&purged.iter().map(|it| it.path.clone()).collect())?;
-    let is_left_out = |FileChange { path, file }: &FileChange| {
-        file.is_some_and(|file| in_base.contains(&file))
-            && root.join(OsStr::from_bytes(path.as_bytes())).symlink_metadata().is_err()
-    };
-    Ok(purged.into_iter().filter(is_left_out).map(|change| change.path).collect())
-}
-
 fn run_resume(context: &Context, dir: &Path) -> Result {
     let (root, mut body) = (std::path::absolute(dir)?, json!({"resumed": true}));
-    let purged = daemon::client(context.settings()?)?.resume(&root)?;
-    report_purged(context, &left_out(context, &root, purged)?, &mut body);
+    let has_purged = trunkline_mount::dead_mount_above(&root).is_none()
+        && !daemon::client(context.settings()?)?.resume(&root)?.is_empty();
+    // This brings back a mount that has stopped.
+    let current = CurrentWorkingCopy::at(context, &root)?;
+    if has_purged {
+        report_purged(context, &current.open()?.left_out()?, &mut body);
+    }
     context.ui.result(
         &body,
         format_args!("Resumed {}. A shell that is in it must `cd` there anew.", dir.display()),

@@ -149,6 +149,38 @@ fn a_resume_names_a_purged_file_and_does_not_take_it_for_deleted() {
 }
 
 #[test]
+fn a_resume_names_the_purged_files_of_untouched_and_of_moved_folders() {
+    if !(needs::root() && needs::overlays()) {
+        return;
+    }
+    crate::harness::hide_mounts_from_other_tests();
+    let cluster = Cluster::small();
+    let leak = cluster.land("Leak", &[("app/key", "secret\n"), ("old/key", "hidden\n")]);
+    let script =
+        "trunkline checkout job --method overlay; cd job; mv old new; trunkline commit -m Move";
+    cluster.shell(script).ok();
+    cluster.land("Clean", &[("app/key", "clean\n"), ("old/key", "clean too\n")]);
+    ["app/key", "old/key"].into_iter().for_each(|path| drop(cluster.purge(path, leak)));
+    let resumed = cluster.shell("umount job; trunkline checkout job --resume --json").json();
+    assert_eq!(resumed["purged"], json!(["app/key", "new/key"]));
+    let script = "set -e; cd job; trunkline diff --name-only; trunkline pull >&2; cat */key";
+    assert_eq!(cluster.shell(script).ok(), "clean\nclean too\n");
+}
+
+#[test]
+fn a_resume_brings_back_a_mount_that_has_stopped() {
+    if !needs::fuse() {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Add", &[("file", "text\n")]);
+    cluster
+        .shell("trunkline mount work; trunkline daemon stop; trunkline checkout work --resume")
+        .ok();
+    assert_eq!(cluster.read("work/file"), "text\n");
+}
+
+#[test]
 fn a_killed_resume_does_not_make_a_purged_file_a_deleted_one() {
     if !(needs::root() && needs::overlays() && needs::programs(&["strace"])) {
         return;

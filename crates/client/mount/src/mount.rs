@@ -198,6 +198,7 @@ impl Mount {
         let (source, old_view) = (self.server.source(), self.view());
         let view = Arc::new(source.client.view(seq).await?);
         saved_base::prepare(&source, &view, id).await?;
+        block_in_place(|| saved_base::note_shown(&self.server.upper, id))?;
         let pending = self.replay.expect_events();
         let mut moved =
             self.server.run(|tree, fetched| tree.move_base(fetched, &view, changes)).await?;

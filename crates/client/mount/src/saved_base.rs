@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use trunkline_model::{
     ChangesetId, FileChange, RepoPath, Selection, TreeFetcher, TreeSource, View, codec, resolve,
 };
-use trunkline_working_copy::Origin;
+use trunkline_working_copy::{Origin, base_before_unfinished_move};
 
 use crate::error::Result;
 use crate::limits::FILE_CLOCK_LAG_MAX;
@@ -20,6 +20,8 @@ use crate::tree::BaseTimes;
 use crate::upper::UpperLayer;
 
 const BASE_FILE: &str = "base";
+/// Holds the id of the last base that the mount has begun to show, whether or not that was saved.
+const SHOWN_FILE: &str = "shown-base";
 
 #[derive(Encode, Decode)]
 struct SavedBase {
@@ -46,7 +48,19 @@ pub(crate) async fn load(
     };
     let view = match view {
         Some(view) => view,
-        None => source.client.view(origin.revision()).await?,
+        None => match source.client.view(origin.revision()).await {
+            Ok(view) => view,
+            // The next command then moves the mount, or takes the killed command back.
+            Err(cause) => {
+                let is_usable = |old: &SavedBase| {
+                    cause.is_retryable()
+                        && base_before_unfinished_move(&upper.path()) == Some(old.view.id())
+                        && !may_have_shown(upper, origin.base_id)
+                };
+                let SavedBase { view, time } = old.filter(is_usable).ok_or(cause)?;
+                return Ok((view, BaseTimes::open(upper, time)?));
+            }
+        },
     };
     prepare(source, &view, origin.base_id).await?;
     let mut times = None;
@@ -80,6 +94,18 @@ pub(crate) async fn prepare(source: &TrunkSource, view: &View, id: ChangesetId) 
         source.fetch(vec![root]).await?;
     }
     Ok(())
+}
+
+/// Call this before the mount shows another base. The user's edits may then no longer fit the saved one.
+pub(crate) fn note_shown(upper: &UpperLayer, id: ChangesetId) -> io::Result<()> {
+    upper.replace_private(SHOWN_FILE, &codec::encode(&id))
+}
+
+fn may_have_shown(upper: &UpperLayer, id: ChangesetId) -> bool {
+    match std::fs::read(upper.private(SHOWN_FILE)) {
+        Ok(bytes) => bytes == codec::encode(&id),
+        Err(cause) => cause.kind() != io::ErrorKind::NotFound,
+    }
 }
 
 /// Saves a base whose times have been saved.

@@ -72,8 +72,8 @@ pub use open_folder::OpenFolder;
 pub use patch::{patch, rename_patch};
 pub use renames::{recorded_renames, renames_in_commit, stored_renames};
 pub use state::{
-    Command, LandConditions, LandStatus, Layout, LogEntry, MOUNT_UPPER, Origin, Unsynced, create,
-    has_signpost, origin, signpost,
+    Command, LandConditions, LandStatus, Layout, LogEntry, MOUNT_UPPER, Origin, Unsynced,
+    base_before_unfinished_move, create, has_signpost, origin, signpost,
 };
 pub use trunkline_git_format::attributes::NeededConversion;
 pub use work::short_id;

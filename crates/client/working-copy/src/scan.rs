@@ -64,7 +64,7 @@ pub(crate) fn compare(
     };
     let mount = host.filter(|_| state.head.origin.layout == Layout::Mount);
     let mut found = scan.run(roots, Rechunker::new(disk, contents), mount)?;
-    left_out::hide(disk, &mut found.edits);
+    left_out::hide(state, disk, &mut found.edits);
     Ok(found)
 }
 

@@ -550,6 +550,21 @@ fn a_killed_pull_is_taken_back_if_the_mount_cannot_move_without_the_cluster() {
 }
 
 #[test]
+fn a_mount_comes_back_without_the_cluster_after_a_pull_was_killed_before_its_move() {
+    if !needs::programs(&["strace"]) || !needs::fuse() {
+        return;
+    }
+    let cluster = Kind::Mount.in_new_cluster("seq 9 | tee theirs > own");
+    printed(&cluster, "echo mine >> own; quietly status");
+    elsewhere(&cluster, "echo new > theirs");
+    let script =
+        "set -e; cd ..; quietly daemon stop; quietly mount work; cd work; trunkline status";
+    let shown = offline_before_a_mount_has_moved(&cluster, "pull", script);
+    assert_eq!(shown, "Based on trunk 1.\nNot committed:\n  modified own\n");
+    assert_eq!(printed(&cluster, "quietly pull; cat theirs"), "new\n");
+}
+
+#[test]
 fn a_file_that_waits_for_a_merge_does_not_seem_to_undo_the_trunks_change() {
     if !needs::programs(&["strace"]) || !needs::fuse() {
         return;

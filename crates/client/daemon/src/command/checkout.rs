@@ -250,7 +250,8 @@ impl DaemonClient {
                 return refuse("a land that the trunk has lost");
             }
             let state_folder = dormant.upper_folder().join(STATE_FOLDER);
-            mark_left_out(&state_folder, &purged).map_err(Error::from)?;
+            mark_left_out(&state_folder, purged.iter().filter_map(|it| it.file))
+                .map_err(Error::from)?;
             dormant.resume(&mut session)?;
             Ok(purged)
         })

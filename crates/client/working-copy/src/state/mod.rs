@@ -187,6 +187,13 @@ pub fn origin(root: &Path) -> Result<Origin> {
     }
 }
 
+/// The base from which a command has begun to move the mount with this upper folder, if that command
+/// can still be taken back.
+pub fn base_before_unfinished_move(upper: &Path) -> Option<ChangesetId> {
+    let moving = State::load(&upper.join(STATE_FOLDER)).ok()?.head.pending?.mount_move?;
+    moving.previous_state.map(|_| moving.from.base_id)
+}
+
 /// Decodes the state file in `folder` with the function for its version.
 fn read_state_file<T>(
     folder: &Path,

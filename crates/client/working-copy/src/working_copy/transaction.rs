@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use rustix::io::Errno;
-use trunkline_model::{FileChange, FileEntry, Mode, RepoPath, Selection};
+use trunkline_model::{ContentId, FileChange, FileEntry, Mode, RepoPath, Selection};
 
 use super::WorkingCopy;
 use super::merging::WorkMerger;
@@ -227,20 +227,18 @@ impl WorkingCopy<'_> {
                 wanted.set(path, file);
             }
         }
-        let in_base = |path: &RepoPath| {
-            let file = wanted.get(path).filter(|file| bases.new.get(path) == Some(*file));
-            file.is_some().then(|| FileChange { path: path.clone(), file })
-        };
         left_out::mark_left_out(
             &folder,
-            &Vec::from_iter(transaction.purged.iter().filter_map(in_base)),
+            transaction.purged.iter().filter_map(|it| wanted.get(it)),
         )?;
         transaction.purged.iter().for_each(|path| wanted.set(path.clone(), None));
-        for (path, file) in left_out::files(&folder) {
-            if on_disk.get(&path) == Some(file)
-                && !matches!(self.disk.stat(&path)?, Some(DiskEntry::File(_)))
-            {
-                if wanted.get(&path) == Some(file) {
+        let purged = left_out::contents(&folder);
+        if !purged.is_empty() {
+            let mut paths = &transaction.before.work.paths() | &transaction.after.work.paths();
+            paths.extend(bases.edits.iter().map(|edit| edit.path.clone()));
+            let files = paths.iter().filter_map(|path| Some((path, on_disk.get(path)?)));
+            for path in self.left_out_among(files, &purged)? {
+                if wanted.get(&path) == on_disk.get(&path) {
                     wanted.set(path.clone(), None);
                 }
                 on_disk.set(path, None);
@@ -343,6 +341,27 @@ impl WorkingCopy<'_> {
         }
         transaction.purged.extend(purged.iter().cloned());
         Ok(!purged.is_empty())
+    }
+
+    /// The files of the tip that are missing because an administrator has purged them.
+    pub fn left_out(&self) -> Result<Vec<RepoPath>> {
+        let tip = self.tip(&Selection::everything())?;
+        let files = tip.under(&RepoPath::root()).iter().map(|(path, file)| (path, *file));
+        self.left_out_among(files, &left_out::contents(&self.disk.state_folder()))
+    }
+
+    fn left_out_among<'p>(
+        &self,
+        files: impl Iterator<Item = (&'p RepoPath, FileEntry)>,
+        purged: &BTreeSet<ContentId>,
+    ) -> Result<Vec<RepoPath>> {
+        let mut missing = Vec::new();
+        for (path, _) in files.filter(|(_, file)| purged.contains(&file.content)) {
+            if !matches!(self.disk.stat(path)?, Some(DiskEntry::File(_))) {
+                missing.push(path.clone());
+            }
+        }
+        Ok(missing)
     }
 
     /// The files that this command has not brought back, because an administrator has purged them.
