@@ -11,9 +11,9 @@ use trunkline_working_copy::{
 use super::status::edit_json;
 use crate::context::Context;
 use crate::error::Result;
-use crate::flags;
 use crate::render::add_named;
 use crate::working_copy::{CurrentWorkingCopy, NodeHost, path_text, print_patch, select};
+use crate::{flags, named_paths};
 
 /// Contents are fetched for this many files at a time, as the output is read.
 const BATCH_FILES: usize = 128;
@@ -54,7 +54,16 @@ pub fn run(context: &Context, args: Args) -> Result {
         let host = NodeHost::new(context);
         let resolve = |name| context.block_on(flags::resolve(name, &context.client()?));
         let (from, to) = (resolve(Some(from))?, resolve(args.to)?);
-        let edits = edits_between(&host, from, to, &select(&args.paths)?)?;
+        let selection = select(&args.paths)?;
+        let edits = edits_between(&host, from, to, &selection)?;
+        for path in selection.paths().iter().filter(|path| !path.is_root()) {
+            if !edits.iter().any(|edit| path.covers(&edit.path))
+                && !context.block_on(named_paths::exists(host.client()?, to, path))?
+            {
+                named_paths::refuse_pattern(path)?;
+                context.ui.note(format_args!("warning: neither revision has {path:?}"));
+            }
+        }
         let contents = ContentStore::landed(&host);
         let renames = if shows_renames { stored_renames(&edits, &contents) } else { Vec::new() };
         print_stored(context, &edits, &renames, &contents, args.detail.get())?

@@ -102,6 +102,14 @@ pub fn run(context: &Context, args: Args) -> Result {
         End::Base => base.ok_or_else(|| CommandError::usage("`base` needs a working copy")),
     };
     let after = after.map_or(Ok(Seq::ZERO), resolve)?;
+    // Nothing else reads the start, so a number that has not landed would give an empty list.
+    if after != Seq::ZERO {
+        context.block_on(client.log(LogRequest {
+            from: after,
+            path: RepoPath::root(),
+            limit: 1,
+        }))?;
+    }
     let newest = match (through, base.filter(|_| starts_here)) {
         (Some(end), _) => resolve(end)?,
         (None, Some(base)) => base,
@@ -130,10 +138,12 @@ pub fn run(context: &Context, args: Args) -> Result {
     while printer.left > 0 {
         for history in histories.iter_mut().filter(|it| it.page.is_empty() && it.from > after) {
             context.ui.flush()?;
-            context.block_on(history.fetch(client, after, printer.page_lands()))?;
-            if history.page.is_empty() && history.is_first_page && range.is_none() && !is_committed
-            {
+            let has_lands = context.block_on(history.fetch(client, after, printer.page_lands()))?;
+            if !has_lands && history.is_first_page && !is_committed {
                 let path = &history.path;
+                if range.is_some() {
+                    crate::named_paths::refuse_pattern(path)?;
+                }
                 context.ui.note(format!("warning: no land up to {newest} has touched {path:?}"));
             }
             history.is_first_page = false;
@@ -235,8 +245,9 @@ impl PathHistory {
         PathHistory { path, from, page: VecDeque::new(), authors: None, is_first_page }
     }
 
-    /// A page ends at a rename, and the path then takes its old name.
-    async fn fetch(&mut self, client: &Client, after: Seq, limit: usize) -> Result {
+    /// A page ends at a rename, and the path then takes its old name. Tells whether any land up to
+    /// `from` has touched the path, also before the range.
+    async fn fetch(&mut self, client: &Client, after: Seq, limit: usize) -> Result<bool> {
         let limit = (limit as u64).min(self.from.0 - after.0) as u32;
         let request = LogRequest { from: self.from, path: self.path.clone(), limit };
         if self.path.is_root() {
@@ -256,8 +267,9 @@ impl PathHistory {
             }
         }
         self.from = self.page.back().map_or(Seq::ZERO, |(oldest, _)| Seq(oldest.seq.0 - 1));
+        let has_lands = !self.page.is_empty();
         self.page.retain(|(land, _)| land.seq > after);
-        Ok(())
+        Ok(has_lands)
     }
 
     /// After one failure, this and all later pages come from the whole log.

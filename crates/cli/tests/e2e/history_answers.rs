@@ -47,7 +47,7 @@ fn a_folders_log_is_the_same_before_and_after_its_move_lands() {
     for step in [moves, "cd work; trunkline commit -m Move", "cd work; trunkline land"] {
         cluster.shell(step).ok();
         let is_followed = |folder| logged(&cluster, "work", folder).contains(&"Start".into());
-        assert_eq!(["part", "mixed", "new"].map(is_followed), [false, false, true], "{step}");
+        assert_eq!(["part", "mixed", "new"].map(is_followed), [false, true, true], "{step}");
     }
 }
 

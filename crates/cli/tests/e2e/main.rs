@@ -35,6 +35,7 @@ mod links_and_disks;
 mod local_cluster;
 mod long_selections;
 mod main_job;
+mod named_paths;
 mod new_machines;
 mod next_job;
 mod node_cache;

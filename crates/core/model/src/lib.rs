@@ -54,7 +54,7 @@ pub use draft::{
     Actor, ChangeSinceReview, CheckReport, CheckResult, CheckRun, Comment, DraftChange, DraftEvent,
     DraftEventKind, DraftState, DraftVersion, EventNumber, RetryId, Review, Vote,
 };
-pub use former_name::former_name;
+pub use former_name::{FolderSources, former_name};
 pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, TreeId, TrunkId,

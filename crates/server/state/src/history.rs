@@ -130,9 +130,22 @@ impl LandRecord {
         tables: &dyn Tables,
         path: &RepoPath,
     ) -> io::Result<Vec<Change>> {
-        let mut changes = self.page(tables, self.page_ends.partition_point(|end| end < path))?;
-        changes.retain(|change| path.covers(&change.path));
-        Ok(changes)
+        self.pages_under(tables, path).next().unwrap_or(Ok(Vec::new()))
+    }
+
+    /// The changes at or beneath `path`, in order, a page at a time.
+    pub fn pages_under<'a>(
+        &'a self,
+        tables: &'a dyn Tables,
+        path: &'a RepoPath,
+    ) -> impl Iterator<Item = io::Result<Vec<Change>>> + 'a {
+        let first = self.page_ends.partition_point(|end| end < path);
+        let last = self.page_ends.partition_point(|end| end < path || path.covers(end));
+        (first..=last).map(move |page| {
+            let mut changes = self.page(tables, page)?;
+            changes.retain(|change| path.covers(&change.path));
+            Ok(changes)
+        })
     }
 
     /// The file that this land wrote at each path. Sorted paths read each page only once.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use trunkline_client::Client;
 use trunkline_grep::{Grep, TypedPathFilter};
-use trunkline_model::{Revision, RevisionName};
+use trunkline_model::{RepoPath, Revision, RevisionName};
 use trunkline_protocol::{Error, SearchCursor, SearchQuery, SearchRequest};
 
 use self::local::LocalFiles;
@@ -54,7 +54,8 @@ pub struct Args {
     /// Also print this many lines before and after each match
     #[arg(short = 'C', long, value_name = "N", default_value_t = 0)]
     context: u32,
-    /// Search only the files that match this glob, or with a leading `!` those that do not; may be repeated
+    /// Search only the files that match this glob, or with a leading `!` those that do not; may be repeated.
+    /// Beneath a path that starts with `:/`, a glob starts at the root too
     #[arg(short, long, value_name = "GLOB")]
     glob: Vec<String>,
     /// Search this revision, without local changes: a trunk number, `head`, a tag, a branch, a draft's
@@ -110,12 +111,15 @@ fn search(context: &Context, args: Args) -> Result<bool> {
         one.path < next.path
             && !one.path.covers(&next.path)
             && needs_typed_path(one) == needs_typed_path(next)
+            && one.is_typed_from_root() == next.is_typed_from_root()
     };
     for roots in roots.chunk_by(shares_search) {
         let selection = roots.iter().map(|root| root.path.clone()).collect();
         let mut group = RootGroup { roots, current_folder: &query.glob_folder, filter: None };
         let mut query = SearchQuery { selection, ..query.clone() };
-        if needs_typed_path(&roots[0]) {
+        if roots[0].is_typed_from_root() {
+            query.glob_folder = RepoPath::root();
+        } else if needs_typed_path(&roots[0]) {
             let (globs, here) = (std::mem::take(&mut query.globs), std::env::current_dir());
             group.filter = Some(TypedPathFilter::new(&globs, &here.unwrap_or_default())?);
         }

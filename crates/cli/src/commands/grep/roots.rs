@@ -12,7 +12,7 @@ use trunkline_protocol::Error;
 
 use super::SearchedFiles;
 use crate::error::{CommandError, Result};
-use crate::working_copy::from_here;
+use crate::working_copy::{from_here, locate};
 
 /// Linux follows no more links than this in one path.
 const LINKS_MAX: usize = 40;
@@ -30,7 +30,7 @@ impl Root {
             || absolute(current_folder).join(&self.typed) == absolute(&self.path)
     }
 
-    fn is_typed_from_root(&self) -> bool {
+    pub(super) fn is_typed_from_root(&self) -> bool {
         self.typed.as_os_str().as_bytes().starts_with(b":/")
     }
 }
@@ -86,7 +86,7 @@ impl<'a> LinkFollower<'a> {
         let (mut roots, mut first_error) = (Vec::new(), None);
         for Root { typed, path } in named {
             let mut links = Vec::new();
-            let message = match self.follow(&path, &mut links)? {
+            let message = match self.follow_typed(&typed, &path, &mut links)? {
                 Some(path) => {
                     roots.push(Root { typed, path });
                     continue;
@@ -104,9 +104,35 @@ impl<'a> LinkFollower<'a> {
         Ok((roots, first_error))
     }
 
-    /// Where a path leads, unless that is outside the repository or missing. Adds the links on the way to `links`.
-    fn follow(&self, path: &RepoPath, links: &mut Vec<RepoPath>) -> Result<Option<RepoPath>> {
-        let mut steps = Vec::from_iter(path.elements().rev().map(<[u8]>::to_vec));
+    /// `path` is what `typed` means by its names alone. But after a link, `..` goes up from the link's target.
+    fn follow_typed(
+        &self,
+        typed: &Path,
+        path: &RepoPath,
+        links: &mut Vec<RepoPath>,
+    ) -> Result<Option<RepoPath>> {
+        let steps = Vec::from_iter(typed);
+        if let Some(last_name) = steps.windows(2).position(|it| it[0] != ".." && it[1] == "..")
+            && let (names, rest) = steps.split_at(last_name + 1)
+            && let Ok(start) = locate(&PathBuf::from_iter(names))
+            && let reached = self.follow(&start, rest, links)?
+            && !links.is_empty()
+        {
+            return Ok(reached);
+        }
+        self.follow(path, &[], links)
+    }
+
+    /// Where `path` and then `rest` lead, unless that is outside the repository or missing. Adds the
+    /// links on the way to `links`.
+    fn follow(
+        &self,
+        path: &RepoPath,
+        rest: &[&OsStr],
+        links: &mut Vec<RepoPath>,
+    ) -> Result<Option<RepoPath>> {
+        let steps = path.elements().chain(rest.iter().map(|step| step.as_bytes()));
+        let mut steps = Vec::from_iter(steps.rev().map(<[u8]>::to_vec));
         let mut reached = RepoPath::root();
         while let Some(step) = steps.pop() {
             let next = match &step[..] {

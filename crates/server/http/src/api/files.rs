@@ -24,6 +24,7 @@ const PAGE_ENTRIES: usize = 1000;
     params(("revision" = String, Path, example = "1", description = "A trunk number, `head`, `d7`, `41+d7`, `head+d7`, a tag, a branch or `BRANCH@2`"), ("path" = String, Path, example = "a/b.rs")),
     responses((status = 200, description = "The bytes", content_type = "application/octet-stream")))]
 pub(super) async fn file(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
+    url::refuse_query(&uri)?;
     let (revision, written) = url::revision_and_path(&repo, &uri).await?;
     let (path, text) = (RepoPath::file_or_folder(&written)?, repo.revision_text(revision).await?);
     let file = match repo.find(revision, &path).await? {

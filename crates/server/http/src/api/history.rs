@@ -167,6 +167,7 @@ impl From<&Change> for ChangedPath {
 #[utoipa::path(get, path = "/v1/changeset/{seq}", params(("seq" = String, Path, example = "1", description = "A trunk number, a number on a branch, or a tag")),
     responses((status = 200, description = "The change and all its paths", body = Changeset)))]
 pub(super) async fn changeset(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
+    url::refuse_query(&uri)?;
     let Some(seq) = url::revision_and_path(&repo, &uri).await?.0.landed() else {
         return Err(Error::invalid("a draft has not landed; ask `/v1/draft/{id}` for it").into());
     };

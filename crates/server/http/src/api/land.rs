@@ -250,10 +250,7 @@ pub(super) async fn land(
     uri: Uri,
     body: Bytes,
 ) -> ApiResult<Json<Number>> {
-    // A caller who adds `?dry_run=true` must not land by accident.
-    if uri.query().is_some_and(|query| !query.is_empty()) {
-        return Err(Error::invalid("a land takes no query parameters; remove them").into());
-    }
+    super::url::refuse_query(&uri)?;
     let ((mut request, branch), budget) =
         (parse_body(&repo, body, parse_json_land).await?, &repo.context().budget);
     budget.keep(budget.reserve(request.list_bytes()).await?);

@@ -120,6 +120,7 @@ struct LineRange<'a> {
         ("path" = String, Path, example = "a/b.rs")),
     responses((status = 200, description = "The lines and their lands", body = Blame)))]
 pub(super) async fn blame(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult {
+    url::refuse_query(&uri)?;
     let (at, path) = number_and_path(&repo, &uri).await?;
     let blame = repo.blame(BlameRequest { at, path }).await?;
     let range_count = blame.lines.chunk_by(Seq::eq).count();

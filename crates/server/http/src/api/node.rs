@@ -6,6 +6,7 @@ use axum::Extension;
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
+use http::Uri;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use serde::Serialize;
@@ -33,9 +34,10 @@ pub(super) struct Status {
 /// Get the node's role and head
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "Also while it recovers", body = Status)))]
-pub(super) async fn status(Extension(repo): Extension<Repo>) -> Json<Status> {
+pub(super) async fn status(Extension(repo): Extension<Repo>, uri: Uri) -> ApiResult<Json<Status>> {
+    super::url::refuse_query(&uri)?;
     let trunkline_protocol::Status { name, role, head, trunk, ready, .. } = repo.status();
-    Json(Status { name, role, head: head.0, trunk: trunk.to_string(), ready })
+    Ok(Json(Status { name, role, head: head.0, trunk: trunk.to_string(), ready }))
 }
 
 /// Check that the node is ready

@@ -14,7 +14,7 @@ pub(super) fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {
         .map_err(|cause| Error::invalid(format!("the query is malformed: {cause}")))
 }
 
-/// A caller who adds `?dry_run=true` must not change anything by accident.
+/// A caller who adds `?dry_run=true` or `?branch=stable` must not believe that it had an effect.
 pub(super) fn refuse_query(uri: &Uri) -> Result<()> {
     match uri.query().unwrap_or_default() {
         "" => Ok(()),

@@ -6,7 +6,7 @@ use std::io;
 
 use trunkline_admission::Budget;
 use trunkline_derived::{DerivedData, Gap};
-use trunkline_model::{Change, Page, RepoPath, Seq, former_name};
+use trunkline_model::{Change, FolderSources, Page, RepoPath, Seq};
 use trunkline_protocol::{LandsByRequest, LogRequest, PathRevision, Result, Summary};
 
 use super::views::still_deriving;
@@ -167,19 +167,43 @@ async fn recorded_revisions(
 ) -> Result<Vec<PathRevision>> {
     let path = request.path.clone();
     let summaries = log(replica, budget, request).await?;
-    let read = move |live: &LiveState| -> io::Result<_> {
-        summaries.into_iter().map(|summary| revision(live, summary, &path)).collect()
+    let own_budget = budget.clone();
+    let read = move |_: &Replica, live: &LiveState| {
+        let (mut revisions, mut exists) = (Vec::new(), false);
+        for summary in summaries.into_iter().rev() {
+            own_budget.check_cancelled()?;
+            revisions.push(revision(live, summary, &path, &mut exists).map_err(disk_error)?);
+        }
+        revisions.reverse();
+        Ok(revisions)
     };
-    replica.compute(budget, move |_, live| read(live).map_err(disk_error)).await
+    replica.compute(budget, read).await
 }
 
-fn revision(live: &LiveState, summary: Summary, path: &RepoPath) -> io::Result<PathRevision> {
+/// `folder_exists` says whether `path` is known to be a folder before the land, and is then set for the
+/// next one. Such a folder was not renamed, so only the land's first page is read.
+fn revision(
+    live: &LiveState,
+    summary: Summary,
+    path: &RepoPath,
+    folder_exists: &mut bool,
+) -> io::Result<PathRevision> {
     if path.is_root() {
         return Ok(PathRevision { summary, file: None, source: None });
     }
-    let changes = live.record(summary.seq)?.first_changes_under(live, path)?;
-    let file = changes.first().filter(|own| own.path == *path).and_then(|own| own.file);
-    Ok(PathRevision { summary, file, source: former_name(&changes, path) })
+    let (existed, mut sources) = (std::mem::take(folder_exists), FolderSources::default());
+    for page in live.record(summary.seq)?.pages_under(live, path) {
+        let changes = page?;
+        if let Some(own) = changes.first().filter(|own| own.path == *path && own.file.is_some()) {
+            return Ok(PathRevision { summary, file: own.file, source: own.copied_from.clone() });
+        }
+        *folder_exists |= changes.iter().any(|change| change.file.is_some());
+        if existed {
+            break;
+        }
+        sources.count(&changes, path);
+    }
+    Ok(PathRevision { summary, file: None, source: sources.majority() })
 }
 
 /// The newest lands at or before `from` that touched `path` or anything beneath it. Returns `None`
