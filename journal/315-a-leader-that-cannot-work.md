@@ -1,6 +1,6 @@
 # When a leader gives up the lead
 
-**What holds today.** A leader keeps the lead only while it can do its work, or while no other replica could do better.
+**What holds today.** A leader keeps the lead only while it can do its work, or while no other replica could do better. [Entry 355](355-one-test-for-leaders-and-heirs.md) has replaced the test of the network, and ended the first limit below.
 
 ## The problem
 

@@ -145,8 +145,7 @@ impl World {
 
     /// Holds up all that `senders` send to `receivers`.
     pub fn cut_one_way(&mut self, senders: &[usize], receivers: &[usize]) {
-        let pairs = senders.iter().flat_map(|from| receivers.iter().map(move |to| (*from, *to)));
-        self.network.lock().cut.extend(pairs);
+        self.network.lock().cut.extend(pairs(senders, receivers));
     }
 
     /// Holds up all traffic between two sides.
@@ -157,7 +156,22 @@ impl World {
 
     /// Holds up the connections that others open to the host, but not those that it opens.
     pub fn block_calls_to(&mut self, host: usize) {
-        self.network.lock().firewalled.insert(host);
+        self.block_calls(&self.all_but(&[host]), &[host]);
+    }
+
+    /// Holds up the connections that `callers` open to `called`.
+    pub fn block_calls(&mut self, callers: &[usize], called: &[usize]) {
+        self.network.lock().firewalled.extend(pairs(callers, called));
+    }
+
+    /// Holds up each connection at the first large packet that `senders` send to `receivers`.
+    pub fn drop_large_packets(&mut self, senders: &[usize], receivers: &[usize]) {
+        self.network.lock().narrow.extend(pairs(senders, receivers));
+    }
+
+    /// Makes the first blob store refuse these hosts' puts, if `is_refused` holds for the key.
+    pub fn refuse_puts(&mut self, hosts: &[usize], is_refused: fn(&str) -> bool) {
+        *self.stores[0].refusals.lock() = hosts.iter().map(|host| (*host, is_refused)).collect();
     }
 
     /// Makes the blob stores silent for this host.
@@ -179,6 +193,7 @@ impl World {
     pub fn heal(&mut self) {
         self.network.lock().cut.clear();
         self.network.lock().firewalled.clear();
+        self.network.lock().narrow.clear();
         self.stores.iter().for_each(|store| store.cut_off.lock().clear());
     }
 
@@ -206,4 +221,8 @@ impl World {
             self.delay_threads(host, 0);
         }
     }
+}
+
+fn pairs(firsts: &[usize], seconds: &[usize]) -> impl Iterator<Item = (usize, usize)> {
+    firsts.iter().flat_map(move |first| seconds.iter().map(move |second| (*first, *second)))
 }

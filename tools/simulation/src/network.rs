@@ -19,6 +19,7 @@ use trunkline_consensus::{Incoming, Link, Transport};
 
 /// What a lost packet costs.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
+const MTU_BYTES: usize = 1500;
 
 enum Packet {
     /// Carries the accepting side's end.
@@ -33,8 +34,8 @@ type Outbox = Arc<Mutex<VecDeque<Packet>>>;
 struct Pipe {
     from: usize,
     to: usize,
-    /// The host that the connection was opened to.
-    dialled: usize,
+    /// The host that opened the connection, and the host that it was opened to.
+    call: (usize, usize),
     outbox: Outbox,
     /// With their times of arrival.
     in_flight: VecDeque<(Duration, Packet)>,
@@ -54,14 +55,16 @@ pub(crate) struct Network {
     listeners: BTreeMap<usize, UnboundedSender<End>>,
     /// Sender and receiver.
     pub cut: BTreeSet<(usize, usize)>,
-    /// Connections to these hosts are held up. Those that they open themselves work.
-    pub firewalled: BTreeSet<usize>,
+    /// The connections that the first host opens to the second are held up.
+    pub firewalled: BTreeSet<(usize, usize)>,
+    /// Sender and receiver. A large packet between them holds up its connection.
+    pub narrow: BTreeSet<(usize, usize)>,
     pub quality: BTreeMap<usize, Quality>,
 }
 
 impl Network {
     pub fn step(&mut self, now: Duration, random: &mut StdRng) {
-        let Self { pipes, listeners, cut, firewalled, quality } = self;
+        let Self { pipes, listeners, cut, firewalled, narrow, quality } = self;
         pipes.retain_mut(|pipe| {
             for packet in pipe.outbox.lock().drain(..) {
                 let mut arrival = now;
@@ -71,11 +74,16 @@ impl Network {
                 }
                 pipe.in_flight.push_back((arrival, packet));
             }
-            let is_cut = cut.contains(&(pipe.from, pipe.to)) || firewalled.contains(&pipe.dialled);
+            let is_cut = cut.contains(&(pipe.from, pipe.to)) || firewalled.contains(&pipe.call);
             if pipe.in_flight.is_empty() || is_cut {
                 return true;
             }
-            while let Some((_, packet)) = pipe.in_flight.pop_front_if(|(at, _)| *at <= now) {
+            let is_narrow = narrow.contains(&(pipe.from, pipe.to));
+            let arrives = |(at, packet): &mut (Duration, Packet)| {
+                let is_large = matches!(packet, Packet::Data(bytes) if bytes.len() > MTU_BYTES);
+                *at <= now && !(is_narrow && is_large)
+            };
+            while let Some((_, packet)) = pipe.in_flight.pop_front_if(arrives) {
                 match packet {
                     // With nobody to take it, the end is dropped, which closes the connection.
                     Packet::Open(end) => _ = listeners.get(&pipe.to).map(|queue| queue.send(end)),
@@ -106,7 +114,7 @@ impl Network {
             self.pipes.push(Pipe {
                 from: there,
                 to: here,
-                dialled: to,
+                call: (from, to),
                 outbox: theirs.clone(),
                 in_flight,
                 inbox,

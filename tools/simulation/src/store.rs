@@ -1,6 +1,6 @@
 //! A blob store that can be down, flaky or silent. It keeps whatever it has acknowledged.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,8 @@ use trunkline_model::ObjectId;
 use trunkline_store::BlobStore;
 
 const DOOR_COUNT: usize = 3;
+
+type KeyFilter = fn(&str) -> bool;
 
 /// How the blob store treats requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +45,8 @@ pub(crate) struct Store {
     pub health: Arc<Mutex<StoreHealth>>,
     /// The store is silent for these hosts.
     pub cut_off: Arc<Mutex<Vec<usize>>>,
+    /// Which puts of each host are refused.
+    pub refusals: Arc<Mutex<BTreeMap<usize, KeyFilter>>>,
     random: Arc<Mutex<StdRng>>,
     /// The host that uses this clone.
     user: usize,
@@ -61,8 +65,8 @@ impl Store {
     pub fn new(seed: u64) -> Self {
         let health = Arc::new(StoreHealth::Up.into());
         let random = Arc::new(StdRng::seed_from_u64(seed).into());
-        let (objects, ids, cut_off, user) = Default::default();
-        Store { objects, ids, health, cut_off, random, user }
+        let (objects, ids, cut_off, refusals, user) = Default::default();
+        Store { objects, ids, health, cut_off, refusals, random, user }
     }
 
     pub fn holds(&self, id: ObjectId) -> bool {
@@ -103,6 +107,9 @@ impl fmt::Display for Store {
 impl ObjectStore for Store {
     async fn put_opts(&self, key: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.travel().await?;
+        if self.refusals.lock().get(&self.user).is_some_and(|is_refused| is_refused(key.as_ref())) {
+            return Err(object_store::Error::Generic { store: "simulated", source: "full".into() });
+        }
         let done = self.objects.put_opts(key, bytes, how).await?;
         // A staged copy does not count as stored.
         let id = key.filename().and_then(|name| name.parse::<ObjectId>().ok());

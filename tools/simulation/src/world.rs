@@ -127,6 +127,7 @@ impl World {
         let me = Member { name: name.to_owned(), address: number.to_string() };
         let seeds = (0..self.options.replicas).map(|host| host.to_string()).collect();
         let mut config = Config::new(self.lineage.trunk.to_string(), me.clone(), seeds);
+        config.generation = number as u64;
         // Small, so that logs are cut and snapshots sent all the time.
         config.log_keep_count = self.random.random_range(5..100);
         config.log_cache_bytes = self.random.random_range(0..20_000);

@@ -34,6 +34,12 @@ impl Disks {
         self.answers().filter_map(|(_, disk)| disk.details.as_ref())
     }
 
+    /// Whether this replica's log takes no writes. It may still be ready, if little has been written.
+    pub fn is_hanging(&self, name: &str) -> bool {
+        let disk = self.answers().find(|(answered, _)| *answered == name);
+        disk.and_then(|(_, disk)| disk.details.as_ref()?.is_hanging) == Some(true)
+    }
+
     /// The most complete disk.
     pub fn best(&self) -> Option<(&str, &DiskInfo)> {
         let usable = self.answers().filter(|(_, disk)| disk.position.is_some());

@@ -38,7 +38,7 @@ pub(crate) async fn ready_replicas(cluster: &ClusterFolder) -> Result<BTreeSet<S
 /// With fewer than three replicas a restart is a short outage, which the operator has accepted.
 pub(crate) async fn require_all_ready(cluster: &ClusterFolder) -> Result {
     let all = BTreeSet::from_iter(cluster.description.replicas.iter().map(|it| it.name.clone()));
-    require_ready(cluster, &all, all.len()).await
+    require_ready(cluster, None, &all, all.len()).await
 }
 
 /// Finds a way to put `successor` in the place of the replica of its name.
@@ -50,7 +50,7 @@ pub(crate) async fn plan_replacement(
     let mut others = voters(cluster, &disks);
     let majority = others.len() / 2 + 1;
     others.remove(name);
-    let refusal = match require_ready(cluster, &others, majority).await {
+    let refusal = match require_ready(cluster, Some(disks), &others, majority).await {
         Ok(()) => return Ok(Replacement::StopOldFirst),
         // A local replica has one folder, so its old disk cannot run beside the new one.
         Err(refusal) if local::is_local(cluster) => return Err(refusal),
@@ -89,16 +89,34 @@ fn voters(cluster: &ClusterFolder, disks: &Disks) -> BTreeSet<String> {
     }
 }
 
-async fn require_ready(cluster: &ClusterFolder, among: &BTreeSet<String>, needed: usize) -> Result {
+/// Waits until `needed` of these replicas are ready and can write. `disks` are their latest answers.
+async fn require_ready(
+    cluster: &ClusterFolder,
+    mut disks: Option<Disks>,
+    among: &BTreeSet<String>,
+    needed: usize,
+) -> Result {
     let deadline = Instant::now() + READY_WAIT;
-    let ready_count = loop {
-        match ready_replicas(cluster).await?.intersection(among).count() {
-            enough if enough >= needed => return Ok(()),
-            too_few if Instant::now() > deadline => break too_few,
-            _ => sleep(PROBE_PAUSE).await,
+    loop {
+        let ready = &ready_replicas(cluster).await? & among;
+        let mut reason = format!(
+            "this needs {needed} other replicas that are ready, and there are {}",
+            ready.len()
+        );
+        if ready.len() >= needed {
+            let disks = match disks.take() {
+                Some(disks) => disks,
+                None => Disks::ask(cluster).await?,
+            };
+            let hanging = Vec::from_iter(ready.iter().filter(|name| disks.is_hanging(name)));
+            if ready.len() - hanging.len() >= needed {
+                return Ok(());
+            }
+            reason = format!("this needs {}, whose disk finishes no write", hanging[0]);
         }
-    };
-    let reason =
-        format!("this needs {needed} other replicas that are ready, and there are {ready_count}");
-    Err(ClusterError::NotReady { reason, dir: cluster.dir.clone() })
+        if Instant::now() > deadline {
+            return Err(ClusterError::NotReady { reason, dir: cluster.dir.clone() });
+        }
+        sleep(PROBE_PAUSE).await;
+    }
 }

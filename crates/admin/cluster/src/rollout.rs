@@ -226,6 +226,7 @@ async fn add(old: &ClusterFolder, new: &ClusterFolder, node: NodeFolder) -> Resu
     if let Some(replica) = new.description.replicas.iter().find(|it| it.name == node.name) {
         let (name, address) = (node.name.clone(), replica.host.with_port(replica.peer_port));
         old.client()?.admin(AdminRequest::AddReplica { name, address }).await?;
+        node.raise_generation()?;
     }
     Ok(Step::Start(node))
 }
@@ -248,6 +249,7 @@ async fn replace(old: &ClusterFolder, node: NodeFolder) -> Result<Step> {
         Replacement::OfLostDisks(ids) => ids,
         Replacement::StopOldFirst | Replacement::StopOldLast => &[],
     })?;
+    node.raise_generation()?;
     Ok(Step::StartEmpty(node, replacement))
 }
 

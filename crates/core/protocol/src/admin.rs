@@ -523,6 +523,9 @@ pub struct DiskDetails {
     /// Why the replica's blob stores would not let it found a new trunk.
     #[n(3)]
     pub store_problem: Option<String>,
+    /// Set if a write to the replica's log did not finish in time.
+    #[n(4)]
+    pub is_hanging: Option<bool>,
 }
 
 /// The disk on which a member of the cluster runs.

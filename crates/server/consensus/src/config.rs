@@ -50,6 +50,9 @@ pub struct Config {
     /// The ids of this member's earlier disks that the operator has declared lost for good. This replica
     /// answers surveys for them, as it would if it had their address.
     pub lost_disks: Vec<u64>,
+    /// Orders the machines that have had this member's name. A replica never takes the place of a running
+    /// one of a later generation.
+    pub generation: u64,
     /// What this replica tells peers that ask for its version.
     pub software: Software,
     /// A leader that is not preferred hands over to a replica that is, once that one is well.
@@ -97,6 +100,7 @@ impl Config {
             me,
             seeds,
             lost_disks: Vec::new(),
+            generation: 0,
             software: Software::default(),
             is_preferred_leader: false,
             is_starved: watch::channel(false).1,

@@ -234,6 +234,14 @@ impl Consensus {
         guard::report(&self.node).map(|_| succession::disk_position(&self.node))
     }
 
+    /// Returns once this replica's log has finished a write, or at once unless the replica is ready.
+    pub async fn probe_log(&self) {
+        if let Some(disk) = self.node.disk().filter(|_| self.expect_ready().is_ok()) {
+            // After a failure the replica is not ready anyway.
+            disk.log.flush().await.ok();
+        }
+    }
+
     /// The other replicas that answer this one now, whether or not they are members.
     pub async fn running_peers(&self) -> Vec<Member> {
         guard::running_peers(&self.node).await

@@ -133,6 +133,7 @@ impl Node {
                 guard::standing::answer(self, holder, request)
             }
             Request::Borrow { after } => lending::lend(self, after).await,
+            Request::Probe { to, call_back, .. } => self.answer_probe(to, call_back).await,
             Request::Fitness => self.fitness().map(Response::Fitness),
             Request::Ability => Ok(Response::Ability(self.test_ability(false).await)),
             Request::Question(question) => {

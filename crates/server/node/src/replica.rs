@@ -78,6 +78,10 @@ pub struct ReplicaConfig {
     /// The ids of its earlier disks that `cluster replace-replica` has given up without a leader.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_disks: Vec<u64>,
+    /// Rises when `cluster replace-replica` or `add-replica` gives the name to a machine. A replica never
+    /// takes the place of a running one with a higher number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u64>,
     /// Where it hears from clients and caches.
     pub server: ListenConfig,
     /// The blob store.
@@ -417,6 +421,7 @@ impl LogRuntime {
             earlier_cluster_ids: config.earlier_trunks.iter().map(TrunkId::to_string).collect(),
             takeover: is_survivor.then(|| Arc::new(takeover) as _),
             lost_disks: config.lost_disks.clone(),
+            generation: config.generation.unwrap_or(0),
             software: consensus::Software {
                 client_port: Some(config.server.listen.port()),
                 ..trunkline_replica::software()

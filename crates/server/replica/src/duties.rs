@@ -1,9 +1,13 @@
 //! Tells the log whether this replica could do a leader's work.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::Instant;
 use trunkline_consensus::Duties;
 use trunkline_state::BatchNumber;
 use trunkline_store::BlobStore;
@@ -13,6 +17,25 @@ use crate::State;
 const PROBE_NAME: &str = "write-probe";
 /// Several packets and blocks, since a broken route or a full volume may still take an empty value.
 static PROBE_VALUE: [u8; 16 << 10] = [0; 16 << 10];
+/// Puts that fail beside more probes than this in a row are refused for another reason than an outage.
+const PROBES_BESIDE_FAILURES_MAX: u32 = 10;
+/// No probe shows when the store takes a follower's contents again, so it may try to lead after this long.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(600);
+
+/// Tells whether any put of contents has been failing for long. Clones share the reports.
+#[derive(Clone, Default)]
+pub(crate) struct FailingPuts(watch::Sender<()>);
+
+impl FailingPuts {
+    /// The put counts as failing until the report is dropped.
+    pub fn report(&self) -> impl Send + Sync + use<> {
+        self.0.subscribe()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_closed()
+    }
+}
 
 pub(crate) struct LeaderDuties {
     state: State,
@@ -23,16 +46,50 @@ pub(crate) struct LeaderDuties {
     runtime: Handle,
     /// How far the backlog had been stored at the last check, and whether contents were waiting.
     last_check: Mutex<(BatchNumber, bool)>,
+    failing_puts: FailingPuts,
+    probes_beside_failures: Mutex<u32>,
+    /// When the store last took this leader's probe, but not its contents.
+    refused_at: Mutex<Option<Instant>>,
 }
 
 impl LeaderDuties {
-    pub fn new(state: State, store: BlobStore, held_bytes_max: u64) -> Self {
+    pub fn new(
+        state: State,
+        store: BlobStore,
+        held_bytes_max: u64,
+        failing_puts: FailingPuts,
+    ) -> Self {
         Self {
             state,
             store,
             held_bytes_max,
             runtime: Handle::current(),
             last_check: Mutex::default(),
+            failing_puts,
+            probes_beside_failures: Mutex::default(),
+            refused_at: Mutex::default(),
+        }
+    }
+
+    async fn can_put_probe(&self) -> bool {
+        self.store.put_named(PROBE_NAME, Bytes::from_static(&PROBE_VALUE)).await.is_ok()
+    }
+
+    /// Writes cost money, so a leader tries one only while its write-behind is getting nowhere.
+    async fn does_store_answer_leader(&self) -> bool {
+        let info = self.state.info();
+        let stored = info.backlog.stored_through;
+        let is_waiting = info.backlog.last > stored
+            || info.uploads.named_objects > 0
+            || info.uploads.unstored_bytes > self.held_bytes_max;
+        let (stored_before, was_waiting) =
+            std::mem::replace(&mut *self.last_check.lock(), (stored, is_waiting));
+        if stored != stored_before {
+            true
+        } else if is_waiting && was_waiting {
+            self.can_put_probe().await
+        } else {
+            self.store.get_named(PROBE_NAME).await.is_ok()
         }
     }
 }
@@ -45,22 +102,20 @@ impl Duties for LeaderDuties {
     }
 
     async fn can_store(&self, is_leader: bool) -> bool {
-        // Writes cost money, so a leader tries one only while its write-behind is getting nowhere.
-        if is_leader {
-            let info = self.state.info();
-            let stored = info.backlog.stored_through;
-            let is_waiting = info.backlog.last > stored
-                || info.uploads.named_objects > 0
-                || info.uploads.unstored_bytes > self.held_bytes_max;
-            let (stored_before, was_waiting) =
-                std::mem::replace(&mut *self.last_check.lock(), (stored, is_waiting));
-            if stored != stored_before {
-                return true;
-            }
-            if !(is_waiting && was_waiting) {
-                return self.store.get_named(PROBE_NAME).await.is_ok();
-            }
+        if !is_leader {
+            let was_refused =
+                self.refused_at.lock().is_some_and(|at| at.elapsed() < REFUSAL_MEMORY);
+            return !was_refused && self.can_put_probe().await;
         }
-        self.store.put_named(PROBE_NAME, Bytes::from_static(&PROBE_VALUE)).await.is_ok()
+        // Taken first, so that a probe which fails or is cancelled starts the count again.
+        let probes = std::mem::take(&mut *self.probes_beside_failures.lock());
+        if !self.does_store_answer_leader().await {
+            return false;
+        }
+        let probes = if self.failing_puts.is_empty() { 0 } else { probes.saturating_add(1) };
+        let is_refused = probes > PROBES_BESIDE_FAILURES_MAX;
+        *self.probes_beside_failures.lock() = probes;
+        *self.refused_at.lock() = is_refused.then(Instant::now);
+        !is_refused
     }
 }

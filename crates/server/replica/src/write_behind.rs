@@ -9,13 +9,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::io;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::future::{join, join_all, ready, try_join5};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use metrics::counter;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::Role;
 use trunkline_database::damaged;
@@ -51,6 +52,8 @@ const MARKS_AT_ONCE: usize = 4;
 /// Also how long caches get the newest contents from the replicas, where they look first.
 const MARK_DELAY: Duration = Duration::from_millis(500);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A put that still fails after this long makes the leader look for a replica that does better.
+const PUT_PATIENCE: Duration = Duration::from_secs(20);
 const NEW_CLUSTER_WAIT: Duration = Duration::from_secs(5);
 /// How many named uploads are chosen at a time. The store idles briefly between two choices.
 const NAMED_UPLOADS_AT_ONCE: usize = 1024;
@@ -193,7 +196,7 @@ async fn stage_oldest_uploads(replica: &Replica, held_bytes_max: u64) -> io::Res
     let (chosen, through) = replica.state.read(choose).await?;
     let stage = |group: Group| async move {
         let objects = Vec::from_iter(group.objects.into_iter().map(|(_, object)| object));
-        until_done("stage uploads", || stage_overflow(replica, objects.clone())).await;
+        until_stored(replica, "stage uploads", || stage_overflow(replica, objects.clone())).await;
         Ok(())
     };
     upload_groups(replica, chosen)
@@ -334,10 +337,24 @@ async fn put(replica: Replica, group: Group) -> Vec<u64> {
         by_area.entry(area).or_default().push(object);
     }
     let puts = by_area.iter().map(|(area, objects)| {
-        until_done("put contents", || replica.store.put_all_in(*area, objects.clone()))
+        until_stored(&replica, "put contents", || replica.store.put_all_in(*area, objects.clone()))
     });
     join_all(puts).await;
     group.completes
+}
+
+/// Like [`until_done`], for a put by which the leader's fitness is judged.
+async fn until_stored<T, E: Display, F>(replica: &Replica, purpose: &str, put: impl Fn() -> F) -> T
+where
+    F: Future<Output = Result<T, E>>,
+{
+    let (began, report) = (Instant::now(), OnceLock::new());
+    let note_failure = |_: &E| {
+        if began.elapsed() >= PUT_PATIENCE {
+            report.get_or_init(|| replica.failing_puts.report());
+        }
+    };
+    until_done(purpose, || put().inspect_err(note_failure)).await
 }
 
 /// Repeats a request until it succeeds. The blob store's client logs why requests fail.

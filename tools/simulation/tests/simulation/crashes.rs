@@ -106,6 +106,31 @@ fn an_outage_of_the_blob_store_soon_frees_the_owner_from_its_pledge() -> Outcome
 }
 
 #[test]
+fn a_blob_store_that_refuses_writes_soon_frees_the_owner_from_its_pledge() -> Outcome {
+    let (mut world, hosts @ [owner, holder, absent]) = with_tickets(true)?;
+    world.refuse_puts(&hosts, |_| true);
+    world.run_for_ms(12_000);
+    world.heal();
+    world.cut(&[holder], &[owner, absent]);
+    assert!(world.count_new_lands_within_ms(100, 9000) > 0);
+    world.refuse_puts(&hosts, |_| false);
+    world.finish()
+}
+
+#[test]
+fn a_standing_ticket_is_issued_soon_after_the_blob_store_takes_writes_again() -> Outcome {
+    let (mut world, hosts @ [_, follower, dead]) = cluster()?;
+    world.refuse_puts(&hosts, |key| key.starts_with("tickets/"));
+    world.kill(dead);
+    world.run_for_ms(60_000);
+    world.refuse_puts(&hosts, |_| false);
+    world.run_for_ms(ISSUE_MS);
+    world.kill(follower);
+    world.start(follower);
+    world.finish()
+}
+
+#[test]
 fn a_standing_ticket_is_void_after_a_marker() -> Outcome {
     let (mut world, [holder, owner, absent]) = cluster()?;
     world.cut(&[owner], &[absent]);

@@ -1,6 +1,6 @@
 //! Members come and go under load.
 
-use trunkline_simulation::{Image, World};
+use trunkline_simulation::{Image, StoreHealth, World};
 
 use crate::{Outcome, assert_lands, cluster};
 
@@ -57,8 +57,36 @@ fn an_empty_replica_elsewhere_replaces_the_member_of_its_name() -> Outcome {
 
 #[test]
 fn a_removal_that_would_lose_the_majority_is_refused() -> Outcome {
-    let (mut world, [leader, alive, dead]) = cluster()?;
+    removal_is_refused_beside(World::kill)
+}
+
+#[test]
+fn a_removal_that_would_leave_the_majority_to_a_hanging_disk_is_refused() -> Outcome {
+    removal_is_refused_beside(|world, host| world.set_disk_hanging(host, true))
+}
+
+#[test]
+fn a_newcomer_whose_disk_hangs_gets_no_vote_that_the_majority_would_need() -> Outcome {
+    let (mut world, [leader, _, dead]) = cluster()?;
     world.kill(dead);
+    // The newcomer stays a learner until the blob store has recorded it.
+    world.set_store(StoreHealth::Down);
+    let (host, member) = world.add_host("r3");
+    world.call(leader, |replica| async move { replica.add_member(member).await }).unwrap();
+    world.start(host);
+    world.run_for_ms(3000);
+    world.set_disk_hanging(host, true);
+    world.set_store(StoreHealth::Up);
+    world.run_for_ms(8000);
+    assert_lands(&mut world);
+    world.start(dead);
+    world.finish()
+}
+
+fn removal_is_refused_beside(fault: fn(&mut World, usize)) -> Outcome {
+    let (mut world, [leader, alive, dead]) = cluster()?;
+    world.direct_clients_to(&[leader]);
+    fault(&mut world, dead);
     world.run_for_ms(2000);
     let mut remove = |host| {
         world
@@ -66,6 +94,7 @@ fn a_removal_that_would_lose_the_majority_is_refused() -> Outcome {
     };
     assert!(remove(alive).is_err());
     assert_eq!(remove(dead), Ok(()));
+    world.kill(dead);
     assert_lands(&mut world);
     world.finish()
 }
@@ -76,8 +105,18 @@ fn is_ready(world: &World, host: usize) -> bool {
 
 #[test]
 fn a_replaced_machine_that_returns_does_not_oust_its_successor() -> Outcome {
+    successor_stays_after(World::kill)
+}
+
+#[test]
+fn a_replaced_machine_with_an_empty_or_damaged_disk_does_not_oust_its_successor() -> Outcome {
+    successor_stays_after(|world, host| world.replace_disk(host, Image::default()))?;
+    successor_stays_after(|world, host| world.damage_log(host, true))
+}
+
+fn successor_stays_after(failure: fn(&mut World, usize)) -> Outcome {
     let (mut world, [leader, old, other]) = cluster()?;
-    world.kill(old);
+    failure(&mut world, old);
     let (new, _) = world.add_host(&format!("r{old}"));
     world.start(new);
     world.settle()?;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use trunkline_auth::NodeKind;
@@ -18,8 +19,9 @@ use crate::description::{
 use crate::files::{ignore_not_found, replace_file};
 
 pub(super) const CONFIG: &str = "node.toml";
-/// This is not in the description, where release 0.2.0 would refuse it.
+/// These two are not in the description, where release 0.2.0 would refuse them.
 const LOST_DISKS: &str = "lost-disks.json";
+const GENERATION: &str = "generation";
 const SIGN_IN_KEY: &str = "sign-in.key";
 const STORE_KEY: &str = "store.key";
 const SECOND_STORE_KEY: &str = "second-store.key";
@@ -85,6 +87,18 @@ impl NodeFolder {
     fn lost_disks(&self) -> Vec<u64> {
         let text = fs::read(self.folder.join(LOST_DISKS)).unwrap_or_default();
         serde_json::from_slice(&text).unwrap_or_default()
+    }
+
+    /// Lets a replica's next configuration outrank every earlier one of its name. The time keeps that order
+    /// even if the node's folder was deleted in between, or put back from an older copy.
+    pub(crate) fn raise_generation(&self) -> Result<()> {
+        let next = self.generation().unwrap_or(0).saturating_add(1);
+        let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        replace_file(&self.folder.join(GENERATION), next.max(now_s).to_string())
+    }
+
+    fn generation(&self) -> Option<u64> {
+        fs::read_to_string(self.folder.join(GENERATION)).ok()?.trim().parse().ok()
     }
 
     /// The node's log file in a local cluster.
@@ -173,6 +187,7 @@ fn write_replica(
         earlier_trunks: keys.succession.earlier_trunks.clone(),
         survivor: keys.succession.survivor.clone(),
         lost_disks: cluster.node(name).map_or_else(Vec::new, |node| node.lost_disks()),
+        generation: cluster.node(name).and_then(|node| node.generation()),
         server: trunkline_auth::ListenConfig {
             listen: host.listen_address(replica.port),
             tls: keys.install_certificate(&folder, name, NodeKind::Replica, host)?,

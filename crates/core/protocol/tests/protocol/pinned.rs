@@ -137,6 +137,7 @@ pub fn samples() -> Vec<Sample> {
                     members: vec![MemberDisk { name: name(), id: 5, is_voter: true }],
                     running_peers: vec![(name(), "host:1".into())],
                     store_problem: None,
+                    is_hanging: None,
                 }),
             }),
         ),

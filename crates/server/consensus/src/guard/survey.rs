@@ -63,7 +63,8 @@ pub(crate) fn report(node: &Node) -> Result<Report, Error> {
 
 fn empty_report(node: &Node) -> Report {
     let lost_disks = Some(node.config.lost_disks.clone()).filter(|ids| !ids.is_empty());
-    Report { member: node.config.me.clone(), lost_disks, ..Report::default() }
+    let generation = Some(node.config.generation);
+    Report { member: node.config.me.clone(), lost_disks, generation, ..Report::default() }
 }
 
 fn report_on(node: &Node, disk: &Disk) -> Report {

@@ -36,6 +36,8 @@ pub(crate) enum Lane {
     Proposals,
     /// Questions that are no concern of the log, and whose answers may be long.
     Questions,
+    /// Tests of the network, which must not hold up other calls when they get stuck.
+    Probes,
 }
 
 type Outcome = Result<Response, Error>;

@@ -45,6 +45,9 @@ pub(crate) struct Report {
     /// See [`Config::lost_disks`](crate::Config::lost_disks).
     #[n(8)]
     pub lost_disks: Option<Vec<ReplicaId>>,
+    /// See [`Config::generation`](crate::Config::generation). Release 0.2.0 does not tell it.
+    #[n(9)]
+    pub generation: Option<u64>,
 }
 
 impl Report {

@@ -145,6 +145,17 @@ pub(crate) enum Request {
         #[n(1)]
         request: StandingRequest,
     },
+    /// Tests the network. Release 0.2.0 refuses it.
+    #[n(13)]
+    Probe {
+        #[n(0)]
+        to: ReplicaId,
+        #[cbor(n(1), with = "codec::foreign")]
+        padding: Bytes,
+        /// The id and the address of a replica that the receiver must probe before it answers.
+        #[n(2)]
+        call_back: Option<(ReplicaId, String)>,
+    },
     /// From the successor of a lost disk, which no leader has made known yet.
     #[n(20)]
     Introduce(#[n(0)] Member),
@@ -193,9 +204,12 @@ pub(crate) enum LeaderRequest {
         id: ReplicaId,
         #[n(1)]
         member: Member,
-        /// Set if the replica has been a member under this id. It then replaces no running member.
+        /// Set if the replica has been a member under this id.
         #[n(2)]
         is_returning: Option<bool>,
+        /// See [`Config::generation`](crate::Config::generation).
+        #[n(3)]
+        generation: Option<u64>,
     },
     #[n(4)]
     AddMember(#[n(0)] Member),
@@ -259,9 +273,6 @@ pub(crate) enum Response {
     },
     #[n(16)]
     Ability(#[n(0)] Ability),
-    /// Answers a ping in place of `Done` while the follower's own calls to the leader fail.
-    #[n(17)]
-    CannotCallBack,
     #[n(18)]
     StandingTicket(#[n(0)] StandingTicket),
 }
@@ -366,6 +377,7 @@ mod tests {
             has_leader: true,
             has_recorded: None,
             lost_disks: None,
+            generation: None,
         };
         let software = Software { version: "1".into(), feature_level: 1, client_port: None };
         let actual = [

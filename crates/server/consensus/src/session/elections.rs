@@ -23,7 +23,7 @@ use super::following::Stall;
 use super::{Session, recovery};
 use crate::Role;
 use crate::node::{Node, Route};
-use crate::peer::{Lane, RaftRequest, Request, Response};
+use crate::peer::{Lane, RaftRequest, Request};
 use crate::types::{LogId, ReplicaId, Types, Vote, is_quorum};
 
 /// The election timeout in ticks. A tick is `Config::election_timeout` divided by this number, and
@@ -49,6 +49,8 @@ pub(super) async fn watch_leadership(session: &Session, node: &Node) -> io::Resu
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let mut follower = Follower::new(node, tick);
     let mut leader: Option<Leader> = None;
+    let may_campaign =
+        || session.may_campaign() && !session.is_standing_aside.load(Ordering::Relaxed);
     loop {
         ticks.tick().await;
         let (running, vote, leads, contact) = session.metrics(|metrics| {
@@ -71,13 +73,13 @@ pub(super) async fn watch_leadership(session: &Session, node: &Node) -> io::Resu
             follower.silent_ticks = 0;
             Route::Here { term }
         } else {
-            if follower.tick(session, node, vote, contact) && session.may_campaign() {
+            if follower.tick(session, node, vote, contact) && may_campaign() {
                 session.raft.trigger().elect(true).await.map_err(io::Error::other)?;
             }
             follower.route(session, vote)
         };
-        let is_contender = (ELECTION_TIMEOUT..CONTENDER_TIME).contains(&follower.silent_ticks)
-            && session.may_campaign();
+        let is_contender =
+            (ELECTION_TIMEOUT..CONTENDER_TIME).contains(&follower.silent_ticks) && may_campaign();
         session.is_contender.store(is_contender, Ordering::Relaxed);
         if route.has_leader() && term > follower.last_term_with_leader {
             follower.last_term_with_leader = term;
@@ -179,7 +181,7 @@ struct Leader {
     term: u64,
     /// The number of ticks since this replica became leader.
     age: u64,
-    pings: FuturesUnordered<BoxFuture<'static, Option<(ReplicaId, Response)>>>,
+    pings: FuturesUnordered<BoxFuture<'static, Option<ReplicaId>>>,
     /// The value of `age` when each peer last answered.
     heard_at: BTreeMap<ReplicaId, u64>,
     apply_stall: Stall<Option<LogId>>,
@@ -199,11 +201,7 @@ impl Leader {
         });
         let (membership, me) = (stored.membership(), session.disk.id);
         while let Some(Some(pong)) = self.pings.next().now_or_never() {
-            if let Some((id, response)) = pong {
-                match response {
-                    Response::CannotCallBack => session.blocked_callers.lock().insert(id),
-                    _ => session.blocked_callers.lock().remove(&id),
-                };
+            if let Some(id) = pong {
                 self.heard_at.insert(id, self.age);
                 session.pongs.lock().insert(id, Instant::now());
             }
@@ -213,8 +211,7 @@ impl Leader {
                 let ping =
                     Request::Raft { to, request: RaftRequest::Ping { term: self.term, applied } };
                 let pong = node.peers.call(&member.address, Lane::Control, &ping);
-                self.pings
-                    .push(pong.map(move |pong| pong.ok().map(|response| (to, response))).boxed());
+                self.pings.push(pong.map(move |pong| pong.ok().map(|_| to)).boxed());
                 // The first ping may have to connect.
                 self.heard_at.entry(to).or_insert(self.age + u64::from(ELECTION_TIMEOUT));
             }

@@ -1,5 +1,5 @@
 //! What a follower finds out about itself although it hears its leader: that it cannot call the
-//! leader, or that it applies nothing any more.
+//! leader, or that it stores or applies nothing any more.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -23,7 +23,7 @@ const PINGS_WHILE_STUCK_MAX: u32 = 125;
 pub(super) struct Following {
     /// A term, and how many calls to its leader have failed in a row.
     failed_calls: (u64, u32),
-    apply_stall: Stall<Option<LogId>>,
+    stall: Stall<Option<LogId>>,
 }
 
 /// Counts the observations in a row at which work was waiting and its position had not moved.
@@ -74,15 +74,21 @@ impl Session {
         self.failed_calls(term) >= FAILED_CALLS_MAX
     }
 
-    pub(super) fn compare_progress(&self, applied_by_leader: Option<LogId>) {
-        let applied = self.disk.progress.applied();
-        self.following.lock().apply_stall.observe(applied, applied < applied_by_leader);
+    /// The last entry that is both stored and applied. Entries can be applied from memory while the log's
+    /// disk hangs.
+    fn progress(&self) -> Option<LogId> {
+        self.disk.progress.applied().min(self.disk.log.written_floor().log)
     }
 
-    /// Whether this replica has long applied nothing, although its leader has.
+    pub(super) fn compare_progress(&self, applied_by_leader: Option<LogId>) {
+        let progress = self.progress();
+        self.following.lock().stall.observe(progress, progress < applied_by_leader);
+    }
+
+    /// Whether this replica has long made no progress, although its leader has.
     pub(super) fn is_stuck(&self) -> bool {
-        let applied = self.disk.progress.applied();
-        let stall = &self.following.lock().apply_stall;
-        stall.count > PINGS_WHILE_STUCK_MAX && stall.position == applied
+        let progress = self.progress();
+        let stall = &self.following.lock().stall;
+        stall.count > PINGS_WHILE_STUCK_MAX && stall.position == progress
     }
 }

@@ -6,19 +6,22 @@
 
 use std::cmp::Reverse;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
+use openraft::raft::TransferLeaderRequest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Session;
 use crate::Error;
 use crate::duties::Ability;
 use crate::node::{Node, Route};
-use crate::peer::{Fitness, Lane, Request, Response};
-use crate::types::{LogId, ReplicaId, is_quorum};
+use crate::peer::{Fitness, Lane, RaftRequest, Request, Response};
+use crate::types::{LogId, ReplicaId};
 
 /// How often a leader that is not the best choice looks for an heir.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -99,7 +102,7 @@ pub(super) async fn make_way_for_better_leaders(session: &Session, node: &Node) 
     }
 }
 
-/// Hands over if no majority can call this leader, or if another replica can do more of its work.
+/// Hands over if another replica can do more of a leader's work.
 pub(super) async fn make_way_when_unfit(session: &Session, node: &Node) -> Infallible {
     let mut searches = 0;
     loop {
@@ -110,7 +113,9 @@ pub(super) async fn make_way_when_unfit(session: &Session, node: &Node) -> Infal
         let is_due = node.hand_over_attempts.lock().is_due(UNFIT_RETRY_PAUSE_MAX);
         if let Some((heir, reason)) = found.filter(|_| searches >= UNFIT_SEARCHES_MIN && is_due) {
             searches = 0;
-            session.make_way_for(node, heir, reason).await;
+            let hand_over = session.make_way_for(node, heir, reason);
+            join(hand_over, session.leave_stuck_entries_behind(node, heir, committed)).await;
+            session.is_standing_aside.store(false, Ordering::Relaxed);
         }
     }
 }
@@ -125,24 +130,39 @@ impl Session {
         if !self.raft.is_leader() || self.disk.other_voters().is_empty() {
             return None;
         }
-        let (needed, reason) = if self.is_unreachable() {
-            (Ability::CannotStore, "no majority can call this one")
-        } else {
-            match node.test_ability(true).await {
-                Ability::ThreadsHang => (Ability::CannotStore, "this one's threads hang"),
-                Ability::CannotStore => (Ability::Full, "this one cannot use the blob store"),
-                Ability::Full => return None,
-            }
+        let (needed, reason) = match node.test_ability(true).await {
+            Ability::Disconnected => (
+                Ability::CannotStore,
+                "no majority can call this one, or large packets are lost; check firewalls and MTUs",
+            ),
+            Ability::ThreadsHang => (Ability::CannotStore, "this one's threads hang"),
+            Ability::CannotStore => (Ability::Full, "this one cannot use the blob store"),
+            Ability::Full => return None,
         };
         Some((self.find_heir(node, committed, |_, _| true, Some(needed)).await?, reason))
     }
 
-    /// Whether no majority can call this leader, while the others could elect one without its vote.
-    fn is_unreachable(&self) -> bool {
-        let (membership, me) = (self.disk.membership(), self.disk.id);
-        let can_call = |id| self.is_alive(id) && !self.blocked_callers.lock().contains(&id);
-        !is_quorum(&membership, |id| id == me || can_call(id))
-            && is_quorum(&membership, |id| id != me && self.is_alive(id))
+    /// An heir waits for the leader's whole log, which may never come if nothing was committed after
+    /// `committed`. It is then invited to campaign without the rest.
+    async fn leave_stuck_entries_behind(
+        &self,
+        node: &Node,
+        heir: ReplicaId,
+        committed: Option<LogId>,
+    ) {
+        let (vote, is_stuck) = self.metrics(|metrics| {
+            (metrics.vote, metrics.state.is_leader() && metrics.local_committed == committed)
+        });
+        if is_stuck && self.disk.last_log_id() > committed {
+            // With the longest log, this replica would win again.
+            self.is_standing_aside.store(true, Ordering::Relaxed);
+            let invite = |(to, address): (ReplicaId, String)| {
+                let request =
+                    RaftRequest::TransferLeader(TransferLeaderRequest::new(vote, heir, committed));
+                node.peers.call(&address, Lane::Control, &Request::Raft { to, request })
+            };
+            join_all(self.disk.other_voters().into_iter().map(invite)).await;
+        }
     }
 
     /// The first voter to answer that `suits`, has stored and applied `committed`, and has the `needed`
@@ -166,7 +186,7 @@ impl Session {
             let ability = match ask(Request::Ability).await {
                 // Release 0.2.0 cannot tell.
                 Ok(Response::Ability(Ability::Full)) | Err(Error::Refused(_)) => return Some(id),
-                Ok(Response::Ability(ability)) => ability,
+                Ok(Response::Ability(ability)) if ability > Ability::Disconnected => ability,
                 _ => return None,
             };
             let needed = match needed {
@@ -205,7 +225,11 @@ impl Session {
         let attempts = &node.hand_over_attempts;
         let count = attempts.lock().count.saturating_add(1);
         *attempts.lock() = HandOverAttempts { count, last_at: Some(Instant::now()) };
-        match self.hand_over_to(node, heir).await {
+        let outcome = self.hand_over_to(node, heir).await.and_then(|()| {
+            let has_won = self.metrics(|metrics| metrics.vote.leader_id.voted_for) == heir;
+            has_won.then_some(()).ok_or_else(|| Error::unavailable("another replica took over"))
+        });
+        match outcome {
             Ok(()) => *attempts.lock() = HandOverAttempts::default(),
             Err(cause) => {
                 tracing::warn!(heir, %cause, "cannot hand over the lead");

@@ -29,8 +29,9 @@ impl Session {
                 node.held_standing_tickets.lock().clear();
                 Ok(Response::Position(marker))
             }
-            LeaderRequest::Join { id, member, is_returning } => {
-                self.join(id, member, is_returning == Some(true)).await
+            LeaderRequest::Join { id, member, is_returning, generation } => {
+                self.join(node, id, member, is_returning == Some(true), generation.unwrap_or(0))
+                    .await
             }
             LeaderRequest::AddMember(member) => {
                 self.add_member(node.new_replica_id(), member).await

@@ -8,11 +8,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use openraft::ChangeMembers;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Session;
 use crate::node::Node;
-use crate::peer::{LeaderRequest, Response};
+use crate::peer::{Lane, LeaderRequest, Request, Response, unexpected};
 use crate::route::ask_leader;
 use crate::types::{Membership, ReplicaId, is_voter};
 use crate::{Error, Member};
@@ -20,6 +20,9 @@ use crate::{Error, Member};
 /// A learner this close to the leader's end becomes a voter.
 const PROMOTION_LAG_MAX: u64 = 4096;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long after a marker's commit the voters that a change relies on may take to store it.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(1500);
+const STRAGGLER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 type Change = ChangeMembers<ReplicaId, Member>;
 
@@ -41,14 +44,17 @@ pub(super) async fn finish_changes(session: &Session, node: &Node) -> Infallible
 impl Session {
     pub(super) fn join_request(&self, node: &Node) -> LeaderRequest {
         let is_returning = self.disk.progress.applied().map(|_| true);
-        LeaderRequest::Join { id: self.disk.id, member: node.config.me.clone(), is_returning }
+        let (member, generation) = (node.config.me.clone(), Some(node.config.generation));
+        LeaderRequest::Join { id: self.disk.id, member, is_returning, generation }
     }
 
     pub(super) async fn join(
         &self,
+        node: &Node,
         id: ReplicaId,
         member: Member,
         is_returning: bool,
+        generation: u64,
     ) -> Result<Response, Error> {
         let _turn = self.membership_change.lock().await;
         let membership = self.settled_membership().await?;
@@ -56,8 +62,8 @@ impl Session {
         if rivals.is_empty() {
             return Err(Error::Refused(format!("{:?} to be added as a member", member.name)));
         }
-        if is_returning && membership.get_node(&id) != Some(&member) {
-            self.expect_no_running_rival(&membership, &member).await?;
+        if membership.get_node(&id) != Some(&member) {
+            self.expect_no_running_successor(node, &member, generation, is_returning).await?;
         }
         rivals.remove(&id);
         let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
@@ -80,28 +86,71 @@ impl Session {
             }
             let mut voters = &voters - &rivals;
             voters.insert(id);
+            // The successor may have been down when this learner was admitted.
+            self.expect_no_running_successor(node, &member, generation, false).await?;
+            if !self.could_commit(&voters).await? {
+                return Ok(Response::StillLearning);
+            }
             self.change(Change::ReplaceAllVoters(voters)).await?;
         }
         Ok(Response::Done)
     }
 
     /// A machine that was replaced may boot again, and must not oust its successor. Its id cannot be
-    /// banned, because a member's disk may be rolled back to an earlier id.
-    async fn expect_no_running_rival(
+    /// banned, because a member's disk may be rolled back to an earlier id. Where the generations do not
+    /// tell which machine is the successor, one that `is_returning` with a state gives way.
+    async fn expect_no_running_successor(
         &self,
-        membership: &Membership,
+        node: &Node,
         member: &Member,
+        generation: u64,
+        is_returning: bool,
     ) -> Result<(), Error> {
+        let membership = self.disk.membership();
         let is_rival = |it: &Member| it.name == member.name && it.address != member.address;
-        let rivals = Vec::from_iter(membership.nodes().filter(|(_, it)| is_rival(it)));
-        let running = || rivals.iter().find(|(id, _)| **id == self.disk.id || self.is_alive(**id));
-        if !rivals.is_empty() && running().is_none() {
-            // A leader that has only just begun has not heard from anyone yet.
-            sleep(CHECK_INTERVAL).await;
+        for (&id, Member { name, address }) in membership.nodes().filter(|(_, it)| is_rival(it)) {
+            if id != self.disk.id && is_returning && !self.is_alive(id) {
+                // A leader that has only just begun has not heard from anyone yet.
+                sleep(CHECK_INTERVAL).await;
+            }
+            let theirs = if id == self.disk.id {
+                Some(node.config.generation)
+            } else if self.is_alive(id) {
+                match node.peers.call(address, Lane::Control, &Request::Report).await? {
+                    Response::Report(report) => report.generation,
+                    _ => return Err(unexpected()),
+                }
+            } else {
+                continue;
+            };
+            let theirs = theirs.unwrap_or(generation);
+            if theirs > generation || theirs == generation && is_returning {
+                let awaited = format!("the replica at {address} to stop, which is {name:?} now");
+                return Err(Error::Refused(awaited));
+            }
         }
-        running().map_or(Ok(()), |(_, Member { name, address })| {
-            Err(Error::Refused(format!("the replica at {address} to stop, which is {name:?} now")))
-        })
+        Ok(())
+    }
+
+    /// Whether a majority of `voters` stores a new entry. A change to voters that cannot do so would stop
+    /// the log, and could not be taken back. Answers to pings do not show it, because they touch no disk.
+    async fn could_commit(&self, voters: &BTreeSet<ReplicaId>) -> Result<bool, Error> {
+        let marker = self.write_marker().await?;
+        let has_stored = |id: &&ReplicaId| match **id == self.disk.id {
+            true => self.disk.log.written_floor().log >= Some(marker),
+            false => self.matched_count(**id) > Some(marker.index),
+        };
+        let deadline = Instant::now() + STRAGGLER_WAIT;
+        while voters.iter().filter(has_stored).count() * 2 <= voters.len() {
+            if !self.raft.is_leader() {
+                return Err(Error::unavailable("this replica has stopped leading"));
+            }
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            sleep(STRAGGLER_POLL_INTERVAL).await;
+        }
+        Ok(true)
     }
 
     /// The new member starts as a learner that does not exist. A replica of that name replaces it.
@@ -126,12 +175,10 @@ impl Session {
         }
         let voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
         let staying = &voters - &leaving;
-        // A leader that has only just begun has not heard from anyone yet.
-        sleep(CHECK_INTERVAL).await;
-        let alive = staying.iter().filter(|id| **id == self.disk.id || self.is_alive(**id)).count();
-        if alive * 2 <= staying.len() {
+        if !self.could_commit(&staying).await? {
             return Err(Error::Refused(format!(
-                "without {name:?} no majority of the voters would be up; bring the others back first"
+                "without {name:?} no majority of the voters would be up and storing the log; bring the \
+                 others back first, check their disks, and let them catch up"
             )));
         }
         let learners = &leaving - &voters;

@@ -13,7 +13,7 @@ mod recording;
 mod recovery;
 pub(crate) mod snapshot;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -52,8 +52,8 @@ pub(crate) struct Session {
     is_contender: AtomicBool,
     /// When each peer last answered this replica's ping.
     pongs: Mutex<BTreeMap<ReplicaId, Instant>>,
-    /// The peers whose last answer to a ping said that they cannot call this replica.
-    blocked_callers: Mutex<BTreeSet<ReplicaId>>,
+    /// Set while this replica must not campaign against its heir.
+    is_standing_aside: AtomicBool,
     following: Mutex<following::Following>,
     /// Held while the membership is changed.
     membership_change: tokio::sync::Mutex<()>,
@@ -94,7 +94,7 @@ impl Session {
             pings: AtomicU64::new(0),
             is_contender: AtomicBool::new(false),
             pongs: Mutex::default(),
-            blocked_callers: Mutex::default(),
+            is_standing_aside: AtomicBool::new(false),
             following: Mutex::default(),
             membership_change: tokio::sync::Mutex::default(),
             recorded: Mutex::default(),
@@ -179,9 +179,7 @@ impl Session {
                 }
                 self.pings.fetch_add(1, Ordering::Relaxed);
                 self.compare_progress(applied);
-                // A leader of release 0.2.0 would take the newer answer for silence.
-                let is_blocked = applied.is_some() && self.cannot_call_leader_of(term);
-                Ok(if is_blocked { Response::CannotCallBack } else { Response::Done })
+                Ok(Response::Done)
             }
             RaftRequest::DigestAt(log_id) => {
                 Ok(Response::Digest(self.disk.progress.digest_at(log_id)))

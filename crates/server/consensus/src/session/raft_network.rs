@@ -147,7 +147,9 @@ impl RaftNetworkV2<Types> for PeerClient {
             biased;
             closed = cancel => Err(closed.into()),
             sent = snapshot::send(&self.node, &self.address, self.to, vote) => {
-                Ok(SnapshotResponse::new(sent.map_err(unreachable)?))
+                let vote = sent.map_err(unreachable)?;
+                standing::before_counting(&self.node, self.to).await;
+                Ok(SnapshotResponse::new(vote))
             }
         }
     }

@@ -75,6 +75,7 @@ impl Cluster {
                 survivor: None,
                 client_ports: Default::default(),
                 lost_disks: Vec::new(),
+                generation: None,
                 git_gateways: Vec::new(),
                 caching_nodes: Vec::new(),
                 name: name.clone(),

@@ -15,8 +15,9 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
     let witness = StoreWitness::new(replica.store.clone(), replica.key.trunk());
-    let (peers, store_problem) =
-        tokio::join!(replica.log.running_peers(), problem_of(witness.probe()));
+    let write = timeout(STORE_TIMEOUT, replica.log.probe_log());
+    let (peers, store_problem, write) =
+        tokio::join!(replica.log.running_peers(), problem_of(witness.probe()), write);
     let position = replica.log.disk_position().map_err(log_error)?;
     let position = position.map(|DiskPosition { generation, last_entry }| {
         (generation as u64, last_entry.term, last_entry.index)
@@ -31,6 +32,7 @@ pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
         members: replica.log.members().into_iter().map(member_disk).collect(),
         running_peers: peers.into_iter().map(|peer| (peer.name, peer.address)).collect(),
         store_problem,
+        is_hanging: write.is_err().then_some(true),
     };
     Ok(DiskInfo { has_leader: replica.knows_leader(), position, details: Some(details) })
 }

@@ -73,7 +73,7 @@ use trunkline_store::BlobStore;
 use self::leading::whenever_leading;
 pub(crate) use self::objects::will_be_stored;
 pub(crate) use self::uploads::stage_overflow;
-use crate::duties::LeaderDuties;
+use crate::duties::{FailingPuts, LeaderDuties};
 use crate::state::{LiveState, State, refusal_error};
 use crate::{Limits, feature_level, garbage, maintenance, seals, write_behind};
 
@@ -143,6 +143,7 @@ pub struct ReplicaInner {
     pub(crate) state: State,
     pub(crate) derived: Derived,
     pub(crate) store: BlobStore,
+    pub(crate) failing_puts: FailingPuts,
     /// The uncompressed sizes of blobs that were recently found in the blob store.
     stored_blobs: Cache<waivers::StoreKey, u32>,
     /// The blobs that this replica has recently staged, or has found in staging.
@@ -188,6 +189,7 @@ impl Replica {
             state.clone(),
             replica.store.clone(),
             held_bytes_max,
+            replica.failing_puts.clone(),
         ));
         for worker in replica.derived.workers() {
             let peers = tree_peers::OtherReplicas {
@@ -242,6 +244,7 @@ impl Replica {
         revocation_lease.renew(tokio::time::Instant::now());
         Replica(Arc::new(ReplicaInner {
             name,
+            failing_puts: FailingPuts::default(),
             git_gateways,
             member_urls,
             limits,

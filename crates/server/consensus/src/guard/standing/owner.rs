@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, select_ok, try_join_all};
+use futures::future::{join_all, select_ok, try_join, try_join_all};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -18,8 +18,9 @@ use crate::types::{ReplicaId, has_sole_voter, is_quorum, is_voter};
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The witness keeps each ticket for good. So a ticket is issued only after this many roll calls, and
-/// the number doubles after each ticket that did not last.
+/// the number doubles after each ticket that did not last. It falls again while no ticket is needed.
 const ROLL_CALLS_MIN: u32 = 3;
 const ROLL_CALLS_MAX: u32 = 200;
 /// A ticket that was renewed this often has lasted.
@@ -65,15 +66,18 @@ pub(crate) async fn keep_ticket(node: Arc<Node>) {
         sleep(CHECK_INTERVAL).await;
         let pledge = call_the_roll(&node).await;
         roll_calls = if pledge.is_some() { roll_calls + 1 } else { 0 };
+        if pledge.is_none() {
+            roll_calls_needed = ROLL_CALLS_MIN.max(roll_calls_needed - 1);
+        }
         let Some(pledge) = pledge.filter(|_| roll_calls >= roll_calls_needed) else { continue };
-        let trial = node.witness.is_standing_ticket_valid(pledge.number, pledge.epoch.term);
-        if !matches!(timeout(RENEWAL_TIMEOUT, trial).await, Ok(Ok(_))) {
+        if !add_to_witness(&node, &pledge).await {
             continue;
         }
         let mut renewals = 0;
         let life = async {
             timeout(ATTEMPT_TIMEOUT, issue(&node, &pledge)).await??;
-            keep_renewing(&node, &pledge, &mut renewals).await
+            let renewing = keep_renewing(&node, &pledge, &mut renewals);
+            try_join(renewing, keep_testing_writes(&node, &pledge)).await
         };
         let outcome = pledge.must_end.run_until_cancelled(life).await;
         tracing::debug!(?outcome, "withdrawing the standing ticket");
@@ -112,9 +116,34 @@ async fn call_the_roll(node: &Node) -> Option<Pledge> {
     })
 }
 
+/// Returns whether the witness has taken the ticket. It is offered only to a witness that works.
+async fn add_to_witness(node: &Node, pledge: &Pledge) -> bool {
+    let trial = node.witness.is_standing_ticket_valid(pledge.number, pledge.epoch.term);
+    matches!(timeout(RENEWAL_TIMEOUT, trial).await, Ok(Ok(_)))
+        && could_withdraw(node, pledge).await
+        && matches!(
+            timeout(ATTEMPT_TIMEOUT, node.witness.add_ticket(pledge.number)).await,
+            Ok(Ok(()))
+        )
+}
+
+/// Withdraws a ticket that does not exist. The owner's id serves as its number, so each test reuses one name.
+async fn could_withdraw(node: &Node, pledge: &Pledge) -> bool {
+    matches!(timeout(WRITE_TIMEOUT, node.witness.withdraw_ticket(pledge.owner)).await, Ok(Ok(())))
+}
+
+/// Fails once the witness takes no writes. The loss of the holders would then leave the pledge in force.
+async fn keep_testing_writes(node: &Node, pledge: &Pledge) -> io::Result<()> {
+    let mut failures = 0;
+    while failures < FAILED_RENEWALS_MAX {
+        sleep(CHECK_INTERVAL).await;
+        failures = if could_withdraw(node, pledge).await { 0 } else { failures + 1 };
+    }
+    Err(io::Error::other("the blob store takes no writes"))
+}
+
 async fn issue(node: &Node, pledge: &Pledge) -> io::Result<()> {
     let Pledge { owner, number, epoch, holders, .. } = pledge.clone();
-    node.witness.add_ticket(number).await?;
     node.standing_ticket.send_replace(Some(pledge.clone()));
     // Read only now, so that the floor covers every promise that the pledge came too late for.
     let (floor, is_leader) = {
