@@ -13,7 +13,9 @@ console.info = console.error;
 
 const has = (quirk) => existsSync(`quirks/${quirk}`);
 const hasOnce = (quirk) => has(quirk) && (rmSync(`quirks/${quirk}`), true);
-const newKey = (...kind) => generateKeyPairSync(...kind).privateKey.export({ format: "jwk" });
+// Exporting a new key in a step of its own can deadlock Node, if garbage is collected at that moment.
+const asJwk = { publicKeyEncoding: { format: "jwk" }, privateKeyEncoding: { format: "jwk" } };
+const newKey = (kind, options) => generateKeyPairSync(kind, { ...options, ...asJwk }).privateKey;
 const forPeople = {
   application_type: "native",
   grant_types: ["authorization_code", "refresh_token"],
