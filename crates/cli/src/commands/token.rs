@@ -154,7 +154,11 @@ pub async fn run(context: &Context, args: Args) -> Result {
             let answer = json!({"name": name, "subject": subject});
             let text = format!("The person with the subject {subject:?} now signs in as {name:?}.");
             let retry_id = Some(trunkline_protocol::new_retry_id());
-            client.admin(AdminRequest::BindName { name, subject, retry_id }).await?;
+            let reply = client.admin(AdminRequest::BindName { name, subject, retry_id }).await?;
+            // A binding that takes a name away revokes that name's tokens.
+            if matches!(reply, AdminReply::UninformedNodes { .. }) {
+                wait_for_nodes(context, &client, reply, false).await;
+            }
             context.ui.result(&answer, text)
         }
         Action::Print => {

@@ -103,3 +103,23 @@ fn a_deadline_from_a_clock_that_was_ahead_does_not_outlast_its_correction() {
     cluster.restart();
     assert_eq!(team.ejection("fix")["cause"], "deadline");
 }
+
+#[test]
+fn a_clock_that_was_behind_for_a_moment_does_not_shorten_a_run() {
+    if !needs::programs(&["cc"]) {
+        return;
+    }
+    let cluster = with_clocks("--replicas 1 --caches 1 --git-gateways 0");
+    let team = crate::queue::Team::start(&cluster, &[("POLICY", &crate::queue::policy(""))]);
+    team.prepare("fix", &[("a", "")]);
+    team.land_outside(&[("other", "")]);
+    team.enqueue(&["fix"]);
+    team.candidate("fix");
+    let deadline = || team.ada.draft("fix")["queue"]["deadline"].take();
+    let first = deadline();
+    for offset_s in [-7200, 0] {
+        set_clock(&cluster, cluster.node("replica-1").pid.unwrap().into(), offset_s);
+        team.endorse("fix", "d1");
+        wait_until("the deadline follows the clock", || (deadline() == first) == (offset_s == 0));
+    }
+}

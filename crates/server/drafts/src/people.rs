@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use trunkline_model::Vote;
+use trunkline_model::{Actor, Review, Vote};
 use trunkline_policy::{NameOrigin, People, Person};
 use trunkline_protocol::Result;
-use trunkline_state::{DraftRecord, NameHistory, Tables, disk_error};
+use trunkline_state::{DraftRecord, NameHistory, Tables, disk_error, name_of_person};
 
 use crate::records::read_existing_version;
 
@@ -13,19 +13,60 @@ pub(crate) fn read_people(tables: &dyn Tables, record: &DraftRecord) -> Result<P
     let approvals = record.reviews.iter().filter(|review| review.vote == Vote::Approve);
     let mut people = People::default();
     for name in approvals.flat_map(|review| review.actor.names()).chain(&record.authors) {
-        let Some(history) = NameHistory::read(tables, name).map_err(disk_error)? else { continue };
+        let Some(history) = NameHistory::read(tables, name).map_err(disk_error)? else {
+            if NameHistory::may_be_lost(tables, name).map_err(disk_error)? {
+                people.by_name.insert(
+                    name.clone(),
+                    Person { origin: NameOrigin::Lost, accounts: Vec::new() },
+                );
+            }
+            continue;
+        };
         let origin = match history.is_self_chosen(tables).map_err(disk_error)? {
             true => NameOrigin::SelfChosen,
             false => NameOrigin::Assigned,
         };
         people.by_name.insert(name.clone(), Person { origin, accounts: history.into_accounts() });
     }
-    // An agent's person is an author too, and agents matter only beside a self-chosen name.
+    // An agent's person is an author too, and agents matter only beside a self-chosen or a lost name.
     let mut origins = people.by_name.values().map(|person| person.origin);
-    if record.authors.len() > 1 && origins.any(|origin| origin == NameOrigin::SelfChosen) {
+    if record.authors.len() > 1 && origins.any(|origin| origin != NameOrigin::Assigned) {
         people.agents = agents(tables, record)?;
     }
     Ok(people)
+}
+
+/// Lets the block of a renamed person hold under their present name too, until they vote under that name.
+pub(crate) fn follow_renamed_blockers(
+    tables: &dyn Tables,
+    reviews: &mut Vec<Review>,
+) -> Result<()> {
+    // The votes are in the order in which they came.
+    for at in (0..reviews.len()).rev() {
+        let Review { actor, vote: vote @ Vote::Block, version } = &reviews[at] else { continue };
+        let (former, vote, version) = (actor.name.clone(), *vote, *version);
+        let history = NameHistory::read(tables, &former).map_err(disk_error)?.unwrap_or_default();
+        let mut present = BTreeSet::new();
+        for account in history.into_accounts() {
+            present.extend(name_of_person(tables, &account).map_err(disk_error)?);
+        }
+        if present.is_empty() {
+            continue;
+        }
+        present.retain(|name| {
+            reviews[at + 1..].iter().all(|later| later.actor.name != *name || later.vote == vote)
+        });
+        if present.is_empty() {
+            reviews.remove(at);
+        }
+        let blocks = present.into_iter().filter(|name| *name != former);
+        reviews.extend(blocks.map(|name| Review {
+            actor: Actor { name, acts_for: None },
+            vote,
+            version,
+        }));
+    }
+    Ok(())
 }
 
 fn agents(tables: &dyn Tables, record: &DraftRecord) -> Result<BTreeSet<String>> {

@@ -30,6 +30,7 @@ use trunkline_state::{
 
 use crate::conditions::validate_conditions;
 use crate::contents::read_blobs;
+use crate::people::follow_renamed_blockers;
 use crate::policy_mistakes;
 use crate::queue::terms::Terms;
 use crate::reviewed::{ReviewedVersion, touched_file};
@@ -352,6 +353,9 @@ impl PolicyGate {
                 drafts.extend(DraftRecord::read(live, id).map_err(disk_error)?.map(|it| (at, it)));
             }
         }
+        drafts
+            .values_mut()
+            .try_for_each(|draft| follow_renamed_blockers(live, &mut draft.reviews))?;
         Ok(drafts)
     }
 

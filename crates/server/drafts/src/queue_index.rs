@@ -8,6 +8,7 @@ use trunkline_protocol::Result;
 use trunkline_state::{StateInfo, Tables, disk_error, read_draft_event};
 
 use crate::line::{EntryChange, Line};
+use crate::queue::clock::FutureStarts;
 
 /// A line that is further behind than this, and than its own length, is quicker to read anew.
 const EVENTS_BEHIND_MAX: u64 = 4096;
@@ -15,7 +16,10 @@ const EVENTS_BEHIND_MAX: u64 = 4096;
 /// A replica's line for answering requests. Each request brings it up to date, so it costs nothing
 /// while nobody asks.
 #[derive(Default)]
-pub struct QueueIndex(Mutex<Option<FollowedLine>>);
+pub struct QueueIndex {
+    line: Mutex<Option<FollowedLine>>,
+    pub(crate) future_starts: FutureStarts,
+}
 
 struct FollowedLine {
     line: Line,
@@ -32,7 +36,7 @@ impl QueueIndex {
         open_count: u64,
         look: impl FnOnce(&Line) -> T,
     ) -> Result<T> {
-        let mut slot = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut slot = self.line.lock().unwrap_or_else(PoisonError::into_inner);
         let last_event = StateInfo::read(live).map_err(disk_error)?.last_draft_event();
         let is_near = |known: &FollowedLine| {
             let behind_max = EVENTS_BEHIND_MAX.max(known.line.entries().len() as u64);

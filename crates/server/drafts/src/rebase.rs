@@ -98,6 +98,7 @@ async fn try_rebase(
     let authors = merged_authors(&drafts, &lists, &amended);
     host.validate_stack(&stack, &context.caller().grant)?;
     read_edits(host, context, base, &stack, &objects).await?;
+    crate::refused_content::refuse(host, context, &stack, &objects).await?;
     let tombstone_count = host.info().tombstone_count();
     let week = host.stage(context, &stack, objects).await?;
 

@@ -111,6 +111,17 @@ pub(crate) async fn find(
     .await
 }
 
+/// Fails if the policies refuse one of the files that are about to be staged.
+pub(crate) async fn refuse(
+    host: &dyn Host,
+    context: &RequestContext,
+    stack: &[NewChangeset],
+    inline: &[PackedObject],
+) -> Result<()> {
+    let found = find(host, context, host.policies().1, stack, inline).await?;
+    found.map_or(Ok(()), |need| Err(Suspect::refusal(need)))
+}
+
 struct Search<'a> {
     host: &'a dyn Host,
     context: &'a RequestContext,

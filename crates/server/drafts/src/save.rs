@@ -121,8 +121,7 @@ pub async fn save(
     };
     let stack = host.compute(budget, check).await?;
     read_edits(host, context, base, &stack, &objects).await?;
-    let refused = refused_content::find(host, context, host.policies().1, &stack, &objects).await?;
-    refused.map_or(Ok(()), |need| Err(trunkline_policy::Suspect::refusal(need)))?;
+    refused_content::refuse(host, context, &stack, &objects).await?;
     let tombstone_count = host.info().tombstone_count();
     let week = host.stage(context, &stack, objects).await?;
     if let Err(refusal) = keep_versions(host, context, beneath.versions, week).await {

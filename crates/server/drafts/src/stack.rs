@@ -18,7 +18,7 @@ use trunkline_state::{
 
 use crate::evidence::{approvable_files, drop_lapsed_results, merged_edits};
 use crate::lineage::is_clean_rebase;
-use crate::people::read_people;
+use crate::people::{follow_renamed_blockers, read_people};
 use crate::records::{
     ancestry, has_lost_contents, read_changes, read_existing_version, read_record, state_of,
 };
@@ -47,6 +47,7 @@ impl LoadedVersion {
         version: DraftVersion,
     ) -> Result<Self> {
         record.void_by_name(live).map_err(disk_error)?;
+        follow_renamed_blockers(live, &mut record.reviews)?;
         let people = read_people(live, &record)?;
         let changes = read_changes(live, budget, &version)?;
         let mut files = approvable_files(live, budget, &record, &version, &changes)?;

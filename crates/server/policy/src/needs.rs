@@ -61,12 +61,10 @@ impl DraftReview<'_> {
         let others = approvers.clone().map(|actor| actor.person().to_owned());
         let others = Vec::from_iter(self.authors.iter().cloned().chain(others));
         approvers.find_map(|actor| {
-            Some(format!(
-                "; {} and {} may be one person, until an administrator binds either name to its \
-                 holder's account with `trunkline token bind`",
-                actor.person(),
-                self.people.possible_alias(actor, &others)?
-            ))
+            let names @ [one, other] =
+                [actor.person(), self.people.possible_alias(actor, &others)?];
+            let remedy = self.people.remedy(names);
+            Some(format!("; {one} and {other} may be one person, until an administrator {remedy}"))
         })
     }
 }

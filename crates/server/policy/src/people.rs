@@ -18,6 +18,8 @@ pub enum NameOrigin {
     SelfChosen,
     /// An administrator has bound it to an account, or a trust rule gives it to a workload.
     Assigned,
+    /// A restore has lost that, so it may be an earlier name of anybody.
+    Lost,
 }
 
 /// What the cluster knows of the holder of a name.
@@ -55,12 +57,27 @@ impl People {
         reviewer: &Actor,
         authors: &'a [String],
     ) -> Option<&'a String> {
-        let doubtful = match self.origin(reviewer.person()) {
-            NameOrigin::Token => NameOrigin::SelfChosen,
-            NameOrigin::SelfChosen => NameOrigin::Token,
-            NameOrigin::Assigned => return None,
+        use NameOrigin::{Lost, SelfChosen, Token};
+        let is_doubtful = |name: &str| {
+            let origins = (self.origin(reviewer.person()), self.origin(name));
+            name != reviewer.person()
+                && matches!(
+                    origins,
+                    (Token, SelfChosen) | (SelfChosen, Token) | (Lost, _) | (_, Lost)
+                )
         };
-        authors.iter().find(|name| !self.agents.contains(*name) && self.origin(name) == doubtful)
+        authors.iter().find(|name| !self.agents.contains(*name) && is_doubtful(name))
+    }
+
+    /// What an administrator must do before these two names count as two people.
+    pub(crate) fn remedy(&self, names: [&str; 2]) -> String {
+        match names.into_iter().find(|name| self.origin(name) == NameOrigin::Lost) {
+            Some(lost) => format!(
+                "says who had the name {lost} before the restore, with `trunkline token bind` or \
+                 `trunkline token create`"
+            ),
+            None => "binds either name to its holder's account with `trunkline token bind`".into(),
+        }
     }
 
     /// How many different people are certainly among these.
@@ -72,6 +89,8 @@ impl People {
             }
         }
         let with = |origin| names.iter().filter(|name| self.origin(name) == origin).count();
-        with(NameOrigin::Assigned) + with(NameOrigin::Token).max(with(NameOrigin::SelfChosen))
+        let known =
+            with(NameOrigin::Assigned) + with(NameOrigin::Token).max(with(NameOrigin::SelfChosen));
+        known.max(with(NameOrigin::Lost).min(1))
     }
 }

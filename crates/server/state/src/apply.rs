@@ -176,8 +176,11 @@ fn execute(
             names::follow(state, &entry)?;
             audit::append(state, *entry);
         }
-        Command::HoldNames(used) => used.iter().try_for_each(|name| names::hold(state, name))?,
+        Command::HoldNames(used) => {
+            used.iter().try_for_each(|name| crate::name_history::add_restored(state, name))?
+        }
         Command::RecordWorkloadName(name) => crate::name_history::add_workload(state, &name)?,
+        Command::RecordProvider => names::record_provider(state),
         Command::RecordSignIn(record) => crate::sign_ins::record(state, *record)?,
         Command::TakeSerial(token) => return tokens::take_serial(state, &token),
         Command::Purge { token, time, purge } => return purges::purge(state, &token, time, *purge),

@@ -104,7 +104,7 @@ pub use limits::{BRANCH_WEIGHT_MAX, ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEE
 pub use memory::MemoryTables;
 pub use name_history::NameHistory;
 pub use names::{
-    is_name_free, is_name_of_person, name_last_given, name_of_person, names_of_people,
+    has_people, is_name_free, is_name_of_person, name_last_given, name_of_person, names_of_people,
 };
 pub use path_key::{PathKey, PathWalk};
 pub use policies::policies_in_force;

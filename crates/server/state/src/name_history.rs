@@ -32,7 +32,18 @@ fn self_named_key(account: &Identity) -> Vec<u8> {
     [&b"self-named/"[..], blake3::hash(&encode(account)).as_bytes()].concat()
 }
 
+/// The row exists from a restore until a token gets the name.
+fn lost_key(name: &str) -> Vec<u8> {
+    [&b"lost-history/"[..], blake3::hash(name.as_bytes()).as_bytes()].concat()
+}
+
 impl NameHistory {
+    /// Whether a name that has no history here may have had one in the cluster that this one was restored from.
+    /// That matters only where people sign in.
+    pub fn may_be_lost(tables: &dyn Tables, name: &str) -> io::Result<bool> {
+        Ok(tables.get(Table::Metadata, &lost_key(name))?.is_some() && names::has_people(tables)?)
+    }
+
     /// The result is `None` for a name that only tokens have had.
     pub fn read(tables: &dyn Tables, name: &str) -> io::Result<Option<Self>> {
         read(tables, Table::Metadata, &history_key(name))
@@ -55,7 +66,11 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
     if state.info.feature_level < AUTHORITY_FEATURE_LEVEL {
         return Ok(());
     }
-    if let AuditKind::NameBound { name, identity } = &entry.kind {
+    if let AuditKind::TokenCreated { name, .. } = &entry.kind {
+        if state.get(Table::Metadata, &lost_key(name))?.is_some() {
+            state.set(Table::Metadata, &lost_key(name), None);
+        }
+    } else if let AuditKind::NameBound { name, identity } = &entry.kind {
         let mut history = NameHistory::read(state, name)?.unwrap_or_default();
         history.last_holder = Some(identity.clone());
         state.put(Table::Metadata, &history_key(name), &history);
@@ -88,6 +103,15 @@ pub(crate) fn catch_up(state: &mut Transaction<'_>, level_before: u32) -> io::Re
 pub(crate) fn add_workload(state: &mut Transaction<'_>, name: &str) -> io::Result<()> {
     if NameHistory::read(state, name)?.is_none() {
         state.put(Table::Metadata, &history_key(name), &NameHistory::default());
+    }
+    names::hold(state, name)
+}
+
+/// Holds a name of a restored history. Unless the restored audit stream tells, nobody knows who had it.
+pub(crate) fn add_restored(state: &mut Transaction<'_>, name: &str) -> io::Result<()> {
+    // The cluster's folder signs the tokens of `admin` by itself.
+    if name != "admin" && names::is_name_free(state, name)? {
+        state.put(Table::Metadata, &lost_key(name), &true);
     }
     names::hold(state, name)
 }

@@ -16,6 +16,7 @@ use crate::transaction::Transaction;
 use crate::{KeyRange, Table, Tables};
 
 const PERSON_PREFIX: &[u8] = b"person/";
+const PROVIDER_KEY: &[u8] = b"has-provider";
 
 /// A person, or `None` if only an administrator can give out the name.
 #[derive(Encode, Decode)]
@@ -46,6 +47,20 @@ pub fn name_of_person(tables: &dyn Tables, identity: &Identity) -> io::Result<Op
 
 fn holder_of(tables: &dyn Tables, name: &str) -> io::Result<Option<Identity>> {
     Ok(read(tables, Table::Metadata, &name_key(name))?.and_then(|Holder(person)| person))
+}
+
+pub(crate) fn record_provider(state: &mut Transaction<'_>) {
+    state.put(Table::Metadata, PROVIDER_KEY, &true);
+}
+
+/// Whether people sign in to the cluster, or ever have.
+pub fn has_people(tables: &dyn Tables) -> io::Result<bool> {
+    Ok(tables.get(Table::Metadata, PROVIDER_KEY)?.is_some()
+        || tables
+            .scan(Table::Metadata, &KeyRange::prefix(PERSON_PREFIX))
+            .next()
+            .transpose()?
+            .is_some())
 }
 
 /// Every name that is bound to a person.

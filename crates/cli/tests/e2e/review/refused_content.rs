@@ -68,3 +68,18 @@ fn a_large_file_a_branch_and_a_git_push_are_searched_too() {
         .shell("cd large; truncate -s 9000010 dump; trunkline commit --amend; trunkline land")
         .ok();
 }
+
+#[test]
+fn the_server_saves_no_merge_that_matches_a_pattern() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let text = |first: &str, last: &str| format!("{first}\na\nb\nc\nd\n{last}\n");
+    cluster.land(
+        "Start",
+        &[("POLICY", "refuse_content = ['(?s)root.*password']"), ("conf", &text("1", "2"))],
+    );
+    ada.save("fix", &[("conf", &text("root", "2"))]);
+    cluster.land("Theirs", &[("conf", &text("1", "password"))]);
+    ada.act("fix", "rebase", serde_json::Value::Null).refused(409, "policy");
+    assert_eq!(ada.newest("fix"), "d1");
+}

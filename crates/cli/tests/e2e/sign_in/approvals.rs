@@ -86,3 +86,47 @@ fn each_binding_takes_effect_however_soon_it_repeats_an_earlier_one() {
     let events = cluster.audit_events("");
     assert_eq!(events.iter().filter(|event| event["kind"] == "name_bound").count(), 7);
 }
+
+#[test]
+fn a_name_whose_history_a_backup_lacks_counts_as_no_other_person_until_it_is_given_out_again() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+    let own = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
+    let other = Person::named(&cluster, "bot").save("other", &[("b", "b")]);
+    cluster.run("token bind king --subject 1").ok();
+    let king = signed_in(&cluster, "1", "ada");
+    king.vote("own", &own, "approve");
+    king.vote("other", &other, "approve");
+    let (reader, _) = cluster.created_token("--name backup --role read");
+    cluster.shell(&format!("TRUNKLINE_TOKEN={reader} trunkline backup safe")).ok();
+
+    let cluster = restore(cluster);
+    let admin = Person::admin(&cluster);
+    crate::harness::wait_until("the approval is in doubt", || admin.own_needs("own") != NONE);
+    cluster.run("token bind king --subject 1").ok();
+    let bot = Person::named(&cluster, "bot");
+    expect_text(
+        bot.submit("own").refused(409, "policy"),
+        "who had the name ada before the restore",
+    );
+    bot.submit("other").ok();
+}
+
+#[test]
+fn the_block_of_a_renamed_owner_holds_until_they_vote_under_their_new_name() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let (olga, ada) = (signed_in(&cluster, "1", "olga"), Person::named(&cluster, "ada"));
+    let list = |owner: &str| {
+        cluster.land(owner, &[("POLICY", &format!("owners = ['{owner}']\napprovals = 0"))])
+    };
+    list("olga");
+    let version = ada.save("fix", &[("a", "a")]);
+    olga.vote("fix", &version, "block");
+    cluster.run("token bind king --subject 1").ok();
+    assert_eq!(cluster.read_status("cache-1", &olga.token), 401);
+    list("king");
+    assert_eq!(ada.submit("fix").needs(), ["unblock of a from king"]);
+    assert_eq!(ada.land("fix", &[("a", "a")]).needs(), ["unblock of a from king"]);
+    assert_eq!(signed_in(&cluster, "1", "olga").vote("fix", &version, "withdraw"), NONE);
+    ada.submit("fix").ok();
+}

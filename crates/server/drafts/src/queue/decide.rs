@@ -127,11 +127,6 @@ impl Decision<'_> {
             }
             (true, false) => {}
         }
-        // A clock that was ahead must not lengthen a deadline or a pause.
-        let now = trunkline_auth::now();
-        if entry.candidate_time > now {
-            return self.update(QueueEntry { candidate_time: now, ..entry.clone() }).await;
-        }
         // A result or a policy has changed the guard, and with it those that the entry waits for.
         if (&entry.writes, &entry.guard) != (&terms.writes, &terms.guard) {
             let (writes, guard) = (terms.writes.clone(), terms.guard.clone());
@@ -182,7 +177,7 @@ impl Decision<'_> {
             let (now, seconds) = (trunkline_auth::now(), check.deadline_seconds);
             let names = BTreeSet::from_iter(missing.iter().map(|check| check.name.clone()));
             let running = running_candidate(entry, &missing, &mut comparison).await?;
-            let start = if running.is_some() { entry.candidate_time } else { now };
+            let start = if running.is_some() { self.start_of(entry) } else { now };
             let deadline = Timestamp(start.0 + i64::from(seconds));
             (next.state, next.runs) = (EntryState::Testing, Vec::from_iter(names));
             next.deadline = (now <= deadline).then_some(deadline);
@@ -231,6 +226,11 @@ impl Decision<'_> {
         self.take(QueueStep::Eject(Ejection { cause, message, paths: Vec::new() })).await
     }
 
+    /// A clock that was ahead must not lengthen a deadline or a pause.
+    fn start_of(&self, entry: &QueueEntry) -> Timestamp {
+        self.host.queue_index().future_starts.start_of(entry)
+    }
+
     /// Makes a candidate for an entry that was in the state `before`.
     async fn test(
         &self,
@@ -251,7 +251,7 @@ impl Decision<'_> {
         }
         if !lands.is_empty() {
             let pause = further_restarts.map(|count| 1 << count.min(PAUSE_DOUBLINGS_MAX));
-            let end = pause.map(|seconds| Timestamp(next.candidate_time.0 + seconds));
+            let end = pause.map(|seconds| Timestamp(self.start_of(&next).0 + seconds));
             if let Some(end) = end.filter(|end| trunkline_auth::now() < *end) {
                 return Ok(Wake::At(end));
             }

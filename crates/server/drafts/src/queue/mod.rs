@@ -4,6 +4,7 @@
 //! must have passed on a tree that equals the landed tree within the result's guard. All other files
 //! only arrange for such results to exist. A mistake in them costs a run or a wait.
 
+pub(crate) mod clock;
 mod decide;
 mod plan;
 mod stack;

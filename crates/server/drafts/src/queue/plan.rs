@@ -213,6 +213,7 @@ impl Planned {
             Ok(NewChangeset { changes: Changes::new(writes.collect())?, ..changeset.clone() })
         };
         let stack = changesets.iter().map(only_merged).collect::<Result<Vec<_>>>()?;
+        crate::refused_content::refuse(host, context, &stack, objects).await?;
         host.stage(context, &stack, objects.clone()).await.map(drop)
     }
 }

@@ -61,7 +61,7 @@ pub(super) async fn admin(
             list_uninformed(replica, context, replica.state.info().revocations_version).await
         }
         AdminRequest::BindName { name, subject, retry_id } => {
-            bind_name(replica, context, name, subject, retry_id).await.map(|()| AdminReply::Done)
+            bind_name(replica, context, name, subject, retry_id).await
         }
         AdminRequest::ReadAudit(from) => {
             Ok(AdminReply::Audit(audit::read(replica, context, from).await?))
@@ -149,7 +149,7 @@ async fn bind_name(
     name: String,
     subject: String,
     retry_id: Option<RetryId>,
-) -> Result<()> {
+) -> Result<AdminReply> {
     let people = replica.sign_in.people.as_ref().ok_or_else(SignInReply::not_offered)?;
     let identity = Identity { issuer: people.issuer_url().to_owned(), subject };
     replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
@@ -164,10 +164,14 @@ async fn bind_name(
     };
     replica.propose(command.encode()).await?;
     replica.confirm().await?;
-    for taken in names_taken_by_binding(replica, context, name, identity).await? {
-        revoke(replica, caller, taken, None).await?;
+    let taken = names_taken_by_binding(replica, context, name, identity).await?;
+    if taken.is_empty() {
+        return Ok(AdminReply::Done);
     }
-    Ok(())
+    for name in taken {
+        revoke(replica, caller, name, None).await?;
+    }
+    list_uninformed(replica, context, replica.state.info().revocations_version).await
 }
 
 async fn revoke_name(

@@ -215,7 +215,7 @@ impl Replica {
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
         let signer = replica.clone();
         tasks.spawn(async move {
-            let recording = sign_in::record_workload_names(signer.clone());
+            let recording = sign_in::record_settings(signer.clone());
             tokio::join!(recording, signer.sign_in.keep_current());
         });
         (replica, tasks)

@@ -13,7 +13,7 @@ use trunkline_repo::ReadService;
 use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
 use trunkline_state::{
     AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, NameHistory, Refusal, SignInRecord,
-    TokenId, is_name_free, name_last_given, name_of_person,
+    TokenId, has_people, is_name_free, name_last_given, name_of_person,
 };
 
 use super::admin::check_subject;
@@ -47,8 +47,16 @@ pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<Si
     Ok(SignInReply::Session(session))
 }
 
-/// Records the names of this replica's trust rules in the log, where they outlast the rules.
-pub(super) async fn record_workload_names(replica: Replica) {
+/// Records in the log that this replica has a provider, and the names of its trust rules. Both outlast the settings.
+pub(super) async fn record_settings(replica: Replica) {
+    if replica.sign_in.people.is_some() {
+        replica.state.reach(|info| info.feature_level >= AUTHORITY_FEATURE_LEVEL).await;
+        while !replica.state.read(|live| has_people(live)).await.unwrap_or(false)
+            && replica.propose(Command::RecordProvider.encode()).await.is_err()
+        {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
     let grants = replica.sign_in.workloads.grants();
     for name in Vec::from_iter(grants.map(|grant| grant.name.clone())) {
         replica.state.reach(|info| info.feature_level >= AUTHORITY_FEATURE_LEVEL).await;

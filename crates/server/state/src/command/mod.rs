@@ -237,6 +237,9 @@ pub enum Command {
     /// Records that the identity provider has vouched for a person. A late duplicate changes nothing.
     #[n(134)]
     RecordSignIn(#[n(0)] Box<crate::SignInRecord>),
+    /// Records that people can sign in to the cluster.
+    #[n(135)]
+    RecordProvider,
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -597,7 +600,8 @@ impl Command {
             }
             Command::Audited { retry_id: Some(_), .. }
             | Command::RecordWorkloadName(_)
-            | Command::RecordSignIn(_) => crate::AUTHORITY_FEATURE_LEVEL,
+            | Command::RecordSignIn(_)
+            | Command::RecordProvider => crate::AUTHORITY_FEATURE_LEVEL,
             Command::Audited { .. } | Command::RestoreAuditEvent(_) => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
