@@ -21,6 +21,4 @@ A second `purge` did nothing. It could not erase a secret that a repair or an ab
 
 A tombstone now lists all chunks of its file, and each repetition takes about 100 bytes of the trunk's 3 MiB of records.
 
-## What is left
-
-A change that passes its checks, has a chunk waived, and is given up after its upload brings that chunk back while the status says `done`. A repeated purge erases it.
+[Entry 342](342-taking-a-waiver-back.md) later had the leader repeat a purge by itself.

@@ -11,6 +11,8 @@ Tier 3. Cases: `draft-refused-submit-leaves-bytes-for-good`.
 - Deleting the copies after a refusal is unsafe. Another land may have reused a copy by then, or may have stored the same content. The blob store has no fencing, so a paused replica could also delete a copy after a later submit of the same draft has landed.
 - The land could name its staged contents, and the leader could copy them after the verdict. Landed bytes would then exist only in staging for a while. The log would have to keep their week open, which needs a new feature level. Every reader of landed contents would have to look in staging, including the older regional caches that an upgrade leaves running. One mistake there deletes landed bytes, whereas today staging can be deleted by its keys alone.
 
+Since [a deleted chunk returns under a new key](../270-keys-that-are-never-needed-again.md), a tombstone could delete the copies safely. We did not build that either. A trunk's tombstones hold about 30 GB of chunks in its whole life, so 30 refused submits by any writer would leave no room to purge a secret.
+
 **Test.** Only the case.
 
 **Attempt to break it.** There is no fix to break.

@@ -22,7 +22,7 @@ pub struct Backup {
 
 impl Backup {
     /// The name of the file with the second copy of the index.
-    pub const INDEX: &str = "backup.json";
+    pub const INDEX: &str = trunkline_store::BACKUP_INDEX;
     /// The name of the folder that holds the indexes which are never overwritten.
     pub const INDEX_FOLDER: &str = "index";
 

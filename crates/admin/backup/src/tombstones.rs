@@ -102,12 +102,15 @@ impl Backup {
         let kept = self.keeps_purges_of.iter().filter_map(|(trunk, keep)| keep.then_some(*trunk));
         let (heeded, mut undecided) = (Vec::from_iter(writers.chain(kept)), Vec::new());
         for store in [target].into_iter().chain(second_store) {
-            let mut claimants = store.claimants().await?;
-            all = all.union(&agreed_tombstones(&claimants));
             for &trunk in &heeded {
                 let stored = store.tombstones_of(trunk).await?;
                 all = all.union(&stored).completed_from(&stored);
             }
+        }
+        // Of two records for one content the earlier stays, and only a heeded one has kept the right chunks.
+        for store in [target].into_iter().chain(second_store) {
+            let mut claimants = store.claimants().await?;
+            all = all.union(&agreed_tombstones(&claimants));
             all = claimants.values().fold(all, |all, stored| all.completed_from(stored));
             claimants.retain(|trunk, _| !self.keeps_purges_of.contains_key(trunk));
             undecided.extend(claimants);

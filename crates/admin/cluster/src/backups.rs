@@ -61,16 +61,11 @@ async fn belongs_to_a_cluster(store: &BlobStore) -> Result<bool, BackupError> {
     Ok(!store.list_named("founders").await?.is_empty())
 }
 
-/// A cluster would delete the contents of drafts from a backup that served as its blob store.
-async fn check_is_no_backup(target: &BlobStore) -> Result {
-    let index = target.get_named(Backup::INDEX).await.map_err(BackupError::from)?;
-    if index.is_some() && !belongs_to_a_cluster(target).await? {
-        return Err(ClusterError::InvalidRequest(
-            "the new cluster's blob store holds a backup; name another folder or bucket with `--store`"
-                .into(),
-        ));
-    }
-    Ok(())
+async fn check_is_no_backup(store: &BlobStore) -> Result {
+    store.check_is_no_backup().await.map_err(|error| match error {
+        trunkline_store::Error::Config(message) => ClusterError::InvalidRequest(message),
+        other => BackupError::from(other).into(),
+    })
 }
 
 /// Copies a backup's contents into a new cluster's blob store, and its history into `dir`.
@@ -101,6 +96,9 @@ pub async fn restore(
         return Err(ClusterError::LeftoverOfCluster(leftover));
     }
     let second_store = second_store.as_ref().map(connect).transpose()?;
+    if let Some(second_store) = &second_store {
+        check_is_no_backup(second_store).await?;
+    }
     let restored = RestoredHistory::in_folder(dir);
     let history = restored.begin(store)?;
     let mut writer = BufWriter::new(history.as_file());

@@ -25,7 +25,7 @@ pub fn read_store(path: &Path) -> Result<store::Config> {
     resolve_store_paths(&mut store, path).map(|()| store)
 }
 
-/// The `[second_store]` table of a file, unless it names a folder that no cluster has used.
+/// The `[second_store]` table of a file, unless it names a folder that no cluster or backup has used.
 pub fn read_used_second_store(path: &Path) -> Result<Option<store::Config>> {
     #[derive(Deserialize)]
     struct SecondStoreFile {
@@ -34,8 +34,8 @@ pub fn read_used_second_store(path: &Path) -> Result<Option<store::Config>> {
     let SecondStoreFile { second_store } = read_toml_checking(path, "second_store.")?;
     let Some(mut store) = second_store else { return Ok(None) };
     resolve_store_paths(&mut store, path)?;
-    let is_unused =
-        matches!(&store, store::Config::Folder(it) if !it.join(store::FOUNDERS).is_dir());
+    let is_unused = matches!(&store, store::Config::Folder(it) if !it.join(store::FOUNDERS).is_dir()
+            && !it.join(store::BACKUP_INDEX).exists());
     Ok((!is_unused).then_some(store))
 }
 

@@ -149,6 +149,10 @@ fn status(context: &Context, purges: Vec<PurgeStatus>) -> Result {
         text += &format!("\nThe last erasure has failed: {}", harmless(problem));
     }
     let awaited = BTreeSet::from_iter(purges.iter().flat_map(|purge| &purge.waiting_for));
+    if awaited.iter().any(|name| *name == PurgeStatus::UNFINISHED_CHANGE) {
+        text += "\nA change that has neither landed nor been saved may have uploaded chunks of a purged \
+                 file. The servers erase them within hours, or at once if you run `purge` again.";
+    }
     for trunk in awaited.iter().filter_map(|name| name.strip_prefix(PurgeStatus::TRUNK_PREFIX)) {
         text += &format!(
             "\nAnother cluster has used this blob store, and may need the content. Purge it there too. \

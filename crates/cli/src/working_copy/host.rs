@@ -318,7 +318,7 @@ impl WorkingCopyHost for NodeHost<'_> {
     }
 
     fn suspects(&self, stack: &[NewChangeset]) -> Result<Vec<Suspect>> {
-        Ok(self.context.block_on(self.client()?.suspects(stack)))
+        Ok(self.context.block_on(self.client()?.suspects(stack))?)
     }
 
     fn stage(

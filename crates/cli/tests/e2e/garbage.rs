@@ -445,3 +445,23 @@ fn a_draft_that_expires_during_its_submit_is_called_expired() {
         drop(pipe.unwrap());
     });
 }
+
+#[test]
+fn a_save_that_is_retried_in_the_next_week_while_the_store_refuses_it_is_made_once() {
+    let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+    crate::review::evidence::wait_for_strict_rules(&cluster);
+    // Nothing can be staged beneath a file.
+    cluster.shell("rm -rf cluster/blobs/staging; touch cluster/blobs/staging").ok();
+    let admin = crate::review::Person::admin(&cluster);
+    let version = admin.save("slow", &[("a", "Slow")]);
+    stop_time_at(&cluster, 1, 3);
+    assert_eq!(admin.save("slow", &[("a", "Slow")]), version);
+    wait_until("the store has refused", || {
+        cluster.metric("replica-1", "trunkline_write_behind_failures_total") > 0
+    });
+
+    cluster.shell("rm cluster/blobs/staging").ok();
+    cluster.wait_until_only_stored(0);
+    assert_eq!(cluster.run(&format!("cat a --at {version}")).ok(), "Slow");
+    cluster.shell("trunkline verify; trunkline submit slow").ok();
+}

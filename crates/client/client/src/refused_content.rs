@@ -9,7 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use trunkline_model::{BLOB_BYTES_MAX, Mode, Name, RepoPath, Selection, Seq};
 use trunkline_policy::{POLICY_BYTES_MAX, Policies, Suspect, policy_folder};
-use trunkline_protocol::{Error, Freshness, NewChangeset, Result};
+use trunkline_protocol::wire::{ContentRulesCall, PolicyText};
+use trunkline_protocol::{Error, ErrorCode, Freshness, NewChangeset, Result};
 
 use crate::Client;
 
@@ -22,18 +23,48 @@ const READ_TIME_MAX: Duration = Duration::from_secs(3);
 impl Client {
     /// The files that the head's policies would search. There are none if the stack is so small that
     /// its contents travel in the request itself.
-    pub async fn suspects(&self, stack: &[NewChangeset]) -> Vec<Suspect> {
-        let (mut bytes, mut folders) = (0, BTreeSet::from([RepoPath::root()]));
+    pub async fn suspects(&self, stack: &[NewChangeset]) -> Result<Vec<Suspect>> {
         let changes = || stack.iter().flat_map(|changeset| changeset.changes.iter());
-        for file in changes().filter_map(|change| change.file) {
-            bytes += file.size + OBJECT_OVERHEAD_BYTES;
+        let sizes = changes().filter_map(|change| Some(change.file?.size + OBJECT_OVERHEAD_BYTES));
+        if sizes.sum::<u64>() <= BLOB_BYTES_MAX as u64 {
+            return Ok(Vec::new());
         }
-        if bytes <= BLOB_BYTES_MAX as u64 {
-            return Vec::new();
-        }
+        let mut folders = BTreeSet::from([RepoPath::root()]);
         for written in changes().filter(|change| change.file.is_some()) {
             folders.extend(written.path.parents());
         }
+        let policies = match self.refusing_policies(&folders).await? {
+            Some(policies) => policies,
+            None => self.policies_from_files(&folders).await,
+        };
+        Ok(stack.iter().flat_map(|changeset| policies.suspects(changeset)).collect())
+    }
+
+    /// See [`ContentRulesCall`].
+    pub async fn content_rules(&self, folders: Vec<RepoPath>) -> Result<Vec<PolicyText>> {
+        self.call(ContentRulesCall(folders)).await
+    }
+
+    /// Those policies of these folders that may refuse contents, or `None` from a node of release 0.2.0.
+    pub async fn refusing_policies(
+        &self,
+        folders: &BTreeSet<RepoPath>,
+    ) -> Result<Option<Policies>> {
+        let mut policies = Policies::default();
+        for folders in Vec::from_iter(folders.iter().cloned()).chunks(PATHS_PER_REQUEST) {
+            let texts = match self.content_rules(folders.to_vec()).await {
+                Err(error) if error.code == ErrorCode::Unsupported => return Ok(None),
+                texts => texts?,
+            };
+            for PolicyText { folder, text, is_imported } in texts {
+                policies.set(&folder, Some(&text), is_imported);
+            }
+        }
+        Ok(Some(policies))
+    }
+
+    /// Release 0.2.0 serves policies only as files, which may need the blob store.
+    async fn policies_from_files(&self, folders: &BTreeSet<RepoPath>) -> Policies {
         let name = Name::new("POLICY").expect("the name is valid");
         let paths = Vec::from_iter(folders.iter().filter_map(|folder| folder.join(&name).ok()));
         let read = async {
@@ -44,8 +75,7 @@ impl Client {
             }
         };
         // Lands must go on while the blob store is down, and the replicas search the files in any case.
-        let Ok(Ok(policies)) = timeout(READ_TIME_MAX, read).await else { return Vec::new() };
-        stack.iter().flat_map(|changeset| policies.suspects(changeset)).collect()
+        timeout(READ_TIME_MAX, read).await.ok().and_then(Result::ok).unwrap_or_default()
     }
 
     async fn policies(&self, paths: &[RepoPath], freshness: Freshness) -> Result<Policies> {

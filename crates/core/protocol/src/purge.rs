@@ -134,4 +134,6 @@ pub struct PurgeStatus {
 impl PurgeStatus {
     /// How an item of [`Self::waiting_for`] begins if it names a trunk.
     pub const TRUNK_PREFIX: &str = "trunk:";
+    /// The item of [`Self::waiting_for`] while a change may have brought chunks back that no file has.
+    pub const UNFINISHED_CHANGE: &str = "unfinished-change";
 }

@@ -17,8 +17,8 @@ mod disk;
 mod single_flight;
 
 pub use blob::{
-    Area, BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, Section, StagedList,
-    StoredRevocations, agreed_tombstones,
+    Area, BACKUP_INDEX, BlobStore, Config, Error, FOUNDERS, ReadResult, S3Config, Section,
+    StagedList, StoredRevocations, agreed_tombstones,
 };
 pub use disk::{DiskBatch, DiskCache, StoredObject};
 pub use single_flight::{FetchClaim, FetchReceiver, SingleFlight};

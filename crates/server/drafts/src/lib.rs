@@ -51,6 +51,7 @@ pub use queue::{LayerParts, queue};
 pub use queue_index::QueueIndex;
 pub use read::{changes, draft, events, version};
 pub use records::CHANGE_MEMORY_BYTES;
+pub use refused_content::content_rules;
 pub use reviewed::ReviewedVersion;
 pub use save::save;
 pub use submit::submit;

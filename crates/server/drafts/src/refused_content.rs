@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
-use trunkline_model::{BLOB_BYTES_MAX, Content, RetryId, codec};
+use trunkline_model::{BLOB_BYTES_MAX, Content, RepoPath, RetryId, codec};
 use trunkline_policy::{ContentScan, Policies, Suspect};
+use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{Error, Need, NeedKind, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
 
@@ -37,6 +38,24 @@ struct Position {
 /// Whether an error comes from [`Suspect::refusal`]. No approval or check can change that verdict.
 pub(crate) fn is_refusal(error: &Error) -> bool {
     error.needs.iter().flat_map(|needs| &needs.0).any(|need| need.kind == NeedKind::OtherContent)
+}
+
+/// Those policies of these folders that may refuse contents, so that a sender can search its files first.
+pub async fn content_rules(
+    host: &dyn Host,
+    context: &RequestContext,
+    folders: Vec<RepoPath>,
+) -> Result<Vec<PolicyText>> {
+    host.confirm().await?;
+    let (policies, budget, mut texts) = (host.policies().1, &context.budget, Vec::new());
+    for folder in folders {
+        if let Some((text, is_imported)) = policies.content_rules_at(&folder) {
+            // The text is held here, and once more in the answer.
+            budget.keep(budget.try_reserve(2 * text.len())?);
+            texts.push(PolicyText { folder, text: text.into(), is_imported });
+        }
+    }
+    Ok(texts)
 }
 
 /// Whether [`find`] could read a stack's files only after it has had the chunks of a purged file waived.

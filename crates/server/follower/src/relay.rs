@@ -11,6 +11,7 @@ use trunkline_model::{
     Change, ChangeId, Chunk, DraftChange, DraftVersion, EventNumber, Layer, ObjectId, Overlay,
     Page, RepoPath, Seq, TreeFetcher, TreeId, TreeNode, TreeSource, VersionNumber,
 };
+use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
     AdminReply, AdminRequest, Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate,
     FeedEvent, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest, LogRequest,
@@ -186,6 +187,7 @@ relay_all! { DraftService:
     draft_version(number: VersionNumber) -> DraftVersion => draft_version;
     draft_changes(number: VersionNumber, after: RepoPath) -> Page<DraftChange, RepoPath> => draft_changes_page;
     draft_events(from: Option<EventNumber>) -> DraftEvents => draft_events;
+    content_rules(folders: Vec<RepoPath>) -> Vec<PolicyText> => content_rules;
     voided_events(after: Option<ChangeId>) -> VoidedEvents => voided_events;
 }
 

@@ -12,9 +12,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_admission::Budget;
 use trunkline_model::{Layer, Seq};
 use trunkline_protocol::wire::{
-    AuthorsCall, Call, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall,
-    DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall,
-    FeedCall, FindChangeCall, Frame, HeadCall, LayerBaseCall, MissingBlobsCall,
+    AuthorsCall, Call, ChangesCall, ConfirmRevocationsCall, ContentRulesCall, DraftBaseCall,
+    DraftCall, DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftUploadCall,
+    DraftVersionCall, FeedCall, FindChangeCall, Frame, HeadCall, LayerBaseCall, MissingBlobsCall,
     MissingDraftBlobsCall, ObjectsCall, OverlayCall, ReportErasedCall, RevisionsCall,
     RevocationNews, RevocationNewsCall, StatusCall, TOMBSTONES_HEADER, TombstonesCall, UploadCall,
     ViewCall, VoidedEventsCall, Wire, encode_objects,
@@ -161,6 +161,9 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         })
         .write(RoutePolicy::WATCH, |node, context, call: DraftEventsCall| async move {
             node.draft_events(&context, call.from).await
+        })
+        .write(RoutePolicy::READ, |node, context, ContentRulesCall(folders)| async move {
+            node.content_rules(&context, folders).await
         })
         .write(RoutePolicy::HISTORY, |node, context, VoidedEventsCall(after)| async move {
             node.voided_events(&context, after).await

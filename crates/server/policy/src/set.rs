@@ -111,6 +111,12 @@ impl Policies {
         self.content_rules_digest
     }
 
+    /// The text of a folder's policy if it may refuse contents, and whether it was imported.
+    pub fn content_rules_at(&self, folder: &RepoPath) -> Option<(&str, bool)> {
+        let file = self.at(folder.as_bytes()).filter(|file| file.content_rules_digest() != 0)?;
+        Some((&file.text, file.is_imported))
+    }
+
     /// The root's policy, which defines the groups.
     pub fn root(&self) -> Option<&Policy> {
         self.at(b"").map(PolicyFile::policy)

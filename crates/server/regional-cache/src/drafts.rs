@@ -4,6 +4,7 @@ use async_trait::async_trait;
 use trunkline_model::{
     ChangeId, DraftChange, DraftVersion, EventNumber, Page, RepoPath, VersionNumber,
 };
+use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
     Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Freshness, QueuePage, QueueQuery,
     Result, SaveRequest, SubmitRequest, Submitted, VoidedEvents,
@@ -79,6 +80,14 @@ impl DraftService for RegionalCache {
     ) -> Result<DraftEvents> {
         let _poll = self.draft_polls.acquire(context.budget.caller(), 1).await;
         self.replicas.client_for(context.caller())?.draft_events(from).await
+    }
+
+    async fn content_rules(
+        &self,
+        context: &RequestContext,
+        folders: Vec<RepoPath>,
+    ) -> Result<Vec<PolicyText>> {
+        self.replicas.client_for(context.caller())?.content_rules(folders).await
     }
 
     async fn voided_events(

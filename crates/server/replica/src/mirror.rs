@@ -28,7 +28,7 @@ use trunkline_state::{
 };
 use trunkline_store::{self as store, Area, BlobStore, FOUNDERS, Section};
 
-use crate::service::{Replica, stored_revocations, will_be_stored};
+use crate::service::{Replica, erasing, stored_revocations, will_be_stored};
 use crate::{read_back, seals};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -138,7 +138,13 @@ async fn check(
         are_matched = are_equal(replica, pair).await?;
         copies.report(are_matched);
     }
+    erasing::request_if_older(replica).await;
     if !are_matched {
+        replica.extra_erasures.request();
+        for store in pair {
+            let warn = |cause: &_| tracing::warn!(%cause, "cannot fill a blob store");
+            store.check_is_no_backup().await.inspect_err(warn)?;
+        }
         // A stamp from an earlier partner must not vouch for this one, should this one go down.
         try_join(pair[0].put_named(&name, Bytes::new()), pair[1].put_named(&name, Bytes::new()))
             .await?;

@@ -11,6 +11,7 @@ use trunkline_model::{
     Change, ChangeId, Chunk, ContentId, DraftChange, DraftVersion, EventNumber, Layer, ObjectId,
     Overlay, Page, RepoPath, Seq, TreeId, TreeNode, TreeSource, VersionNumber, View,
 };
+use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
     AdminReply, AdminRequest, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error,
     FeedEvent, FindPeersCall, Freshness, GitHeadOffer, GitIndexReply, GitIndexRequest, LandRequest,
@@ -285,6 +286,13 @@ pub trait DraftService: Send + Sync + 'static {
         context: &RequestContext,
         from: Option<EventNumber>,
     ) -> Result<DraftEvents>;
+
+    /// Those policies of these folders that may refuse contents. This never needs the blob store.
+    async fn content_rules(
+        &self,
+        context: &RequestContext,
+        folders: Vec<RepoPath>,
+    ) -> Result<Vec<PolicyText>>;
 
     /// One page of the votes and results that a revocation has voided, for a backup.
     async fn voided_events(

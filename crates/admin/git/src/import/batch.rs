@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use trunkline_client::Client;
 use trunkline_git_format::commit::COMMIT_BYTES_MAX;
 use trunkline_model::{
-    Change, Changes, FileEntry, LandCost, MissingNodes, Mode, ObjectId, RepoPath, Seq, TreeSource,
-    View, pack_content, resolve,
+    Change, Changes, ContentId, FileEntry, LandCost, MissingNodes, Mode, ObjectId, RepoPath, Seq,
+    TreeSource, View, pack_content, resolve,
 };
 use trunkline_protocol::{Error, LandRequest, NewChangeset, PackedObject};
 
@@ -37,6 +37,8 @@ pub(super) struct Batcher<'a> {
     pending: VecDeque<NewChangeset>,
     /// The small contents of the current batch, which travel inside the requests.
     inline_objects: Vec<PackedObject>,
+    /// The Git blob of each content that has chunks.
+    large_blobs: HashMap<ContentId, GitId>,
     /// Whether the previous request held a part of a commit that is not complete yet.
     is_inside_commit: bool,
     reader: CommitReader,
@@ -72,6 +74,7 @@ impl<'a> Batcher<'a> {
             ids,
             pending: VecDeque::new(),
             inline_objects: Vec::new(),
+            large_blobs: HashMap::new(),
             is_inside_commit: false,
             reader,
             finders,
@@ -112,6 +115,7 @@ impl<'a> Batcher<'a> {
 
     async fn prepare_batch(&mut self) -> Result<(), GitError> {
         let commits = tokio::task::block_in_place(|| self.read_commits())?;
+        self.refuse_contents(&commits).await?;
         let entries = self.pack_contents(&commits).await?;
         self.progress.commits_done += commits.len() as u64;
         (self.on_progress)(self.progress);
@@ -119,7 +123,8 @@ impl<'a> Batcher<'a> {
             self.warn_about(&commit);
             let deletions = self.landed_before(&commit.possible_deletions).await?;
             commit.files.extend(deletions.into_iter().map(ChangedFile::deleted));
-            let changesets = changesets_of(commit, &entries, self.ids)?;
+            let changesets =
+                changesets_of(&commit, |id, is_link| entries[&(id.clone(), is_link)], self.ids)?;
             self.split_commits += u64::from(changesets.len() > 1);
             self.pending.extend(changesets);
         }
@@ -183,6 +188,47 @@ impl<'a> Batcher<'a> {
         Ok(commits)
     }
 
+    /// Fails if a policy refuses a content of these commits. The replicas would keep what is uploaded first.
+    async fn refuse_contents(&self, commits: &[Commit]) -> Result<(), GitError> {
+        let mut folders = BTreeSet::from([RepoPath::root()]);
+        for file in commits.iter().flat_map(|commit| &commit.files) {
+            folders.extend(self.ids.place(file.path.clone()).iter().flat_map(RepoPath::parents));
+        }
+        let policies = self.client.refusing_policies(&folders).await?.unwrap_or_default();
+        // The files are not packed yet, and only their paths decide which patterns apply.
+        let unknown = pack_content(b"", Mode::File).0;
+        for commit in commits.iter().filter(|_| !policies.is_empty()) {
+            let placed_blob = |file: &ChangedFile| {
+                let (_, id) = file.new.clone().filter(|(mode, _)| *mode != Mode::Gitlink)?;
+                Some((self.ids.place(file.path.clone()).ok()?, id))
+            };
+            let blobs = HashMap::<_, _>::from_iter(commit.files.iter().filter_map(placed_blob));
+            let changesets = changesets_of(commit, |_, _| unknown, self.ids)?;
+            for suspect in changesets.iter().flat_map(|changeset| policies.suspects(changeset)) {
+                if let Some(id) = blobs.get(&suspect.path) {
+                    tokio::task::block_in_place(|| self.packers.search(&suspect, id))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The Git blobs of those files in a request that have chunks.
+    pub(super) fn large_blobs_of(&self, request: &LandRequest) -> Vec<GitId> {
+        let changes = request.stack.iter().flat_map(|changeset| changeset.changes.iter());
+        changes.filter_map(|it| self.large_blobs.get(&it.file?.content).cloned()).collect()
+    }
+
+    /// Uploads the chunks of these blobs that the replicas lack.
+    pub(super) async fn upload_again(&self, blobs: Vec<GitId>) -> Result<(), GitError> {
+        let (mut staging, mut packed) = (self.client.stage(), self.packers.pack(blobs));
+        while let Some(item) = packed.recv().await {
+            let (Packed::Chunk(object) | Packed::File(_, _, object)) = item?;
+            staging.add_object(object).await?;
+        }
+        Ok(staging.finish().await.map(drop)?)
+    }
+
     /// Uploads the large contents that the commits write, and keeps the small ones.
     async fn pack_contents(&mut self, commits: &[Commit]) -> Result<Entries, GitError> {
         let mut staging = self.client.stage();
@@ -204,6 +250,8 @@ impl<'a> Batcher<'a> {
                 Packed::Chunk(chunk) => staging.add_object(chunk).await?,
                 Packed::File(id, entry, object) => {
                     staging.add_object(object).await?;
+                    self.large_blobs
+                        .extend(entry.is_chunked().then(|| (entry.content, id.clone())));
                     entries.insert((id, false), entry);
                     self.progress.files_done += 1;
                     (self.on_progress)(self.progress);
@@ -246,31 +294,30 @@ impl<'a> Batcher<'a> {
     }
 }
 
-/// One changeset, unless the commit is too large for one land.
+/// One changeset, unless the commit is too large for one land. `entry_of` takes a key of [`Entries`].
 fn changesets_of(
-    commit: Commit,
-    entries: &Entries,
+    commit: &Commit,
+    entry_of: impl Fn(&GitId, bool) -> FileEntry,
     ids: &ChangeIds,
 ) -> Result<Vec<NewChangeset>, GitError> {
     let Commit { id, authorship, message, raw, files, .. } = commit;
-    let change = |file: ChangedFile| {
+    let change = |ChangedFile { path, new, source, .. }: &ChangedFile| {
+        let entry = |&(mode, ref id)| FileEntry { mode, ..entry_of(id, mode == Mode::Gitlink) };
         Ok::<_, Error>(Change {
-            file: file
-                .new
-                .map(|(mode, id)| FileEntry { mode, ..entries[&(id, mode == Mode::Gitlink)] }),
-            path: ids.place(file.path)?,
-            copied_from: file.source.map(|source| ids.place(source)).transpose()?,
+            file: new.as_ref().map(entry),
+            path: ids.place(path.clone())?,
+            copied_from: source.clone().map(|source| ids.place(source)).transpose()?,
         })
     };
-    let changes = files.into_iter().map(change).collect::<Result<_, _>>();
+    let changes = files.iter().map(change).collect::<Result<_, _>>();
     let changes = changes.and_then(|changes| Ok(Changes::new(changes)?)).map_err(|cause| {
         GitError::InvalidCommit { commit: id.to_string(), cause: Box::new(cause) }
     })?;
     let list_bytes = LandCost::MAX.list_bytes - COMMIT_BYTES_MAX as u64;
-    let parts = split(&message, changes, LandCost { list_bytes, ..LandCost::MAX });
+    let parts = split(message, changes, LandCost { list_bytes, ..LandCost::MAX });
     let last = parts.len() as u64;
     let changeset = |(changes, part)| NewChangeset {
-        change_id: if part == last { ids.of_commit(&id) } else { ids.of_part(&id, part) },
+        change_id: if part == last { ids.of_commit(id) } else { ids.of_part(id, part) },
         message: message.clone(),
         authorship: Some(authorship.clone()),
         changes,

@@ -20,7 +20,9 @@ use std::path::PathBuf;
 use tokio::task::block_in_place;
 use trunkline_client::Client;
 use trunkline_model::{ChangeId, ChangesetId, RepoPath, Seq};
-use trunkline_protocol::{AdminReply, AdminRequest, Error, Freshness, LandRequest, LogRequest};
+use trunkline_protocol::{
+    AdminReply, AdminRequest, Error, Freshness, LandRequest, LogRequest, Resends,
+};
 
 use self::batch::Batcher;
 pub use self::refs::{LeftOutRef, RefsReport};
@@ -271,9 +273,17 @@ impl Run<'_> {
         while let Some(request) = next {
             let base_id = id_of_base(client, base, previous).await?;
             previous = request.stack.last().map(|last| last.change_id.clone());
+            let request = LandRequest { base, base_id, ..request };
+            let (large_blobs, mut resends) = (batcher.large_blobs_of(&request), Resends::default());
+            let copy = (!large_blobs.is_empty()).then(|| request.clone());
             // `try_join` would cancel this land if a later commit turned out to be invalid.
-            let landing = land(client, ids, LandRequest { base, base_id, ..request });
-            let (landed, prepared) = futures::join!(landing, batcher.next());
+            let (mut landed, prepared) = futures::join!(land(client, ids, request), batcher.next());
+            while let (Err(GitError::Cluster(refusal)), Some(request)) = (&landed, &copy)
+                && resends.should_follow(refusal)
+            {
+                batcher.upload_again(large_blobs.clone()).await?;
+                landed = land(client, ids, request.clone()).await;
+            }
             base = landed?;
             next = prepared?;
         }

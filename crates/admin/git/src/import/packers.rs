@@ -1,12 +1,14 @@
 //! Reads blobs out of Git and packs them, on several threads.
 
-use std::io;
+use std::io::{self, Read};
 use std::sync::{Arc, Mutex};
 
 use tokio::sync::mpsc;
-use trunkline_model::{Compression, FileEntry, Mode, Object, pack_content_with};
+use trunkline_model::{BLOB_BYTES_MAX, Compression, FileEntry, Mode, Object, pack_content_with};
+use trunkline_policy::{ContentScan, Suspect};
 
 use super::repository::{GitId, ObjectReader, Repository, process_count};
+use crate::GitError;
 
 /// How many packed objects may wait for the network.
 const QUEUE: usize = 128;
@@ -28,6 +30,25 @@ impl Packers {
         let readers = (0..process_count())
             .map(|_| ObjectReader::new(repository).map(Mutex::new).map(Arc::new));
         readers.collect::<io::Result<_>>().map(Packers)
+    }
+
+    /// Fails if the suspect's patterns refuse this blob.
+    pub(super) fn search(&self, suspect: &Suspect, id: &GitId) -> Result<(), GitError> {
+        let search = |blob: &mut dyn Read| {
+            let (mut scan, mut found) = (ContentScan::default(), None);
+            let mut read_piece = || {
+                let mut piece = Vec::new();
+                (&mut *blob).take(BLOB_BYTES_MAX as u64).read_to_end(&mut piece).map(|_| piece)
+            };
+            let mut piece = Some(read_piece()?);
+            while let Some(current) = piece {
+                piece = Some(read_piece()?).filter(|next| !next.is_empty());
+                found = found.or_else(|| suspect.search(&mut scan, &current, piece.is_none()));
+            }
+            Ok(found)
+        };
+        let found = self.0[0].lock().expect("packing does not panic").read_blob(id, search)?;
+        found.map_or(Ok(()), |need| Err(Suspect::refusal(need).into()))
     }
 
     /// Packs every blob, in any order. Dropping the receiver stops the work.

@@ -8,6 +8,7 @@ use trunkline_model::{Mode, pack_content};
 use trunkline_protocol::PackedObject;
 
 use super::{Secret, text};
+use crate::backups::{first_object, object_file};
 use crate::harness::{Cluster, wait_until};
 
 #[test]
@@ -33,8 +34,17 @@ fn a_repeated_purge_names_the_same_files_and_erases_what_has_come_back() {
     assert_eq!(first["sharing_chunks"], json!([{"at": "2", "path": "dump"}]));
     cluster.wait_until_erased();
 
-    // A writer has the secret's chunk waived, uploads it, and gives up.
-    let (runtime, client) = connect(&cluster);
+    bring_back(&cluster, &secret);
+    assert_eq!(cluster.purge("dump", 1), first);
+    cluster.wait_until_erased();
+    secret.expect_gone(&cluster, "cluster/*");
+    assert_eq!(cluster.run("purge status --json").json()["purges"].as_array().unwrap().len(), 1);
+    cluster.run("verify").ok();
+}
+
+/// A writer has the secret's chunk waived, uploads it, and gives up.
+fn bring_back(cluster: &Cluster, secret: &Secret) {
+    let (runtime, client) = connect(cluster);
     let changes = json!([{"path": "other", "text": secret.text.clone() + "more"}]);
     let land = json!({"change_id": "other", "base": 2, "message": "Other", "changes": changes});
     cluster.write("land.json", land.to_string());
@@ -42,13 +52,68 @@ fn a_repeated_purge_names_the_same_files_and_erases_what_has_come_back() {
     let objects = pack(&(secret.text.clone() + "more"));
     wait_until("the secret is back", || {
         runtime.block_on(client.upload(objects.clone())).unwrap();
-        !secret.holders(&cluster, "cluster/*").is_empty()
+        !secret.holders(cluster, "cluster/*").is_empty()
     });
-    assert_eq!(cluster.purge("dump", 1), first);
+}
+
+#[test]
+fn a_purge_is_not_done_until_the_chunks_of_a_change_that_was_given_up_are_erased() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 4_000_000));
+    cluster.land("Leak", &[("dump", &secret.text)]);
+    cluster.land("Remove", &[("dump", "")]);
+    cluster.purge("dump", 1);
+    cluster.wait_until_erased();
+    cluster.write("clean", text(1, 4_000_000));
+    let save = "trunkline checkout work --method plain; cd work; cp ../clean .
+        trunkline draft save -m Clean";
+    cluster.shell(save).ok();
+    cluster.wait_until_erased();
+
+    bring_back(&cluster, &secret);
+    assert!(cluster.unfinished_nodes().contains("unfinished-change"));
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.configure("replica-1", "upload_keep_s", 1);
+    cluster.restart();
     cluster.wait_until_erased();
     secret.expect_gone(&cluster, "cluster/*");
-    assert_eq!(cluster.run("purge status --json").json()["purges"].as_array().unwrap().len(), 1);
-    cluster.run("verify").ok();
+    cluster.shell("trunkline verify; trunkline cat clean --at d1 | cmp - clean").ok();
+}
+
+const COMMIT: &str = "git init -q repo; mv dump repo; cd repo; git add .
+    git -c user.name=A -c user.email=a@example.com commit -qm Dump";
+
+#[test]
+fn no_refused_content_is_uploaded_by_an_import_or_while_the_policys_file_cannot_be_read() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 3_000_000));
+    let policy = "refuse_content = ['^[0-9a-f]{32}$']";
+    cluster.wait_until_only_stored(cluster.land("Rule", &[("POLICY", policy)]));
+    cluster.write("dump", &secret.text);
+    cluster.shell(COMMIT).ok();
+    let expect_refusal = |script: String| {
+        let refusal = cluster.shell(&script).to_string();
+        assert!(refusal.contains("to hold nothing that matches"), "{refusal}");
+        secret.expect_gone(&cluster, "cluster/*");
+    };
+    cluster.shell("trunkline checkout work app/ --method plain").ok();
+    std::fs::remove_file(object_file(&cluster, "cluster/blobs", first_object(policy))).unwrap();
+    expect_refusal(format!(
+        "cd work; mkdir -p app; cp ../repo/dump app; trunkline land -m Dump --url {}",
+        cluster.node("replica-1").url
+    ));
+    expect_refusal("trunkline import git repo --prefix imported".into());
+}
+
+#[test]
+fn an_import_brings_in_a_file_that_has_chunks_of_a_purged_one() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 4_000_000));
+    cluster.land("Leak", &[("dump", &secret.text)]);
+    cluster.land("Remove", &[("dump", "")]);
+    cluster.purge("dump", 1);
+    cluster.wait_until_erased();
+    cluster.write("dump", text(1, 4_000_000));
+    cluster.shell(COMMIT).ok();
+    cluster.run("import git repo --prefix imported").ok();
+    cluster.shell("trunkline cat imported/dump | cmp - repo/dump").ok();
 }
 
 fn pack(text: &str) -> Vec<PackedObject> {
@@ -103,4 +168,22 @@ fn a_purge_waits_for_a_cache_that_has_never_reported_and_says_why_the_store_fail
     wait_until("only the cache is awaited", || {
         cluster.unfinished_nodes() == ["cache:away".into()].into()
     });
+}
+
+#[test]
+fn a_purge_is_never_done_while_a_store_that_has_gone_back_holds_the_secret() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 1000));
+    cluster.land("Leak", &[("key", &secret.text)]);
+    cluster.wait_until_stored(cluster.land("Clean", &[("key", "none")]));
+    cluster.shell("cp -a cluster/blobs snapshot").ok();
+    cluster.purge("key", 1);
+    for _ in 0..3 {
+        cluster.wait_until_erased();
+        secret.expect_gone(&cluster, "cluster/blobs");
+        cluster.signal("replica-1", Signal::STOP);
+        cluster
+            .shell("cp -a snapshot/?? cluster/blobs; rm cluster/blobs/revocations/*/purged-*")
+            .ok();
+        cluster.signal("replica-1", Signal::CONT);
+    }
 }

@@ -152,6 +152,24 @@ pub struct DraftEventsCall {
     pub knows_voided_and_renewed: Option<bool>,
 }
 
+/// Asks for those policies of these folders that may refuse contents.
+#[derive(Debug, Encode, Decode)]
+pub struct ContentRulesCall(#[n(0)] pub Vec<RepoPath>);
+
+/// A `POLICY` file that is in force.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct PolicyText {
+    /// The folder that has the file.
+    #[n(0)]
+    pub folder: RepoPath,
+    /// The file's text.
+    #[n(1)]
+    pub text: String,
+    /// Whether an import has written the file.
+    #[n(2)]
+    pub is_imported: bool,
+}
+
 /// Asks for the voided votes and results of the unlanded drafts whose ids sort after this one.
 #[derive(Debug, Encode, Decode)]
 pub struct VoidedEventsCall(#[n(0)] pub Option<ChangeId>);
@@ -238,6 +256,7 @@ calls! {
     "changes": ChangesCall => Page<Change, RepoPath>;
     "compressed-manifest": CompressedManifestCall => Manifest, up to ManifestRequest::BYTES_MAX;
     "confirm-revocations": ConfirmRevocationsCall => bool, up to 4 << 20;
+    "content-rules": ContentRulesCall => Vec<PolicyText>, up to 4 << 20;
     "counted-jobs": CountedJobsCall => u64;
     "draft": DraftCall => Draft;
     "draft-base": DraftBaseCall => Seq;
@@ -313,7 +332,7 @@ as_message! {
     GitIndexRequest, GitIndexReply,
     crate::SignInRequest, crate::SignInReply,
     QueuePage, QueueQuery,
-    ReportErasedCall, TombstonesCall,
+    ReportErasedCall, TombstonesCall, ContentRulesCall,
     crate::SearchRequest, crate::SearchPage,
     ReleaseQuery, ReleaseUpdate, Releases,
     AdminReply, Blame, Page<Change, RepoPath>, Status, View,
@@ -338,7 +357,7 @@ macro_rules! as_single_field {
     )*};
 }
 
-as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, Vec<PeerReferral>, Tombstones, }
+as_single_field! { Option<Vec<String>>, Option<Vec<Summary>>, Vec<PeerReferral>, Vec<PolicyText>, Tombstones, }
 as_single_field! { bool, u64, Option<Seq>, Seq, Vec<ObjectId>, Vec<PathRevision>, Vec<Summary>, Vec<VersionNumber>, }
 
 impl Wire for () {

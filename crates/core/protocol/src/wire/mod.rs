@@ -17,12 +17,12 @@ mod reused_buffer;
 
 use bytes::Bytes;
 pub use calls::{
-    AuthorsCall, ChangesCall, ConfirmRevocationsCall, DraftBaseCall, DraftCall, DraftChangesCall,
-    DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall, FeedCall, FindChangeCall,
-    FindGitCommitCall, HeadCall, LayerBaseCall, MissingBlobsCall, MissingDraftBlobsCall,
-    OBJECT_IDS_MAX, ObjectsCall, OverlayCall, ReportErasedCall, RevisionsCall, RevocationNews,
-    RevocationNewsCall, StatusCall, TREE_IDS_MAX, TombstonesCall, TreeNodes, TreeNodesCall,
-    UploadCall, ViewCall, VoidedEventsCall,
+    AuthorsCall, ChangesCall, ConfirmRevocationsCall, ContentRulesCall, DraftBaseCall, DraftCall,
+    DraftChangesCall, DraftEventsCall, DraftOverlayCall, DraftUploadCall, DraftVersionCall,
+    FeedCall, FindChangeCall, FindGitCommitCall, HeadCall, LayerBaseCall, MissingBlobsCall,
+    MissingDraftBlobsCall, OBJECT_IDS_MAX, ObjectsCall, OverlayCall, PolicyText, ReportErasedCall,
+    RevisionsCall, RevocationNews, RevocationNewsCall, StatusCall, TREE_IDS_MAX, TombstonesCall,
+    TreeNodes, TreeNodesCall, UploadCall, ViewCall, VoidedEventsCall,
 };
 pub use frame::{Frame, FrameReader, encode_objects};
 pub use manifest::CompressedManifestCall;

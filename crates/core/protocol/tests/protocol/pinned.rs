@@ -475,6 +475,11 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             "GitIndexReply with layers",
             GitIndexReply { layer_objects: Some(layer_objects()), ..Default::default() },
         ),
+        message("ContentRulesCall", ContentRulesCall(vec!["a".parse().unwrap()])),
+        message(
+            "PolicyTexts",
+            vec![PolicyText { folder: "a".parse().unwrap(), text: "b".into(), is_imported: true }],
+        ),
         message("VoidedEventsCall", VoidedEventsCall(Some(ChangeId::new("a").unwrap()))),
         message(
             "VoidedEvents",

@@ -93,6 +93,7 @@ impl CircuitBreaker {
                 let mut read = Box::pin(read.map(drop));
                 // A store that is slow for every key needs the patience that the first probe measures.
                 let is_alone = tokio::select! {
+                    biased;
                     () = &mut read => false,
                     Ok(true) = timeout(UNRESPONSIVE_AFTER, other_read) => true,
                 };

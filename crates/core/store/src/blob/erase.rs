@@ -70,14 +70,27 @@ impl BlobStore {
             return Ok(());
         }
         self.learn(tombstones);
-        let names = self.list_named(folder).await?;
-        let copied = BTreeSet::from_iter(names.iter().filter_map(|name| named_content(name)));
+        let copied = self.copied_contents(folder).await?;
         for tombstone in tombstones.iter() {
             if !copied.contains(&tombstone.content) {
                 self.put_tombstone(folder, tombstone).await?;
             }
         }
         Ok(())
+    }
+
+    async fn copied_contents(&self, folder: &str) -> Result<BTreeSet<ContentId>, Error> {
+        Ok(self.list_named(folder).await?.iter().filter_map(|name| named_content(name)).collect())
+    }
+
+    /// Whether a store that answers lacks a trunk's tombstone for one of these contents.
+    pub async fn lacks_tombstone(&self, trunk: TrunkId, contents: &BTreeSet<ContentId>) -> bool {
+        let lacks = |store: BlobStore| async move {
+            let copied = store.copied_contents(&revocations::folder_of(trunk)).await;
+            copied.is_ok_and(|copied| !copied.is_superset(contents))
+        };
+        let answers = futures::future::join_all(self.each().into_iter().map(lacks));
+        !contents.is_empty() && answers.await.contains(&true)
     }
 
     /// Deletes the purged objects from every area of a store that no trunk uses, such as a backup.

@@ -53,6 +53,8 @@ pub use staged_list::StagedList;
 
 /// The prefix of the records that bootstrapping a trunk leaves in its blob store.
 pub const FOUNDERS: &str = "founders";
+/// The name of the value that marks a store as a backup.
+pub const BACKUP_INDEX: &str = "backup.json";
 
 /// Why the blob store gave no answer. An object that it lacks is not an error.
 #[derive(Debug, Clone, thiserror::Error)]

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use trunkline_model::{Tombstone, Tombstones, TrunkId};
 
-use super::{BlobStore, Error, FOUNDERS, revocations};
+use super::{BACKUP_INDEX, BlobStore, Error, FOUNDERS, revocations};
 
 /// One trunk id on each line.
 const CLAIMS: &str = "claims";
@@ -21,6 +21,7 @@ impl BlobStore {
     pub async fn claim(&self, trunk: TrunkId) -> Result<BTreeMap<TrunkId, Tombstones>, Error> {
         let mut others = BTreeMap::new();
         for store in self.each() {
+            store.check_is_no_backup().await?;
             let noted = store.noted_trunks().await?;
             let mut trunks = &noted | &store.listed_trunks().await?;
             trunks.insert(trunk);
@@ -37,6 +38,19 @@ impl BlobStore {
             others.extend(claimants);
         }
         Ok(others)
+    }
+
+    /// Fails if the store holds a backup, from which a cluster would delete contents.
+    pub async fn check_is_no_backup(&self) -> Result<(), Error> {
+        // The first release let a cluster back up into its own store.
+        if self.get_named(BACKUP_INDEX).await?.is_none()
+            || self.list_named(FOUNDERS).await?.iter().any(|name| name.parse::<TrunkId>().is_ok())
+        {
+            return Ok(());
+        }
+        Err(Error::Config(
+            "the cluster's blob store holds a backup; name another folder or bucket".into(),
+        ))
     }
 
     /// Withdraws the claim of a trunk that has never started.
@@ -110,9 +124,17 @@ impl BlobStore {
     }
 }
 
-/// The tombstones that all of these trunks have. Only their objects can have left the store.
+/// The tombstones that all of these trunks have, with the chunks that all have purged. Only those
+/// objects can have left the store.
 pub fn agreed_tombstones(claimants: &BTreeMap<TrunkId, Tombstones>) -> Tombstones {
-    let is_agreed =
-        |record: &&Tombstone| claimants.values().all(|own| own.get(record.content).is_some());
-    claimants.values().take(1).flat_map(Tombstones::iter).filter(is_agreed).cloned().collect()
+    let agreed_part = |record: &Tombstone| {
+        let mut agreed = record.clone();
+        for own in claimants.values() {
+            let chunks = BTreeSet::from_iter(&own.get(record.content)?.chunks);
+            let kept = Vec::from_iter(agreed.chunks.extract_if(.., |id| !chunks.contains(id)));
+            agreed.kept_chunks.iter_mut().for_each(|list| list.extend(&kept));
+        }
+        Some(agreed)
+    };
+    claimants.values().take(1).flat_map(Tombstones::iter).filter_map(agreed_part).collect()
 }

@@ -128,3 +128,23 @@ async fn a_trunk_that_claims_during_an_erasure_sees_the_purge_or_keeps_the_conte
     }
     assert_eq!(outcomes, [(false, true), (true, true), (true, false)].into());
 }
+
+#[test]
+fn two_purges_of_one_file_agree_only_on_the_chunks_that_both_have_taken() {
+    let [kept, taken] = [1, 2].map(|number| object(number).id());
+    for lists in [[vec![kept, taken], vec![taken]], [vec![taken], vec![kept, taken]]] {
+        let purges = lists.map(|chunks| Tombstones::from_iter([purge_of(0, chunks)]));
+        let trunks = [1, 2].map(|byte| TrunkId([byte; 16]));
+        let agreed = agreed_tombstones(&trunks.into_iter().zip(purges).collect());
+        assert!(agreed.covers(taken) && !agreed.covers(kept));
+    }
+}
+
+#[tokio::test]
+async fn no_trunk_collects_garbage_in_a_backup() {
+    let store = BlobStore::behind(vec![Arc::new(InMemory::new())]);
+    store.put_named("backup.json", "{}".into()).await.unwrap();
+    store.stage_all(1, vec![object(1)]).await.unwrap();
+    assert!(store.collect_garbage(TrunkId([1; 16]), 9).await.is_err());
+    assert_eq!(store.list_objects(Section::Staging(1)).await.unwrap().len(), 1);
+}

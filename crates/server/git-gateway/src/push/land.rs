@@ -145,7 +145,7 @@ impl PushInProgress<'_> {
             contents.iter().filter_map(|content| self.chain.contents.get(content)).flatten();
         let objects =
             Arc::new(BTreeMap::from_iter(objects.map(|object| (object.id(), object.clone()))));
-        let mut suspects = self.payer.client.suspects(stack).await;
+        let mut suspects = self.payer.client.suspects(stack).await?;
         suspects.retain(|suspect| self.chain.contents.contains_key(&suspect.file.content));
         if !suspects.is_empty() {
             let objects = objects.clone();

@@ -450,6 +450,14 @@ impl DraftService for Node {
         unscripted()
     }
 
+    async fn content_rules(
+        &self,
+        _: &RequestContext,
+        _: Vec<RepoPath>,
+    ) -> Result<Vec<trunkline_protocol::wire::PolicyText>> {
+        unscripted()
+    }
+
     async fn voided_events(
         &self,
         _: &RequestContext,

@@ -14,6 +14,7 @@ use trunkline_model::{
     TreeNode, VersionNumber,
 };
 use trunkline_policy::Policies;
+use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
     Caller, Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Grant, LandRequest, LogRequest,
     NewChangeset, ObjectRequester, PackedObject, PathRevision, QueuePage, QueueQuery, Result,
@@ -82,6 +83,14 @@ impl DraftService for Replica {
         from: Option<EventNumber>,
     ) -> Result<DraftEvents> {
         self.on_one_state(trunkline_drafts::events(self, context, from)).await
+    }
+
+    async fn content_rules(
+        &self,
+        context: &RequestContext,
+        folders: Vec<RepoPath>,
+    ) -> Result<Vec<PolicyText>> {
+        trunkline_drafts::content_rules(self, context, folders).await
     }
 
     async fn voided_events(

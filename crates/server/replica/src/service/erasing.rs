@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use trunkline_protocol::Result;
 use trunkline_state::{Command, PurgeTotals, disk_error};
@@ -24,16 +25,39 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(8);
 const FIRST_REPEAT_AFTER: Duration = Duration::from_secs(2);
 const REPEAT_INTERVAL_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// The erasures that are due because a blob store may have gone back to an older copy.
+#[derive(Default)]
+pub(crate) struct ExtraErasures(watch::Sender<u64>);
+
+impl ExtraErasures {
+    pub(crate) fn request(&self) {
+        self.0.send_modify(|count| *count += 1);
+    }
+
+    pub(super) fn due_count(&self) -> u64 {
+        *self.0.borrow()
+    }
+}
+
 /// Runs for as long as it is polled.
 pub(super) async fn keep_erasing(replica: Replica) {
     let (mut interval, mut retry_pause) = (FIRST_REPEAT_AFTER, SETTLING_TIME);
     replica.state.reach(|info| info.purges.is_some()).await;
     loop {
+        let due_count = replica.extra_erasures.due_count();
         let outcome = erase_and_report(&replica).await;
         *replica.erasure_problem.lock() = outcome.as_ref().err().map(|error| error.message.clone());
         match outcome {
             Ok(erased) => {
-                let more = replica.state.reach(move |info| info.purges > Some(erased));
+                replica.extra_erasures.0.send_modify(|count| *count -= due_count);
+                let mut requests = replica.extra_erasures.0.subscribe();
+                let more = async {
+                    tokio::select! {
+                        biased;
+                        _ = replica.state.reach(move |info| info.purges > Some(erased)) => {}
+                        _ = requests.wait_for(|count| *count > 0) => {}
+                    }
+                };
                 retry_pause = SETTLING_TIME;
                 interval = match timeout(interval, more).await {
                     Ok(_) => FIRST_REPEAT_AFTER,
@@ -49,11 +73,23 @@ pub(super) async fn keep_erasing(replica: Replica) {
     }
 }
 
+/// Call this before the tombstones are copied to a store, which would hide that it is an older copy.
+pub(crate) async fn request_if_older(replica: &Replica) {
+    // Only a first purge is copied as soon as it is logged.
+    let known = replica.state.tombstones();
+    let firsts = known.iter().filter(|record| record.waives.or(record.repeats).is_none());
+    let purged = firsts.map(|record| record.content).collect();
+    if replica.store.lacks_tombstone(replica.trunk_id(), &purged).await {
+        replica.extra_erasures.request();
+    }
+}
+
 async fn erase_and_report(replica: &Replica) -> Result<PurgeTotals> {
     // Nothing may be deleted from the blob store on the word of an outdated state.
     replica.confirm().await?;
     let own_disk = erase_own_disk(replica).await;
     let tombstones = replica.state.tombstones();
+    request_if_older(replica).await;
     stored_revocations::copies(replica).erase(&tombstones).await?;
     let erased = own_disk?;
     purges::record_report(replica, own_token(replica), erased).await.map(|()| erased)

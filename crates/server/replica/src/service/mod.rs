@@ -8,7 +8,7 @@ mod contents;
 mod deployment;
 mod disk_info;
 mod drafts;
-mod erasing;
+pub(crate) mod erasing;
 mod feed;
 mod git_files;
 mod git_heads;
@@ -27,6 +27,7 @@ mod purges;
 mod quota;
 mod releases;
 mod renewals;
+mod returned_chunks;
 mod sign_in;
 mod staged_blobs;
 mod staging;
@@ -150,6 +151,8 @@ pub struct ReplicaInner {
     staged_blobs: Cache<waivers::StoreKey, staged_blobs::StagedBlob>,
     /// How many tombstones every node that is up has had the time to hear of.
     spread_tombstones: std::sync::atomic::AtomicU64,
+    used_chunks: returned_chunks::UsedChunks,
+    pub(crate) extra_erasures: erasing::ExtraErasures,
     paused_searches: lost_contents::PausedSearches,
     stored_marks: deployment::StoredMarks,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
@@ -211,6 +214,7 @@ impl Replica {
         tasks.spawn(feature_level::keep_raising(replica.log.clone(), state.clone()));
         tasks.spawn(informed_nodes::keep_confirming(replica.clone()));
         tasks.spawn(waivers::keep_counting_spread(replica.clone()));
+        tasks.spawn(returned_chunks::keep_watching(replica.clone()));
         tasks.spawn(erasing::keep_erasing(replica.clone()));
         tasks.spawn(stored_revocations::keep_current(replica.clone()));
         let signer = replica.clone();
@@ -261,6 +265,8 @@ impl Replica {
             caching_nodes,
             erasure_problem: Default::default(),
             spread_tombstones: Default::default(),
+            used_chunks: Default::default(),
+            extra_erasures: Default::default(),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),
             paused_searches: lost_contents::PausedSearches::default(),
             stored_marks: deployment::StoredMarks::default(),

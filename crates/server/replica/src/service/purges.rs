@@ -21,12 +21,15 @@ use super::{Replica, audit, stored_revocations};
 use crate::state::LiveState;
 
 /// One page of a scan reads about this many changes, in well under a second.
-const SCAN_ROWS: u64 = 50_000;
+pub(super) const SCAN_ROWS: u64 = 50_000;
 
 /// From this level on, a tombstone names the chunks that it keeps, and a purge can be repeated.
-const REPETITION_FEATURE_LEVEL: u32 = 6;
+pub(super) const REPETITION_FEATURE_LEVEL: u32 = 6;
 
 const REASON_BYTES_MAX: usize = 1024;
+
+/// How the status names the blob stores.
+const BLOB_STORE: &str = "blob-store";
 
 const STORE_WAIT: Duration = Duration::from_secs(2);
 
@@ -60,6 +63,7 @@ pub(super) async fn answer(
             let read =
                 |replica: &Replica, live: &LiveState| status(replica, live).map_err(disk_error);
             let mut statuses = replica.compute(&context.budget, read).await?;
+            notice_older_store(replica, &mut statuses).await;
             if statuses.iter().any(|status| !status.done) {
                 name_other_trunks(replica, &mut statuses).await;
             }
@@ -87,6 +91,22 @@ async fn scan(
         written_files(live, &replica.state.info(), after, SCAN_ROWS, is_wanted).map_err(disk_error)
     };
     replica.compute(&context.budget, read).await.map(AdminReply::WrittenFiles)
+}
+
+/// A store without the tombstone of a finished purge has been put back from an older copy.
+async fn notice_older_store(replica: &Replica, statuses: &mut [PurgeStatus]) {
+    let done = BTreeSet::from_iter(statuses.iter().filter(|it| it.done).map(|it| it.content));
+    if timeout(STORE_WAIT, replica.store.lacks_tombstone(replica.trunk_id(), &done)).await
+        == Ok(true)
+    {
+        replica.extra_erasures.request();
+    }
+    if replica.extra_erasures.due_count() > 0 {
+        for status in statuses.iter_mut().filter(|status| status.done) {
+            (status.done, status.problem) = (false, replica.erasure_problem.lock().clone());
+            status.waiting_for.push(BLOB_STORE.into());
+        }
+    }
 }
 
 /// This only explains why the replicas have not finished, so a blob store that is down may stay silent.
@@ -163,6 +183,10 @@ fn status(replica: &Replica, live: &LiveState) -> std::io::Result<Vec<PurgeStatu
     let is_replica = |name: &str| name.starts_with(REPLICA_PREFIX);
     let mut purges = tombstones(live)?;
     let last_numbers = BTreeMap::from_iter(purges.iter().map(|it| it.purged_content()).zip(1..));
+    let unused = replica.used_chunks.others_in(&purges.iter().cloned().collect());
+    let returned =
+        purges.iter().filter(|record| record.chunks.iter().any(|id| unused.contains(id)));
+    let returned = BTreeSet::from_iter(returned.map(|record| record.purged_content()));
     purges.retain(|record| record.waives.is_none() && record.repeats.is_none());
     let statuses = purges.into_iter().map(|tombstone| {
         let number = last_numbers[&tombstone.content];
@@ -173,7 +197,10 @@ fn status(replica: &Replica, live: &LiveState) -> std::io::Result<Vec<PurgeStatu
         let mut waiting_for = Vec::from_iter(waiting.into_iter().map(|(name, _)| name.clone()));
         // A replica reports only once it has erased the blob store too.
         if !finished.iter().any(|(name, _)| is_replica(name)) {
-            waiting_for.insert(0, "blob-store".into());
+            waiting_for.insert(0, BLOB_STORE.into());
+        }
+        if returned.contains(&tombstone.content) {
+            waiting_for.push(PurgeStatus::UNFINISHED_CHANGE.into());
         }
         let (content, path) = (tombstone.content, tombstone.path.to_string());
         let done = waiting_for.is_empty();
