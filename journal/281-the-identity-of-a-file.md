@@ -32,5 +32,5 @@ A first version applied the moves of a backout to every layer of the work, and m
 
 ## What remains
 
-- One commit that renames a file and puts another under its name records no rename. It counts as an edit and a copy, as in Git.
+- One commit that renames a file and puts another under its name records no rename. [Its contents make a conflict of it](330-a-change-that-mixes-files-up.md).
 - The renames that release 0.2.0 or Git has recorded are followed, except those of an empty file whose folder stayed, and those with several new names.

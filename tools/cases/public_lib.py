@@ -132,22 +132,6 @@ def lands_silently(cluster, files):
     return done.code == 0 and "warning" not in done.said.lower()
 
 
-def settings_file(name, **changed):
-    """A service's settings. Those of two services differ in their first line."""
-    return f"service = {name}\n" + lines(12, **changed)
-
-
-def rename_and_reuse(cluster, old, new, text):
-    """A colleague lands a rename, and then, unless `text` is None, a new file with the old name."""
-    colleague = Copy(cluster, "colleague")
-    (colleague.root / old).rename(colleague.root / new)
-    colleague("land", "-m", "Rename the file")
-    if text is not None:
-        colleague.write({old: text})
-        colleague("land", "-m", "Add another file under the free name")
-    return colleague
-
-
 def lands_untested(cluster, changed, *flags):
     """A draft of `app` passes `test`, reported with `flags`. Then `changed` changes on the trunk.
     Says whether the queue lands the draft with no new run, although nobody was warned."""

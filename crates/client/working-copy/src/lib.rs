@@ -45,6 +45,7 @@ mod lineage;
 mod lock;
 mod mapped_writes;
 mod merge;
+mod mix_up;
 mod mount_table;
 mod moves;
 mod open_folder;

@@ -2,18 +2,18 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
-use std::pin::pin;
-use std::task::{Context, Poll, Waker};
 
 use trunkline_model::{
-    FileEntry, FileHistory, NewNames, PathVersion, RepoPath, Seq, follow_file, new_names,
-    shared_last_names,
+    ChangedFiles, ContentId, FileEntry, FileHistory, FileLines, FileTexts, PathVersion, RepoPath,
+    Selection, Seq, follow_file, shared_last_names,
 };
-use trunkline_protocol::NewChangeset;
 
+use crate::contents::ContentStore;
 use crate::error::{Error, Result};
-use crate::host::WorkingCopyHost;
-use crate::work::Departures;
+use crate::files::FileList;
+use crate::host::{WorkingCopyHost, edits_between};
+use crate::mix_up::{is_mixed_up, run_blocking};
+use crate::work::{Commit, Departures, Edit, LayerFiles, Work};
 
 /// How many lands of a file's history are asked for at a time.
 const HISTORY_PAGE_LANDS: u32 = 100;
@@ -24,27 +24,44 @@ const SAMPLED_FILES_MAX: usize = 16;
 /// The history of the trunk and its branches, with the lands that have been read so far.
 pub(crate) struct Lineage<'a> {
     host: &'a dyn WorkingCopyHost,
-    lands: HashMap<Seq, NewNames>,
+    contents: &'a ContentStore<'a>,
+    lands: HashMap<Seq, ChangedFiles>,
+}
+
+impl FileTexts for Lineage<'_> {
+    type Error = Error;
+
+    async fn lines(&mut self, files: &[FileEntry]) -> Result<HashMap<ContentId, FileLines>> {
+        self.contents.lines(files).await
+    }
 }
 
 impl FileHistory for Lineage<'_> {
-    type Error = Error;
-
     async fn versions(&mut self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathVersion>> {
-        Ok(self.host.history(path, at, limit)?.iter().map(|it| (it.summary.seq, it.file)).collect())
+        Ok(self.host.history(path, at, limit)?.iter().map(PathVersion::from).collect())
     }
 
-    async fn new_names(&mut self, land: Seq) -> Result<&NewNames> {
+    async fn changed_files(&mut self, land: Seq) -> Result<&ChangedFiles> {
         Ok(match self.lands.entry(land) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unread) => unread.insert(new_names(&self.host.changes(land)?)),
+            Entry::Vacant(unread) => unread.insert(ChangedFiles::new(&self.host.changes(land)?)),
         })
+    }
+
+    async fn files_before(
+        &mut self,
+        land: Seq,
+        paths: &[RepoPath],
+    ) -> Result<Vec<Option<FileEntry>>> {
+        let (parent, selection) = (Seq(land.0 - 1), paths.iter().cloned().collect());
+        let files = FileList::of_manifest(self.host.manifest(parent, Seq::ZERO, &selection)?.items);
+        Ok(paths.iter().map(|path| files.get(path)).collect())
     }
 }
 
 impl<'a> Lineage<'a> {
-    pub(crate) fn new(host: &'a dyn WorkingCopyHost) -> Self {
-        Lineage { host, lands: HashMap::new() }
+    pub(crate) fn new(contents: &'a ContentStore<'a>) -> Self {
+        Lineage { host: contents.host, contents, lands: HashMap::new() }
     }
 
     /// The name that the file at `path` in the land `from` has in the land `to`, if it exists there.
@@ -61,12 +78,56 @@ impl<'a> Lineage<'a> {
                 (self.name_at(&source, (to, from))?.as_ref() == Some(path)).then_some(source)
             );
         }
-        match pin!(follow_file(self, path, (from, to)))
-            .poll(&mut Context::from_waker(Waker::noop()))
-        {
-            Poll::Ready(name) => name,
-            Poll::Pending => unreachable!("each call to the host blocks until it has its answer"),
+        run_blocking(follow_file(self, path, (from, to)))
+    }
+
+    /// Those of the files at `paths` in the first land of `range` that the second land has under another
+    /// name, or not at all. Ask this even for a file that both lands seem to have: it may be an equal one.
+    pub(crate) fn departures<'p>(
+        &mut self,
+        paths: impl Iterator<Item = &'p RepoPath>,
+        range @ (from, to): (Seq, Seq),
+    ) -> Result<Departures> {
+        let mut departures = Departures::new();
+        let paths = Vec::from_iter(BTreeSet::from_iter(paths.filter(|_| from != to)));
+        for path in self.maybe_touched(&paths, 0, (from.min(to), from.max(to)))? {
+            let name = self.name_at(path, range)?;
+            departures.extend((name.as_ref() != Some(path)).then(|| (path.clone(), name)));
         }
+        Ok(departures)
+    }
+
+    /// Leaves out the folders that no land in `range` has touched, to save a request for each file. The
+    /// `paths` are sorted, and have their first `depth` names in common.
+    fn maybe_touched<'p>(
+        &self,
+        paths: &[&'p RepoPath],
+        depth: usize,
+        range @ (since, at): (Seq, Seq),
+    ) -> Result<Vec<&'p RepoPath>> {
+        let mut touched = Vec::new();
+        for group in
+            paths.chunk_by(|one, next| one.elements().nth(depth) == next.elements().nth(depth))
+        {
+            let folder = group[0].parents().find(|folder| folder.elements().count() == depth + 1);
+            let Some(folder) = folder.filter(|_| group.len() > 1) else {
+                touched.extend(group);
+                continue;
+            };
+            let is_touched = match self.host.history(&folder, at, 1) {
+                // A token may be allowed to read the files, but not their folder.
+                Err(Error::Trunk(cause))
+                    if cause.code == trunkline_protocol::ErrorCode::Forbidden =>
+                {
+                    true
+                }
+                newest => newest?.first().is_some_and(|it| it.summary.seq > since),
+            };
+            if is_touched {
+                touched.extend(self.maybe_touched(group, depth + 1, range)?);
+            }
+        }
+        Ok(touched)
     }
 
     /// Those of the files at `paths` in the land `since` that the lands up to `at`, or the local commits
@@ -74,16 +135,25 @@ impl<'a> Lineage<'a> {
     /// land has deleted, because they may have restored it.
     pub(crate) fn later_names<'p>(
         &mut self,
-        paths: impl Iterator<Item = &'p RepoPath>,
+        paths: impl Iterator<Item = &'p RepoPath> + Clone,
         (since, at): (Seq, Seq),
-        stack: &[NewChangeset],
+        stack: &[Commit],
     ) -> Result<Departures> {
-        let local = Vec::from_iter(stack.iter().map(|commit| new_names(&commit.changes)));
-        let mut names = Departures::new();
+        let local = Vec::from_iter(stack.iter().map(|commit| LayerFiles::of(&commit.edits)));
+        let (mut names, mut departed) =
+            (Departures::new(), self.departures(paths.clone(), (since, at.max(since)))?);
         for path in paths {
-            let landed = self.name_at(path, (since, at.max(since)))?;
-            let follow = |name, commit: &NewNames| commit.get(&name).cloned().unwrap_or(Some(name));
-            let name = local.iter().try_fold(landed.clone().unwrap_or(path.clone()), follow);
+            let landed = departed.remove(path).unwrap_or(Some(path.clone()));
+            let mut name = landed.clone().or(Some(path.clone()));
+            for commit in &local {
+                let Some(before) = name.take() else { break };
+                if !commit
+                    .edit_of(&before)
+                    .map_or(Ok(false), |it| is_mixed_up(self.contents, &it))?
+                {
+                    name = commit.changed.name_after(&before);
+                }
+            }
             let name = name.filter(|name| landed.is_some() || name != path);
             names.extend((name.as_ref() != Some(path)).then(|| (path.clone(), name)));
         }
@@ -135,6 +205,44 @@ impl<'a> Lineage<'a> {
             }
         }
         Ok(stranded)
+    }
+
+    /// The files `within` some paths that the land `new` has and `old` lacks, in the folders that `work`
+    /// moves away. Each gets an empty edit in the layer that moves its folder, to carry its conflict.
+    pub(crate) fn mark_left_behind(
+        &self,
+        work: &mut Work,
+        (old, new): (Seq, Seq),
+        within: &Selection,
+    ) -> Result<BTreeSet<RepoPath>> {
+        let (written, mut folders) = (work.written_paths(), BTreeSet::new());
+        for (from, to) in work.renames_of_base_files() {
+            let moved = from.parents().take(shared_last_names(&from, &to));
+            folders.extend(moved.filter(|folder| !folder.is_root() && !written.overlaps(folder)));
+        }
+        let mut left = BTreeSet::new();
+        if folders.is_empty() {
+            return Ok(left);
+        }
+        let mut added = edits_between(self.host, old, new, &folders.iter().cloned().collect())?;
+        let own = work.paths();
+        added.retain(|it| it.old.is_none() && !own.contains(&it.path) && within.covers(&it.path));
+        for folder in folders {
+            if !added.iter().any(|edit| folder.covers(&edit.path)) {
+                continue;
+            }
+            let files = self.host.manifest(old, Seq::ZERO, &vec![folder.clone()].into())?.items;
+            let movers = work.layers_mut().filter(|it| it.keys().any(|path| folder.covers(path)));
+            if let Some(layer) =
+                movers.last().filter(|_| files.iter().all(|it| own.contains(&it.path)))
+            {
+                for edit in added.extract_if(.., |edit| folder.covers(&edit.path)) {
+                    layer.insert(edit.path.clone(), Edit::between(edit.new, edit.new));
+                    left.insert(edit.path);
+                }
+            }
+        }
+        Ok(left)
     }
 
     /// Whether the folder is gone, and one of its files has the same place in another folder.

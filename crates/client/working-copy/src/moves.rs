@@ -96,25 +96,33 @@ impl MoveSearch<'_> {
         moves
     }
 
-    /// The deleted files that equal an ignored file anywhere, or resemble one that has the same name or
-    /// lies in the same folder.
+    /// The deleted files that equal or resemble an ignored file.
     fn moved_with_their_contents(&self, mut deleted: Vec<FileEdit>) -> Vec<Rename> {
-        deleted.retain(|edit| edit.old.is_some_and(|file| file.size > 0));
+        deleted.retain(|edit| edit.old.is_some_and(|file| file.mode != Mode::Gitlink));
         if deleted.is_empty() {
             return Vec::new();
         }
-        let sizes = HashSet::<_>::from_iter(deleted.iter().filter_map(|edit| Some(edit.old?.size)));
         let names = HashSet::<_>::from_iter(deleted.iter().map(|edit| edit.path.name()));
         let folders = HashSet::<_>::from_iter(deleted.iter().map(|edit| edit.path.parent()));
+        let is_near =
+            |path: &RepoPath| names.contains(&path.name()) || folders.contains(&path.parent());
+        // Only so many files can be compared, so the likeliest come first.
+        let mut ignored = self.ignored_files();
+        ignored.sort_by_cached_key(|(path, stat)| {
+            Reverse((is_near(path), may_have_moved(stat), stat.ctime_ns))
+        });
+        let (empty, filled): (Vec<_>, Vec<_>) =
+            ignored.into_iter().partition(|(_, stat)| stat.size == 0);
+
+        let sizes = BTreeSet::from_iter(deleted.iter().filter_map(|edit| Some(edit.old?.size)));
         let (mut by_content, mut similar) = (HashMap::new(), Vec::new());
-        for (path, stat) in self.ignored_files() {
+        for (path, Stat { size, mode, .. }) in filled {
             // A large file is recognized only if it is unchanged.
-            let may_be_edited = stat.size <= BLOB_BYTES_MAX as u64
-                && (names.contains(&path.name()) || folders.contains(&path.parent()));
-            // Editors leave a backup with this ending beside every file.
-            if !path.as_bytes().ends_with(b"~")
-                && (may_be_edited || sizes.contains(&stat.size))
-                && let Ok(file) = self.disk.identify(&path, stat.mode)
+            let may_be_edited = size <= BLOB_BYTES_MAX as u64
+                && similar.len() < COMPARED_FILES_MAX
+                && (is_near(&path) || sizes.range(size / 2..=2 * size).next().is_some());
+            if (may_be_edited || sizes.contains(&size))
+                && let Ok(file) = self.disk.identify(&path, mode)
             {
                 by_content.entry(file.content).or_insert_with(|| path.clone());
                 similar.extend(may_be_edited.then_some(FileEdit {
@@ -126,11 +134,13 @@ impl MoveSearch<'_> {
         }
         let mut moves = Vec::new();
         deleted.retain(|edit| {
-            let equal = edit.old.and_then(|file| by_content.get(&file.content));
+            let equal = match edit.old.filter(|file| file.size > 0) {
+                Some(file) => by_content.get(&file.content),
+                None => likeliest_empty_file(&edit.path, &empty),
+            };
             moves.extend(equal.map(|to| (edit.path.clone(), to.clone())));
             equal.is_none()
         });
-        similar.truncate(COMPARED_FILES_MAX);
         deleted.extend(similar);
         deleted.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         moves.extend((self.find_renames)(&deleted));
@@ -204,6 +214,26 @@ impl MoveSearch<'_> {
         // An ignored folder that cannot be read must not keep the user from committing.
         matches!(self.disk.stat(&moved), Ok(Some(DiskEntry::File(_)))).then_some(moved)
     }
+}
+
+/// A write sets both of a file's times, and a move sets only one.
+fn may_have_moved(stat: &Stat) -> bool {
+    stat.ctime_ns != stat.mtime_ns
+}
+
+/// Which of the ignored `empty` files may have been at `path`. Tools leave many, so one needs a further sign.
+fn likeliest_empty_file<'a>(
+    path: &RepoPath,
+    empty: &'a [(RepoPath, Stat)],
+) -> Option<&'a RepoPath> {
+    let (name, folder) = (path.name(), path.parent());
+    let namesakes = Vec::from_iter(empty.iter().filter(|(other, _)| other.name() == name));
+    if let [(only, _)] = namesakes[..] {
+        return Some(only);
+    }
+    let has_a_sign =
+        |(other, stat): &&(RepoPath, Stat)| may_have_moved(stat) || other.parent() == folder;
+    namesakes.into_iter().chain(empty).find(has_a_sign).map(|(other, _)| other)
 }
 
 fn group_by<Key: Eq + std::hash::Hash>(

@@ -40,18 +40,24 @@ pub(crate) fn search_if_readable(
     let lone_paths = search.lone_moves();
     let lone = added
         .iter()
-        .filter(|(path, file)| file.size <= HEADER_BYTES_MAX && lone_paths.contains(path));
+        .filter(|(_, file)| file.size <= HEADER_BYTES_MAX && file.mode != Mode::Gitlink)
+        .filter(|(path, _)| lone_paths.contains(path));
     let lone = Side::from_iter(lone.take(COMPARED_FILES_MAX).copied());
     for side in [&mut deleted, &mut added] {
         let is_unexplained = search.unexplained();
         side.retain(|(path, _)| is_unexplained(path));
     }
-    if [&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len()))
-        && can_read(deleted.iter().chain(&lone).map(|(_, file)| *file).collect())
+    if ![&deleted, &added].iter().all(|side| (1..=COMPARED_FILES_MAX).contains(&side.len()))
+        || !can_read(deleted.iter().map(|(_, file)| *file).collect())
     {
-        // A missed rename only makes a conflict, so a commit does not fail if the old contents cannot
-        // be read.
-        let _ = match_similar(&mut search, &deleted, &[added, lone].concat(), contents, read_new);
+        (deleted, added) = Default::default();
+    }
+    // A missed rename only makes a conflict, so a commit does not fail if the old contents cannot be read.
+    if match_similar(&mut search, &deleted, &[&added[..], &lone].concat(), contents, read_new)
+        .is_err()
+        && !deleted.is_empty()
+    {
+        let _ = match_similar(&mut search, &Side::new(), &lone, contents, read_new);
     }
     search
 }

@@ -1,11 +1,13 @@
 //! The rule by which working copies and the server tell whether two paths, at two lands, are one file.
 //!
-//! A file keeps its identity through edits and recorded renames. A deletion ends it, unless the same
-//! content comes back under that name, as in a backout. Any other file that gets the name is another
-//! file, however similar it is, and no edit of the first may be merged into it.
+//! A file keeps its identity through edits and recorded renames. A deletion ends it, and so does a change
+//! that [may have mixed it up](may_be_mixed_up) with another file, unless the same content comes back
+//! under that name, as in a backout. Any other file that gets the name is another file, however similar
+//! it is, and no edit of the first may be merged into it.
 
 use std::collections::HashMap;
 
+use crate::mix_up::{ChangedFiles, FileTexts, may_be_mixed_up};
 use crate::renames::FolderMoves;
 use crate::{Change, FileEntry, Mode, RepoPath, Seq};
 
@@ -15,14 +17,18 @@ const PAGE_LANDS: u64 = 100;
 /// For each file that a changeset deletes, the name that the changeset gives it, if any.
 pub type NewNames = HashMap<RepoPath, Option<RepoPath>>;
 
-/// A land that touched a path, and the file that it left there.
-pub type PathVersion = (Seq, Option<FileEntry>);
+/// What one land did to a path.
+pub struct PathVersion {
+    /// The land's number.
+    pub land: Seq,
+    /// The file that the land left at the path.
+    pub file: Option<FileEntry>,
+    /// How many paths the land touched in all.
+    pub change_count: u64,
+}
 
 /// The history of the trunk or of a branch, as [`follow_file`] reads it.
-pub trait FileHistory {
-    /// A failure to read the history.
-    type Error;
-
+pub trait FileHistory: FileTexts {
     /// Up to `limit` lands that touched `path`, newest first, starting at the number `at`.
     fn versions(
         &mut self,
@@ -31,11 +37,18 @@ pub trait FileHistory {
         limit: u32,
     ) -> impl Future<Output = Result<Vec<PathVersion>, Self::Error>> + Send;
 
-    /// The [`new_names`] of one land.
-    fn new_names(
+    /// The changes of one land.
+    fn changed_files(
         &mut self,
         land: Seq,
-    ) -> impl Future<Output = Result<&NewNames, Self::Error>> + Send;
+    ) -> impl Future<Output = Result<&ChangedFiles, Self::Error>> + Send;
+
+    /// The files that a land found at some of the paths that it touched.
+    fn files_before(
+        &mut self,
+        land: Seq,
+        paths: &[RepoPath],
+    ) -> impl Future<Output = Result<Vec<Option<FileEntry>>, Self::Error>> + Send;
 }
 
 /// What becomes of the files that these changes delete.
@@ -74,22 +87,47 @@ pub async fn follow_file<History: FileHistory>(
 ) -> Result<Option<RepoPath>, History::Error> {
     let mut name = path.clone();
     'names: loop {
-        let (mut present, mut deleted) = (None, None);
-        for (land, file) in versions_since(history, &name, (since, at)).await? {
-            let content = file.map(|file| file.content);
-            if content.is_none() && present.is_some() && land > since {
-                if let Some(Some(next)) = history.new_names(land).await?.get(&name) {
-                    (name, since) = (next.clone(), land);
-                    continue 'names;
+        let (mut present, mut ended) = (None, None::<FileEntry>);
+        for version in versions_since(history, &name, (since, at)).await? {
+            if let Some(last) = ended.take() {
+                if version.file.is_none_or(|file| file.content != last.content) {
+                    return Ok(None);
                 }
-                deleted = present;
-            } else if content.is_some() && deleted.take().is_some_and(|old| Some(old) != content) {
-                return Ok(None);
+            } else if let Some(old) = present.filter(|_| version.land > since) {
+                match name_after(history, &version, &name, old).await? {
+                    Some(next) if next == name => {}
+                    Some(next) => {
+                        (name, since) = (next, version.land);
+                        continue 'names;
+                    }
+                    None => ended = Some(old),
+                }
             }
-            present = content;
+            present = version.file;
         }
-        return Ok(deleted.is_none().then_some(name));
+        return Ok(ended.is_none().then_some(name));
     }
+}
+
+/// The name that the file `old` has after the land that replaces it by `version`, if that is beyond doubt.
+async fn name_after<History: FileHistory>(
+    history: &mut History,
+    version: &PathVersion,
+    path: &RepoPath,
+    old: FileEntry,
+) -> Result<Option<RepoPath>, History::Error> {
+    if version.change_count == 1 {
+        return Ok(version.file.map(|_| path.clone()));
+    }
+    let changed = history.changed_files(version.land).await?;
+    let (name, neighbours) = (changed.name_after(path), changed.neighbours(path, old));
+    let Some(new) = changed.outcome(path).filter(|new| new.content != old.content) else {
+        return Ok(name);
+    };
+    let outcomes = Vec::from_iter(neighbours.iter().map(|it| changed.outcome(it)));
+    let found = history.files_before(version.land, &neighbours).await?;
+    let others = Vec::from_iter(found.into_iter().zip(outcomes).map(Into::into));
+    Ok(if may_be_mixed_up(history, [old, new], &others).await? { None } else { name })
 }
 
 /// The versions of `path` up to `at`, oldest first, from the one that `since` has or an older one.
@@ -101,8 +139,8 @@ async fn versions_since<History: FileHistory>(
     let mut versions = Vec::new();
     while at > since || at == since && at != Seq::ZERO && !versions.is_empty() {
         let page = history.versions(path, at, (at.0 - since.0 + 1).min(PAGE_LANDS) as u32).await?;
-        let Some((oldest, _)) = page.last() else { break };
-        at = Seq(oldest.0 - 1);
+        let Some(oldest) = page.last() else { break };
+        at = Seq(oldest.land.0 - 1);
         versions.extend(page);
     }
     versions.reverse();

@@ -26,6 +26,7 @@ mod id;
 mod identity;
 mod literal_path;
 mod lowercase;
+mod mix_up;
 mod object;
 mod overlay;
 mod patch;
@@ -62,6 +63,7 @@ pub use id::{
 pub use identity::{FileHistory, NewNames, PathVersion, follow_file, new_names};
 pub use literal_path::NotLiteral;
 pub use lowercase::stable_lowercase;
+pub use mix_up::{ChangedFiles, FileTexts, may_be_mixed_up};
 pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
     PACKED_HEADER_BYTES, UnpackedObject,

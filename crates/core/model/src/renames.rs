@@ -12,6 +12,9 @@ use crate::{FileLines, RepoPath};
 /// A larger file holds more than a header, so it need not be fetched to find that out.
 pub const HEADER_BYTES_MAX: u64 = 16 << 10;
 
+/// Two unrelated folders may have this many equal files by chance, such as a header for each language.
+const CHANCE_MOVES_MAX: usize = 8;
+
 /// A search for renames. It first pairs equal files, and then compares the texts that it is given.
 #[derive(Clone, Default)]
 pub struct RenameSearch {
@@ -21,6 +24,8 @@ pub struct RenameSearch {
     paired: HashSet<RepoPath>,
     /// The equal files of which the contents alone do not tell which is which.
     ties: Vec<EqualFiles>,
+    /// The old and the new path of each two files that are alike.
+    alike: Vec<(RepoPath, RepoPath)>,
 }
 
 #[derive(Clone, Default)]
@@ -65,15 +70,17 @@ impl RenameSearch {
         move |path| !self.paired.contains(path) && !tied.contains(path)
     }
 
-    /// The added files that equal a deleted file of the same name, from whose folder no other file has
-    /// come. [`Self::compare`] should get their texts too, which may be only a header.
+    /// The added files that equal a deleted file, unless they have moved along with many others.
+    /// [`Self::compare`] should get their texts too, which may be only a header.
     pub fn lone_moves(&self) -> HashSet<&RepoPath> {
         let mut by_folders = HashMap::<_, Vec<_>>::new();
         for (to, from) in &self.sources {
             by_folders.entry((from.parent(), to.parent())).or_default().push((from, to));
         }
-        let lone = by_folders.into_values().filter(|moves| moves.len() == 1).flatten();
-        lone.filter(|(from, to)| from.name() == to.name()).map(|(_, to)| to).collect()
+        for moves in by_folders.values_mut().filter(|moves| moves.len() > CHANCE_MOVES_MAX) {
+            moves.retain(|(from, to)| from.name() != to.name());
+        }
+        by_folders.into_values().flatten().map(|(_, to)| to).collect()
     }
 
     /// Pairs files that were renamed and edited. Every added file is compared with every deleted one.
@@ -92,6 +99,7 @@ impl RenameSearch {
         }
         // The files that resemble only each other show where the folders have gone.
         self.pair_best(alike.iter().map(|(_, from, to)| ((), (*from).clone(), (*to).clone())));
+        self.alike.extend(alike.iter().map(|(_, from, to)| ((*from).clone(), (*to).clone())));
         let folders = self.folder_moves();
         self.pair_best(alike.into_iter().map(|(likeness, from, to)| {
             let rank = (folders.explain(from, to), likeness, shared_last_names(from, to));
@@ -108,6 +116,11 @@ impl RenameSearch {
     /// Like [`Self::finish`], but pairs tied files in path order. Never record the result.
     pub fn guess(mut self) -> HashMap<RepoPath, RepoPath> {
         self.break_ties_by_folder(true);
+        for (from, to) in std::mem::take(&mut self.alike) {
+            if !self.paired.contains(&from) && !self.paired.contains(&to) {
+                self.pair(&from, &to);
+            }
+        }
         for EqualFiles { deleted, added, is_empty } in self.ties {
             let key = |path: &RepoPath| path.name().filter(|_| is_empty);
             let mut by_key = HashMap::<_, Vec<_>>::new();

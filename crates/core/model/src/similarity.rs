@@ -51,6 +51,11 @@ impl FileLines {
         let is_half = shared > 0 && counts.iter().all(|count| 2 * shared >= *count);
         (is_half && !is_only_header).then_some(shared)
     }
+
+    /// How many lines only one of two files has, if the files are [alike](Self::likeness).
+    pub(crate) fn distance(&self, other: &FileLines) -> Option<usize> {
+        Some(self.in_order.len() + other.in_order.len() - 2 * self.likeness(other)?)
+    }
 }
 
 /// `comment_end` holds what ends the comment that an earlier line has begun.

@@ -1,7 +1,7 @@
 //! The history of one path, and of each line of a file.
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{FileEntry, RepoPath, Seq};
+use trunkline_model::{FileEntry, PathVersion, RepoPath, Seq};
 
 use crate::Summary;
 
@@ -18,6 +18,12 @@ pub struct PathRevision {
     /// land moved most of the files.
     #[n(2)]
     pub source: Option<RepoPath>,
+}
+
+impl From<&PathRevision> for PathVersion {
+    fn from(PathRevision { summary, file, .. }: &PathRevision) -> Self {
+        PathVersion { land: summary.seq, file: *file, change_count: summary.change_count }
+    }
 }
 
 /// Asks which land wrote each line of a file.

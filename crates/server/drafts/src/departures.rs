@@ -6,57 +6,100 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 
-use trunkline_admission::Budget;
 use trunkline_model::{
-    FileEntry, FileHistory, NewNames, PathVersion, RepoPath, Seq, follow_file, new_names,
+    ChangedFiles, ContentId, DraftChange, FileEntry, FileHistory, FileLines, FileTexts,
+    PathVersion, RepoPath, Seq, follow_file, may_be_mixed_up,
 };
-use trunkline_protocol::{Error, LogRequest, NewChangeset, Result};
+use trunkline_protocol::{Error, ErrorCode, LogRequest, Result};
+use trunkline_repo::RequestContext;
 use trunkline_state::{LandRecord, Tables, disk_error, touched_since};
 
 use crate::Host;
+use crate::contents::read_blobs;
 use crate::records::{CHANGE_MEMORY_BYTES, ancestry, read_record};
 use crate::stack::LoadedVersion;
+
+/// A text, and the hashes of its lines, take at most about this many times its size.
+const MEMORY_PER_TEXT_BYTE: usize = 8;
 
 /// The history up to one land, with the lands that one merge has read.
 pub(crate) struct Departures<'a> {
     host: &'a dyn Host,
-    budget: &'a Budget,
+    context: &'a RequestContext,
     head: Seq,
-    lands: HashMap<Seq, NewNames>,
+    lands: HashMap<Seq, ChangedFiles>,
+}
+
+impl FileTexts for Departures<'_> {
+    type Error = Error;
+
+    async fn lines(&mut self, files: &[FileEntry]) -> Result<HashMap<ContentId, FileLines>> {
+        let (budget, mut lines) = (&self.context.budget, HashMap::new());
+        let mut batches = vec![files];
+        while let Some(batch) = batches.pop() {
+            let bytes: u64 = batch.iter().map(|file| file.size).sum();
+            let _memory = budget.reserve(MEMORY_PER_TEXT_BYTE * bytes as usize).await?;
+            match read_blobs(self.host, self.context, batch, &[]).await {
+                Ok(texts) => {
+                    let hash = move |_: &dyn Host, _: &dyn Tables| {
+                        Ok(Vec::from_iter(texts.iter().map(|(id, it)| (*id, FileLines::new(it)))))
+                    };
+                    lines.extend(self.host.compute(budget, hash).await?);
+                }
+                Err(error) if error.code == ErrorCode::Purged || error.is_missing_object() => {
+                    batches.extend(batch.chunks(1).filter(|_| batch.len() > 1));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(lines)
+    }
 }
 
 impl FileHistory for Departures<'_> {
-    type Error = Error;
-
     async fn versions(&mut self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathVersion>> {
         let request = LogRequest { from: at, path: path.clone(), limit };
-        let revisions = self.host.path_revisions(self.budget, request).await?;
-        Ok(revisions.iter().map(|revision| (revision.summary.seq, revision.file)).collect())
+        let revisions = self.host.path_revisions(&self.context.budget, request).await?;
+        Ok(revisions.iter().map(PathVersion::from).collect())
     }
 
-    async fn new_names(&mut self, land: Seq) -> Result<&NewNames> {
-        let budget = self.budget.clone();
+    async fn changed_files(&mut self, land: Seq) -> Result<&ChangedFiles> {
+        let budget = self.context.budget.clone();
         let read = move |_: &dyn Host, live: &dyn Tables| {
-            let mut moves = Vec::new();
+            let mut changes = Vec::new();
             for page in LandRecord::read_existing(live, land).map_err(disk_error)?.pages(live) {
-                let mut page = page.map_err(disk_error)?;
-                page.retain(|change| change.file.is_none() || change.copied_from.is_some());
+                let page = page.map_err(disk_error)?;
                 let bytes = page.iter().map(|it| CHANGE_MEMORY_BYTES + it.path.as_bytes().len());
                 budget.keep(budget.try_reserve(bytes.sum())?);
-                moves.extend(page);
+                changes.extend(page);
             }
-            Ok(new_names(&moves))
+            Ok(ChangedFiles::new(&changes))
         };
         Ok(match self.lands.entry(land) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unread) => unread.insert(self.host.compute(self.budget, read).await?),
+            Entry::Vacant(unread) => {
+                unread.insert(self.host.compute(&self.context.budget, read).await?)
+            }
         })
+    }
+
+    async fn files_before(
+        &mut self,
+        land: Seq,
+        paths: &[RepoPath],
+    ) -> Result<Vec<Option<FileEntry>>> {
+        let mut files = Vec::new();
+        for path in paths {
+            let newest = self.versions(path, Seq(land.0 - 1), 1).await?.pop();
+            files.push(newest.and_then(|version| version.file));
+        }
+        Ok(files)
     }
 }
 
 impl<'a> Departures<'a> {
-    pub(crate) fn up_to(host: &'a dyn Host, budget: &'a Budget, head: Seq) -> Self {
-        Departures { host, budget, head, lands: HashMap::new() }
+    pub(crate) fn up_to(host: &'a dyn Host, context: &'a RequestContext, head: Seq) -> Self {
+        Departures { host, context, head, lands: HashMap::new() }
     }
 
     /// The paths whose files have left, unless the draft does the same to them. It is merged onto the
@@ -64,21 +107,22 @@ impl<'a> Departures<'a> {
     pub(crate) async fn conflicts(
         &mut self,
         draft: &LoadedVersion,
-        beneath: &[NewChangeset],
+        beneath: &[Vec<DraftChange>],
         present: &[Option<FileEntry>],
     ) -> Result<BTreeSet<RepoPath>> {
         let (starts, mut departed) = (self.starts(draft).await?, Vec::new());
-        let mut names_beneath = HashMap::new();
+        let mut files_beneath = HashMap::new();
         for (edit, present) in draft.changes.iter().zip(present) {
             let path = &edit.change.path;
             let touches =
-                |it: &NewChangeset| it.changes.binary_search_by(|it| it.path.cmp(path)).is_ok();
+                |it: &Vec<DraftChange>| it.binary_search_by(|it| it.change.path.cmp(path)).is_ok();
             let name = match (beneath.iter().rposition(touches), starts.get(path)) {
                 // A lower draft has passed this check itself, but may have been amended to move the file.
-                (Some(at), _) if edit.before.is_some() && present.is_none() => {
-                    let names =
-                        names_beneath.entry(at).or_insert_with(|| new_names(&beneath[at].changes));
-                    names.get(path).cloned().flatten()
+                (Some(at), _) if edit.before.is_some() && *present != edit.before => {
+                    let lower =
+                        files_beneath.entry(at).or_insert_with(|| changed_files(&beneath[at]));
+                    let is_in_doubt = self.is_mixed_up(&beneath[at], lower, path).await?;
+                    lower.name_after(path).filter(|_| !is_in_doubt)
                 }
                 (None, Some(since)) => follow_file(self, path, (*since, self.head)).await?,
                 _ => continue,
@@ -87,12 +131,41 @@ impl<'a> Departures<'a> {
                 departed.push((path, name, present));
             }
         }
-        if !departed.is_empty() {
-            let own = new_names(&Vec::from_iter(draft.changes.iter().map(|it| it.change.clone())));
-            departed
-                .retain(|(path, name, present)| present.is_some() || own.get(path) != Some(name));
+        let is_contested = |(edit, present): &(&DraftChange, &Option<FileEntry>)| {
+            ![None, edit.before, edit.change.file].contains(present)
+        };
+        let contested = draft.changes.iter().zip(present).filter(is_contested);
+        let contested = Vec::from_iter(contested.map(|(edit, _)| &edit.change.path));
+        if departed.is_empty() && contested.is_empty() {
+            return Ok(BTreeSet::new());
         }
-        Ok(departed.into_iter().map(|(path, ..)| path.clone()).collect())
+        let own = changed_files(&draft.changes);
+        departed.retain(|(path, name, present)| present.is_some() || own.name_after(path) != *name);
+        let mut conflicts =
+            BTreeSet::from_iter(departed.into_iter().map(|(path, ..)| path.clone()));
+        // The other side's edit must not reach a file that the draft has put in the place of theirs.
+        for path in contested {
+            if self.is_mixed_up(&draft.changes, &own, path).await? {
+                conflicts.insert(path.clone());
+            }
+        }
+        Ok(conflicts)
+    }
+
+    /// Whether a draft with these `edits` may have put another file in the place of the one at `path`.
+    async fn is_mixed_up(
+        &mut self,
+        edits: &[DraftChange],
+        changed: &ChangedFiles,
+        path: &RepoPath,
+    ) -> Result<bool> {
+        let versions = |path: &RepoPath| {
+            let at = edits.binary_search_by(|it| it.change.path.cmp(path)).ok();
+            [at.and_then(|at| edits[at].before), changed.outcome(path)]
+        };
+        let [Some(old), Some(new)] = versions(path) else { return Ok(false) };
+        let others = Vec::from_iter(changed.neighbours(path, old).iter().map(versions));
+        may_be_mixed_up(self, [old, new], &others).await
     }
 
     /// For each file that the draft replaces and that a later land has touched, the newest land that is
@@ -118,6 +191,10 @@ impl<'a> Departures<'a> {
             }
             Ok(starts.into_iter().collect())
         };
-        self.host.compute(self.budget, read).await
+        self.host.compute(&self.context.budget, read).await
     }
+}
+
+fn changed_files(edits: &[DraftChange]) -> ChangedFiles {
+    ChangedFiles::new(&Vec::from_iter(edits.iter().map(|edit| edit.change.clone())))
 }

@@ -59,7 +59,7 @@ pub(crate) async fn merge_stack(
     drafts: &[&LoadedVersion],
 ) -> Result<MergedStack> {
     let (objects, merged_paths, unapproved_paths) = Default::default();
-    let departures = Departures::up_to(host, &context.budget, onto.seq());
+    let departures = Departures::up_to(host, context, onto.seq());
     let mut merger = Merger {
         host,
         context,
@@ -73,7 +73,7 @@ pub(crate) async fn merge_stack(
     let (mut merged_tree, mut changesets, mut lists) = (None, Vec::new(), Vec::new());
     for draft in drafts {
         let tree = merged_tree.as_ref().unwrap_or(onto);
-        let list = merger.merge_version(tree, draft, &changesets).await?;
+        let list = merger.merge_version(tree, draft, &lists).await?;
         let changes = Changes::new(list.iter().map(|edit| edit.change.clone()).collect())?;
         // The trunk may have put a folder where the draft adds a file, or the reverse.
         files_replaced(host, &context.budget, tree, &changes).await.map_err(|error| {
@@ -117,7 +117,7 @@ impl Merger<'_> {
         &mut self,
         tree: &View,
         draft: &LoadedVersion,
-        beneath: &[NewChangeset],
+        beneath: &[Vec<DraftChange>],
     ) -> Result<Vec<DraftChange>> {
         let find = |trees: &dyn TreeSource, old: &DraftChange| tree.file(trees, &old.change.path);
         let entries = find_all(self.host, &self.context.budget, &draft.changes, find).await?;

@@ -141,6 +141,16 @@ fn the_server_does_not_merge_with_a_file_that_has_left_its_name() {
 }
 
 #[test]
+fn the_server_does_not_merge_across_one_change_that_renames_a_file_and_reuses_its_name() {
+    let edit = "sed -i s/10/edit/ a";
+    for change in ["mv a b; seq 0 20 > a", "mv a b; echo 21 >> b; seq -1 20 > a"] {
+        assert_eq!(rebase_on_the_server(edit, &[change]), "3\n", "{change}");
+        assert_eq!(rebase_on_the_server(change, &[edit]), "3\n", "{change}");
+    }
+    assert_eq!(rebase_on_the_server(edit, &["seq 0 20 > a; seq 25 > b"]), "0\n");
+}
+
+#[test]
 fn the_server_merges_the_same_move_and_a_restored_file() {
     for (ours, theirs) in [
         ("rm a", &["rm a"][..]),

@@ -196,3 +196,20 @@ fn reattached_work_stays_out_of_another_file_that_has_taken_the_name() {
         code pull --reattach; quietly revert b; quietly pull; code unshelve; grep -l shelved a c";
     assert_eq!(printed(&cluster, script), "3\n0\nc\n");
 }
+
+#[test]
+fn a_commit_that_moved_a_lost_content_lands_without_it_after_a_conflict() {
+    let before = "back_up; elsewhere 'echo lost > old'; quietly pull
+        mv old new; echo ours > other; quietly commit -m Move";
+    for (kind, last_step) in [(Kind::Plain, "echo rewritten > new"), (Kind::Mount, "true")] {
+        if !Kind::all().contains(&kind) {
+            continue;
+        }
+        let cluster = restored_after(kind, &format!("{before}; {last_step}"));
+        cluster.shell("rm -r ${TRUNKLINE_CACHE_DIR:?}").ok();
+        let reattached = cluster.run_in("work", "pull --reattach");
+        assert!(reattached.code() == 3 && reattached.to_string().contains("new"), "{reattached}");
+        printed(&cluster, "quietly resolve .; quietly revert --all; quietly land");
+        assert_eq!(cluster.run("cat other").ok(), "ours\n");
+    }
+}

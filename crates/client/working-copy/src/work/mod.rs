@@ -14,7 +14,7 @@ mod taken_back;
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{Change, ChangeId, Changes, FileEntry, RepoPath, Selection};
+use trunkline_model::{Change, ChangeId, ChangedFiles, Changes, FileEntry, RepoPath, Selection};
 use trunkline_protocol::{Authorship, NewChangeset};
 
 use crate::error::Result;
@@ -146,6 +146,11 @@ impl Edit {
         self.conflict.is_some() && !self.is_waiting
     }
 
+    /// Whether this only notes that untracked files have been moved aside to its path.
+    pub(crate) fn is_untracked_aside(&self) -> bool {
+        *self == Edit::default().disputed(ConflictCause::MovedAside)
+    }
+
     /// Whether our side deletes the file, even if a conflict shows markers in its place.
     fn is_our_deletion(&self) -> bool {
         let merge = self.conflict.as_ref().and_then(|conflict| conflict.failed_merge);
@@ -187,6 +192,39 @@ pub(crate) fn file_edits(layer: &Layer) -> Vec<FileEdit> {
     layer.iter().map(file_edit).collect()
 }
 
+fn as_change((path, edit): (&RepoPath, &Edit)) -> Change {
+    Change { path: path.clone(), file: edit.new, copied_from: edit.copied_from.clone() }
+}
+
+/// What a layer does to each file, arranged for [`trunkline_model::may_be_mixed_up`].
+pub(crate) struct LayerFiles<'a> {
+    layer: &'a Layer,
+    pub(crate) changed: ChangedFiles,
+}
+
+/// The old and the new version of a file, and of those with which its layer could have mixed it up.
+pub(crate) struct EditAmongOthers {
+    pub(crate) versions: [FileEntry; 2],
+    pub(crate) others: Vec<[Option<FileEntry>; 2]>,
+}
+
+impl<'a> LayerFiles<'a> {
+    pub(crate) fn of(layer: &'a Layer) -> Self {
+        LayerFiles {
+            layer,
+            changed: ChangedFiles::new(&Vec::from_iter(layer.iter().map(as_change))),
+        }
+    }
+
+    /// Gives `None` unless the layer edits or renames a file that it finds at `path`.
+    pub(crate) fn edit_of(&self, path: &RepoPath) -> Option<EditAmongOthers> {
+        let (old, new) = (self.layer.get(path)?.old?, self.changed.outcome(path)?);
+        let neighbours = self.changed.neighbours(path, old).into_iter();
+        let others = neighbours.map(|it| [self.layer[&it].old, self.changed.outcome(&it)]);
+        Some(EditAmongOthers { versions: [old, new], others: others.collect() })
+    }
+}
+
 impl Commit {
     pub(crate) fn new(change_id: ChangeId, message: &str, edits: Layer) -> Self {
         Commit {
@@ -202,16 +240,11 @@ impl Commit {
     /// The commit as the trunk would take it, without the edits that conflict or wait.
     pub(crate) fn to_changeset(&self) -> Result<NewChangeset> {
         let plain = self.edits.iter().filter(|(_, edit)| edit.is_plain());
-        let change = |(path, edit): (&RepoPath, &Edit)| Change {
-            path: path.clone(),
-            file: edit.new,
-            copied_from: edit.copied_from.clone(),
-        };
         Ok(NewChangeset {
             change_id: self.change_id.clone(),
             message: self.message.clone(),
             authorship: self.authorship.clone(),
-            changes: Changes::new(plain.map(change).collect())?,
+            changes: Changes::new(plain.map(as_change).collect())?,
             git_commit: self.git_commit.clone(),
         })
     }

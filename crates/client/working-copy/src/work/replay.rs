@@ -3,12 +3,15 @@
 //! Each edit is merged with whatever the layers beneath it now hold. An edit that is already in
 //! place merges to itself, so every command may change a layer or the base, and then replay it all.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{FileEntry, RepoPath};
 
 use super::taken_back::TakenBack;
-use super::{Conflict, ConflictCause, Edit, FailedMerge, Layer, Tree, Work};
+use super::{
+    Conflict, ConflictCause, Edit, EditAmongOthers, FailedMerge, Layer, LayerFiles, Tree, Work,
+};
 use crate::error::Result;
 use crate::files::{FileList, aside_name};
 use crate::merge::{Merged, Versions};
@@ -26,7 +29,7 @@ pub(crate) struct TrunkMoves {
     pub(crate) departures: Departures,
     /// The departures that the edits follow.
     pub(crate) followed: Renames,
-    /// The work's new files whose folders have moved away.
+    /// Each side's new files whose folders the other side has moved away.
     pub(crate) stranded: BTreeSet<RepoPath>,
     /// This many of the lowest layers use the new base's names already.
     pub(crate) layers_in_place: usize,
@@ -47,6 +50,9 @@ pub(crate) trait FileMerge {
 
     /// Whether the contents show that `new` is `old` under another name.
     fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool;
+
+    /// Whether the contents suggest that the edit has put another file in the place of the old one.
+    fn is_mixed_up(&self, edit: &EditAmongOthers) -> Result<bool>;
 }
 
 struct Replay<'a> {
@@ -128,12 +134,16 @@ impl Work {
 
 impl Replay<'_> {
     fn replay_layer(&mut self, mut layer: Layer) -> Result<Layer> {
+        let written = layer.clone();
+        let files = LazyCell::new(|| LayerFiles::of(&written));
         self.split_renames_of_departed_files(&mut layer)?;
         self.oppose_successors(&mut layer)?;
         let deleted =
             layer.iter().filter(|(_, edit)| edit.new.is_none() && edit.conflict.is_none());
         let opposed = deleted.filter_map(|(path, _)| self.renamed_by_trunk.get(path).cloned());
         let opposed = BTreeSet::from_iter(opposed);
+        let names = written.keys().map(|path| (self.name_now(path), path.clone()));
+        let written_names = Renames::from_iter(names.filter(|(now, written)| now != written));
         let mut left = self.follow_names(layer);
         let is_blocked = |path: &RepoPath| overlaps(&self.blocked, path);
         self.taken_back.dispute(&mut left, &self.tree, self.merger, is_blocked)?;
@@ -164,6 +174,23 @@ impl Replay<'_> {
         self.hold_back(&mut left, &sources, &mut replayed);
         sources.retain(|to, _| left.contains_key(to));
 
+        // The other side's edit or rename must not reach a file that we have put in the place of theirs.
+        let mut mixed_up = BTreeSet::new();
+        for (path, edit) in left.iter().filter(|(_, edit)| edit.conflict.is_none()) {
+            let name = written_names.get(path).unwrap_or(path);
+            let is_contested =
+                |theirs| Some(theirs) != edit.old || self.renamed_by_trunk.contains_key(name);
+            if self.tree.get(path).is_some_and(is_contested)
+                && let Some(edit) = files.edit_of(name)
+                && self.merger.is_mixed_up(&edit)?
+            {
+                mixed_up.insert(path.clone());
+            }
+        }
+        for (to, _) in sources.extract_if(.., |_, from| mixed_up.contains(from)) {
+            left.entry(to).and_modify(|edit| edit.copied_from = None);
+        }
+
         let mut merged = Vec::new();
         for (to, from) in sources {
             let mut take = |path| left.remove(path).expect("a rename has two edits");
@@ -173,7 +200,11 @@ impl Replay<'_> {
             merged.push((to, target));
         }
         for (path, edit) in left {
-            let edit = self.merge_edit(&path, edit.old, self.tree.get(&path), edit)?;
+            let theirs = self.tree.get(&path);
+            let edit = match mixed_up.contains(&path) && theirs != edit.new {
+                true => self.oppose(&path, edit.new, theirs)?,
+                false => self.merge_edit(&path, edit.old, theirs, edit)?,
+            };
             merged.push((path, edit));
         }
         for (path, edit) in merged {
@@ -233,15 +264,17 @@ impl Replay<'_> {
         Ok(())
     }
 
+    fn name_now(&self, path: &RepoPath) -> RepoPath {
+        let mut name = self.renamed_by_trunk.get(path).unwrap_or(path);
+        while let Some(aside) = self.moved_aside.get(name) {
+            name = aside;
+        }
+        name.clone()
+    }
+
     /// Gives each edit the name that its file has now. A file is followed until it is deleted.
     fn follow_names(&mut self, layer: Layer) -> Layer {
-        let name_now = |path: &RepoPath| {
-            let mut name = self.renamed_by_trunk.get(path).unwrap_or(path);
-            while let Some(aside) = self.moved_aside.get(name) {
-                name = aside;
-            }
-            name.clone()
-        };
+        let name_now = |path: &RepoPath| self.name_now(path);
         let (mut followed, mut deleted) = (Layer::new(), Vec::new());
         for (path, mut edit) in layer {
             if edit.new.is_none() && edit.conflict.is_none() {

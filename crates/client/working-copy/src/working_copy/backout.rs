@@ -12,7 +12,7 @@ use crate::host::edits_between;
 use crate::lineage::Lineage;
 use crate::renames;
 use crate::state::Command;
-use crate::work::{Commit, Departures, Renames, TrunkMoves, layer_of, renames_among};
+use crate::work::{Commit, Departures, Renames, TrunkMoves, Work, layer_of, renames_among};
 
 impl WorkingCopy<'_> {
     /// Adds a local commit that undoes the land `seq`, merged with whatever has changed since. If that
@@ -54,7 +54,7 @@ impl WorkingCopy<'_> {
         (written_on, seq): (Seq, Seq),
         message: &str,
     ) -> Result<&NewChangeset> {
-        let (mut lineage, mut moves) = (Lineage::new(self.host), TrunkMoves::default());
+        let (mut lineage, mut moves) = (Lineage::new(&self.contents), TrunkMoves::default());
         let committed = self.state.stack_changes();
         let in_use =
             folders_above(committed.iter().filter(|it| it.file.is_some()).map(|it| &it.path));
@@ -65,7 +65,7 @@ impl WorkingCopy<'_> {
         let successors =
             self.follow_earlier_renames(&mut lineage, &mut steps, (written_on, seq))?;
         let mut paths = self.select_unedited(&steps)?;
-        moves.departures = self.later_departures(&mut lineage, seq, &steps, &successors)?;
+        moves.departures = self.later_departures(seq, &steps, &successors)?;
         let names = renames_among(&moves.departures);
         if !names.is_empty() {
             rename_steps(&mut steps, &names)?;
@@ -74,12 +74,16 @@ impl WorkingCopy<'_> {
         }
         self.refuse_ignored_files_at(&steps, &paths)?;
         self.note_taken_from_cluster(steps.iter().filter_map(|step| step.new))?;
-        let mut transaction = self.begin()?;
         // With the renames known, later edits under an old name move to the new name.
-        let mut edits = layer_of(steps);
-        self.record_renames(&mut edits);
+        let mut work = Work { edits: layer_of(steps), ..Work::default() };
+        self.record_renames(&mut work.edits);
+        let (lineage, range) = (Lineage::new(&self.contents), (written_on, self.origin().base));
+        let left_behind = lineage.mark_left_behind(&mut work, range, &Selection::everything())?;
+        self.select(&left_behind.iter().cloned().collect())?;
+        moves.stranded.extend(left_behind);
+        let mut transaction = self.begin()?;
         moves.layers_in_place = transaction.after.work.stack.len();
-        transaction.after.work.stack.push(Commit::new(new_change_id(), message, edits));
+        transaction.after.work.stack.push(Commit::new(new_change_id(), message, work.edits));
         self.replay_with(&mut transaction, &moves, |merger| merger.for_work_written_on(seq))?;
         let commit = transaction.after.work.stack.last_mut().expect("it has just been added");
         if commit.edits.is_empty() {
@@ -119,18 +123,14 @@ impl WorkingCopy<'_> {
         &self,
         lineage: &mut Lineage<'_>,
         steps: &mut [FileEdit],
-        range @ (newer, older): (Seq, Seq),
+        range @ (_, older): (Seq, Seq),
     ) -> Result<Vec<RepoPath>> {
         let (mut names, mut successors) = (Renames::new(), Vec::new());
-        if newer != older {
-            let edited = steps.iter().filter(|it| it.old.is_some()).map(|step| step.path.clone());
-            for FileEdit { path, old, .. } in
-                edits_between(self.host, older, newer, &edited.collect())?
-            {
-                match lineage.name_at(&path, range)? {
-                    Some(name) => drop(names.insert(path, name)),
-                    None => successors.extend(old.map(|_| path)),
-                }
+        let edited = steps.iter().filter(|step| step.old.is_some()).map(|step| &step.path);
+        for (path, name) in lineage.departures(edited, range)? {
+            match name {
+                Some(name) => drop(names.insert(path, name)),
+                None => successors.extend(self.host.is_file(older, &path)?.then_some(path)),
             }
         }
         rename_steps(steps, &names).map(|()| successors)
@@ -139,15 +139,13 @@ impl WorkingCopy<'_> {
     /// The steps' files that have left the names which they have in the land `seq`.
     fn later_departures(
         &self,
-        lineage: &mut Lineage<'_>,
         seq: Seq,
         steps: &[FileEdit],
         successors: &[RepoPath],
     ) -> Result<Departures> {
-        let tip = self.tip(&steps.iter().map(|step| step.path.clone()).collect())?;
-        let changed = steps.iter().filter(|it| it.old.is_some() && tip.get(&it.path) != it.old);
-        let (changed, lands) = (changed.map(|step| &step.path), (seq, self.state.head.origin.base));
-        let mut names = lineage.later_names(changed.clone(), lands, &self.state.stack)?;
+        let changed = steps.iter().filter(|step| step.old.is_some()).map(|step| &step.path);
+        let (mut lineage, lands) = (Lineage::new(&self.contents), (seq, self.origin().base));
+        let mut names = lineage.later_names(changed.clone(), lands, &self.state.view.work.stack)?;
         // The tip has a successor only if the older file has left that name here too.
         for path in changed.filter(|path| successors.binary_search(path).is_ok()) {
             if names.remove(path).is_none() {
@@ -157,6 +155,9 @@ impl WorkingCopy<'_> {
         let step_at =
             |path: &_| steps.binary_search_by(|it| it.path.cmp(path)).map(|at| &steps[at]);
         let committed = FileList::of_manifest(self.state.stack_changes());
+        // A local commit may have brought back the very file that a step expects.
+        let is_restored = |path: &_| step_at(path).is_ok_and(|it| it.old == committed.get(path));
+        names.retain(|path, name| name.is_some() || !is_restored(path));
         for (from, to) in renames_among(&names) {
             let (step, new) =
                 (step_at(&from).expect("only steps are followed"), committed.get(&to));

@@ -184,7 +184,13 @@ impl WorkingCopy<'_> {
         layer: &mut Layer,
         can_read: impl FnOnce(Vec<FileEntry>) -> bool,
     ) {
-        let read = |_: &RepoPath, file: &FileEntry| self.contents.read(file);
+        // The work holds no copy of a file that it has only moved, and a commit must not need the trunk.
+        let read = |path: &RepoPath, file: &FileEntry| match !self.contents.is_local(file)
+            && self.disk.file(path)? == Some(*file)
+        {
+            true => self.disk.read(path, file.mode),
+            false => self.contents.read(file),
+        };
         let mut sources =
             renames::search_if_readable(&file_edits(layer), &self.contents, &read, can_read)
                 .finish();

@@ -340,12 +340,16 @@ impl WorkingCopy<'_> {
         // Another file may have taken a name. The replay of a lower draft has settled that for its paths.
         let (tip, settled) = (self.tip(&paths)?, transaction.after.work.paths());
         let mut contested = moving.changed_base_paths();
+        let in_base =
+            FileList::of_manifest(self.host.manifest(parent_base, Seq::ZERO, &paths)?.items);
         contested.retain(|path| {
+            // A file that is as a lower draft wrote it has come with that draft's land.
+            let is_from_draft = |(new, old)| new == old && in_base.get(path) != Some(old);
             let versions = tip.get(path).zip(old_files.get(path));
-            !settled.contains(path) && versions.is_some_and(|(new, old)| new != old)
+            !settled.contains(path) && !versions.is_none_or(is_from_draft)
         });
         let range = (parent_base, self.origin().base);
-        let departures = Lineage::new(self.host).later_names(contested.iter(), range, &[])?;
+        let departures = Lineage::new(&self.contents).later_names(contested.iter(), range, &[])?;
         let layers_in_place = transaction.after.work.stack.len();
         transaction.after.work.stack.extend(moving.stack);
         let moves = TrunkMoves { departures, layers_in_place, ..TrunkMoves::default() };
@@ -366,8 +370,11 @@ impl WorkingCopy<'_> {
         let (tip, base) = (self.tip(own)?, self.origin().base);
         let absent = || own.paths().iter().filter(|path| tip.get(path).is_none());
         let gone = || absent().filter(|path| old_files.get(path).is_some());
-        let names =
-            Lineage::new(self.host).later_names(gone(), (parent_base, base), &self.state.stack);
+        let names = Lineage::new(&self.contents).later_names(
+            gone(),
+            (parent_base, base),
+            &self.state.view.work.stack,
+        );
         let mut names = renames_among(&names?);
         // No record leads from one version of a lower draft to the next, so their contents decide.
         let unnamed = gone().filter(|path| !names.contains_key(path));

@@ -182,7 +182,7 @@ impl WorkingCopy<'_> {
         edits: impl Iterator<Item = (&'e RepoPath, &'e Edit)>,
         head: Seq,
     ) -> Result<BTreeMap<RepoPath, Seq>> {
-        let (mut lineage, mut departed) = (Lineage::new(self.host), BTreeMap::new());
+        let (mut lineage, mut departed) = (Lineage::new(&self.contents), BTreeMap::new());
         for (path, old) in edits.filter_map(|(path, edit)| Some((path, edit.old?))) {
             let land = lineage.last_land_before_departure(path, old, head)?;
             departed.extend(land.map(|land| (path.clone(), land)));
@@ -213,14 +213,16 @@ impl WorkingCopy<'_> {
             transaction.after.shelves.insert(name, shelf);
         }
         let remainders = self.subtract_lands_on_new_trunk(&mut transaction)?;
-        let (base, work) = (self.bases(&transaction, [])?.new, &mut transaction.after.work);
+        let (bases, work) = (self.bases(&transaction, [])?, &mut transaction.after.work);
         let on_lost_base = work.clone();
-        // Nobody has deleted a file that was lost, so moving it only adds a file.
-        let mut lost = BTreeSet::from_iter(work.changed_base_paths());
-        lost.retain(|path| base.get(path).is_none());
-        for (_, edit) in work.layers_mut().flatten() {
-            edit.copied_from.take_if(|source| lost.contains(source));
-        }
+        self.settle_deletions_of_missing_files(
+            work,
+            &bases,
+            transaction.after.origin.base,
+            &doubtful,
+        )?;
+        let base = bases.new;
+        self.secure_moved_contents(work, &base)?;
         let contested = work
             .first_edits()
             .filter(|(path, edit)| base.get(path).is_some_and(|it| Some(it) != edit.old));

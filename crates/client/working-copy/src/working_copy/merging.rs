@@ -10,7 +10,8 @@ use super::transaction::Transaction;
 use crate::error::{Error, LaterChange, Result};
 use crate::files::FileEdit;
 use crate::merge::{Labels, Merged, Versions};
-use crate::work::{FileMerge, NamedFile, Renames, subject};
+use crate::mix_up::{LocalTexts, is_mixed_up};
+use crate::work::{EditAmongOthers, FileMerge, NamedFile, Renames, subject};
 
 /// A marker names at most this many lands.
 const LABEL_LANDS_MAX: usize = 4;
@@ -64,6 +65,17 @@ impl FileMerge for WorkMerger<'_> {
         crate::renames::resembles(old, new, &self.working_copy.contents)
     }
 
+    fn is_mixed_up(&self, edit: &EditAmongOthers) -> Result<bool> {
+        let contents = &self.working_copy.contents;
+        match is_mixed_up(contents, edit) {
+            // A command that stays on its base works offline too.
+            Err(Error::Trunk(_)) if self.old_base == self.new_base => {
+                is_mixed_up(LocalTexts(contents), edit)
+            }
+            other => other,
+        }
+    }
+
     fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
         let labels = || match (self.labels(path, label), self.names_in_base.get(path)) {
             ([ours, theirs], Some(source)) if versions.theirs.is_none() => {
@@ -71,12 +83,11 @@ impl FileMerge for WorkMerger<'_> {
             }
             (labels, _) => labels,
         };
-        self.working_copy.merger().oppose(
-            versions.ours,
-            versions.theirs,
-            self.driver(path)?,
-            labels,
-        )
+        let Versions { ours, theirs, .. } = versions;
+        match self.working_copy.merger().oppose(ours, theirs, self.driver(path)?, labels) {
+            Err(Error::Trunk(_)) if self.is_lenient => Ok(Merged::Impossible),
+            other => other,
+        }
     }
 }
 

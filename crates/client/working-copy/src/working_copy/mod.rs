@@ -15,6 +15,7 @@ mod land;
 mod landed;
 mod late_edits;
 mod lost_base;
+mod lost_files;
 mod lost_rules;
 mod merging;
 mod overlay_copy;

@@ -1,6 +1,6 @@
 //! Changing the base under the local work: pulling, and changing a checkout's paths.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use trunkline_model::{ChangeId, FileChange, RepoPath, Selection, Seq};
 use trunkline_protocol::Freshness;
@@ -148,7 +148,14 @@ impl WorkingCopy<'_> {
         // The trunk's edits may also reach a file through the renames of the commits.
         let is_committed = |path| work.stack.iter().any(|commit| commit.edits.contains_key(path));
         let mut deleted = work.edits.iter().filter(|(_, edit)| edit.new.is_none());
-        if deleted.any(|(path, _)| is_incoming(path) || is_committed(path)) {
+        // The trunk may have added a file to a folder that is moving.
+        let written = transaction.base_changes.iter().filter(|change| change.file.is_some());
+        let grown =
+            folders_above(written.map(|it| &it.path).filter(|it| bases.old.get(it).is_none()));
+        let has_grown = |folder: RepoPath| !folder.is_root() && grown.contains(&folder);
+        if deleted.any(|(path, _)| {
+            is_incoming(path) || is_committed(path) || path.parents().any(has_grown)
+        }) {
             self.record_renames(&mut work.edits);
         }
         let paths = work.paths();
@@ -175,6 +182,11 @@ impl WorkingCopy<'_> {
         });
 
         let mut moves = self.trunk_moves(transaction, &base, old_base, landed)?;
+        let (work, origin) = (&mut transaction.after.work, &transaction.after.origin);
+        if old_base < origin.base {
+            let (lineage, range) = (Lineage::new(&self.contents), (old_base, origin.base));
+            moves.stranded.extend(lineage.mark_left_behind(work, range, &origin.selection)?);
+        }
         moves.followed = self.follow_trunk_renames(transaction, old_base, &moves.departures)?;
         self.replay_with(transaction, &moves, |merger| merger.for_work_written_on(old_base))?;
         let (paths, conflicts) =
@@ -201,23 +213,19 @@ impl WorkingCopy<'_> {
         old_base: Seq,
         landed: &BTreeMap<ChangeId, Land>,
     ) -> Result<TrunkMoves> {
-        let (mut lineage, mut moves) = (Lineage::new(self.host), TrunkMoves::default());
+        let (mut lineage, mut moves) = (Lineage::new(&self.contents), TrunkMoves::default());
         let (work, new_base) = (&after.work, after.origin.base);
-        let mut arrivals = HashMap::<_, Vec<_>>::new();
-        for FileChange { path, file } in base_changes.iter().filter(|_| !work.is_empty()) {
-            arrivals.entry(*file).or_default().push(path);
-        }
+        let mut by_start = BTreeMap::<_, Vec<_>>::new();
         for (path, edit) in work.first_edits().filter(|(_, edit)| edit.old.is_some()) {
-            // A file that seems unchanged may be an equal one in the place of a renamed one.
-            let has_twin = arrivals.get(&edit.old).is_some_and(|paths| paths[..] != [path]);
-            if base.get(path) != edit.old || has_twin {
-                let own = landed.values().filter(|it| matches!(it.landed.get(path), Some(Some(_))));
-                let since = own.map(|land| land.seq).max().unwrap_or(old_base);
-                let name = lineage.name_at(path, (since, new_base))?;
-                moves
-                    .departures
-                    .extend((name.as_ref() != Some(path)).then(|| (path.clone(), name)));
+            let own = landed.values().filter(|it| matches!(it.landed.get(path), Some(Some(_))));
+            let since = own.map(|land| land.seq).max().unwrap_or(old_base);
+            // It takes two lands to put an equal file in the place of another.
+            if base.get(path) != edit.old || since.0.abs_diff(new_base.0) > 1 {
+                by_start.entry(since).or_default().push(path);
             }
+        }
+        for (since, paths) in by_start {
+            moves.departures.extend(lineage.departures(paths.into_iter(), (since, new_base))?);
         }
 
         let deleted = base_changes.iter().filter(|change| change.file.is_none());

@@ -10,7 +10,7 @@ use trunkline_model::RepoPath;
 use super::merging::WorkMerger;
 use crate::error::{Error, LaterChange, Result};
 use crate::merge::{Merged, Merger, Versions};
-use crate::work::{FileMerge, NamedFile};
+use crate::work::{EditAmongOthers, FileMerge, NamedFile};
 
 /// Merges only to find out whether each edit survives, and fails for the first that does not.
 ///
@@ -50,6 +50,10 @@ impl FileMerge for RoundTrip<'_> {
 
     fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool {
         self.work.is_renamed(old, new)
+    }
+
+    fn is_mixed_up(&self, edit: &EditAmongOthers) -> Result<bool> {
+        self.work.is_mixed_up(edit)
     }
 
     fn oppose(&self, _: &RepoPath, _: Versions, _: &str) -> Result<Merged> {

@@ -7,11 +7,12 @@ use trunkline_model::{FileChange, RepoPath, Selection, Seq};
 use super::WorkingCopy;
 use super::transaction::{Bases, Transaction};
 
+use crate::disk::DiskEntry;
 use crate::error::{Error, LaterChange, Result};
-use crate::files::{FileEdit, FileList, Rename, is_aside_name};
+use crate::files::{FileEdit, FileList, Rename, is_aside_name, name_before_aside};
 use crate::lineage::Lineage;
 use crate::state::{Command, Layout, LogEntry, Origin, Shelf, View};
-use crate::work::{Departures, Outcomes, TrunkMoves, fold, layer_of};
+use crate::work::{Departures, Edit, Layer, Outcomes, TrunkMoves, fold, layer_of};
 
 impl WorkingCopy<'_> {
     /// The operations that can be gone back to, oldest first.
@@ -106,6 +107,11 @@ impl WorkingCopy<'_> {
         edited: &[FileEdit],
     ) -> Departures {
         let range = (undo.before.origin.base, undo.after.origin.base);
+        let is_in_both = |path: &&RepoPath| bases.old.get(path).and(bases.new.get(path)).is_some();
+        let paths = edited.iter().map(|edit| &edit.path).filter(is_in_both);
+        if let Ok(departures) = Lineage::new(&self.contents).departures(paths.clone(), range) {
+            return departures.into_keys().map(|path| (path, None)).collect();
+        }
         let leaving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.old));
         let arriving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.new));
         let is_new_name =
@@ -113,20 +119,11 @@ impl WorkingCopy<'_> {
         let may_have_new_names = self.origin().layout == Layout::Mount
             || !self.origin().selection.covers(&RepoPath::root())
             || bases.edits.iter().any(is_new_name);
-        let (mut lineage, mut is_online) = (Lineage::new(self.host), true);
-        let has_left = |path: &&RepoPath| {
+        let may_have_left = |path: &&RepoPath| {
             let (old, new) = (bases.old.get(path), bases.new.get(path));
-            if old.zip(new).is_none_or(|(old, new)| old == new) {
-                return false;
-            }
-            if is_online && let Ok(name) = lineage.name_at(path, range) {
-                return name.as_ref() != Some(path);
-            }
-            is_online = false;
-            may_have_new_names || leaving.contains(&new) || arriving.contains(&old)
+            may_have_new_names && old != new || leaving.contains(&new) || arriving.contains(&old)
         };
-        let paths = edited.iter().map(|edit| &edit.path).filter(has_left);
-        paths.map(|path| (path.clone(), None)).collect()
+        paths.filter(may_have_left).map(|path| (path.clone(), None)).collect()
     }
 
     /// Brings back the base, the commits and the files exactly as the operation `number` found them.
@@ -338,6 +335,7 @@ impl WorkingCopy<'_> {
         transaction.after.shelves.remove(name);
         transaction.after.tracked.extend(tracked.unwrap_or_default());
         let mut own = std::mem::replace(&mut transaction.after.work, work);
+        let asides = std::mem::take(&mut own.held);
         own.edits.retain(|path, edit| edit.new.is_some() || !purged.contains(path));
         // A replay could change which edits wait, so work that is in its old place gets none.
         let is_in_place = base == self.origin().base
@@ -350,14 +348,52 @@ impl WorkingCopy<'_> {
             self.replay_across_renames(&mut transaction, base, &lands)?;
             transaction.after.work.drop_if_empty(&remainders);
         }
+        self.move_back_asides(&mut transaction, asides.into_iter().flatten().collect())?;
         self.finish(Command::Unshelve, transaction)?;
         self.unresolved()
     }
 
-    /// A file that is missing because it is purged is no work. Gives the paths of such files.
+    /// Gives the untracked files of these conflicts their names back, where the transaction makes room.
+    /// `shelve` moves them aside if they are in the way of the base's files.
+    fn move_back_asides(&mut self, transaction: &mut Transaction, mut asides: Layer) -> Result<()> {
+        let pairs = Vec::from_iter(
+            asides.keys().filter_map(|it| Some((name_before_aside(it)?, it.clone()))),
+        );
+        let base =
+            self.bases(transaction, pairs.iter().flat_map(|(path, aside)| [path, aside]))?.new;
+        let (before, after) =
+            (transaction.before.work.shown(&base), transaction.after.work.shown(&base));
+        for (path, aside) in pairs {
+            let has_room = match self.disk.stat(&aside)? {
+                Some(DiskEntry::Folder) => after.obstacle(&path).is_none_or(|it| it == path),
+                Some(_) => after.obstacle(&path).is_none(),
+                None => {
+                    asides.remove(&aside);
+                    continue;
+                }
+            };
+            if has_room
+                && before.occupies(&path)
+                && after.get(&path).is_none()
+                && !after.occupies(&aside)
+            {
+                asides.remove(&aside);
+                self.note_ignored_files_moving(&aside, &path);
+                transaction.disk_move.move_back.push((path, aside));
+            }
+        }
+        asides.retain(|aside, _| !after.occupies(aside));
+        transaction.after.work.held.extend(Some(asides).filter(|it| !it.is_empty()));
+        Ok(())
+    }
+
+    /// An untracked file that was moved aside is no work, and neither is a file that is missing because it
+    /// is purged. Gives the paths of the purged files.
     fn refuse_work_of_its_own(&self) -> Result<Vec<RepoPath>> {
         let work = &self.state.view.work;
-        if !work.stack.is_empty() || !work.is_settled() {
+        if !work.stack.is_empty()
+            || !work.held.iter().flat_map(Layer::values).all(Edit::is_untracked_aside)
+        {
             return Err(Error::WorkInTheWay);
         }
         let purged_path = |edit: FileEdit| match (edit.old, edit.new) {

@@ -5,7 +5,7 @@ use std::fs;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use trunkline_model::{Selection, Seq};
+use trunkline_model::{Selection, Seq, TrunkId};
 use trunkline_working_copy::{ConflictKind, Error};
 
 use crate::sandbox::{Sandbox, numbers};
@@ -61,6 +61,9 @@ fn an_empty_file_or_a_header_is_no_rename_by_itself() {
         let moved = recorded(&old, &[("b/init", init), ("b/code", &numbers(11))]);
         assert_eq!(moved, ["a/code b/code", "a/init b/init"]);
     }
+    for new in ["b/init", "b/BUILD", "a/BUILD"] {
+        assert_eq!(recorded(&[("a/init", &commented)], &[(new, &commented)]), [""; 0]);
+    }
     for (header, old, new) in [(&commented, "a\n", "b\n"), (&licence, "a\nb\nc\n", "d\ne\nf\n")] {
         let [old, new] = [old, new].map(|body| format!("{header}{body}"));
         assert_eq!(recorded(&[("tax", &old)], &[("rank", &new)]), [""; 0]);
@@ -79,8 +82,32 @@ fn land_at_random(sandbox: &Sandbox, random: &mut StdRng) {
     }
 }
 
+/// Sometimes swaps two files, or renames one and gives its name to a new file, in one land.
+fn mix_up_at_random(sandbox: &Sandbox, random: &mut StdRng) {
+    let head = sandbox.trunk.history().head();
+    let (files, name) = (sandbox.trunk.texts_at(head), *["a", "b", "c"].choose(random).unwrap());
+    match files.keys().choose(random).filter(|from| *from != name && random.random_bool(0.4)) {
+        Some(from) => {
+            let other = files.get(name).cloned().unwrap_or(settings_of(&head.to_string()));
+            sandbox
+                .trunk
+                .land_texts(&[(name, Some(&files[from]), None), (from, Some(&other), None)]);
+        }
+        None => land_at_random(sandbox, random),
+    }
+}
+
 #[test]
 fn no_edit_reaches_another_file_without_a_conflict() {
+    check_edits_across(land_at_random);
+}
+
+#[test]
+fn no_edit_reaches_another_file_across_lands_that_reuse_names() {
+    check_edits_across(mix_up_at_random);
+}
+
+fn check_edits_across(land_at_random: fn(&Sandbox, &mut StdRng)) {
     let (mut followed_count, mut conflict_count) = (0, 0);
     for seed in 0..std::env::var("TRUNKLINE_STEPS").map_or(300, |count| count.parse().unwrap()) {
         let (random, way) = (&mut StdRng::seed_from_u64(seed), seed % 3);
@@ -202,5 +229,148 @@ fn a_new_file_in_a_folder_that_has_moved_is_a_conflict_until_it_moves_too() {
         rename(&sandbox, stranded, wanted);
         sandbox.open().continue_pull().unwrap();
         assert_eq!(sandbox.open().stack()[0].changes[0].path.to_string(), wanted);
+    }
+}
+
+/// The paths of the working files that contain `text`.
+fn files_with(sandbox: &Sandbox, text: &str) -> Vec<String> {
+    sandbox.texts().into_iter().filter(|(_, it)| it.contains(text)).map(|(path, _)| path).collect()
+}
+
+/// The conflicts of a pull after one side has made the `change`, and the other has edited `a`.
+fn conflicts_with(change: &[(&str, Option<&str>)], is_ours: bool) -> usize {
+    let (billing, search) = (settings_of("billing"), settings_of("search"));
+    let (sandbox, edited) =
+        (Sandbox::new(&[("a", &billing), ("b", &search)]), billing.replace('9', "edit"));
+    let edit = &[("a", Some(&*edited))][..];
+    let (ours, theirs) = if is_ours { (change, edit) } else { (edit, change) };
+    for (path, text) in ours {
+        match text {
+            Some(text) => sandbox.write(path, text),
+            None => fs::remove_file(sandbox.path(path)).unwrap(),
+        }
+    }
+    sandbox
+        .trunk
+        .land_texts(&Vec::from_iter(theirs.iter().map(|(path, text)| (*path, *text, None))));
+    sandbox.open().pull().unwrap().unresolved.len()
+}
+
+#[test]
+fn one_change_that_gives_a_name_to_another_file_conflicts_with_an_edit() {
+    let [billing, search, mail] = ["billing", "search", "mail"].map(settings_of);
+    let [new_billing, new_search] = [&billing, &search].map(|text| text.replace('4', "four"));
+    let [billing, search, mail, new_billing, new_search] =
+        [&billing, &search, &mail, &new_billing, &new_search].map(|text| Some(text.as_str()));
+    for is_ours in [false, true] {
+        for change in [
+            &[("c", billing), ("a", mail)][..],
+            &[("c", new_billing), ("a", mail)],
+            &[("a", search), ("b", billing)],
+            &[("a", new_search), ("b", new_billing)],
+            &[("a", search), ("b", None)],
+            &[("a", search), ("b", None), ("c", billing)],
+        ] {
+            assert_eq!(conflicts_with(change, is_ours), 1, "{is_ours} {change:?}");
+        }
+        for change in [
+            [("a", new_billing), ("b", new_search)],
+            [("a", new_billing), ("b", None)],
+            [("a", new_billing), ("c", new_billing)],
+        ] {
+            assert_eq!(conflicts_with(&change, is_ours), 0, "{is_ours} {change:?}");
+        }
+    }
+}
+
+#[test]
+fn unshelve_follows_a_file_although_an_equal_one_has_taken_its_place() {
+    let sandbox = with_a_reused_name("billing");
+    sandbox.replace("a", "9", "edit");
+    sandbox.open().shelve("task").unwrap();
+    sandbox.open().pull().unwrap();
+    sandbox.open().unshelve("task").unwrap();
+    assert_eq!(files_with(&sandbox, "edit"), ["b"]);
+}
+
+#[test]
+fn backout_follows_a_file_although_an_equal_one_has_taken_its_place() {
+    let (sandbox, bad) = (Sandbox::new(&[("a", &numbers(1))]), numbers(1) + "bad\n");
+    sandbox.trunk.land_texts(&[("a", Some(&bad), None)]);
+    land_rename(&sandbox, "a", "b");
+    sandbox.trunk.land_texts(&[("a", Some(&bad), None)]);
+    sandbox.open().pull().unwrap();
+    sandbox.open().back_out(Seq(2), "Back out").unwrap();
+    assert_eq!(files_with(&sandbox, "bad"), ["a"]);
+}
+
+#[test]
+fn a_pick_does_not_fix_an_equal_earlier_file_of_that_name() {
+    let sandbox = with_a_reused_name("billing");
+    sandbox.trunk.land_texts(&[("a", Some(&settings_of("billing").replace('9', "fix")), None)]);
+    assert!(matches!(sandbox.open().pick(Seq(4), Seq(1), "Fix"), Err(Error::Unresolved(..))));
+}
+
+#[test]
+fn an_undo_does_not_edit_an_equal_earlier_file_of_that_name() {
+    for calls_left in [None, Some(0)] {
+        let sandbox = Sandbox::new(&[("a", &numbers(1))]);
+        land_rename(&sandbox, "a", "b");
+        sandbox.trunk.land_texts(&[("a", Some(&numbers(1)), None)]);
+        sandbox.open().pull().unwrap();
+        sandbox.replace("a", "9", "edit");
+        sandbox.trunk.history().calls_left = calls_left;
+        sandbox.open().undo().unwrap();
+        assert_eq!(sandbox.open().unresolved().unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn the_trunks_new_file_in_a_folder_that_we_move_is_a_conflict_until_it_moves_too() {
+    for is_committed in [false, true] {
+        let sandbox = Sandbox::new(&[("old/main", "main\n"), ("stays/a", "a"), ("stays/b", "b")]);
+        rename(&sandbox, "old", "new");
+        rename(&sandbox, "stays/a", "new/a");
+        if is_committed {
+            sandbox.commit("Move");
+        }
+        sandbox
+            .trunk
+            .land_texts(&[("old/added", Some("added\n"), None), ("stays/c", Some("c"), None)]);
+        sandbox.open().pull().unwrap();
+        let conflicts = sandbox.open().status(&Selection::everything()).unwrap().unresolved;
+        assert_eq!(conflicts, [("old/added".parse().unwrap(), ConflictKind::Stranded)].into());
+        rename(&sandbox, "old/added", "new/added");
+        sandbox.open().land(Some("Move")).unwrap();
+        assert_eq!(sandbox.trunk.texts_at(Seq(3)), sandbox.texts());
+    }
+}
+
+#[test]
+fn the_backout_of_a_folders_rename_leaves_no_later_file_behind() {
+    let sandbox = Sandbox::new(&[("old/main", "main\n")]);
+    land_rename(&sandbox, "old/main", "new/main");
+    sandbox.trunk.land_texts(&[("new/added", Some("added\n"), None)]);
+    sandbox.open().pull().unwrap();
+    assert!(sandbox.open().back_out(Seq(2), "Back out").is_err());
+    assert_eq!(sandbox.open().unresolved().unwrap(), ["new/added".parse().unwrap()]);
+}
+
+#[test]
+fn the_deletion_or_move_of_a_file_whose_rename_was_lost_is_a_conflict() {
+    for (is_moved, is_committed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let sandbox = Sandbox::new(&[("old", &numbers(1))]);
+        land_rename(&sandbox, "old", "new");
+        sandbox.open().pull().unwrap();
+        match is_moved {
+            true => rename(&sandbox, "new", "newer"),
+            false => fs::remove_file(sandbox.path("new")).unwrap(),
+        }
+        if is_committed {
+            sandbox.commit("Remove");
+        }
+        sandbox.trunk.history().lands.pop();
+        let pulled = sandbox.open().pull_from_lost_base(TrunkId([2; 16])).unwrap();
+        assert_eq!(pulled.unresolved, ["new".parse().unwrap()]);
     }
 }

@@ -70,7 +70,13 @@ fn a_deletion_that_looks_like_a_move_is_committed_by_name() {
 
 #[test]
 fn an_ordinary_file_is_noticed_under_an_ignored_name_or_deep_in_an_ignored_folder() {
-    let moves = [("app/main.log", true), ("app/build/main.c", true), ("build/a/b/other.c", false)];
+    let moves = [
+        ("app/main.log", true),
+        ("app/build/main.c", true),
+        ("build/a/b/other.c", false),
+        ("build/a/b/other.c", true),
+        ("app/main.c~", false),
+    ];
     for (to, is_edited) in moves {
         let sandbox = with_ignored_files();
         sandbox.write(to, "");
@@ -83,11 +89,11 @@ fn an_ordinary_file_is_noticed_under_an_ignored_name_or_deep_in_an_ignored_folde
 }
 
 #[test]
-fn a_backup_or_an_unrelated_file_does_not_hold_up_a_deletion() {
+fn an_unrelated_file_does_not_hold_up_a_deletion() {
     let sandbox = with_ignored_files();
     sandbox.write("app/other.c", "other");
     sandbox.write("build/main.c", &numbers(30));
-    rename(&sandbox, "app/main.c", "app/main.c~");
+    fs::remove_file(sandbox.path("app/main.c")).unwrap();
     sandbox.open().land(Some("Delete")).unwrap();
 }
 
@@ -154,4 +160,29 @@ fn a_pulled_rule_hides_new_files_with_a_warning_and_never_a_renamed_one() {
         sandbox.open().land(Some("Move")).unwrap();
         assert_eq!(sandbox.trunk.texts_at(Seq(3))["src/moved.out"], edited);
     }
+}
+
+#[test]
+fn an_empty_file_is_noticed_under_an_ignored_name() {
+    for to in ["build/marker", "app/marker.log"] {
+        let sandbox =
+            Sandbox::new(&[(".gitignore", "*.log\nbuild/\n"), ("app/marker", ""), ("app/a", "a")]);
+        sandbox.write("build/output", "output");
+        rename(&sandbox, "app/marker", to);
+        assert_eq!(refused_moves(&sandbox), [format!("app/marker {to}")]);
+    }
+}
+
+#[test]
+fn unshelve_brings_back_the_ignored_files_that_shelve_had_to_move_aside() {
+    let sandbox = Sandbox::new(&[(".gitignore", "*.log\n"), ("tool", "a file")]);
+    fs::remove_file(sandbox.path("tool")).unwrap();
+    sandbox.write("tool/main", "main");
+    sandbox.write("tool/run.log", "ignored");
+    let before = sandbox.texts();
+    sandbox.open().shelve("task").unwrap();
+    assert_eq!(sandbox.texts()["tool~local/run.log"], "ignored");
+    assert_eq!(sandbox.open().unshelve("task").unwrap(), []);
+    assert_eq!(sandbox.texts(), before);
+    assert!(!sandbox.path("tool~local").exists());
 }

@@ -213,9 +213,10 @@ impl WorkingCopyHost for MemoryTrunk {
 
     fn history(&self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathRevision>> {
         let revision = |(summary, changes): &(Summary, Changes)| {
-            let Change { file, copied_from, .. } =
-                changes.iter().find(|it| it.path == *path)?.clone();
-            Some(PathRevision { summary: summary.clone(), file, source: copied_from })
+            let first = changes.iter().find(|it| path.covers(&it.path))?.clone();
+            let (file, source) =
+                if first.path == *path { (first.file, first.copied_from) } else { (None, None) };
+            Some(PathRevision { summary: summary.clone(), file, source })
         };
         Ok(self.call()?.lands[..at.0 as usize]
             .iter()

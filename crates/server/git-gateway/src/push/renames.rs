@@ -27,6 +27,8 @@ pub(super) struct Unpaired {
     search: RenameSearch,
     added: Vec<(RepoPath, FileEntry)>,
     deleted: Vec<(RepoPath, GitId)>,
+    /// The added files that do have an equal file, but may hold only a header.
+    lone: Vec<(RepoPath, FileEntry)>,
 }
 
 /// Marks the files that move unchanged. `added` holds places in `changes`.
@@ -54,11 +56,11 @@ pub(super) fn mark_unchanged_moves(
     let (mut added, mut lone): (Vec<_>, Vec<_>) =
         comparable.into_iter().partition(move |(path, _)| is_unexplained(path));
     if ![added.len(), deleted.len()].iter().all(|count| (1..=SIMILAR_FILES_MAX).contains(count)) {
-        return Unpaired::default();
+        (added, deleted) = Default::default();
     }
     lone.retain(|(path, file)| file.size <= HEADER_BYTES_MAX && lone_paths.contains(path));
-    added.extend(lone.into_iter().take(SIMILAR_FILES_MAX));
-    Unpaired { search, added, deleted }
+    lone.truncate(SIMILAR_FILES_MAX);
+    Unpaired { search, added, deleted, lone }
 }
 
 fn is_comparable(file: &FileEntry) -> bool {
@@ -72,8 +74,9 @@ pub(super) async fn pair_edited_files(
     chain: &mut Chain,
 ) -> Result<()> {
     for commit in &mut chain.commits {
-        let Unpaired { mut search, added, deleted } = std::mem::take(&mut commit.unpaired);
-        if added.is_empty() {
+        let Unpaired { mut search, mut added, deleted, lone } =
+            std::mem::take(&mut commit.unpaired);
+        if added.is_empty() && lone.is_empty() {
             continue;
         }
         let (store, pushed) = (store.clone(), chain.files.clone());
@@ -85,12 +88,17 @@ pub(super) async fn pair_edited_files(
             }
             Ok(files)
         };
-        let deleted = payer.compute(find_deleted).await?;
-        let files = Vec::from_iter(added.iter().chain(&deleted).map(|(_, file)| *file));
-        let bytes = files.iter().map(|file| file.size as usize).sum::<usize>();
-        if deleted.is_empty() || bytes > SIMILAR_BYTES_MAX {
+        let mut deleted = payer.compute(find_deleted).await?;
+        let sizes = added.iter().chain(&deleted).map(|(_, file)| file.size as usize);
+        if deleted.is_empty() || sizes.sum::<usize>() > SIMILAR_BYTES_MAX {
+            (added, deleted) = Default::default();
+        }
+        added.extend(lone);
+        if added.is_empty() {
             continue;
         }
+        let files = Vec::from_iter(added.iter().chain(&deleted).map(|(_, file)| *file));
+        let bytes = files.iter().map(|file| file.size as usize).sum::<usize>();
         let _memory = payer.budget.reserve(MEMORY_PER_BYTE * bytes).await?;
         let (pushed, landed): (Vec<_>, Vec<_>) =
             files.into_iter().partition(|file| chain.contents.contains_key(&file.content));

@@ -1,0 +1,60 @@
+//! Applies the rule of [`may_be_mixed_up`] to a working copy's contents and layers.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use trunkline_model::{ContentId, FileEntry, FileLines, FileTexts, may_be_mixed_up};
+
+use crate::contents::ContentStore;
+use crate::error::{Error, Result, unless_purged};
+use crate::work::EditAmongOthers;
+
+impl FileTexts for &ContentStore<'_> {
+    type Error = Error;
+
+    async fn lines(&mut self, files: &[FileEntry]) -> Result<HashMap<ContentId, FileLines>> {
+        unless_gone(self.prefetch(files.iter().copied()))?;
+        let mut lines = HashMap::new();
+        for file in files {
+            let text = unless_gone(self.read(file))?;
+            lines.extend(text.map(|text| (file.content, FileLines::new(&text))));
+        }
+        Ok(lines)
+    }
+}
+
+/// Gives `None` if a content is purged or lost.
+fn unless_gone<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Trunk(cause)) if cause.is_missing_object() => Ok(None),
+        other => unless_purged(other),
+    }
+}
+
+/// Only the contents that the working copy holds itself.
+pub(crate) struct LocalTexts<'a>(pub(crate) &'a ContentStore<'a>);
+
+impl FileTexts for LocalTexts<'_> {
+    type Error = Error;
+
+    async fn lines(&mut self, files: &[FileEntry]) -> Result<HashMap<ContentId, FileLines>> {
+        let local = Vec::from_iter(files.iter().copied().filter(|file| self.0.is_local(file)));
+        self.0.lines(&local).await
+    }
+}
+
+pub(crate) fn is_mixed_up(
+    mut texts: impl FileTexts<Error = Error>,
+    edit: &EditAmongOthers,
+) -> Result<bool> {
+    run_blocking(may_be_mixed_up(&mut texts, edit.versions, &edit.others))
+}
+
+/// Runs a rule that is `async` only for the server's sake.
+pub(crate) fn run_blocking<T>(rule: impl Future<Output = T>) -> T {
+    match pin!(rule).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(outcome) => outcome,
+        Poll::Pending => unreachable!("each call to the host blocks until it has its answer"),
+    }
+}
