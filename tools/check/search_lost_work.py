@@ -45,8 +45,8 @@ def play_in_a_process(seed: int, steps: int, keep: Path) -> Counter[str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=0, help="the seed of the first session")
-    parser.add_argument("--sessions", type=int, default=24)
+    parser.add_argument("--seed", type=int, nargs="+", default=[0], help="the first seed of each series of sessions")
+    parser.add_argument("--sessions", type=int, default=24, help="the sessions of each series")
     parser.add_argument("--steps", type=int, default=250, help="the steps of each session")
     parser.add_argument("--processes", type=int, default=6, help="how many sessions run at once")
     parser.add_argument("--keep", type=Path, default=Path("target/lost-work"), help="where the transcripts of failures go")
@@ -54,7 +54,7 @@ def main() -> None:
     options = parser.parse_args()
     if options.session:
         harness.case(lambda folder: play(folder, options.steps), seconds=300 + 4 * options.steps)
-    seeds = range(options.seed, options.seed + options.sessions)
+    seeds = [first + offset for first in options.seed for offset in range(options.sessions)]
     with ThreadPoolExecutor(options.processes) as pool:
         total = sum(pool.map(lambda seed: play_in_a_process(seed, options.steps, options.keep), seeds), Counter[str]())
     print(", ".join(f"{name}: {count}" for name, count in sorted(total.items())))

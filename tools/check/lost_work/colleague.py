@@ -2,7 +2,7 @@
 
 import base64
 import json
-from collections import Counter
+from collections import defaultdict
 from typing import Any
 
 from harness import Cluster, expect, need
@@ -10,10 +10,8 @@ from lost_work.files import BULK, TOP_FOLDERS, Author, File, Tree, differing, ed
 from wc_lib import Copy
 
 
-def in_fewer_files(old: Tree, new: Tree) -> set[bytes]:
-    """The marks of which a copy is gone. A move takes no copy away."""
-    before, after = (Counter(mark for file in tree.values() for mark in marks([file])) for tree in (old, new))
-    return set(before - after)
+def holders(tree: Tree, mark: bytes) -> set[str]:
+    return {path for path, file in tree.items() if mark in file.content}
 
 
 class Colleague:
@@ -22,9 +20,8 @@ class Colleague:
         self.branch: str | None = None
         self.trees: list[Tree] = [{}]
         self.waived: set[bytes] = set()  # Marks that the user has knowingly removed or moved.
-        # A mark that is in two files may go if each side has removed a copy.
-        self.thinned_by_user: set[bytes] = set()
-        self.thinned_by_colleague: set[bytes] = set()
+        # For a mark that is in several files, the names of those from which the user has removed it.
+        self.waived_copies: defaultdict[bytes, set[str]] = defaultdict(set)
         self.kept: set[bytes] = set()  # Marks that a conflict has shown on the user's side alone.
         self.waived_modes: set[bytes] = set()  # Marks of the files whose mode the user has chosen.
         self.landed: set[bytes] = set()
@@ -33,7 +30,7 @@ class Colleague:
         if on_branch:
             self.branch, self.trees = "release", self.trees[-1:]
             cluster.cli("branch", "create", self.branch)
-        self.copy = Copy(cluster, "colleague", None)
+        self.copy = Copy(cluster, "colleague", "plain", *TOP_FOLDERS, "--at", self.branch or "1")
 
     @property
     def head(self) -> int:
@@ -57,15 +54,28 @@ class Colleague:
 
     def rename(self) -> None:
         """Only a working copy records a rename, which the user's pulls then follow."""
-        # The last rename may have been refused, and have left an ignored file or a conflict behind.
-        self.cluster.cli("checkout", self.copy.root, *TOP_FOLDERS, "--method", "plain", "--reuse", "--at", self.branch or "head")
+        self.copy("pull")
+        self.read_new_lands()
         old, target = read_tree(self.copy.root), self.author.path()
+        wrong = differing(old, self.trees[self.copy.json("status")["base"]])
+        expect(not wrong, f"a pull without local work gives other files than the trunk's: {wrong}")
         if not (paths := editable(old)):
             return
         source = self.author.rng.choice(paths)
         others = {path: file for path, file in old.items() if path != source}
-        write_tree(self.copy.root, old, with_file(others, target, old[source]), in_place=False)
+        new = with_file(others, target, old[source])
+        write_tree(self.copy.root, old, new, in_place=False)
         print("colleague renames", source, target, self.copy("land", "--pull", "-m", "Theirs", code=None).said)
+        self.discard_unlanded_work()
+
+    def discard_unlanded_work(self) -> None:
+        """A rename to an ignored name is refused, and any rename may conflict with the late land of a killed command."""
+        if self.copy.json("status").get("unfinished_pull"):
+            self.copy("pull", "--abort")
+        if self.copy.json("status")["commits"]:
+            self.copy("drop")
+        self.read_new_lands()
+        write_tree(self.copy.root, read_tree(self.copy.root), self.trees[self.copy.json("status")["base"]], in_place=False)
 
     def read_new_lands(self) -> None:
         newest = json.loads(self.cluster.get(self.node, f"/v1/log/{self.branch or 'head'}/?limit=1"))["lands"][0]
@@ -81,15 +91,21 @@ class Colleague:
                     tree[path] = File(change["mode"], self.cluster.get(self.node, f"/v1/file/{revision}/{path}"))
             self.trees.append(tree)
             if land["message"] == "Theirs":
-                self.thinned_by_colleague |= in_fewer_files(self.trees[-2], tree)
+                self.follow_waived_copies(self.trees[-2], tree)
             else:
                 self.judge(revision, self.trees[-2], tree)
             self.landed |= marks(tree.values())
 
+    def follow_waived_copies(self, before: Tree, after: Tree) -> None:
+        """The user's removal of a line follows the colleague's rename of its file."""
+        for mark, names in self.waived_copies.items():
+            if (holders(before, mark) - holders(after, mark)) & names:
+                names |= holders(after, mark) - holders(before, mark)
+
     def judge(self, revision: str, before: Tree, after: Tree) -> None:
         old, new = marks(before.values(), "c"), marks(after.values(), "c")
         removed, revived = old - new - self.waived, new - old - self.waived - self.kept
-        removed -= self.thinned_by_user & self.thinned_by_colleague
+        removed = {mark for mark in removed if not holders(before, mark) <= self.waived_copies[mark]}
         expect(not removed, f"land removes a colleague's lines: {revision} {removed}")
         expect(not revived, f"land brings back deleted lines: {revision} {revived}")
         for path in before.keys() & after.keys():

@@ -1,17 +1,19 @@
 """One user's random work in one working copy, and the rules that every command must keep."""
 
 import contextlib
+import itertools
 import os
 import random
+import re
 import signal
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from harness import expect, family, until
-from lost_work.colleague import Colleague, in_fewer_files
+from lost_work.colleague import Colleague
 from lost_work.files import (
     BULK,
     MARKER,
@@ -29,8 +31,18 @@ from lost_work.files import (
 from wc_lib import Copy, small_cluster
 
 CONFLICT = 3
+CONFLICT_LIST = re.compile(r"files have conflicts.*\n((?:  .*\n)+)")
+ASIDE = re.compile(r"~local\d*")
 # These commands may move and merge the user's lines, but unless they report a conflict, they take none off the disk.
 KEEPS_LINES = {"commit", "drop", "pull", "land", "resolve", "unshelve", "paths", "draft", "track"}
+
+
+class Move(NamedTuple):
+    """The user's rename of one file."""
+
+    sources: set[str]  # All of its earlier names.
+    target: str
+    marks: set[bytes]  # They tell the file from later ones of the same names.
 
 
 class Moment(NamedTuple):
@@ -65,7 +77,8 @@ class Session:
         self.status: dict[str, Any] = self.copy.json("status")
         self.brought_back: set[bytes] = set()
         self.shelves: list[str] = []
-        self.earlier_names: defaultdict[str, set[str]] = defaultdict(set)  # Of the files that the user has renamed.
+        self.killed_output = folder / "killed-output"
+        self.moves: list[Move] = []
         self.seconds: dict[str, float] = {}
         self.counts: Counter[str] = Counter()
 
@@ -100,7 +113,13 @@ class Session:
         print("edit", {path: new.get(path) for path in differing(old, new)})
         write_tree(self.copy.root, old, new, in_place=self.rng.random() < 0.5)
         self.colleague.waived |= marks(old.values()) - marks(new.values())
-        self.colleague.thinned_by_user |= in_fewer_files(old, new)
+        for path in differing(old, new):
+            for mark in marks([old.get(path)]) - marks([new.get(path)]):
+                self.colleague.waived_copies[mark] |= {path, ASIDE.sub("", path), *self.earlier_names(path, old[path])}
+            if path in new:
+                # A binary file keeps none of its marks in an edit.
+                for move in self.moves_to(path, old.get(path)):
+                    move.marks.update(marks([new[path]]))
         self.colleague.waived_modes |= marks(old[path] for path in old if path in new and old[path].mode != new[path].mode)
 
     def edit(self) -> None:
@@ -119,10 +138,32 @@ class Session:
         (self.copy.root / source).rename(self.copy.root / target)
         for path in disk:
             if f"{path}/".startswith(f"{source}/"):
-                self.earlier_names[target + path.removeprefix(source)] |= {path} | self.earlier_names[path]
+                known = marks([disk[path], self.colleague.trees[self.status["base"]].get(path)])
+                known = known.union(*(move.marks for move in self.moves_to(path, disk[path])))
+                sources = {path, ASIDE.sub("", path), *self.earlier_names(path, disk[path])}
+                self.moves.append(Move(sources, target + path.removeprefix(source), known))
         moved = marks(disk.get(path) for path in differing(disk, self.disk()))
         self.colleague.waived |= moved
         self.colleague.waived_modes |= moved
+
+    def moves_to(self, path: str, file: File | None) -> list[Move]:
+        """The renames that have brought `file` to `path`, or to the name from which a pull has moved it aside."""
+        names = {path, ASIDE.sub("", path)}
+        return [move for move in self.moves if move.target in names and move.marks & marks([file])]
+
+    def earlier_names(self, path: str, file: File | None) -> set[str]:
+        return {name for move in self.moves_to(path, file) for name in move.sources}
+
+    def other_sides(self, path: str, file: File | None) -> list[File | None]:
+        """The base's versions of a file that the user has renamed. A later file of an old name is not among them."""
+        sides = []
+        for move in self.moves_to(path, file):
+            for name in move.sources:
+                newest_first = (tree.get(name) for tree in self.colleague.trees[self.status["base"] :: -1])
+                versions = list(itertools.takewhile(bool, newest_first))
+                if marks(versions) & move.marks:
+                    sides.append(versions[0])
+        return sides
 
     def remove_markers(self) -> None:
         disk = self.disk()
@@ -186,7 +227,7 @@ class Session:
             paths = list(disk)
         elif words == ("revert", "--all"):
             # Where a rename has met another file, this takes that file, and the committed deletion of the old name stays.
-            paths = [path for path in self.status["conflicts"] if path in base and self.earlier_names[path]]
+            paths = [path for path in self.status["conflicts"] if path in base and self.moves_to(path, disk.get(path))]
         for path in paths:
             self.colleague.waived |= marks([disk.get(path)]) - marks([base.get(path)])
 
@@ -226,18 +267,21 @@ class Session:
         disk, base = self.disk(), self.colleague.trees[status["base"]]
         changed = {change["path"] for change in status["changes"]}
         print("    base", status["base"], [commit["message"] for commit in status["commits"]], changed, status["conflicts"])
-        for path in status["conflicts"]:
-            # The user may keep their own side of a conflict, but has not chosen to lose the lines that markers show.
-            self.colleague.kept |= marks([disk.get(path)]) - marks([base.get(path)])
-            self.colleague.waived_modes |= marks([disk.get(path)])
-            if path not in disk or not MARKER.search(disk[path].content):
-                # The other side of a renamed file is the base's file at its old name.
-                self.colleague.waived |= marks(base.get(name) for name in {path} | (self.earlier_names[path] - disk.keys()))
+        self.waive_conflicts(status["conflicts"], disk)
         if not status["commits"] and not status["conflicts"] and not status.get("unfinished_pull"):
             held = TOP_FOLDERS if self.kind == "mount" else self.copy.json("paths")["paths"]
             base = {path: file for path, file in base.items() if any(f"{path}/".startswith(f"{top}/") for top in held)}
             wanted = set(differing(self.visible(base), self.visible(disk)))
             expect(wanted <= changed <= set(differing(base, disk)), f"status is wrong: it lists {changed}, not {wanted}")
+
+    def waive_conflicts(self, paths: list[str], disk: Tree) -> None:
+        """The user may keep their own side of a conflict, but has not chosen to lose the lines that markers show."""
+        base = self.colleague.trees[self.status["base"]]
+        for path in paths:
+            self.colleague.kept |= marks([disk.get(path)]) - marks([base.get(path)])
+            self.colleague.waived_modes |= marks([disk.get(path)])
+            if path not in disk or not MARKER.search(disk[path].content):
+                self.colleague.waived |= marks([base.get(path), *self.other_sides(path, disk.get(path))])
 
     def kill_command(self) -> None:
         words = self.draw_command() if self.rng.random() < 0.6 else ["pull"]
@@ -245,13 +289,15 @@ class Session:
         self.waive_split_renames(tuple(words), before)
         kills_node_cache = self.rng.random() < 0.15
         node_cache = self.cluster.json("daemon", "status", code=None).get("pid") if kills_node_cache else None
-        process = self.copy.start(*words)
+        with self.killed_output.open("w") as output:
+            process = self.copy.start(*words, output=output)
         time.sleep(self.rng.uniform(0.3, 1) * min(1, self.seconds.get(words[0], 0.03)))
         if node_cache and node_cache in family():
             os.kill(node_cache, signal.SIGKILL)
         process.kill()
         self.counts["kills"] += process.wait() < 0
-        print("$ killed", *words, "->", process.returncode, f"{kills_node_cache=}")
+        said = self.killed_output.read_text()
+        print("$ killed", *words, "->", process.returncode, f"{kills_node_cache=}", said[:400])
         if node_cache:
             until(lambda: node_cache not in family(), "the node cache to end")
             if self.kind == "mount":
@@ -267,16 +313,28 @@ class Session:
         self.note_operations(before, interrupted)
         print("    finished", {path: self.disk().get(path) for path in differing(interrupted, self.disk())})
         self.read_status()
+        # The edits have resolved each conflict without markers that the command had time to list.
+        self.waive_conflicts("".join(CONFLICT_LIST.findall(said)).split(), interrupted)
         waiting = (self.status.get("unfinished_pull") or {}).get("set_aside", [])
         if (lost := typed - marks(self.disk().values())) and lost <= marks(edited.get(path) for path in waiting):
             # A later edit of a conflicted file waits outside the folder, and must return with the abort.
             self.command("pull", "--abort")
             lost -= marks(self.disk().values())
-        elif lost and lost <= marks(edited.get(path) for path in self.status["set_aside"]):
-            # Without a pull to abort, the edit must return when the command is taken back.
+        elif lost and process.returncode < 0 and (paths := self.set_aside_behind_conflicts()):
+            # Without a pull to abort, the edit must return to its own file when the command is taken back.
             self.command("undo")
-            lost -= marks(self.disk().values())
+            for path in paths:
+                lost -= marks([edited.get(path)]) & marks([self.disk().get(path)])
         expect(not lost, f"finishing a killed command drops later edits: {words} {lost}")
+
+    def set_aside_behind_conflicts(self) -> list[str]:
+        """The files that `status` calls set aside, if it also lists a conflict at, above or beneath their paths."""
+        conflicts = [f"{name}/" for path in self.status["conflicts"] for name in (path, ASIDE.sub("", path))]
+        return [
+            path
+            for path in self.status["set_aside"]
+            if any(f"{path}/".startswith(conflict) or conflict.startswith(f"{path}/") for conflict in conflicts)
+        ]
 
     def recover(self, is_offline: bool) -> None:
         if is_offline:
