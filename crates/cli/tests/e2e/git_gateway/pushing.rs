@@ -322,6 +322,16 @@ fn equal_files_that_a_push_moves_keep_their_own_histories() {
 }
 
 #[test]
+fn a_push_records_no_rename_between_files_that_hold_only_a_header() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = "echo '# Copyright Example Corp.' > init; git add -A; git commit -qm Add
+        git mv init BUILD; git commit -qm Replace; git push -q";
+    cluster.in_app(script).ok();
+    assert_eq!(cluster.run("log --oneline app/BUILD").ok(), "3 Replace\n");
+}
+
+#[test]
 fn a_push_lands_although_the_gateway_cannot_compare_its_moved_files() {
     let cluster = small_cluster();
     cluster.clone_app();

@@ -213,3 +213,13 @@ fn a_commit_that_moved_a_lost_content_lands_without_it_after_a_conflict() {
         assert_eq!(cluster.run("cat other").ok(), "ours\n");
     }
 }
+
+#[test]
+fn the_move_of_a_file_whose_rename_was_lost_conflicts_in_every_kind() {
+    let before = "back_up; elsewhere 'mkdir lib; mv app/main lib/new'; quietly pull
+        mv lib/new lib/newer; echo 21 >> lib/newer; quietly commit -m Move";
+    for kind in Kind::all() {
+        let cluster = restored_after(kind, before);
+        assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3, "{kind:?}");
+    }
+}

@@ -31,8 +31,7 @@ impl WorkingCopy<'_> {
             self.record_renames(&mut work.edits);
         }
         let arrived = Vec::from_iter(bases.edits.iter().filter(|edit| edit.old.is_none()).cloned());
-        let may_have_other_files = !arrived.is_empty()
-            || self.origin().layout == Layout::Mount
+        let has_unseen_files = self.origin().layout == Layout::Mount
             || !self.origin().selection.covers(&RepoPath::root());
         let mut lineage = Lineage::new(&self.contents);
         for layer in work.layers_mut() {
@@ -49,10 +48,9 @@ impl WorkingCopy<'_> {
                     Some(deletion) => {
                         lineage.name_at(path, (Seq(deletion.summary.seq.0 - 1), head))?.is_some()
                     }
-                    // A lost land may have renamed and edited the file, and nothing is left to compare.
+                    // A lost land may have renamed the file, and a deletion leaves no content to compare.
                     None => {
-                        may_have_other_files
-                            && !moved.contains_key(path)
+                        (has_unseen_files || !arrived.is_empty() && !moved.contains_key(path))
                             && !doubtful.contains(path)
                     }
                 };
