@@ -23,4 +23,4 @@ None of these was measured, and only the last two were built.
 ## What it costs
 
 Each commit writes two more rows with keys of 10 bytes, and commits take turns. A start scans the removed markers that compaction has not dropped yet.
-A hole that arose before the upgrade is not noticed. Deleting the replica's derived data mends it.
+A hole that arose before the upgrade is not noticed, so [the upgrade derives path history again](bugs/read-hole-in-path-history-from-before-the-upgrade-stays.md).

@@ -101,3 +101,34 @@ fn a_change_that_a_rebase_finds_landed_is_not_shown_as_reverted() {
     let page = String::from_utf8(cluster.get("cache-1", "/review/d2?against=d1").body).unwrap();
     assert!(page.contains("The same contents.") && !page.contains("insecure"), "{page}");
 }
+
+#[test]
+fn a_range_leaves_out_what_its_start_has_through_imported_merges() {
+    let cluster = Cluster::small();
+    let history = r#"git init -q -b main old; cd old; git config user.name Ada; git config user.email a@b
+        on() { git switch -q $1; echo $2 > $2; git add -A; git commit -qm $2; git tag $2; }
+        merge() { git switch -q $1; git merge -q --no-ff -m $3 $2; git tag $3; }
+        git commit -q --allow-empty -m Start; git branch stable; git branch lts
+        on main va; on stable vb; merge stable main vc; on main vd; on lts ve; merge lts stable vf
+        on stable vg; merge main lts vh; on lts vi
+        trunkline import git . --ref main --branches stable --branches lts --tags"#;
+    cluster.shell(history).ok();
+    let tags = ["va", "vc", "vd", "vf", "vg", "vh", "vi"];
+    for range in tags.iter().flat_map(|start| tags.map(|end| format!("{start}..{end}"))) {
+        let wanted =
+            cluster.shell(&format!("git -C old log --first-parent --format=%s {range}")).ok();
+        assert_eq!(logged(&cluster, "", &range), Vec::from_iter(wanted.lines()), "{range}");
+    }
+}
+
+#[test]
+fn blame_goes_on_before_a_version_that_was_too_large() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("notes", "one\n")]);
+    let mistake =
+        "trunkline checkout work; cd work; seq -f %099g 90000 >> notes; trunkline land -m Grow
+        echo one > notes; trunkline land -m Shrink";
+    cluster.shell(mistake).ok();
+    assert_eq!(cluster.run("blame --json notes").json()["lines"][0]["seq"], 1);
+    assert!(cluster.run("blame notes --at 2").to_string().contains("8 MiB"));
+}

@@ -13,8 +13,8 @@ use trunkline_protocol::wire::{
 use trunkline_protocol::{
     AdminReply, AdminRequest, Blame, BlameRequest, Error, ErrorCode, Freshness, GitHeadOffer,
     GitIndexReply, GitIndexRequest, HookChange, HookList, LandRequest, LandsByRequest, LogRequest,
-    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, ReleaseQuery, RequestId,
-    Result, Revocations, SearchPage, SearchRequest, SignInReply, SignInRequest, Status, Summary,
+    Manifest, ManifestRequest, NewChangeset, PackedObject, PathRevision, RequestId, Result,
+    Revocations, SearchPage, SearchRequest, SignInReply, SignInRequest, Status, Summary,
 };
 
 use crate::Client;
@@ -196,10 +196,7 @@ impl Client {
         if let Some(seq) = self.find_change(on_trunk, Freshness::Known).await? {
             return Ok(Some(seq));
         }
-        let imported = match self.releases(ReleaseQuery::FindImported(digits.to_owned())).await {
-            Err(error) if error.code == ErrorCode::Unsupported => None,
-            answer => answer?.land,
-        };
+        let imported = self.find_imported(digits.to_owned()).await?;
         let Some(imported) = imported else { return self.ask_gateways_for(digits).await };
         if digits.len() < trunkline_model::GIT_COMMIT_ID_BYTES {
             match self.ask_gateways_for(digits).await {

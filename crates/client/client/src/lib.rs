@@ -51,6 +51,7 @@ mod refused_content;
 mod releases;
 mod request;
 mod retry;
+mod shared_history;
 mod staging;
 mod upload_routes;
 

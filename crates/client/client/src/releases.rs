@@ -1,14 +1,13 @@
 //! The calls about release branches and tags.
 
-use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
-    Branch, BranchNumber, ChangeId, Changes, Changeset, ChangesetId, Extensions, RefName,
-    ReleaseEvent, RepoPath, Revision, RevisionName, Seq, Tag,
+    Branch, BranchNumber, ChangeId, Changes, Changeset, ChangesetId, RefName, ReleaseEvent,
+    RepoPath, Revision, RevisionName, Seq, Tag,
 };
 use trunkline_protocol::wire::HeadCall;
 use trunkline_protocol::{
-    Error, ErrorCode, Freshness, LogRequest, NewChangeset, ReleaseAction, ReleaseQuery,
-    ReleaseUpdate, Releases, Result, new_retry_id,
+    Error, ErrorCode, Freshness, LogRequest, ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases,
+    Result, new_retry_id,
 };
 
 use crate::Client;
@@ -98,55 +97,6 @@ impl Client {
             Some(branch) => Ok(self.releases(ReleaseQuery::FindChange(branch, id)).await?.land),
             None => self.find_change(id, Freshness::Confirmed).await,
         }
-    }
-
-    /// The newest number that is in the histories of both numbers.
-    pub async fn last_shared(&self, one: Seq, other: Seq) -> Result<Seq> {
-        let on_trunk = |seq: Seq| async move {
-            match seq.branch().filter(|_| one.branch() != other.branch()) {
-                Some(branch) => {
-                    Ok(self.releases(ReleaseQuery::Numbered(branch)).await?.into_branch()?.base)
-                }
-                None => Ok::<_, Error>(seq),
-            }
-        };
-        Ok(on_trunk(one).await?.min(on_trunk(other).await?))
-    }
-
-    /// Like [`Self::last_shared`], as a number in the history of `other`, where a Git commit that was
-    /// imported or pushed to both histories counts as shared. Every branch starts at the trunk, so two
-    /// Git branches that part later each get their own lands for the commits up to there.
-    pub async fn last_shared_commit(&self, one: Seq, other: Seq) -> Result<Seq> {
-        const PAIRS_AT_ONCE: usize = 4;
-        let fork = self.last_shared(one, other).await?;
-        if fork == one || fork == other {
-            return Ok(fork);
-        }
-        let lands_up_to = async |end: Seq| {
-            let base = self.last_shared(end, Seq::on_trunk(u64::MAX)).await?;
-            let own = (1..=end.number()).take_while(move |_| end.is_on_branch());
-            Ok::<_, Error>(
-                (fork.0 + 1..=base.0).map(Seq).chain(own.map(move |it| end.with_number(it))),
-            )
-        };
-        let git_commit = async |from| {
-            let land = self.log(LogRequest { from, path: RepoPath::root(), limit: 1 }).await?.pop();
-            Ok::<_, Error>(land.and_then(|land| match land.header.change_id.as_str() {
-                id if id.starts_with(NewChangeset::GIT_ID_PREFIX) => Some(id.as_bytes().to_vec()),
-                _ => land.header.extensions.get(Extensions::GIT_COMMIT).map(|raw| raw.to_vec()),
-            }))
-        };
-        let compare = async |(left, right)| {
-            let commits = futures::try_join!(git_commit(left), git_commit(right))?;
-            Ok::<_, Error>((commits.0.is_some() && commits.0 == commits.1).then_some(right))
-        };
-        let pairs = lands_up_to(one).await?.zip(lands_up_to(other).await?);
-        let (mut compared, mut last) =
-            (stream::iter(pairs).map(compare).buffered(PAIRS_AT_ONCE), fork);
-        while let Some(Some(shared)) = compared.try_next().await? {
-            last = shared;
-        }
-        Ok(last)
     }
 
     /// One whole changeset, checked against its id.

@@ -11,7 +11,8 @@ use crate::cursor::Kind;
 use crate::deriver::{Derivation, Deriver};
 use crate::store::{Batch, KeySpace};
 
-pub(crate) const KIND: Kind = Kind::new("authors", 1, b'a');
+/// Version 1 may lack rows, as that of [path history](crate::path_history::KIND) may.
+pub(crate) const KIND: Kind = Kind::new("authors", 2, b'a');
 
 /// Keys hold the hash of an author, because an author can be longer than a key.
 type AuthorHash = [u8; 32];

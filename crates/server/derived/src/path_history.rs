@@ -13,7 +13,8 @@ use crate::deriver::{Derivation, Deriver};
 use crate::limits::PENDING_TOUCHES_MAX;
 use crate::store::{Batch, KeySpace};
 
-pub(crate) const KIND: Kind = Kind::new("path_history", 1, b'h');
+/// Version 1 has the same rows. But it was kept in a database that could lose some of them unnoticed.
+pub(crate) const KIND: Kind = Kind::new("path_history", 2, b'h');
 
 /// Consecutive lands in the history of one path. A path usually has one row for each checkpoint.
 #[derive(Encode, Decode)]

@@ -503,3 +503,17 @@ fn a_store_that_has_lost_its_first_commits_is_derived_again() {
     run_until_idle(&derived, &trunk);
     assert_eq!((whole.len(), history(&derived, "shared")), (64, whole));
 }
+
+#[test]
+fn histories_that_release_0_2_0_derived_are_not_trusted() {
+    let (folder, trunk) = (TempDir::new().unwrap(), Trunk::with_lands(64));
+    let newest = Position::from(&LandRecord::read_existing(&*trunk.0, Seq(64)).unwrap());
+    for kind in [path_history::KIND, authors::KIND] {
+        let mut batch = open(&folder).current().store.key_space(kind).batch();
+        batch.commit_with(&Cursor { version: 1, newest, gap: None, furthest: newest }).unwrap();
+    }
+    let derived = open(&folder);
+    run_until_idle(&derived, &trunk);
+    assert_eq!(history(&derived, "shared").len(), 64);
+    assert_eq!(derived.current().all_authors().unwrap().count(), 1);
+}

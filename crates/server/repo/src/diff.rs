@@ -3,7 +3,8 @@
 //! The diff library cannot be interrupted, and its time and memory grow faster than its input. So it
 //! is given a window of each text at a time. Texts that differ within one window, as nearly all do,
 //! get the library's diff unchanged. Longer texts are first cut at lines that both have, so that the
-//! windows stay in step. They get a correct diff that may not be the shortest.
+//! windows stay in step. They get a correct diff that may not be the shortest. The library's own
+//! shortcuts can lose step after a long shift, so a long diff is tried again with such cuts.
 
 use std::ops::Range;
 
@@ -16,6 +17,8 @@ use crate::diff_anchors::anchors;
 
 /// Comparing this many lines takes well under a second, whatever the lines are.
 const WINDOW_LINES: usize = 1 << 16;
+/// The library takes no shortcut in a diff of up to this many lines.
+const EXACT_LINES: usize = 256;
 /// How much memory a comparison can take for each byte of its texts, the texts included.
 pub const DIFF_BYTES_PER_TEXT_BYTE: usize = 4;
 
@@ -31,10 +34,30 @@ pub(crate) fn line_count(text: &[u8]) -> usize {
 }
 
 fn diff_in_windows(old: &[u8], new: &[u8], window: usize, budget: &Budget) -> Result<Vec<Hunk>> {
+    let counts = |hunks: &[Hunk]| {
+        hunks.iter().fold((0, 0), |sum, hunk| (sum.0 + hunk.before.len(), sum.1 + hunk.after.len()))
+    };
+    let hunks = diff_in_parts(old, new, window, window, budget)?;
+    let (removed, added) = counts(&hunks);
+    if removed == 0 || added == 0 || removed + added <= EXACT_LINES {
+        return Ok(hunks);
+    }
+    let other = diff_in_parts(old, new, EXACT_LINES.min(window), window, budget)?;
+    Ok(if counts(&other).1 < added { other } else { hunks })
+}
+
+/// Cuts the texts into parts of up to `part_lines` lines where it can, and compares the parts.
+fn diff_in_parts(
+    old: &[u8],
+    new: &[u8],
+    part_lines: usize,
+    window: usize,
+    budget: &Budget,
+) -> Result<Vec<Hunk>> {
     let (mut old, mut new) = without_common_lines(old, new);
     let (ends, mut all) = ([old.text, new.text].map(|text| line_count(text) as u32), Vec::new());
     let fits = |start: [u32; 2], end: [u32; 2]| {
-        (0..2).all(|side| (end[side] - start[side]) as usize <= window)
+        (0..2).all(|side| (end[side] - start[side]) as usize <= part_lines)
     };
     let mut start = [0, 0];
     if !fits(start, ends) && !ends.contains(&0) {
@@ -146,6 +169,8 @@ fn without_common_lines<'a>(old: &'a [u8], new: &'a [u8]) -> (Remainder<'a>, Rem
 
 #[cfg(test)]
 mod tests {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
     use proptest::prelude::*;
     use trunkline_admission::{Admission, Limits, Workload};
 
@@ -179,6 +204,22 @@ mod tests {
             let hunks = diff_in_windows(texts[0].as_bytes(), texts[1].as_bytes(), 64, &Budget::unlimited());
             let sizes = hunks.unwrap().into_iter().map(|hunk| hunk.before.len() + hunk.after.len());
             prop_assert_eq!(sizes.sum::<usize>(), changed);
+        }
+    }
+
+    #[test]
+    fn no_kept_line_counts_as_changed_in_a_text_without_a_distinctive_line() {
+        for (values, lines, dropped) in
+            [(500, 100_000, 70_000), (2, 100_000, 70_000), (50, 30_000, 12_000), (10, 3000, 1200)]
+        {
+            let value = |number: usize| BuildHasherDefault::<DefaultHasher>::new().hash_one(number);
+            let text = |numbers: Range<usize>| {
+                String::from_iter(numbers.map(|it| format!("{}\n", value(it) % values)))
+            };
+            let (old, new) = (text(0..lines), text(dropped..lines + dropped));
+            let hunks = diff_lines(old.as_bytes(), new.as_bytes(), &Budget::unlimited()).unwrap();
+            let added: usize = hunks.iter().map(|hunk| hunk.after.len()).sum();
+            assert_eq!(added, dropped, "{values} values in {lines} lines");
         }
     }
 

@@ -22,7 +22,7 @@ use crate::diff::line_count;
 use crate::{DIFF_BYTES_PER_TEXT_BYTE, Hunk, Repo, diff_lines};
 use tracker::Tracker;
 
-/// A larger version ends the history, as if the file had been written afresh after it.
+/// A larger version is skipped, so the lines that it added count as written by the next one.
 const FILE_BYTES_MAX: u64 = 8 << 20;
 const CACHE_BYTES: u64 = 64 << 20;
 const PAGE_REVISIONS: u32 = 1024;
@@ -80,7 +80,8 @@ impl Repo {
     pub async fn blame(&self, request: BlameRequest) -> Result<Arc<Blame>> {
         let tombstones = self.tombstones()?;
         let (mut versions, mut next) = self.versions(request.clone(), tombstones.len()).await?;
-        let Some(Version { key, file, .. }) = versions.first() else {
+        let newest = versions.first().filter(|version| version.file.size <= FILE_BYTES_MAX);
+        let Some(Version { key, file, .. }) = newest else {
             let BlameRequest { at, path } = request;
             let named = self.revision_text(at).await?;
             return Err(Error::not_found(match self.find(at, &path).await? {
@@ -102,7 +103,9 @@ impl Repo {
         let mut lands = Vec::new();
         while !tracker.is_done() {
             // The lines of a purged version count as written by the next one.
-            versions.retain(|version| !tombstones.covers(version.file.content));
+            versions.retain(|Version { file, .. }| {
+                file.size <= FILE_BYTES_MAX && !tombstones.covers(file.content)
+            });
             let remembered =
                 |(index, it): (_, &Version)| Some((index, self.node.blames.0.get(&it.key)?));
             let known = versions.iter().enumerate().find_map(remembered);
@@ -152,7 +155,7 @@ impl Repo {
         let _page = self.reserve_log_page(&request).await?;
         let (mut versions, mut next) = (Vec::new(), None);
         for revision in self.service().path_revisions(self.context(), request).await? {
-            let Some(file) = revision.file.filter(|file| file.size <= FILE_BYTES_MAX) else {
+            let Some(file) = revision.file else {
                 return Ok((versions, None));
             };
             let (seq, is_renamed) = (revision.summary.seq, revision.source.is_some());

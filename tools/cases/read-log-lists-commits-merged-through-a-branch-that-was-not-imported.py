@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A project merges `main` into `stable` and tags v1 there. Later it tags v2 on `main`, and imports both.
-`log v1..v2` lists what v2 adds, so it must not list a commit that v1 has through that merge. With CONTROL=1 `stable` is fast-forwarded instead."""
+"""A project merges `main` into `stable` by way of a topic branch, and tags v1 there. Later it tags v2 on `main`, and imports both.
+`log v1..v2` lists what v2 adds, so it must not list a commit that v1 has through that merge. With CONTROL=1 it merges `main` itself."""
 
 from links_lib import *
 
@@ -10,8 +10,10 @@ def main(tmp):
     commit(source, {"a": "0\n"}, "Start")
     git_ok(source, "branch", "stable")
     commit(source, {"a": "1\n"}, "An old fix")
+    git_ok(source, "switch", "-qc", "topic")
+    commit(source, {"b": "1\n"}, "Prepare the merge")
     git_ok(source, "switch", "-q", "stable")
-    git_ok(source, "merge", "-q", "--ff-only" if CONTROL else "--no-ff", "-m", "A merge", "main")
+    git_ok(source, "merge", "-q", "--no-ff", "-m", "A merge", "main" if CONTROL else "topic")
     commit(source, {"version": "1\n"}, "Release 1")
     git_ok(source, "tag", "v1")
     git_ok(source, "switch", "-q", "main")
