@@ -23,4 +23,4 @@ Only the last was built, and none was measured.
 An id has one of three roles: a served commit, a tree or a blob that a filter may have kept back, or a commit that was pushed for review.
 Any reader can cause records, so each role has a ring of 1,048,576 slots. A large draft therefore cannot push the commits out.
 
-The record needs feature level 6, and a backup does not hold it. A draft that was fetched before the upgrade or before a restore is known only to a gateway that has derived it since.
+The record needs feature level 6, and a backup does not hold it. So a push also [knows a draft by its commit's text](350-knowing-a-drafts-commit.md).

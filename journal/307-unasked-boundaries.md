@@ -21,6 +21,6 @@ So the version follows a note for each token's name: how many merges and purges 
 ## What failed
 
 A clone wants the head twice in version 2, but so does `git fetch URL HEAD main`, which then exited 0 without its refs. Remembering such a listing was not enough, because a fetch by id lists nothing unusual.
-So the gateway now counts the listings of clones, and [each serves one pack](bugs/git-fetch-after-a-purge-exits-0-without-its-refs.md).
+Counting the listings of clones failed behind a load balancer, so [a clone now carries a mark](351-telling-a-clone-from-a-fetch.md).
 
 In version 0 a clone wants the head only once. So `git fetch --filter` into an empty repository cannot be told from a partial clone, and cannot be refused.

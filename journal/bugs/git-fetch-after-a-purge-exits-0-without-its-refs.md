@@ -10,4 +10,6 @@
 
 **Cost.** If the listing and the pack of a clone reach different gateways after a purge, the clone is refused with advice.
 
+[A mark in the listing](../351-telling-a-clone-from-a-fetch.md) has since replaced this fix.
+
 **Test.** `a_fetch_that_wants_the_head_twice_is_not_taken_for_a_clone`

@@ -41,32 +41,3 @@ def hook_receiver(cluster, kinds, *flags):
     threading.Thread(target=server.serve_forever, daemon=True).start()
     cluster.cli("hook", "add", f"http://127.0.0.1:{server.server_port}/", "--on", kinds, *flags)
     return events
-
-
-def load_balancer(cluster, folder, token, choose):
-    """The URL of a repository behind a proxy that sends each request to the gateway number `choose(method, body)`."""
-
-    class Proxy(BaseHTTPRequestHandler):
-        def forward(self):
-            body = self.rfile.read(int(self.headers["Content-Length"] or 0))
-            link = http.client.HTTPConnection(cluster.gateways[choose(self.command, body)]["url"].split("/")[2], timeout=60)
-            with contextlib.closing(link):
-                link.request(self.command, self.path, body or None, dict(self.headers))
-                answer = link.getresponse()
-                data = answer.read()
-            self.send_response(answer.status)
-            for name in ("Content-Type", "Content-Encoding", "WWW-Authenticate"):
-                if answer.headers[name]:
-                    self.send_header(name, answer.headers[name])
-            self.send_header("Content-Length", len(data))
-            self.end_headers()
-            self.wfile.write(data)
-
-        do_GET = do_POST = forward
-
-        def log_message(self, *_):
-            pass
-
-    server = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    return f"http://git:{token}@127.0.0.1:{server.server_port}/trunk.git" + ("" if folder is None else f":/{folder}.git")

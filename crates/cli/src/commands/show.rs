@@ -4,6 +4,7 @@ use std::time::Duration;
 use console::style;
 use serde_json::{Value, json};
 use tokio::time::timeout;
+use trunkline_client::Client;
 use trunkline_model::{
     Change, CheckReport, Extensions, RefName, RepoPath, Review, Revision, RevisionName, Selection,
     Seq, Vote,
@@ -49,7 +50,7 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
     let may_be_local = seq.is_none() || which.as_ref().is_some_and(|it| it.len() >= SHORT_ID_BYTES);
     let current = match (may_be_local.then(|| CurrentWorkingCopy::here(context)), &which) {
         (None | Some(Err(_)), Some(name)) => {
-            return show_land(context, find_land(context, name)?, patch);
+            return show_land(context, find_land(context, name)?, Some(name), patch);
         }
         (Some(Ok(current)), _) => current,
         _ => return Err(CommandError::usage("outside a working copy, give a land's number")),
@@ -62,12 +63,12 @@ pub fn run(context: &Context, Args { which, patch }: Args) -> Result {
     };
     let Some(index) = index else {
         working_copy.unlock()?;
-        let seq = match which {
-            Some(name) => find_land(context, &name)?,
+        let seq = match &which {
+            Some(name) => find_land(context, name)?,
             // Another cluster gives the base's number to another land.
             None => current.host.client().map(|_| working_copy.origin().base)?,
         };
-        return show_land(context, seq, patch);
+        return show_land(context, seq, which.as_deref(), patch);
     };
     let (commit, edits) = (stack[index], patch.then(|| working_copy.edits_of(index)).transpose()?);
     working_copy.unlock()?;
@@ -117,14 +118,45 @@ fn find_land(context: &Context, name: &str) -> Result<Seq> {
     Ok(found?.or(number).ok_or_else(not_found)?)
 }
 
-fn show_land(context: &Context, seq: Seq, patch: bool) -> Result {
+/// The earlier lands of the imported commit whose last land is `last`.
+async fn earlier_parts(client: &Client, last: &Summary) -> Result<Vec<Seq>> {
+    let (id, mut parts) = (last.header.change_id.as_str(), Vec::new());
+    // The id of an import into a folder names that folder.
+    let separator = if id.contains('@') { '.' } else { ':' };
+    while let Ok(part) =
+        trunkline_model::ChangeId::new(format!("{id}{separator}{}", parts.len() + 1))
+        && let Some(seq) = match last.seq.branch() {
+            // A land on the trunk must stay readable without a quorum.
+            None => client.find_change(part, Freshness::Known).await?,
+            branch => client.find_change_on(branch, part).await?,
+        }
+    {
+        parts.push(seq);
+    }
+    Ok(parts)
+}
+
+/// If `name` is the id of an imported commit that took several lands, this shows the files of them all.
+fn show_land(context: &Context, seq: Seq, name: Option<&str>, patch: bool) -> Result {
     let client = context.client()?;
     let request = LogRequest { from: seq, path: RepoPath::root(), limit: 1 };
     let found = context.block_on(client.log(request))?;
     let summary =
         found.first().ok_or_else(|| Error::not_found("0 is the empty tree, not a land"))?;
-    let changes = context.block_on(client.changes(seq))?;
-    let (seq, branch) = (summary.seq, context.branch_of(summary.seq)?);
+    let git_id = summary.header.change_id.as_str().strip_prefix(NewChangeset::GIT_ID_PREFIX);
+    let mut parts = match git_id.zip(name.filter(|name| GIT_ID_DIGITS.contains(&name.len()))) {
+        Some((id, name)) if id.starts_with(&name.to_ascii_lowercase()) => {
+            context.block_on(earlier_parts(&client, summary))?
+        }
+        _ => Vec::new(),
+    };
+    parts.push(summary.seq);
+    let mut changes = Vec::new();
+    for &part in &parts {
+        changes.extend(context.block_on(client.changes(part))?);
+    }
+    changes.sort_by(|one, other| one.path.cmp(&other.path));
+    let branch = context.branch_of(summary.seq)?;
     let (mut header, mut body) =
         (header_lines(summary, branch.as_ref()), summary_json(summary, branch.as_ref()));
     // A draft is read through a quorum, and a land must stay readable without one.
@@ -143,8 +175,12 @@ fn show_land(context: &Context, seq: Seq, patch: bool) -> Result {
     }
     describe(&context.ui, &header, &summary.header.message, &changes)?;
     let host = NodeHost::new(context);
-    let edits = patch.then(|| edits_between(&host, Seq(seq.0 - 1), seq, &Selection::everything()));
-    finish(context, body, &changes, edits.transpose()?, &ContentStore::landed(&host))
+    let mut edits = Vec::new();
+    for part in parts.into_iter().filter(|_| patch) {
+        edits.extend(edits_between(&host, Seq(part.0 - 1), part, &Selection::everything())?);
+    }
+    edits.sort_by(|one, other| one.path.cmp(&other.path));
+    finish(context, body, &changes, patch.then_some(edits), &ContentStore::landed(&host))
 }
 
 /// Adds the approvals and results that stood when a draft landed.

@@ -94,6 +94,20 @@ impl<'a> GitCommit<'a> {
         self.people.split_inclusive(|byte| *byte == b'\n').next().unwrap_or_default()
     }
 
+    /// The author as `Name <address>` and the author's time, if that time is in UTC, as it is in
+    /// every commit that is built from a land's header.
+    pub fn author_in_utc(&self) -> Option<(&'a str, Timestamp)> {
+        let line = take_line(&mut self.author_line(), b"author ")?;
+        let (person, _) = str::from_utf8(line).ok()?.strip_suffix(" +0000")?.rsplit_once(' ')?;
+        Some((person, time_of_person(line)?))
+    }
+
+    /// Whether the committer or the committer's date differs from the author's, as after a rebase.
+    pub fn is_rewritten(&self) -> bool {
+        let mut people = self.people;
+        take_line(&mut people, b"author ") != take_line(&mut people, b"committer ")
+    }
+
     /// The value of a single-line header, such as Jujutsu's `change-id`.
     pub fn header(&self, name: &[u8]) -> Option<&'a [u8]> {
         let (_, lines) = self.other_headers.iter().find(|(own, _)| *own == name)?;

@@ -32,6 +32,8 @@ pub struct ListRefs {
     pub shows_unborn: bool,
     /// Whether to name the commit of each annotated tag.
     pub shows_peeled: bool,
+    /// Whether the client calls itself Git, and not a library.
+    pub is_from_git: bool,
 }
 
 /// One round of a fetch. Over HTTP, each round repeats all that the server must know.
@@ -140,7 +142,8 @@ impl UploadRequest {
                 return Err("this server has only SHA-1 ids".into());
             }
         }
-        let (mut list, mut is_relative) = (ListRefs::default(), false);
+        let mut list = ListRefs { is_from_git: fetch.is_from_git, ..ListRefs::default() };
+        let mut is_relative = false;
         while !packets.rest.is_empty()
             && let Some(line) = packets.line()?
         {

@@ -3,7 +3,7 @@
 
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangesetId, Layer, RepoPath, Seq};
+use trunkline_model::{ChangesetId, Layer, RepoPath, Seq, Timestamp, VersionNumber};
 
 use crate::Summary;
 
@@ -130,6 +130,39 @@ pub enum GitIndexRequest {
     /// Gives the records of these ids.
     #[n(6)]
     FindLayerObjects(#[n(0)] Vec<ByteArray<20>>),
+    /// Gives the versions of drafts that a commit may stand for.
+    #[n(7)]
+    FindVersions(#[n(0)] VersionSearch),
+    /// Gives how many imported merges and purges the clones with this token's name know of.
+    #[n(8)]
+    KnownBoundaries(#[n(0)] String),
+    /// Sets that count.
+    #[n(9)]
+    SetKnownBoundaries(#[n(0)] String, #[n(1)] u64),
+}
+
+/// What the commit of a draft's version tells about that version, even after a rebase.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct VersionSearch {
+    /// Who saved it, written as a commit's `Name <address>`.
+    #[n(0)]
+    pub author: String,
+    /// The first line of its message that is not blank.
+    #[n(1)]
+    pub subject: String,
+    /// The earliest time at which it can have been saved.
+    #[n(2)]
+    pub earliest: Timestamp,
+    /// The latest such time.
+    #[n(3)]
+    pub latest: Timestamp,
+}
+
+impl VersionSearch {
+    /// The subject of a message. Git may strip the white space around it.
+    pub fn subject_of(message: &str) -> &str {
+        message.trim_start().lines().next().unwrap_or_default().trim_end()
+    }
 }
 
 impl GitIndexRequest {
@@ -154,4 +187,10 @@ pub struct GitIndexReply {
     /// The records that were found.
     #[n(3)]
     pub layer_objects: Option<Vec<LayerObject>>,
+    /// The versions that were found.
+    #[n(4)]
+    pub versions: Option<Vec<VersionNumber>>,
+    /// The count of known boundaries, if one has been set.
+    #[n(5)]
+    pub known_boundaries: Option<u64>,
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use trunkline_git_format::GitId;
 use trunkline_git_format::request::Filter;
-use trunkline_protocol::{ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result};
+use trunkline_protocol::{
+    ErrorCode, GitIndexReply, GitIndexRequest, LayerObject, LayerRole, Result,
+};
 
 use crate::heads::answer_about_record;
 use crate::repository::Repository;
@@ -76,12 +78,16 @@ impl Payer {
         for ids in ids.chunks(GitIndexRequest::LAYER_OBJECTS_MAX) {
             let request =
                 GitIndexRequest::FindLayerObjects(ids.iter().map(|id| id.0.into()).collect());
-            match self.client.git_index(request).await {
-                // There are no records until the whole cluster has been upgraded.
-                Err(error) if error.code == ErrorCode::Unsupported => {}
-                reply => found.extend(reply?.layer_objects.unwrap_or_default()),
-            }
+            found.extend(self.ask_git_index(request).await?.layer_objects.unwrap_or_default());
         }
         Ok(found)
+    }
+
+    /// The reply is empty until the whole cluster has been upgraded.
+    pub(crate) async fn ask_git_index(&self, request: GitIndexRequest) -> Result<GitIndexReply> {
+        match self.client.git_index(request).await {
+            Err(error) if error.code == ErrorCode::Unsupported => Ok(GitIndexReply::default()),
+            reply => reply,
+        }
     }
 }

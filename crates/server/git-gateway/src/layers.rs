@@ -35,6 +35,11 @@ const UNNAMED_DRAFT_BYTES_MAX: u64 = 16 << 20;
 const LAYERS_AT_ONCE: usize = 4;
 pub(crate) const LAYER_COMMITS_MAX: usize = 16_384;
 
+/// The author of a candidate's commit. It decides Git ids, so it can never change.
+pub(crate) const CANDIDATE_AUTHOR: &str = "merge queue";
+/// The first word of that commit's message, which can never change either.
+pub(crate) const CANDIDATE_TITLE: &str = "Candidate";
+
 /// The commits that have been derived lately.
 pub(crate) type LayerCommits = Cache<(RepositoryKey, Layer), GitId>;
 
@@ -127,7 +132,7 @@ impl GitGateway {
         }
         let tip = self.tip_that_includes(payer, repository, base).await?;
         let own = repository.clone();
-        let tip = payer.compute(move || own.commit_at(tip, base)).await?;
+        let tip = payer.compute(move || own.whole_commit_at(tip, base)).await?;
         if let Some(CommitRecord { position, fork, .. }) = tip {
             // A layer's line repeats the commits of its release branch, and all of them need their trees.
             let first = fork.map_or(position, |fork| branch_bits(position) + fork + 1);
@@ -167,7 +172,9 @@ impl GitGateway {
         };
         let (tip, repository) =
             (self.tip_that_includes(payer, repository, seq).await?, repository.clone());
-        payer.compute(move || Ok(repository.commit_at(tip, seq)?.map(|commit| commit.id))).await
+        payer
+            .compute(move || Ok(repository.whole_commit_at(tip, seq)?.map(|commit| commit.id)))
+            .await
     }
 
     /// Derives `main` or a release branch at least up to `seq`, and gives its newest commit.
@@ -211,9 +218,11 @@ async fn open_drafts(payer: &Payer, folder: RepoPath) -> Vec<Layer> {
 /// Describes a layer as if it were a land. Every gateway comes to the same commit from this.
 async fn summary(payer: &Payer, layer: Layer, base: Seq) -> Result<Summary> {
     let (author, time, message) = match layer {
-        Layer::Candidate(_) => {
-            ("merge queue".into(), Timestamp(0), format!("Candidate {layer} on trunk {base}"))
-        }
+        Layer::Candidate(_) => (
+            CANDIDATE_AUTHOR.into(),
+            Timestamp(0),
+            format!("{CANDIDATE_TITLE} {layer} on trunk {base}"),
+        ),
         Layer::Draft(number) => {
             let version = payer.client.draft_version(number).await?;
             (version.actor.name, version.time, version.message)
@@ -232,6 +241,18 @@ async fn summary(payer: &Payer, layer: Layer, base: Seq) -> Result<Summary> {
 }
 
 impl Repository {
+    /// Like [`Self::commit_at`], but fails unless the commit has all files of that number.
+    fn whole_commit_at(&self, tip: Option<CommitRecord>, seq: Seq) -> Result<Option<CommitRecord>> {
+        let found = self.commit_at(tip, seq)?;
+        if self.skips(seq, found.as_ref()) {
+            return Err(Error::invalid(format!(
+                "land {seq} holds only a part of an imported commit; fetch the land of its last \
+                 part, or use the URL that ends in /trunk.git:/.git"
+            )));
+        }
+        Ok(found)
+    }
+
     /// Stores a layer's commit on a line of its own, unless it is there already. `tip` is the commit at
     /// the layer's base. This blocks.
     fn add_layer(&self, mut tip: Option<CommitRecord>, mut land: Land) -> Result<GitId> {

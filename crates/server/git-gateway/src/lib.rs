@@ -93,7 +93,6 @@ pub struct GitGateway {
     /// The commits that were last listed as heads, each with its lag at that time.
     listed_heads: Cache<GitId, Option<Lag>>,
     layer_commits: LayerCommits,
-    listed_clones: fetch::ListedClones,
 }
 
 /// On whose behalf the gateway works. Both this node and the nodes behind it charge that caller.
@@ -167,7 +166,6 @@ impl GitGateway {
             trunk_is_used: Notify::new(),
             overdue_folders,
             listed_heads: Cache::new(LISTED_HEADS_MAX),
-            listed_clones: fetch::ListedClones::default(),
             layer_commits: Cache::new(LAYER_COMMITS_MAX),
             overdue_places: Arc::new(Semaphore::new(OVERDUE_FOLDERS_MAX)),
         });

@@ -106,3 +106,7 @@ pub(crate) const MEMORY_STEP_BYTES: usize = 256 << 10;
 pub(crate) const REF_LISTS_BYTES: u64 = 256 << 20;
 /// The memory of one branch or tag in such a list, and also in the answer to one request.
 pub(crate) const LISTED_REF_BYTES: usize = 256;
+
+/// Three versions of a file are compared to tell whether a pushed commit holds a lower draft's edit.
+/// If they are larger together, the push is refused as if it did.
+pub(crate) const STACK_COMPARED_BYTES_MAX: u64 = 3 << 20;

@@ -241,6 +241,7 @@ fn execute(
         Command::AddToGitIndex(page) => git_index::add(state, &page)?,
         Command::ClearGitIndex(epoch) => git_index::clear(state, epoch)?,
         Command::AddLayerObjects(objects) => crate::git_layers::add(state, &objects)?,
+        Command::SetKnownBoundaries(name, count) => crate::git_boundaries::set(state, &name, count),
         Command::Noop => {}
     }
     Ok(Ok(Outcome::Done))

@@ -39,6 +39,7 @@ mod command;
 mod convert;
 mod drafts;
 mod feature_levels;
+pub mod git_boundaries;
 mod git_heads;
 pub mod git_index;
 pub mod git_layers;
@@ -89,7 +90,7 @@ pub use drafts::queue::{EntryPlan, QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, Q
 pub use drafts::{
     DRAFT_KEY_PREFIX, DataLoss, DraftRecord, DraftRoom, DraftStanding, KeptNumbers,
     drafts_in_state, first_version_changes_under, read_candidate, read_draft_event, read_version,
-    records_after, version_changes, version_landed_as, waiting_drafts,
+    records_after, version_changes, version_landed_as, versions_from, waiting_drafts,
 };
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, changes_starting_with, find_change};
@@ -114,8 +115,8 @@ pub use purges::{ErasureReport, PURGE_FEATURE_LEVEL, PurgeTotals, erasure_report
 pub use quotas::{QuotaUse, quota_uses};
 pub use releases::{
     Named, RELEASES_FEATURE_LEVEL, ReleaseCommand, ReleaseTotals, branch_name, branches_after,
-    find_name, has_release_receipt, read_branch, read_release_event, release_events_after,
-    tags_after,
+    deleted_tags, find_name, has_release_receipt, read_branch, read_release_event,
+    release_events_after, tags_after,
 };
 pub use replay::{IndexedStack, ReplayedIndex};
 pub use reply::{

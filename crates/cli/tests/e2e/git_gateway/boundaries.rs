@@ -1,11 +1,10 @@
 //! Histories that must end at an imported merge or after a purged file.
 
-use super::{expect_refusal, small_cluster};
+use super::{expect_refusal, small_cluster, two_gateways};
 use crate::harness::{Cluster, wait_until};
 
 /// The lands 2 and 4 of 5 are imported merges.
-fn cluster_with_merges() -> Cluster {
-    let cluster = small_cluster();
+fn with_merges(cluster: Cluster) -> Cluster {
     let import = "git init -q -b main source; cd source; mkdir app
         save() { echo $1 > app/$1; git add -A; git commit -qm $1; }; save start
         for topic in one two; do
@@ -15,9 +14,16 @@ fn cluster_with_merges() -> Cluster {
     cluster
 }
 
+fn purge_first_land(cluster: &Cluster) {
+    cluster.land("Leak", &[("app/key", "secret\n")]);
+    cluster.land("Clean", &[("app/key", "none\n")]);
+    cluster.run("purge app/key --at 1 --reason Leak").ok();
+    wait_until("the purge is done", || cluster.run("purge status").to_string().contains("done"));
+}
+
 #[test]
 fn a_clone_goes_on_pulling_when_a_new_ref_ends_at_an_older_merge() {
-    let cluster = cluster_with_merges();
+    let cluster = with_merges(small_cluster());
     cluster.shell("git clone -q $GIT/trunk.git; cp -r trunk second; git clone -q --filter=blob:none $GIT/trunk.git partial").ok();
     cluster.run("branch create old --at 3").ok();
     cluster.land("Later", &[("new", "new\n")]);
@@ -41,7 +47,7 @@ fn a_clone_goes_on_pulling_when_a_new_ref_ends_at_an_older_merge() {
 
 #[test]
 fn after_a_purge_a_new_clone_works_and_the_advice_brings_an_old_one_up_to_date() {
-    let cluster = cluster_with_merges();
+    let cluster = with_merges(small_cluster());
     cluster.shell("git clone -q $GIT/trunk.git:/app.git; git clone -q $GIT/trunk.git").ok();
     cluster.run("tag create before").ok();
     cluster.land("Leak", &[("app/key", "secret\n")]);
@@ -70,10 +76,7 @@ fn after_a_purge_a_new_clone_works_and_the_advice_brings_an_old_one_up_to_date()
 #[test]
 fn a_fetch_that_wants_the_head_twice_is_not_taken_for_a_clone() {
     let cluster = small_cluster();
-    cluster.land("Leak", &[("app/key", "secret\n")]);
-    cluster.land("Clean", &[("app/key", "none\n")]);
-    cluster.run("purge app/key --at 1 --reason Leak").ok();
-    wait_until("the purge is done", || cluster.run("purge status").to_string().contains("done"));
+    purge_first_land(&cluster);
     cluster.shell("git clone -q $GIT/trunk.git:/app.git; git init -q job").ok();
     for head in ["$(git -C app rev-parse HEAD)", "refs/lands/2", "HEAD"] {
         let fetch =
@@ -84,11 +87,48 @@ fn a_fetch_that_wants_the_head_twice_is_not_taken_for_a_clone() {
 
 #[test]
 fn a_clone_that_ends_after_the_newest_merge_accepts_a_ref_that_ends_at_it() {
-    let cluster = cluster_with_merges();
+    let cluster = with_merges(small_cluster());
     cluster.shell("git clone -q --depth 1 --no-single-branch $GIT/trunk.git").ok();
     cluster.run("branch create old --at 4").ok();
     cluster.land("Later", &[("new", "new\n")]);
     // The first attempt shows the gateway that this clone needs the other version of the protocol.
     let pull = "cd trunk; git pull -q || git pull -q; git fsck --strict; cat new; git rev-list --count origin/old";
     assert_eq!(cluster.shell(pull).ok(), "new\n1\n");
+}
+
+#[test]
+fn a_clone_is_known_by_its_own_request_at_any_gateway() {
+    let cluster = two_gateways();
+    purge_first_land(&cluster);
+    cluster.run("branch create release/1").ok();
+    for flags in ["", "--single-branch", "--mirror", "--no-tags", "-b release/1"] {
+        let clone = format!(
+            "rm -rf new; git clone -q {flags} $GIT/trunk.git new; cd new; git fsck --strict; git log --format=%s"
+        );
+        assert_eq!(cluster.shell(&clone).ok(), "Clean\n");
+    }
+
+    let ask = r#"ask() {
+            { for line in "command=$2" agent=git/2.47.3 - "${@:3}"; do
+                if [ "$line" = - ]; then printf 0001; else printf %04x%s $((${#line} + 4)) "$line"; fi
+              done; printf 0000
+            } | curl -sS -H 'Content-Type: application/x-git-upload-pack-request' --data-binary @- $1/trunk.git/git-upload-pack
+        }"#;
+    let list = "ask $GIT ls-refs symrefs 'ref-prefix HEAD' 'ref-prefix refs/heads/' > listing";
+    cluster.shell(&format!("{ask}; {list}")).ok();
+    // While that clone is under way, a fetch with the same token is not taken for it.
+    let fetch = "git init -q job; git -C job fetch $GIT/trunk.git HEAD 'refs/heads/*:refs/all/*'";
+    expect_refusal(cluster.shell(fetch), "purged");
+    let pack = "mapfile -t wants < <(sed -En 's/^....(.{40}).*/want \\1/p' listing)
+        ask $SECOND fetch \"${wants[@]}\" done > answer; grep -ac -e shallow-info -e PACK answer";
+    assert_eq!(cluster.shell(&format!("{ask}; {pack}")).ok(), "2\n");
+}
+
+#[test]
+fn every_gateway_knows_which_boundaries_a_tokens_clones_have() {
+    let cluster = with_merges(two_gateways());
+    cluster.shell("git clone -q $GIT/trunk.git").ok();
+    cluster.run("branch create old --at 3").ok();
+    let pull = "cd trunk; git remote set-url origin $SECOND/trunk.git; git pull -q; git rev-list --count origin/old";
+    assert_eq!(cluster.shell(pull).ok(), "2\n");
 }

@@ -120,6 +120,6 @@ fn git_fetches_a_land_by_its_number() {
     let found = ["2", "3", "release/1@0", "release/1@1"].map(|land| fetch(land).ok());
     assert_eq!(found, ["a\n", "later\n", "a\n", "fix\n"]);
     for land in ["0", "4", "release/1@3", "release/2@1", "d1"] {
-        super::expect_refusal(fetch(land), "couldn't find remote ref");
+        expect_refusal(fetch(land), "couldn't find remote ref");
     }
 }

@@ -1,11 +1,11 @@
 //! No answer depends on what earlier requests have left in a gateway.
 
-use super::{expect_refusal, for_git};
+use super::expect_refusal;
 use crate::harness::Cluster;
 
 /// The clone `app` uses the first gateway. `$OTHER` is its repository on the second.
 fn two_gateways() -> Cluster {
-    let mut cluster = for_git(Cluster::with("--replicas 1 --caches 1 --git-gateways 2"));
+    let mut cluster = super::two_gateways();
     let url = cluster.git_url("git-2", &cluster.manifest().token);
     cluster.set_variable("OTHER", format!("{url}/trunk.git:/app.git"));
     cluster.clone_app();
@@ -77,4 +77,46 @@ fn every_gateway_knows_a_draft_that_one_of_them_has_served() {
     let shallow = "git init -q shallow; cd shallow; git fetch -q --depth 1 $GIT/trunk.git:/app.git refs/drafts/d4:old
         git fetch -q --unshallow $OTHER main; git rev-list --count old";
     assert_eq!(cluster.shell(shallow).ok(), "2\n");
+}
+
+#[test]
+fn a_drafts_commit_is_known_after_a_restore_and_after_a_rebase() {
+    for date in ["", "GIT_COMMITTER_DATE=2090-01-01T00:00:00"] {
+        let cluster = super::small_cluster();
+        cluster.clone_app();
+        let on_draft = format!(
+            "{date} save first 1; git push -q; save a draft; git push -q origin HEAD:refs/for/main
+             git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD; save b fixed"
+        );
+        cluster.in_app(&on_draft).ok();
+        let restore = "trunkline backup backup; trunkline down --dir cluster; rm -r cluster
+            trunkline restore backup --dir cluster";
+        cluster.shell(restore).ok();
+        let cluster = super::for_git(cluster.start_again("--replicas 1 --caches 1"));
+        let url = cluster.run("git-url app --with-token").ok();
+        let push = |before: &str, to: &str| {
+            cluster.in_app(&format!("{before}; git push {} HEAD:{to}", url.trim()))
+        };
+        for before in ["true", "git rebase -qf HEAD~2"] {
+            expect_refusal(push(before, "main"), "of a draft");
+            expect_refusal(push(before, "refs/for/main"), "of a draft");
+        }
+        // A job without an address is no gateway.
+        let as_job = "export TZ=UTC GIT_{AUTHOR,COMMITTER}_EMAIL= GIT_{AUTHOR,COMMITTER}_NAME=admin
+            git reset -q --hard HEAD~2; save c 1; save c 2";
+        push(as_job, "main").ok();
+    }
+}
+
+#[test]
+fn the_lands_of_drafts_can_be_cherry_picked_together_from_a_detached_head() {
+    let cluster = two_gateways();
+    let pick = "git push -q origin HEAD:refs/heads/rel; save a 1; save b 1
+        git push -q origin HEAD:refs/for/main; trunkline submit d2; git fetch -q
+        git switch -q --detach origin/rel; git cherry-pick ..origin/main; git push origin HEAD:refs/heads/rel";
+    cluster.in_app(pick).ok();
+    let topic =
+        "git switch -q --detach origin/main; save c 1; git push origin HEAD:refs/heads/topic";
+    let said = cluster.in_app(topic).to_string();
+    cluster.in_app(said.split('`').nth(1).unwrap()).ok();
 }

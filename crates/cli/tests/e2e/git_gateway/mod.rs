@@ -15,6 +15,7 @@ mod pushing;
 mod releases;
 mod reused_contents;
 mod review;
+mod split_imports;
 mod traps;
 
 use serde_json::Value;
@@ -24,6 +25,14 @@ use crate::harness::{Cluster, Run};
 /// One replica, one cache and one gateway.
 fn small_cluster() -> Cluster {
     for_git(Cluster::small())
+}
+
+/// `$SECOND` is the start of the second gateway's URLs.
+fn two_gateways() -> Cluster {
+    let mut cluster = for_git(Cluster::with("--replicas 1 --caches 1 --git-gateways 2"));
+    let url = cluster.git_url("git-2", &cluster.manifest().token);
+    cluster.set_variable("SECOND", url);
+    cluster
 }
 
 /// Gives Git an identity and no other setting. `$GIT` is the start of the first gateway's URLs.

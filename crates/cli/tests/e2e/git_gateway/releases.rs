@@ -170,6 +170,8 @@ fn a_name_that_would_clash_in_a_clone_is_refused() {
     }
     cluster.run("tag create ΑΣ").ok();
     expect_refusal(cluster.run("tag create ασ"), "only in letter case");
+    cluster.run("tag delete ΑΣ").ok();
+    expect_refusal(cluster.run("tag create ασ"), "only in letter case");
 }
 
 #[test]

@@ -373,3 +373,39 @@ fn a_fetched_draft_does_not_take_in_what_was_withdrawn_beneath_it() {
     expect_refusal(replace("d2"), "fetch refs/drafts/d4");
     replace("d4").ok();
 }
+
+#[test]
+fn a_push_does_not_bring_back_an_abandoned_draft_beneath_its_commit() {
+    for hook in ["true", "trunkline git-hook"] {
+        let cluster = small_cluster();
+        cluster.clone_app();
+        let drafts = push_for_review(&cluster, &format!("{hook}; save a risky; save b upper"));
+        post(&cluster, &drafts[0].0, "abandon", json!({}));
+        cluster.in_app("git fetch -q origin refs/drafts/d2").ok();
+        for destination in ["refs/heads/main", "refs/for/main"] {
+            let push = |commit| cluster.in_app(&format!("git push origin {commit}:{destination}"));
+            expect_refusal(push("HEAD"), "whose draft was abandoned");
+            expect_refusal(push("FETCH_HEAD"), "changes of version d1");
+        }
+        let advice = "git push -q origin HEAD^:refs/for/main";
+        assert_eq!(push_for_review(&cluster, advice).len(), 2);
+    }
+}
+
+#[test]
+fn a_new_author_does_not_turn_a_fetched_stack_into_a_squash() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let stack = r#"save b "$(seq 20)"; git push -q; trunkline git-hook
+        save b "$(seq 0 20)"; save b "$(seq 0 21)""#;
+    push_for_review(&cluster, stack);
+    let push = |before: &str| {
+        cluster.in_app(&format!("{before}; git push origin HEAD:refs/for/main -o replace=d2"))
+    };
+    let reset = "git fetch -q origin refs/drafts/d2; git checkout -q FETCH_HEAD; echo 22 >> b
+        git commit -qa --amend --no-edit --reset-author";
+    expect_refusal(push(reset), "changes of version d1");
+    push(r#"git commit -q --amend -m "$(git log -2 --reverse --format=%B main)""#).ok();
+    push("git checkout -q main").ok();
+    push("git rebase -q --onto HEAD~2 HEAD^").ok();
+}

@@ -9,7 +9,7 @@
 //!
 //! The version is chosen before the client has said anything. Version 0 is the default, and a token gets
 //! version 2 once there may be boundaries that its clones lack. A wrong choice fails the fetch, and
-//! is corrected for the next attempt.
+//! is corrected for the next attempt. The replicas keep the count behind that choice, for all gateways.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,12 +17,11 @@ use std::sync::Arc;
 use futures::try_join;
 use trunkline_git_format::request::{Fetch, Filter};
 use trunkline_model::Tombstones;
-use trunkline_protocol::{Caller, Error, Result};
+use trunkline_protocol::{Caller, Error, GitIndexRequest, Result};
 
 use super::FetchRound;
-use super::clones::has_wants_of_clone;
 use super::history::Positions;
-use crate::heads::GitClient;
+use crate::heads::{GitClient, answer_about_record};
 use crate::line::{Line, height};
 use crate::releases::ReleaseRefs;
 use crate::repository::{Repository, RepositoryName};
@@ -48,11 +47,76 @@ impl GitGateway {
         if merges == 0 {
             return Ok(false);
         }
-        let purges = payer.client.tombstones().await?.len();
-        let token_name = caller.grant.name.clone();
-        let known = payer.compute(move || repository.store.main().known_boundaries(&token_name));
-        Ok(known.await?.unwrap_or(merges) >= merges + purges)
+        let (present, known) = try_join!(
+            count(payer, &repository, &refs),
+            known_boundaries(payer, &caller.grant.name)
+        )?;
+        Ok(known.unwrap_or(merges as u64) >= present)
     }
+
+    /// Refuses a fetch that needs an unasked boundary if Git would report a success that is none.
+    pub(super) async fn check_takes_boundary(
+        &self,
+        payer: &Payer,
+        fetch: &FetchRound,
+        token_name: &str,
+    ) -> Result<()> {
+        let FetchRound { request, repository, refs, .. } = fetch;
+        let note_present = async |choose: fn(u64, u64) -> u64| {
+            let present = count(payer, repository, refs).await?;
+            let update = move |known: Option<u64>| choose(known.unwrap_or(present), present);
+            self.note_known_boundaries(payer, token_name, update).await
+        };
+        if request.version_0.is_some() && request.shallows.is_empty() {
+            note_present(u64::min).await?;
+        } else if request.version_0.is_some() {
+            self.note_known_boundaries(payer, token_name, |_| 0).await?;
+            // With a filter, Git misses no parent until somebody reads the history.
+            if request.filter != Filter::default() {
+                return Err(Error::invalid(
+                    "a new ref ends at an imported merge that this clone lacks; try again",
+                ));
+            }
+        } else if request.is_from_git && !is_from_shallow_git(request) {
+            note_present(u64::max).await?;
+            return Err(Error::invalid(
+                "this history has an imported merge, which needs version 0 of Git's protocol; \
+                 try again, or run Git with -c protocol.version=0",
+            ));
+        }
+        Ok(())
+    }
+
+    /// `update` gets the count that was noted before, and gives the new one.
+    pub(super) async fn note_known_boundaries(
+        &self,
+        payer: &Payer,
+        token_name: &str,
+        update: impl FnOnce(Option<u64>) -> u64,
+    ) -> Result<()> {
+        let known = known_boundaries(payer, token_name).await?;
+        let count = update(known);
+        if known != Some(count) {
+            let request = GitIndexRequest::SetKnownBoundaries(token_name.to_owned(), count);
+            answer_about_record(self.client.git_index(request).await)?;
+        }
+        Ok(())
+    }
+}
+
+async fn known_boundaries(payer: &Payer, token_name: &str) -> Result<Option<u64>> {
+    let request = GitIndexRequest::KnownBoundaries(token_name.to_owned());
+    Ok(payer.ask_git_index(request).await?.known_boundaries)
+}
+
+/// How many imported merges and purges may end a history.
+pub(super) async fn count(
+    payer: &Payer,
+    repository: &Arc<Repository>,
+    refs: &ReleaseRefs,
+) -> Result<u64> {
+    let merges = count_merges(payer, repository, refs).await?;
+    Ok((merges + payer.client.tombstones().await?.len()) as u64)
 }
 
 /// At how many imported merges the histories of the refs end.
@@ -72,57 +136,6 @@ async fn count_merges(
 /// Whether the answer must repeat one of the client's boundaries, so that it accepts the new ones.
 pub(super) fn is_from_shallow_git(request: &Fetch) -> bool {
     request.is_from_git && !request.shallows.is_empty()
-}
-
-impl FetchRound {
-    pub(super) fn is_clone(&self) -> bool {
-        self.follows_clones_listing && has_wants_of_clone(&self.request, &self.refs)
-    }
-
-    /// Refuses a pack with an unasked boundary if Git would report a success that is none.
-    pub(super) async fn check_takes_boundary(&self, payer: &Payer, token_name: &str) -> Result<()> {
-        let request = &self.request;
-        if request.version_0.is_some() && request.shallows.is_empty() {
-            self.note_knows_boundaries(payer, token_name, usize::min).await?;
-        } else if request.version_0.is_some() {
-            self.note_needs_version_2(payer, token_name).await?;
-            // With a filter, Git misses no parent until somebody reads the history.
-            if request.filter != Filter::default() {
-                return Err(Error::invalid(
-                    "a new ref ends at an imported merge that this clone lacks; try again",
-                ));
-            }
-        } else if request.is_from_git && !is_from_shallow_git(request) && !self.is_clone() {
-            self.note_knows_boundaries(payer, token_name, usize::max).await?;
-            return Err(Error::invalid(
-                "this history has an imported merge, which needs version 0 of Git's protocol; \
-                 try again, or run Git with -c protocol.version=0",
-            ));
-        }
-        Ok(())
-    }
-
-    /// `choose` gets the count that was noted before, and the present one.
-    async fn note_knows_boundaries(
-        &self,
-        payer: &Payer,
-        token_name: &str,
-        choose: fn(usize, usize) -> usize,
-    ) -> Result<()> {
-        let merges = count_merges(payer, &self.repository, &self.refs).await?;
-        let present = merges + payer.client.tombstones().await?.len();
-        let (store, name) = (self.repository.store.clone(), token_name.to_owned());
-        let note = move || {
-            let count = choose(store.main().known_boundaries(&name)?.unwrap_or(present), present);
-            store.main().put_known_boundaries(&name, count)
-        };
-        payer.compute(note).await
-    }
-
-    pub(super) async fn note_needs_version_2(&self, payer: &Payer, token_name: &str) -> Result<()> {
-        let (store, name) = (self.repository.store.clone(), token_name.to_owned());
-        payer.compute(move || store.main().put_known_boundaries(&name, 0)).await
-    }
 }
 
 /// Those of the commits that remove or replace a purged file of a parent which is among them too. This blocks.

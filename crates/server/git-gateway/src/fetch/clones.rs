@@ -1,73 +1,40 @@
 //! Tells `git clone` from a fetch into an empty repository, in version 2 of the protocol.
 //!
-//! No request says which it is, and a fetch can want just what a clone wants. So a request for a pack
-//! counts as a clone's only if this gateway has also given a clone's listing, which serves one pack.
+//! Their requests for a pack can be equal, and may reach another gateway than their listings did. So the
+//! client itself carries the difference. A clone wants whatever id was listed for `HEAD`, but takes its
+//! branch from the name that `HEAD` points to. So its listing has a *mark*: the head's tree in place of
+//! the head's commit. The clone gets that tree anyway, so a gateway that does not know the mark serves it too.
 
-use std::time::Duration;
+use trunkline_git_format::GitId;
+use trunkline_git_format::request::ListRefs;
+use trunkline_protocol::Result;
 
-use parking_lot::Mutex;
-use quick_cache::unsync::Cache;
-use tokio::time::Instant;
-use trunkline_git_format::request::{Fetch, ListRefs};
+use super::objects::Wants;
+use crate::line::is_on_main;
+use crate::repository::Repository;
 
-use crate::releases::ReleaseRefs;
-use crate::store::RepositoryKey;
-
-/// A clone asks for its pack at once, but that request may wait in the gateway's queue.
-const LISTING_LASTS: Duration = Duration::from_secs(60);
-const CLONERS_MAX: usize = 16_384;
-
-/// How many clones have yet to ask for their packs, and when the last one began, for each repository and token's name.
-pub(crate) struct ListedClones(Mutex<Cache<(RepositoryKey, String), (usize, Instant)>>);
-
-impl Default for ListedClones {
-    fn default() -> Self {
-        ListedClones(Mutex::new(Cache::new(CLONERS_MAX)))
-    }
+/// Whether the client either clones, or will not want `HEAD`.
+pub(super) fn may_get_mark(listing: &ListRefs) -> bool {
+    let ListRefs { prefixes, is_from_git, shows_symrefs, .. } = listing;
+    let has = |prefix: &str| prefixes.iter().any(|it| it == prefix);
+    // A fetch that wants `HEAD` looks for it in every folder of refs. If it is a branch's upstream,
+    // it comes between the branches and the tags.
+    let is_head = |prefix: Option<&String>| prefix.is_some_and(|it| it == "HEAD");
+    *is_from_git
+        && *shows_symrefs
+        && (is_head(prefixes.first()) || is_head(prefixes.last()))
+        && !has("refs/HEAD")
+        && (has("refs/heads/") || has("refs/"))
 }
 
-impl ListedClones {
-    pub(super) fn note(&self, repository: RepositoryKey, token_name: &str, listing: &ListRefs) {
-        let has = |prefix: &str| listing.prefixes.iter().any(|it| it == prefix);
-        // A fetch looks for a name from its command line in every folder of refs.
-        if has("HEAD") && !has("refs/HEAD") && (has("refs/heads/") || has("refs/")) {
-            let (key, mut listed) = ((repository, token_name.to_owned()), self.0.lock());
-            let recent = listed.get(&key).filter(|(_, time)| time.elapsed() < LISTING_LASTS);
-            let count = recent.map_or(0, |(count, _)| *count);
-            listed.insert(key, (count + 1, Instant::now()));
+/// Removes the mark from the wants of a request for these ids, and tells whether it was there. This blocks.
+pub(super) fn take_mark(repository: &Repository, ids: &[GitId], wants: &mut Wants) -> Result<bool> {
+    let Some(mark) = ids.first().filter(|first| wants.trees == [**first]) else { return Ok(false) };
+    for position in wants.commits.iter().rev().filter(|position| is_on_main(**position)) {
+        if repository.commit(*position)?.tree == *mark {
+            wants.trees.clear();
+            return Ok(true);
         }
     }
-
-    /// Uses up a clone's listing, if there is one and the request comes from an empty repository.
-    pub(super) fn take(
-        &self,
-        repository: RepositoryKey,
-        token_name: &str,
-        request: &Fetch,
-    ) -> bool {
-        // A partial clone asks for its files without naming a commit that it has, but repeats no want.
-        if first_want_count(request) < 2 {
-            return false;
-        }
-        let mut listed = self.0.lock();
-        listed.get_mut(&(repository, token_name.to_owned())).is_some_and(|mut entry| {
-            let (count, time) = &mut *entry;
-            let is_listed = *count > 0 && time.elapsed() < LISTING_LASTS;
-            *count = count.saturating_sub(1);
-            is_listed
-        })
-    }
-}
-
-/// A clone first wants `HEAD`, and so names that commit once more often than there are refs to it.
-/// A clone of a single branch is recognized only if no other ref points at the head of `main`.
-pub(super) fn has_wants_of_clone(request: &Fetch, refs: &ReleaseRefs) -> bool {
-    let at_head = refs.by_name.values().filter(|named| Some(&named.id) == request.wants.first());
-    first_want_count(request) > 1 + at_head.count()
-}
-
-/// It is 0 unless the client's repository is empty.
-fn first_want_count(Fetch { wants, haves, shallows, .. }: &Fetch) -> usize {
-    let first = wants.first().filter(|_| haves.is_empty() && shallows.is_empty());
-    wants.iter().filter(|want| Some(*want) == first).count()
+    Ok(false)
 }

@@ -22,7 +22,6 @@ use trunkline_git_format::request::{Deepen, Fetch, ListRefs, Version0};
 use trunkline_model::FileEntry;
 use trunkline_protocol::{Caller, Error, ErrorCode, Result, Stream};
 
-pub(crate) use self::clones::ListedClones;
 use self::history::{CommitSelection, Positions};
 use self::objects::{PackList, Wants, trees_needed};
 use crate::heads::{GitClient, Lag, LagNotice, OfferedHead};
@@ -133,7 +132,6 @@ impl GitGateway {
         let is_wanted = |name: &str| {
             request.prefixes.is_empty() || request.prefixes.iter().any(|it| name.starts_with(it))
         };
-        self.listed_clones.note(name.key(), &caller.grant.name, &request);
         let notice =
             if is_wanted(Lag::BRANCH_PREFIX) { LagNotice::InBranch } else { LagNotice::InPack };
         let (OfferedHead { repository, tip, lag }, releases) =
@@ -142,6 +140,12 @@ impl GitGateway {
         let id = tip.as_ref().map_or("unborn".to_owned(), |tip| tip.id.to_string());
         if is_wanted("HEAD") && (tip.is_some() || request.shows_unborn) {
             let target = request.shows_symrefs.then(|| format!(" symref-target:{MAIN_BRANCH}"));
+            let mut id = id.clone();
+            if let Some(tip) = tip.as_ref().filter(|_| clones::may_get_mark(&request))
+                && boundaries::count(payer, &repository, &releases).await? > 0
+            {
+                id = tip.tree.to_string();
+            }
             put_line(&mut out, format!("{id} HEAD{}", target.unwrap_or_default()));
         }
         let notices = lag.into_iter().flat_map(|lag| lag.notices(client));
@@ -170,7 +174,6 @@ impl GitGateway {
         token_name: &str,
         request: Fetch,
     ) -> Result<Stream<Bytes>> {
-        let follows_clones_listing = self.listed_clones.take(name.key(), token_name, &request);
         let request = Arc::new(request);
         let attempt = async |repository, refs, is_current| {
             let fetch = FetchRound {
@@ -179,7 +182,6 @@ impl GitGateway {
                 request: request.clone(),
                 limits: self.fetch_limits,
                 forced_ends: BTreeSet::new(),
-                follows_clones_listing,
             };
             self.while_preparing("old commits", self.answer(payer, fetch, token_name, is_current))
                 .await
@@ -250,8 +252,6 @@ struct FetchRound {
     limits: FetchLimits,
     /// The commits whose parents have a purged file.
     forced_ends: BTreeSet<u64>,
-    /// Whether this gateway has just listed the refs for a clone with this token.
-    follows_clones_listing: bool,
 }
 
 /// What a negotiation has come to.
@@ -261,6 +261,8 @@ struct PackPlan {
     selection: CommitSelection,
     trees_needed: Positions,
     has_unasked_boundary: bool,
+    /// Whether the request had the [mark of a clone](clones).
+    is_clone: bool,
 }
 
 impl GitGateway {
@@ -293,8 +295,9 @@ impl GitGateway {
         let own = fetch.clone();
         let (opening, plan) = payer.compute(move || negotiate(&own)).await?;
         let Some(plan) = plan else { return Ok(Answer { opening, pack: None, newest: None }) };
-        if plan.has_unasked_boundary && fetch.forced_ends.is_empty() {
-            fetch.check_takes_boundary(payer, token_name).await?;
+        let is_clone = plan.is_clone;
+        if plan.has_unasked_boundary && !is_clone {
+            self.check_takes_boundary(payer, &fetch, token_name).await?;
         }
         for range in plan.trees_needed.ranges() {
             self.build_trees(payer, repository, range.clone()).await?;
@@ -312,8 +315,8 @@ impl GitGateway {
 
         // An existing clone must keep its history connected, or `git pull` would replay landed commits.
         let is_empty = request.haves.is_empty() && request.shallows.is_empty();
-        let may_end_early = fetch.is_clone()
-            || is_empty && (request.deepen.is_some() || request.version_0.is_some());
+        let may_end_early =
+            is_clone || is_empty && (request.deepen.is_some() || request.version_0.is_some());
         if !may_end_early || sent.ranges().is_empty() || !fetch.forced_ends.is_empty() {
             return Ok(answer);
         }
@@ -323,7 +326,9 @@ impl GitGateway {
             return Ok(answer);
         }
         if request.version_0.is_some() {
-            fetch.note_needs_version_2(payer, token_name).await?;
+            if repository.name == RepositoryName::Trunk {
+                self.note_known_boundaries(payer, token_name, |_| 0).await?;
+            }
             return Err(purged::refusal());
         }
         let own = repository.clone();
@@ -340,7 +345,8 @@ impl GitGateway {
 /// Gives the start of the response, and the plan for a pack if the negotiation is over.
 fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
     let FetchRound { repository, refs, request, limits, forced_ends, .. } = fetch;
-    let wants = Wants::find(repository, refs, &request.wants)?;
+    let mut wants = Wants::find(repository, refs, &request.wants)?;
+    let is_clone = clones::take_mark(repository, &request.wants, &mut wants)?;
     let (mut common, mut haves, mut shallows) = (Vec::new(), Vec::new(), BTreeSet::new());
     for &id in &request.haves {
         let positions = repository.positions(id)?;
@@ -366,7 +372,7 @@ fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
 
     // Unless it clones, Git ignores a ref behind a boundary that it did not ask for, and exits 0.
     let has_unasked_boundary = request.deepen.is_none() && !selection.new_shallows.is_empty();
-    let would_be_ignored = has_unasked_boundary && !common.is_empty();
+    let would_be_ignored = has_unasked_boundary && !common.is_empty() && !is_clone;
     // A later round may still name a commit after that boundary.
     let is_ready = !common.is_empty() && !would_be_ignored && are_enough(&haves, &wants.commits);
     let (mut opening, round) = (Vec::new(), Round { common: &common, is_ready });
@@ -391,7 +397,10 @@ fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
         return Err(Error::invalid("the fetch names no object that it wants"));
     }
     let trees_needed = trees_needed(repository, *limits, &selection, request.filter)?;
-    Ok((opening, Some(PackPlan { wants, haves, selection, trees_needed, has_unasked_boundary })))
+    Ok((
+        opening,
+        Some(PackPlan { wants, haves, selection, trees_needed, has_unasked_boundary, is_clone }),
+    ))
 }
 
 fn list_pack(

@@ -27,7 +27,7 @@ use crate::{FetchLimits, stand_in};
 pub(super) struct Wants {
     pub(super) commits: BTreeSet<u64>,
     tags: BTreeSet<GitId>,
-    trees: Vec<GitId>,
+    pub(super) trees: Vec<GitId>,
     blobs: Vec<(GitId, FileEntry)>,
 }
 

@@ -58,10 +58,14 @@ pub(super) struct PushedCommit {
 }
 
 impl PushedCommit {
+    pub(super) fn parsed(&self) -> GitCommit<'_> {
+        GitCommit::parse(&self.raw).expect("the commit was parsed when it was found")
+    }
+
     /// Whether the author is written as in a commit that the gateway derives for this token's name.
     pub(super) fn has_author(&self, name: &str) -> bool {
         let start = format!("author {} ", person(name));
-        GitCommit::parse(&self.raw).is_ok_and(|it| it.author_line().starts_with(start.as_bytes()))
+        self.parsed().author_line().starts_with(start.as_bytes())
     }
 
     pub(super) fn changeset(&self, change_id: ChangeId) -> NewChangeset {

@@ -66,6 +66,8 @@ impl PushInProgress<'_> {
             if let Some(draft) = target.unlanded() {
                 self.check_may_replace(draft, commit, replaceable)?;
                 self.check_keeps_stack(draft, commit, &saved_ids).await?;
+            } else {
+                self.check_hides_no_draft(commit).await?;
             }
         }
         let stack = pairs().map(|(commit, target)| commit.changeset(target.id.clone())).collect();
@@ -189,9 +191,9 @@ impl PushInProgress<'_> {
         )))
     }
 
-    /// Whether the commit has a draft for the branch that is pushed to.
-    pub(super) async fn has_draft(&self, commit: &PushedCommit) -> Result<bool> {
-        Ok(self.find_target(commit, self.base().await?.0).await?.draft.is_some())
+    /// The commit's draft for the branch that is pushed to.
+    pub(super) async fn draft_of(&self, commit: &PushedCommit, base: Seq) -> Result<Option<Draft>> {
+        Ok(self.find_target(commit, base).await?.draft)
     }
 
     async fn target(&self, id: ChangeId) -> Result<Target> {

@@ -4,35 +4,96 @@
 //! on what earlier requests have left in this gateway, so every branch is derived before the commits
 //! are read, and the replicas are asked about drafts.
 
+use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_git_format::GitId;
-use trunkline_model::Layer;
-use trunkline_protocol::{Error, ErrorCode, LayerObject, LayerRole, Result};
+use trunkline_model::{DraftState, Layer, VersionNumber};
+use trunkline_protocol::{
+    Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
+};
 
+use super::commits::PushedCommit;
 use super::land::PushInProgress;
+use crate::layers::{CANDIDATE_AUTHOR, CANDIDATE_TITLE};
+use crate::limits::FILE_LISTS_AT_ONCE;
+use crate::trunk::summary;
 
 impl PushInProgress<'_> {
-    pub(super) async fn check_commits_of_drafts(&self) -> Result<()> {
-        let Some((_, beneath)) = self.chain.commits.split_last() else { return Ok(()) };
+    /// `destination` is the name of the ref that is pushed to.
+    pub(super) async fn check_commits_of_drafts(
+        &self,
+        destination: &str,
+        is_for_review: bool,
+    ) -> Result<()> {
+        if let Some(pushed) = self.chain.commits.last().filter(|_| !is_for_review) {
+            self.check_hides_no_draft(pushed).await?;
+        }
+        let Some((_, beneath @ [_, ..])) = self.chain.commits.split_last() else { return Ok(()) };
         let ids = Vec::from_iter(beneath.iter().map(|commit| commit.id));
-        for LayerObject { id, role, layer } in self.payer.find_layer_objects(&ids).await? {
-            let Some(commit) = beneath.iter().find(|commit| commit.id.0 == id) else { continue };
-            let refusal = match role {
-                LayerRole::ServedCommit => builds_on_layer(commit.id),
+        let (records, base) = (&self.payer.find_layer_objects(&ids).await?, self.base().await?.0);
+        let check = |place: usize| async move {
+            let commit = &beneath[place];
+            let recorded = |role| records.iter().find(|it| it.id == commit.id.0 && it.role == role);
+            let state = self.draft_of(commit, base).await?.map(|draft| draft.state);
+            let continues_draft = is_for_review && state.is_some();
+            let refusal = if state == Some(DraftState::Abandoned) {
+                builds_on_abandoned_draft(commit.id, destination)
+            } else if recorded(LayerRole::ServedCommit).is_some()
+                || !continues_draft && self.stands_for_layer(commit).await?
+            {
+                builds_on_layer(commit.id)
+            } else if let Some(LayerObject { layer, .. }) = recorded(LayerRole::PushedCommit)
                 // A draft is saved without its Git commit, so no repository knows the pushed id.
-                LayerRole::PushedCommit
-                    if self.is_for_other_branch(layer).await?
-                        && !self.has_draft(commit).await? =>
-                {
-                    builds_on_other_branch(commit.id)
-                }
-                LayerRole::PushedCommit | LayerRole::TreeOrBlob => continue,
+                && state.is_none()
+                && self.is_for_other_branch(*layer).await?
+            {
+                builds_on_other_branch(commit.id)
+            } else {
+                return Ok(());
             };
             // A commit that has landed here already brings nothing along.
-            if self.find(commit.id).await?.is_none() {
-                return Err(refusal);
+            self.find(commit.id).await?.map(drop).ok_or(refusal)
+        };
+        stream::iter(0..beneath.len()).map(check).buffered(FILE_LISTS_AT_ONCE).try_collect().await
+    }
+
+    /// Whether the commit's own text shows that a gateway made it for a draft or a candidate, or that
+    /// it is a rebased copy of such a commit. This needs no record of a fetch.
+    async fn stands_for_layer(&self, commit: &PushedCommit) -> Result<bool> {
+        Ok(commit.has_author(CANDIDATE_AUTHOR) && commit.message.starts_with(CANDIDATE_TITLE)
+            || !self.fetched_versions(commit).await?.is_empty())
+    }
+
+    /// The versions of drafts that have this commit's author, date and subject.
+    pub(super) async fn fetched_versions(
+        &self,
+        commit: &PushedCommit,
+    ) -> Result<Vec<VersionNumber>> {
+        let (client, parsed) = (&self.payer.client, commit.parsed());
+        let Some((author, time)) = parsed.author_in_utc().filter(|(it, _)| it.ends_with("<>"))
+        else {
+            return Ok(Vec::new());
+        };
+        // A version's commit takes the date of its parent if that is later, as a pushed commit's can be.
+        let earliest = match &self.chain.base {
+            Some(base) if base.time == time => {
+                summary(client, base.seq).await?.header.time.min(time)
+            }
+            _ => time,
+        };
+        let subject = VersionSearch::subject_of(&commit.message).to_owned();
+        let search = VersionSearch { author: author.to_owned(), subject, earliest, latest: time };
+        let found = self.payer.ask_git_index(GitIndexRequest::FindVersions(search)).await?;
+        let numbers = found.versions.unwrap_or_default();
+        // A draft can land within the second of its save. This is then a cherry-pick of that land.
+        if parsed.is_rewritten() {
+            for &number in &numbers {
+                let draft = client.draft(client.draft_version(number).await?.draft).await?;
+                if draft.seq.is_some() && number >= draft.newest().saved_as() {
+                    return Ok(Vec::new());
+                }
             }
         }
-        Ok(())
+        Ok(numbers)
     }
 
     async fn is_for_other_branch(&self, layer: Layer) -> Result<bool> {
@@ -43,6 +104,13 @@ impl PushInProgress<'_> {
         };
         Ok(version.base.branch() != self.branch_number())
     }
+}
+
+fn builds_on_abandoned_draft(id: GitId, destination: &str) -> Error {
+    Error::invalid(format!(
+        "this push builds on commit {id}, whose draft was abandoned; drop that commit with \
+         `git rebase -i`, or first bring it back with `git push origin {id}:{destination}`"
+    ))
 }
 
 pub(super) fn builds_on_layer(id: GitId) -> Error {

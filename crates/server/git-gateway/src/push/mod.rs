@@ -192,7 +192,7 @@ impl GitGateway {
             chain,
             branch,
         };
-        push.check_commits_of_drafts().await?;
+        push.check_commits_of_drafts(&update.name, is_for_review).await?;
         if options.iter().all(|option| option != SKIP_OPTION) {
             push.check_outer_rules().await?;
         }
@@ -230,7 +230,7 @@ impl Destination {
             Ok(Destination::Tag(name.parse()?))
         } else {
             Err(Error::invalid(
-                "only branches and tags are kept; land with `git push origin HEAD:main`",
+                "only branches and tags are kept; land with `git push origin HEAD:refs/heads/main`",
             ))
         }
     }
@@ -244,7 +244,7 @@ fn is_tag(update: &RefUpdate) -> bool {
 fn check_request(push: &Push) -> Result<()> {
     if push.updates.iter().filter(|update| push.is_atomic || !is_tag(update)).count() > 1 {
         return Err(Error::invalid(
-            "push one ref at a time, as in `git push origin HEAD:main`; only tags may come with it, without --atomic",
+            "push one ref at a time, as in `git push origin HEAD:refs/heads/main`; only tags may come with it, without --atomic",
         ));
     }
     push.updates.iter().try_for_each(|update| Destination::of(update).map(drop))

@@ -50,7 +50,7 @@ impl GitGateway {
             lands_of(push, repository, commit).await?.into_iter().find(|seq| !seq.is_on_branch())
         else {
             return Err(Error::invalid(format!(
-                "there is no branch {name}; land with `git push origin HEAD:main`, ask for review with \
+                "there is no branch {name}; land with `git push origin HEAD:refs/heads/main`, ask for review with \
                  `git push origin HEAD:refs/for/main`, or create a release branch by pushing a commit of `main` to it"
             )));
         };

@@ -5,12 +5,17 @@
 
 use std::collections::HashMap;
 
+use bytes::Bytes;
+use futures::TryStreamExt;
 use trunkline_client::Client;
-use trunkline_model::{ChangeId, DraftState, DraftVersion, FileEntry, RepoPath, VersionNumber};
+use trunkline_model::{
+    Change, ChangeId, DraftState, DraftVersion, FileEntry, RepoPath, Seq, VersionNumber,
+};
 use trunkline_protocol::{Draft, Error, ErrorCode, Result};
 
 use super::commits::PushedCommit;
 use super::land::PushInProgress;
+use crate::limits::STACK_COMPARED_BYTES_MAX;
 
 /// What each changed path holds afterwards.
 type Files = HashMap<RepoPath, Option<FileEntry>>;
@@ -18,6 +23,8 @@ type Files = HashMap<RepoPath, Option<FileEntry>>;
 /// A version that lies beneath another.
 struct LowerVersion {
     number: VersionNumber,
+    base: Seq,
+    message: String,
     is_open: bool,
     unlanded: Files,
 }
@@ -32,11 +39,6 @@ impl PushInProgress<'_> {
     ) -> Result<()> {
         let (client, folder) = (&self.payer.client, self.repository.name.folder());
         let is_fetched = draft.versions.iter().any(|it| commit.has_author(&it.actor.name));
-        // A fetched commit can lose its author, but somebody else's draft comes only by a fetch.
-        let may_be_fetched = is_fetched || draft.versions[0].actor.name != self.caller.actor().name;
-        if folder.is_root() && !may_be_fetched {
-            return Ok(());
-        }
         let (newest, replaced) = (draft.newest(), draft.newest().number);
         let own = files_of(client, replaced).await?;
         let beneath = lower_versions(client, newest, saved).await?;
@@ -48,13 +50,17 @@ impl PushInProgress<'_> {
                  or in a working copy"
             )));
         }
-        if !may_be_fetched {
-            return Ok(());
-        }
-        for LowerVersion { number, is_open, unlanded } in beneath {
-            if commit.changes.iter().any(|change| {
-                unlanded.get(&change.path).is_some_and(|file| is_fetched || *file == change.file)
-            }) {
+        for LowerVersion { number, base, message, is_open, unlanded } in beneath {
+            // A squash keeps both messages, and a fetched commit has only that of its own draft.
+            let quotes = |text: &str| text.contains(message.trim());
+            if !is_fetched && quotes(&commit.message) && !quotes(&newest.message) {
+                continue;
+            }
+            for change in commit.changes.iter() {
+                let Some(&lower) = unlanded.get(&change.path) else { continue };
+                if !is_fetched && !self.has_edit(change, base, lower).await? {
+                    continue;
+                }
                 let other_way = match is_open {
                     true => format!("after {number} has landed"),
                     false => "take out those changes, which have been withdrawn".to_owned(),
@@ -88,6 +94,81 @@ impl PushInProgress<'_> {
         }
         Ok(())
     }
+
+    /// Refuses the fetched commit of a stacked draft while it holds changes of the drafts beneath it.
+    pub(super) async fn check_hides_no_draft(&self, commit: &PushedCommit) -> Result<()> {
+        let (client, mut hidden) = (&self.payer.client, None);
+        let numbers = self.fetched_versions(commit).await?;
+        // Of several versions that were saved within one second, the commit may stand for any.
+        for &number in &numbers {
+            let beneath = lower_versions(client, &client.draft_version(number).await?, &[]).await?;
+            hidden = beneath.into_iter().find(|lower| {
+                commit.changes.iter().any(|change| lower.unlanded.contains_key(&change.path))
+            });
+            if hidden.is_some() {
+                break;
+            }
+        }
+        match hidden {
+            Some(LowerVersion { number, .. }) if self.find(commit.id).await?.is_none() => {
+                Err(Error::invalid(format!(
+                    "commit {} also holds the changes of version {number}, which lies beneath its draft \
+                 and has not landed; take those changes out, or make the commit your own with \
+                 `git commit --amend --reset-author`",
+                    commit.id
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a change includes the edit by which a version turns its base's file into `edited`. In doubt, it does.
+    async fn has_edit(
+        &self,
+        change: &Change,
+        base: Seq,
+        edited: Option<FileEntry>,
+    ) -> Result<bool> {
+        let (Some(edited), Some(pushed)) = (edited, change.file) else {
+            return Ok(edited == change.file);
+        };
+        let client = &self.payer.client;
+        let files = [client.find_file(base, &change.path).await?, Some(edited), Some(pushed)];
+        let bytes: u64 = files.iter().flatten().map(|file| file.size).sum();
+        if edited == pushed || bytes > STACK_COMPARED_BYTES_MAX {
+            return Ok(true);
+        }
+        // The table of lines is larger than the texts.
+        let _memory = self.payer.budget.reserve(16 * bytes as usize).await?;
+        let mut texts = [const { Vec::new() }; 3];
+        for (text, file) in texts.iter_mut().zip(files) {
+            let Some(file) = file else { continue };
+            if let Some(pushed) = self.chain.blobs.get(&file.content) {
+                *text = pushed.to_vec();
+                continue;
+            }
+            match client.read_file(file).try_collect::<Vec<Bytes>>().await {
+                Err(error) if !error.is_retryable() => return Ok(true),
+                pieces => *text = pieces?.concat(),
+            }
+        }
+        self.payer.compute(move || Ok(repeats_edit(&texts))).await
+    }
+}
+
+/// Whether the third text adds or removes over half of the lines that the second adds to or removes
+/// from the first.
+fn repeats_edit(texts: &[Vec<u8>; 3]) -> bool {
+    let mut counts = HashMap::<&[u8], [u32; 3]>::new();
+    for (side, text) in texts.iter().enumerate() {
+        for line in text.split_inclusive(|byte| *byte == b'\n') {
+            counts.entry(line).or_default()[side] += 1;
+        }
+    }
+    counts.retain(|_, [base, edited, _]| base != edited);
+    let repeated =
+        counts.values().filter(|[base, edited, pushed]| edited.cmp(base) == pushed.cmp(base));
+    counts.is_empty() || 2 * repeated.count() > counts.len()
 }
 
 /// The versions beneath `top`. They end before a draft in `saved`, which is checked in its own turn.
@@ -120,7 +201,13 @@ async fn lower_versions(
                 }
             }
         }
-        found.push(LowerVersion { number, is_open: draft.state == DraftState::Open, unlanded });
+        found.push(LowerVersion {
+            number,
+            base: version.base,
+            message: version.message,
+            is_open: draft.state == DraftState::Open,
+            unlanded,
+        });
         next = version.parent;
     }
     Ok(found)

@@ -8,7 +8,7 @@ use trunkline_protocol::Result;
 use super::KnownBranch;
 use crate::lands::lands_between;
 use crate::line::{Line, height};
-use crate::repository::{Progress, Repository, next_hashed_batch};
+use crate::repository::{Progress, Repository, RepositoryName, next_hashed_batch};
 use crate::store::{BranchProgress, CommitRecord};
 use crate::{GitGateway, Payer};
 
@@ -95,5 +95,13 @@ impl Repository {
             middle = low.midpoint(too_high);
         }
         (low > 0).then(|| self.commit(line.position(low))).transpose()
+    }
+
+    /// Whether the result of [`Self::commit_at`] lacks some of that number's changes. The whole trunk's
+    /// repository has no commit for a part of an import that later lands complete.
+    pub(crate) fn skips(&self, seq: Seq, found: Option<&CommitRecord>) -> bool {
+        self.name == RepositoryName::Trunk
+            && seq.number() > 0
+            && found.is_none_or(|commit| commit.seq != seq)
     }
 }

@@ -184,7 +184,9 @@ impl ReleaseRefs {
                     continue;
                 }
             };
-            if let Some(commit) = repository.commit_at(tip, tag.at)? {
+            if let Some(commit) = repository.commit_at(tip, tag.at)?
+                && !repository.skips(tag.at, Some(&commit))
+            {
                 self.add(
                     repository,
                     format!("{TAG_PREFIX}{name}"),

@@ -60,8 +60,6 @@ enum Row {
     Content = b'n',
     /// A repository and a token's name give the commits that the token fetched last.
     Fetched = b'f',
-    /// A token's name gives how many imported merges and purges its clones of the whole trunk know of.
-    KnownBoundaries = b'k',
     /// Gives the [`IndexedTips`](crate::index::IndexedTips) from which this database started.
     IndexedTips = b's',
     /// A position and one of its lands give the fingerprints of the objects that the land brought.
@@ -482,14 +480,6 @@ impl Store {
     /// The commits that tokens of this name fetched last, oldest first.
     pub(crate) fn fetched(&self, repository: RepositoryKey, name: &str) -> Result<Vec<GitId>> {
         Ok(self.get(&Row::Fetched.key(&repository, name.as_bytes()))?.unwrap_or_default())
-    }
-
-    pub(crate) fn known_boundaries(&self, name: &str) -> Result<Option<usize>> {
-        self.get(&Row::KnownBoundaries.key(name.as_bytes(), b""))
-    }
-
-    pub(crate) fn put_known_boundaries(&self, name: &str, count: usize) -> Result<()> {
-        self.put(Row::KnownBoundaries.key(name.as_bytes(), b""), &count)
     }
 
     pub(crate) fn record_fetch(

@@ -2,13 +2,18 @@
 
 use std::io;
 
-use trunkline_model::codec;
+use trunkline_admission::Budget;
+use trunkline_git_format::commit::person;
+use trunkline_model::{VersionNumber, codec};
 use trunkline_protocol::{
-    Error, ErrorCode, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary,
+    Error, ErrorCode, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary, VersionSearch,
 };
 use trunkline_repo::RequestContext;
+use trunkline_state::git_boundaries::{self, GIT_BOUNDARIES_FEATURE_LEVEL};
 use trunkline_state::git_layers::{self, GIT_LAYERS_FEATURE_LEVEL};
-use trunkline_state::{Command, GIT_HEADS_FEATURE_LEVEL, LandRecord, git_index, summary};
+use trunkline_state::{
+    Command, GIT_HEADS_FEATURE_LEVEL, LandRecord, git_index, summary, versions_from,
+};
 
 use super::git_heads::check_is_gateway;
 use super::{Replica, disk_error};
@@ -16,6 +21,8 @@ use crate::state::LiveState;
 
 /// A list of commits ends once it has this size. One more commit may add as much again.
 const REPLY_BYTES: usize = 1 << 20;
+/// Each replica dates the versions that it saves, so their times can be out of order by this much.
+const CLOCK_SKEW_SECONDS: i64 = 900;
 
 pub(super) async fn answer(
     replica: &Replica,
@@ -27,6 +34,7 @@ pub(super) async fn answer(
     let (level, object_count) = match &request {
         GitIndexRequest::AddLayerObjects(objects) => (GIT_LAYERS_FEATURE_LEVEL, objects.len()),
         GitIndexRequest::FindLayerObjects(ids) => (GIT_LAYERS_FEATURE_LEVEL, ids.len()),
+        GitIndexRequest::SetKnownBoundaries(..) => (GIT_BOUNDARIES_FEATURE_LEVEL, 0),
         _ => (GIT_HEADS_FEATURE_LEVEL, 0),
     };
     if object_count > GitIndexRequest::LAYER_OBJECTS_MAX {
@@ -56,6 +64,15 @@ pub(super) async fn answer(
                 return Ok(GitIndexReply::default());
             }
             Command::AddLayerObjects(new)
+        }
+        GitIndexRequest::SetKnownBoundaries(name, count) => {
+            Command::SetKnownBoundaries(name, count)
+        }
+        GitIndexRequest::FindVersions(search) => {
+            let budget = context.budget.clone();
+            let find = move |_: &Replica, live: &LiveState| find_versions(live, &search, &budget);
+            let versions = Some(replica.compute(&context.budget, find).await?);
+            return Ok(GitIndexReply { versions, ..GitIndexReply::default() });
         }
         GitIndexRequest::Find(ranges) if ranges.len() > GitIndexRequest::RANGES_MAX => {
             return Err(Error::too_large("the search names too many objects; send it in parts"));
@@ -91,9 +108,46 @@ fn read(live: &LiveState, query: GitIndexRequest) -> io::Result<GitIndexReply> {
                 reply.layer_objects.get_or_insert_default().extend(git_layers::find(live, *id)?);
             }
         }
+        GitIndexRequest::KnownBoundaries(name) => {
+            reply.known_boundaries = git_boundaries::known(live, &name)?;
+        }
         _ => reply.positions = git_index::tips(live)?,
     }
     Ok(reply)
+}
+
+fn find_versions(
+    live: &LiveState,
+    search: &VersionSearch,
+    budget: &Budget,
+) -> Result<Vec<VersionNumber>> {
+    let start = search.earliest.0.saturating_sub(CLOCK_SKEW_SECONDS);
+    // The numbers have gaps, so each step of this binary search takes the next version that exists.
+    let (mut low, mut high) = (u64::MIN, u64::MAX);
+    while low < high {
+        let middle = low.midpoint(high);
+        match versions_from(live, VersionNumber(middle)).next().transpose().map_err(disk_error)? {
+            Some(version) if version.time.0 < start => low = version.number.0 + 1,
+            _ => high = middle,
+        }
+    }
+    let mut found = Vec::new();
+    for version in versions_from(live, VersionNumber(low)) {
+        budget.check_cancelled()?;
+        let version = version.map_err(disk_error)?;
+        if version.time.0 > search.latest.0.saturating_add(CLOCK_SKEW_SECONDS)
+            || found.len() == GitIndexRequest::LAYER_OBJECTS_MAX
+        {
+            break;
+        }
+        if (search.earliest..=search.latest).contains(&version.time)
+            && VersionSearch::subject_of(&version.message) == search.subject
+            && person(&version.actor.name) == search.author
+        {
+            found.push(version.number);
+        }
+    }
+    Ok(found)
 }
 
 fn commit_with_context(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use trunkline_admission::{Budget, QuotaPurpose};
 use trunkline_drafts::{Host, refuse_for_good};
+use trunkline_git_format::commit::is_unfinished_import;
 use trunkline_model::{RefName, ReleaseEvent, RetryId, Tag, codec};
 use trunkline_protocol::{
     Caller, Error, ReleaseAction, ReleaseQuery, ReleaseUpdate, Releases, Result, Role,
@@ -13,7 +14,8 @@ use trunkline_protocol::{
 use trunkline_repo::RequestContext;
 use trunkline_state::{
     Command, Named, RELEASES_FEATURE_LEVEL, Refusal, ReleaseCommand, StateInfo, Tip, branch_name,
-    branches_after, find_change, find_name, has_release_receipt, release_events_after, tags_after,
+    branches_after, deleted_tags, find_change, find_name, has_release_receipt,
+    release_events_after, tags_after,
 };
 
 use super::{Replica, branches, disk_error};
@@ -227,7 +229,8 @@ fn check_new_name(live: &LiveState, name: &RefName) -> Result<()> {
     // The log compares lowercase names, but some letters have two lowercase forms, such as σ and ς.
     let folded = |name: &RefName| name.as_str().to_lowercase().to_uppercase();
     let (own, branches) = (folded(name), branches_after(live, None).map(|it| it.map(|it| it.name)));
-    for other in branches.chain(tags_after(live, None).map(|it| it.map(|it| it.name))) {
+    let tags = tags_after(live, None).chain(deleted_tags(live));
+    for other in branches.chain(tags.map(|it| it.map(|it| it.name))) {
         let other = other.map_err(disk_error)?;
         if other != *name && folded(&other) == own {
             let message =
@@ -255,6 +258,14 @@ fn event_of(
         ReleaseAction::CreateBranch(name, base) => {
             check_new_name(live, &name)?;
             check_exists(base)?;
+            // Git has no commit for such a land, and so would get the branch without the land's files.
+            if base.number() > 0
+                && is_unfinished_import(&live.record(base).map_err(disk_error)?.header)
+            {
+                return Err(Error::invalid(format!(
+                    "land {base} holds only a part of an imported commit; name the land of its last part"
+                )));
+            }
             ReleaseEvent::BranchCreated(name, base)
         }
         ReleaseAction::CloseBranch(name) => {

@@ -270,6 +270,10 @@ pub enum Command {
     /// Records Git objects of drafts and candidates. A duplicate is as true as the original.
     #[n(122)]
     AddLayerObjects(#[n(0)] Vec<trunkline_protocol::LayerObject>),
+    /// Sets how many boundaries the Git clones with a token's name know of. A late duplicate at worst
+    /// fails one fetch, which sets the count again.
+    #[n(123)]
+    SetKnownBoundaries(#[n(0)] String, #[n(1)] u64),
     /// Changes the hooks. A duplicate names an old version of them, and changes nothing.
     #[n(150)]
     ChangeHooks(#[n(0)] Box<crate::HookCommand>),
@@ -609,6 +613,7 @@ impl Command {
             | Command::AddToGitIndex(_)
             | Command::ClearGitIndex(_) => GIT_HEADS_FEATURE_LEVEL,
             Command::AddLayerObjects(_) => crate::git_layers::GIT_LAYERS_FEATURE_LEVEL,
+            Command::SetKnownBoundaries(..) => crate::git_boundaries::GIT_BOUNDARIES_FEATURE_LEVEL,
             Command::ChangeHooks(_) | Command::RestoreHooks(_) | Command::RecordHookProgress(_) => {
                 crate::HOOKS_FEATURE_LEVEL
             }

@@ -11,8 +11,8 @@ pub use apply::{ReleaseCommand, has_release_receipt};
 pub(crate) use apply::{apply, perform, record_land};
 pub(crate) use rows::existing_branch;
 pub use rows::{
-    Named, ReleaseTotals, branch_name, branches_after, find_name, read_branch, read_release_event,
-    release_events_after, tags_after,
+    Named, ReleaseTotals, branch_name, branches_after, deleted_tags, find_name, read_branch,
+    read_release_event, release_events_after, tags_after,
 };
 
 /// From this level on, the state holds release branches and tags.

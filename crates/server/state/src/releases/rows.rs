@@ -134,6 +134,11 @@ pub fn tags_after(
     tables.scan(Table::History, &NameKind::Tag.keys_after(after)).map(|row| decode(&row?.1))
 }
 
+/// The tags that were deleted, whose names stay taken.
+pub fn deleted_tags(tables: &dyn Tables) -> impl Iterator<Item = io::Result<Tag>> + use<> {
+    tables.scan(Table::History, &NameKind::DeletedTag.keys_after(None)).map(|row| decode(&row?.1))
+}
+
 /// An event whose number has been given out.
 pub fn read_release_event(tables: &dyn Tables, number: u64) -> io::Result<ReleaseEvent> {
     let event = read(tables, Table::History, &event_key(number))?;
