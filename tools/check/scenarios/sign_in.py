@@ -156,15 +156,11 @@ def people_sign_in(actor: Actor) -> None:
     actor.do("token", "bind", "olga", "--subject", "first")
     actor.put({"POLICY": 'owners = ["olga"]\n[check.test]\nby = "admin"\n'})
     id, version = actor.propose({"file": "text\n"}, actor.person("author"))
-    olga.do("review", version, "--approve")
-    olga.do("submit", id, "--wait")
+    late_id, late_version = actor.propose({"late": "text\n"}, actor.person("late-author"))
+    for waiting_id, approved in ((id, version), (late_id, late_version)):
+        olga.do("review", approved, "--approve")
+        olga.do("submit", waiting_id, "--wait")
     time.sleep(PERSON_SECONDS + 1)
-    actor.observe("P275", "the exit code of a command whose token must be renewed", olga.attempt("head")[0], 0)
-    issuer.disabled.add("first")
-    time.sleep(PERSON_SECONDS + 1)
-    actor.observe(
-        "P275", "the error of a person whom the provider has disabled", olga.attempt("head")[1].get("error"), "unauthenticated"
-    )
     actor.post(id, "check", name="test", at=version, passed=True)
     actor.eventually(
         "P275",
@@ -172,6 +168,17 @@ def people_sign_in(actor: Actor) -> None:
         "landed",
         "a draft whose approver's and submitter's token has expired",
     )
+    actor.observe("P275", "the exit code of a command whose token must be renewed", olga.attempt("head")[0], 0)
+    issuer.disabled.add("first")
+    time.sleep(PERSON_SECONDS + 1)
+    actor.observe(
+        "P275", "the error of a person whom the provider has disabled", olga.attempt("head")[1].get("error"), "unauthenticated"
+    )
+    actor.post(late_id, "check", name="test", at=late_version, passed=True)
+    late = f"/v1/draft/{late_id}"
+    actor.eventually("P275", lambda: bool(actor.must(late).get("waiting")), False, "whether a disabled person's submit waits")
+    draft = actor.must(late)
+    actor.observe("P275", "the state and the needs of that draft", [draft["state"], draft["needs"]], ["open", []])
 
     bob = sign_in("third", "bob")[0]
     event = [event for event in actor.json_lines("audit")[1] if event["kind"] == "signed_in"][-1]
