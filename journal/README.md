@@ -36,6 +36,16 @@ section "What holds today", and leave the rest.
 | 316 | [Rejoining after a crash beside dead replicas](316-standing-tickets.md) |
 | 323 | [The purges of a trunk that did not write the backup](323-purges-of-an-unknown-trunk.md) |
 | 324 | [What the fixes of 0.3.0 cost](324-what-the-fixes-of-0-3-0-cost.md) |
+| 330 | [A change that may have mixed files up](330-a-change-that-mixes-files-up.md) |
+| 331 | [The excuses of the search for lost work](331-the-excuses-of-the-search-for-lost-work.md) |
+| 335 | [A land is withdrawn at once, by whoever knows its id](335-withdrawing-at-once.md) |
+| 340 | [Telling one failing key from an outage](340-one-failing-key.md) |
+| 341 | [A restored cluster checks the contents of its drafts](341-a-restored-cluster-checks-its-drafts.md) |
+| 342 | [Taking a waiver back](342-taking-a-waiver-back.md) |
+| 345 | [The log keeps sign-ins](345-the-log-keeps-sign-ins.md) |
+| 350 | [Knowing a draft's commit from its text](350-knowing-a-drafts-commit.md) |
+| 351 | [Telling a clone from a fetch without memory](351-telling-a-clone-from-a-fetch.md) |
+| 355 | [One test for a leader and its heir](355-one-test-for-leaders-and-heirs.md) |
 
 ## Release 0.2.0
 

@@ -6,6 +6,88 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A node that was added to a stopped cluster made no audit event](a-node-added-to-a-stopped-cluster-makes-no-audit-event.md)
+- [A repeated request about a token acted twice](a-repeated-request-about-a-token-acts-twice.md)
+- [A clock that was behind ejected running entries](draft-clock-that-was-behind-ejects-running-entries.md)
+- [Entries that needed the blob store held up the queue](draft-entries-that-need-the-blob-store-hold-up-the-queue.md)
+- [A misspelt input guarded nothing](draft-misspelt-input-guards-nothing.md)
+- [One result meets two projects' checks](draft-one-result-meets-two-projects-checks.md)
+- [`41+d7` brought back a parent that was backed out](draft-over-the-head-brings-back-a-parent-that-was-backed-out.md)
+- [The server's rebase for one submit cancelled another](draft-rebase-for-one-submit-cancels-another.md)
+- [A rebase saved a refused content](draft-rebase-saves-a-refused-content.md)
+- [Whoever once saved a draft can cancel its submits](draft-whoever-once-saved-a-draft-can-cancel-its-submits.md)
+- [Edits of a policy starved a land beneath it](edits-of-a-policy-starve-a-land-beneath-it.md)
+- [The advised push failed from a detached HEAD](git-advised-push-fails-from-a-detached-head.md)
+- [An import failed at first on a file with chunks of a purged one](git-import-refuses-a-file-with-purged-chunks.md)
+- [Git got an older commit for a part of a split import](git-land-inside-a-split-import-has-an-older-lands-files.md)
+- [A deleted tag's name could return in another letter case](git-name-of-a-deleted-tag-returns-with-a-final-sigma.md)
+- [A push took in a lower draft that its author had not named](git-push-brings-back-an-abandoned-draft.md)
+- [A push landed a draft whose fetch was not recorded](git-push-lands-a-colleagues-draft-after-a-restore.md)
+- [A gateway guessed from its own memory what kind of client asked](git-single-branch-clone-fails-after-a-purge.md)
+- [`--method overlay` gave files the job's group in a set-group-id folder](job-explicit-overlay-lacks-the-group-of-its-folder.md)
+- [A purged file showed as deleted](job-killed-resume-shows-a-purged-file-as-deleted.md)
+- [The last job's process wrote into a reused checkout](job-last-jobs-process-writes-into-a-reused-checkout.md)
+- [An overlay differs from a plain checkout (partly open)](job-overlay-differs-from-a-plain-checkout.md)
+- [`checkout --resume` of a stopped mount succeeded with an empty folder](job-resume-of-a-stopped-mount-succeeds-with-an-empty-folder.md)
+- [A swapped `.trunkline` led a checkout's writes elsewhere](job-swapped-state-folder-redirects-a-checkout.md)
+- [Lists of drafts called an ejection a cancel](lists-of-drafts-call-an-ejection-a-cancel.md)
+- [A follower whose disk hung counted as sound](log-follower-with-a-hanging-disk-stays-ready.md)
+- [The lead stayed with a replica that could not use it, or went to one](log-lead-goes-to-or-stays-with-a-disconnected-replica.md)
+- [A replaced machine with a new disk ousted its successor](log-replaced-machine-with-a-new-disk-ousts-its-successor.md)
+- [A blob store that refused only writes pinned a standing ticket, and delayed the next](log-store-that-refuses-writes-pins-a-standing-ticket.md)
+- [Mistakes that 0.2.0 accepted still guarded nothing](mix-old-token-with-an-empty-path-has-no-limit.md)
+- [A change that was given up brought a purged chunk back](ops-abandoned-change-brings-a-purged-chunk-back.md)
+- [A backup was accepted as a second blob store](ops-backup-is-accepted-as-a-second-store.md)
+- [A restore lacked a result that was replaced during the backup](ops-backup-misses-a-result-that-is-replaced-during-the-run.md)
+- [A hook outlived its administrator's revocation](ops-hook-outlives-its-administrators-revocation.md)
+- [Later damage in one of two blob stores went unnoticed](ops-later-damage-in-one-of-two-stores-goes-unnoticed.md)
+- [A lost content stops some purges (open)](ops-lost-chunk-list-stops-a-purge.md)
+- [A backup through release 0.2.0 changed the records of purges](ops-old-backup-job-drops-fields-of-tombstones.md)
+- [One failing key stopped every backup](ops-one-failing-key-stops-all-backups.md)
+- [A purge stayed done after an older copy of a store had returned](ops-purge-stays-done-when-an-older-second-store-returns.md)
+- [A replica refused a blob store that was made anew while it was down](ops-recreated-store-is-refused-after-its-volume-is-lost.md)
+- [A refused secret was uploaded before anybody searched it](ops-refused-content-is-uploaded-before-it-is-searched.md)
+- [A repair cannot tell an old copy of the store while no replica answers (open)](ops-repair-takes-an-old-copy-while-no-replica-answers.md)
+- [A backup from before a purge serves the secret again (open)](ops-restore-into-an-empty-store-serves-a-purged-secret.md)
+- [A restore revived approvals that the blob store knew to be void](ops-restore-misses-later-revocations.md)
+- [A restore by a lost cluster's own description undid its purge](ops-restore-with-the-old-description-undoes-a-purge.md)
+- [After a revocation, no cluster could be started from a backup](ops-revocation-makes-a-backup-impossible-to-restore.md)
+- [A running cluster deleted the contents of a restored draft](ops-running-cluster-collects-a-restored-draft.md)
+- [A new second store was not reported complete under load (no longer reproduces)](ops-second-store-is-not-reported-complete-under-load.md)
+- [Two clusters' purges of one file stopped a restore](ops-two-clusters-purges-of-one-file-stop-the-restore.md)
+- [Three routes ignored `?branch=` and answered for the trunk](read-api-ignores-a-branch-parameter-and-answers-for-the-trunk.md)
+- [`blame` ended at a version of over 8 MiB](read-blame-ends-at-a-version-that-was-too-large.md)
+- [`blame` of a repetitive file named a land that kept the lines](read-blame-of-a-long-repetitive-file-names-a-land-that-kept-the-lines.md)
+- [A range with a wrong path or start looked like no change](read-diff-and-log-of-a-range-are-silent-about-a-wrong-path.md)
+- [A search through `link/..` read another file](read-grep-above-a-link-searches-another-file.md)
+- [A search from `:/` matched one glob against two kinds of path](read-grep-from-the-root-misses-globs-in-the-current-folder.md)
+- [A hole in path history outlived the upgrade](read-hole-in-path-history-from-before-the-upgrade-stays.md)
+- [`log A..B` listed commits that A has through a merge](read-log-lists-commits-that-a-release-has-through-a-merge.md)
+- [The log of a folder ended at a rename that added files](read-log-of-a-folder-ends-at-a-rename-that-adds-files.md)
+- [The log of a large folder followed the wrong rename](read-log-of-a-large-folder-follows-the-wrong-rename.md)
+- [A removed person's waiting submit still landed](use-removed-persons-waiting-submit-still-lands.md)
+- [A rename lifted a block, and a restore forgot a rename](use-renaming-an-owner-lifts-their-block.md)
+- [A submit from elsewhere landed what had been amended out](wc-amend-is-silent-about-a-submit-made-elsewhere.md)
+- [A delayed request landed a secret that had been amended out](wc-amended-out-secret-lands-from-a-delayed-request-after-a-change-of-token.md)
+- [A commit that had moved a lost content could not land](wc-commit-that-moved-a-lost-content-cannot-land.md)
+- [Some moves to an ignored name landed as deletions](wc-edited-file-moved-to-an-ignored-name-lands-as-a-deletion.md)
+- [An error called a released mount "/"](wc-error-calls-a-released-mount-the-root.md)
+- [Two files that held only the same header counted as a rename](wc-header-only-file-of-another-name-counts-as-a-rename.md)
+- [After a killed pull, a stopped mount needed the cluster to come back](wc-killed-pull-in-a-mount-needs-the-cluster.md)
+- [Some messages gave a branch's land without the branch's name](wc-messages-call-a-branch-the-trunk.md)
+- [`mount` does not warn about attributes in a folder (open)](wc-mount-does-not-warn-about-attributes-in-a-folder.md)
+- [A killed pull that cannot finish blocks other commands (open)](wc-obstacle-after-a-killed-pull-blocks-commit.md)
+- [The rename of a folder left the trunk's new file behind](wc-own-folder-rename-strands-the-trunks-new-file.md)
+- [A pull in a mount raised no `IN_CLOSE_WRITE` for an executable](wc-pull-in-a-mount-raises-no-close-event-for-an-executable.md)
+- [A pull lost a later write to another user's open file](wc-pull-loses-a-later-write-to-another-users-open-file.md)
+- [A reattach dropped the deletion of a file whose rename was lost](wc-reattach-drops-a-deletion-of-a-file-whose-rename-was-lost.md)
+- [One land that renamed a file and reused its name sent an edit to the new file](wc-rename-and-reuse-in-one-land-sends-an-edit-to-the-new-file.md)
+- [`revert` of a very large new file was suspected of losing it (false alarm)](wc-reverted-large-file-is-lost.md)
+- [A running mount kept a replaced CA file](wc-running-mount-keeps-a-replaced-ca-file.md)
+- [`shelve` left a folder behind that stopped `unshelve`](wc-shelve-leaves-a-folder-that-stops-unshelve.md)
+- [A commit that came back reverted its own later versions](wc-undo-to-a-state-between-two-saves-undoes-a-drafts-review-fixes.md)
+- [A private folder came back open to everyone](wc-unshelve-opens-a-private-folder.md)
+- [An edit went into an exact copy that had taken the name of a renamed file](wc-unshelve-puts-an-edit-into-an-equal-file-of-the-old-name.md)
 - [A release owner's lapsed approval was shown to count](draft-release-approval-lapses-but-is-shown-to-count.md)
 - [After a purge, a fetch exited 0 without its refs](git-fetch-after-a-purge-exits-0-without-its-refs.md)
 - [A new branch stopped every pull of a shallow clone](git-new-release-branch-stops-pulls-of-a-clone-made-after-a-purge.md)
