@@ -16,6 +16,9 @@ use crate::files::{FileEdit, Rename};
 use crate::ignores::Ignores;
 use crate::limits::COMPARED_FILES_MAX;
 
+/// Comparing an ignored file is taken to cost as much as listing this many.
+const LISTED_FILES_PER_READ: usize = 50;
+
 /// The result of a scan, in which to look for moves.
 pub(crate) struct MoveSearch<'a> {
     pub(crate) disk: &'a Disk,
@@ -106,7 +109,7 @@ impl MoveSearch<'_> {
         let folders = HashSet::<_>::from_iter(deleted.iter().map(|edit| edit.path.parent()));
         let is_near =
             |path: &RepoPath| names.contains(&path.name()) || folders.contains(&path.parent());
-        // Only so many files can be compared, so the likeliest come first.
+        // `status` compares only so many files, so the likeliest come first.
         let mut ignored = self.ignored_files();
         ignored.sort_by_cached_key(|(path, stat)| {
             Reverse((is_near(path), may_have_moved(stat), stat.ctime_ns))
@@ -119,7 +122,7 @@ impl MoveSearch<'_> {
         for (path, Stat { size, mode, .. }) in filled {
             // A large file is recognized only if it is unchanged.
             let may_be_edited = size <= BLOB_BYTES_MAX as u64
-                && similar.len() < COMPARED_FILES_MAX
+                && similar.len() < self.ignored_files_max / LISTED_FILES_PER_READ
                 && (is_near(&path) || sizes.range(size / 2..=2 * size).next().is_some());
             if (may_be_edited || sizes.contains(&size))
                 && let Ok(file) = self.disk.identify(&path, mode)
@@ -141,9 +144,14 @@ impl MoveSearch<'_> {
             moves.extend(equal.map(|to| (edit.path.clone(), to.clone())));
             equal.is_none()
         });
-        deleted.extend(similar);
-        deleted.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-        moves.extend((self.find_renames)(&deleted));
+        for lost in deleted.chunks(COMPARED_FILES_MAX) {
+            let mut lost = lost.to_vec();
+            for candidates in similar.chunks(COMPARED_FILES_MAX) {
+                let found = (self.find_renames)(&[&lost, candidates].concat());
+                lost.retain(|edit| found.iter().all(|(from, _)| *from != edit.path));
+                moves.extend(found);
+            }
+        }
         moves
     }
 

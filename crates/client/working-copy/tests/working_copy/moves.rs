@@ -186,3 +186,12 @@ fn unshelve_brings_back_the_ignored_files_that_shelve_had_to_move_aside() {
     assert_eq!(sandbox.texts(), before);
     assert!(!sandbox.path("tool~local").exists());
 }
+
+#[test]
+fn a_commit_notices_an_edited_file_among_many_ignored_ones() {
+    let sandbox = with_ignored_files();
+    (0..300).for_each(|number| sandbox.write(&format!("app/{number}.log"), &numbers(50)));
+    sandbox.write("build/other.c", &numbers(10).replace("14", "edited"));
+    fs::remove_file(sandbox.path("app/main.c")).unwrap();
+    assert!(matches!(sandbox.open().land(Some("Move")), Err(Error::DoubtfulMoves(_))));
+}
