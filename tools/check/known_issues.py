@@ -11,7 +11,7 @@ SIGNS = {
     "log-restart-without-the-blob-store-stops-lands": ("P40", "restarted without the blob store"),
     "log-rename-waits-for-the-blob-store": ("P40", "submits of a rename succeeded without the blob store"),
     "read-cache-cannot-start-without-a-replica": ("P33", "a cache that restarted without the replicas"),
-    "runs-overload-keeps-under-80-percent": ("P39", "80%"),
+    "runs-overload-keeps-under-80-percent": ("P39", "kept 80% of its best rate"),
     "draft-refused-submit-leaves-bytes-for-good": ("P78", "refused large submits"),
 }
 

@@ -18,7 +18,7 @@ class ReviewPusher(GitUser, Author):
         try:
             if not self.clone.exists():
                 self.git("clone", self.url("review"), self.clone)
-            subject, is_script = self.mark(), not self.rig.has_old_programs() and self.chance(0.5)
+            subject, is_script = self.mark(), self.chance(0.5)
             self.env["GIT_AUTHOR_DATE"] = "2026-01-01T00:00:00Z"
             for path in "aa" if is_script else self.rng.sample("abcd", 2):
                 self.git("reset", "--hard", "origin/main")
@@ -27,7 +27,7 @@ class ReviewPusher(GitUser, Author):
             shutil.rmtree(self.home, ignore_errors=True)
 
     def propose_and_amend(self, subject, path):
-        has_id, colleagues_version = self.rig.has_old_programs() or self.chance(0.5), None
+        has_id, colleagues_version = self.chance(0.5), None
         commit = f"I{self.rng.randbytes(20).hex()}"
         for round in range(self.rng.choice([1, 2, 3])):
             if not has_id:  # Each amend is then a change of its own.

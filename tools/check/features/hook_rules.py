@@ -80,7 +80,7 @@ def refuse_the_first_event(run: dict) -> None:
 
 RULES = [
     (
-        "P287",
+        "P287 P378 P379",
         exactly_the_matching_events_arrive,
         {
             "a refused event is dropped": refuse_the_first_event,
@@ -88,18 +88,18 @@ RULES = [
         },
     ),
     (
-        "P287",
+        "P287 P378",
         each_feed_arrives_in_order,
         {"a hook gets the last event first": lambda run: deliveries(run, "flaky").insert(0, deliveries(run, "flaky")[-1])},
     ),
     (
-        "P287",
+        "P287 P378",
         the_order_agrees_with_the_clients,
         {"events come feed by feed": lambda run: deliveries(run).sort(key=lambda delivery: delivery["key"].split()[0])},
     ),
-    ("P287", later_events_wait, {"an event passes a refused one": refuse_the_first_event}),
+    ("P287 P378 P379", later_events_wait, {"an event passes a refused one": refuse_the_first_event}),
     (
-        "P287",
+        "P287 P380",
         deliveries_are_signed_and_right,
         {
             "a signature is wrong": lambda run: deliveries(run)[0].update(is_signed=False),

@@ -78,5 +78,5 @@ RULES = [
         {"both won a race": lambda run: run["races"][0].update(purged=True, land="ok")},
     ),
     ("P280", purged_contents_never_land, {"it landed again": in_secrets(answers_afterwards=["ok"])}),
-    ("P282", no_file_holds_a_secret_once_done, {"a log holds it": in_secrets(holders_when_done=["planted"])}),
+    ("P282 P361", no_file_holds_a_secret_once_done, {"a log holds it": in_secrets(holders_when_done=["planted"])}),
 ]

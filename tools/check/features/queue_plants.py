@@ -76,7 +76,7 @@ def keep_a_deleted_file(run: QueueRun) -> None:
 
 RULES = [
     (
-        "P241 P242 P245",
+        "P241 P242 P245 P317",
         rules.tested_within_its_guard,
         {
             "an input changed after the test": change_an_input,

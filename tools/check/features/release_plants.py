@@ -64,7 +64,7 @@ RULES = [
     ("P4 P258", rules.refused_lands_stay_out, {"a refused land is there": in_requests("land", "ok", None, answer="policy")}),
     ("P258", rules.failures_are_retryable, {"a final failure": in_requests("land", "unavailable", None, retryable=False)}),
     ("P259", rules.numbers_never_change, {"a node has other files": lambda run: first(run.reads, way="files")["tree"].popitem()}),
-    ("P258 P259 P268", rules.heads_never_go_back, {"a head is old": read_the_base_as_the_head}),
+    ("P258 P259 P268 P332 P341", rules.heads_never_go_back, {"a head is old": read_the_base_as_the_head}),
     (
         "P262",
         rules.tags_never_move,

@@ -217,7 +217,7 @@ def send_the_largest_requests(it):
         "a message": (1 << 20, lambda n: it.try_put({it.mark(): ""}, message="m" * n)[0]),
         "a change id": (128, lambda n: it.try_put({it.mark(): ""}, change_id="i" * n)[0]),
         "an element": (255, lambda n: it.try_put({"e" * n: ""})[0]),
-        "a path": (4096, lambda n: it.try_put({path_of(n): ""})[0]),
+        "a path": (4095, lambda n: it.try_put({path_of(n): ""})[0]),
         "a symlink": (4095, lambda n: it.try_put({it.mark(): ("symlink", "t" * n)})[0]),
         "`unchanged`": (1000, lambda n: it.try_put({it.mark(): ""}, unchanged=[f"u{at}" for at in range(n)])[0]),
         "a POLICY file": (256 << 10, lambda n: it.try_put({f"{it.mark()}/POLICY": "#" * n})[0]),

@@ -80,12 +80,12 @@ def empty_replicas_get_their_trees(actor: Actor) -> None:
             node, *peers = actor.rng.sample(rig.replicas, len(rig.replicas))
             with rig.killed(node):
                 rig.wipe(node) if actor.chance(0.6) else shutil.rmtree(Path(node["data_dir"], "derived"))
-                for trees in (Path(peer["data_dir"], "derived") for peer in peers):
+                for peer in peers:
                     if hardship == "peers are damaged":
                         with rig.paused(*peers):
-                            faults.flip(trees, 100)
+                            faults.damage(peer, 100, "derived")
                     elif hardship == "peers lose their trees":
-                        shutil.rmtree(trees, ignore_errors=True)
+                        shutil.rmtree(Path(peer["data_dir"], "derived"), ignore_errors=True)
             note_fault(actor, "lose_the_trees")
             victims = {"peers die": peers, "it dies": [node] * 3}.get(hardship, [])
             (restarts := threading.Thread(target=restart_peers, args=(victims,))).start()

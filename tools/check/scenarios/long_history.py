@@ -232,7 +232,6 @@ def long_history_under_faults(actor: Actor) -> None:
         history.compare_commits(gateway)
     actor.describe(("derive_all = false", "derive_all = true"))
     history.compare_commits(rig.gateways[0])
-    history.note_panics()
 
 
 WITH_A_WORKLOAD = [long_history_under_faults]

@@ -203,7 +203,7 @@ def reattach_on_a_lost_base(it):
     need(rig.settle(), "the cluster did not settle after the loss")
     for work, messages in zip(copies, before):
         it.do("daemon", "stop")
-        code = work.attempt("pull", "--reattach")[0]
+        code, said = work.attempt("pull", "--reattach")
         found = [
             code,
             [commit["message"] for commit in work.attempt("status")[1].get("commits", [])],
@@ -211,7 +211,7 @@ def reattach_on_a_lost_base(it):
         ]
         kind = "mount" if work.method == "mount" else "checkout"
         it.observe(
-            "P157", f"the exit code, commits and edit of a {kind} after `pull --reattach`", found, [0, messages, "uncommitted\n"]
+            "P157", f"the exit code, commits and edit of a {kind} after `pull --reattach`", found, [0, messages, "uncommitted\n"], said
         )
 
 

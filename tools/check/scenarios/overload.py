@@ -92,6 +92,8 @@ def offer_ten_times_the_best_rate(it):
     it.observe(
         "P39", "whether the cluster kept 80% of its best rate under ten times that load", flood["ok"] >= 0.8 * best, True, details
     )
+    # The known issue explains a rate that misses the target, but no collapse.
+    it.observe("P39", "whether the cluster kept a third of its best rate under overload", flood["ok"] >= best / 3, True, details)
 
 
 ALONE = [offer_ten_times_the_best_rate]

@@ -8,6 +8,7 @@ import threading
 import traceback
 
 from harness import each, run
+from node_logs import judge_logs
 from operations import Operations
 from record import now
 from rig import GARAGE_SCRIPT, Rig
@@ -18,6 +19,7 @@ from scenarios import (
     copies,
     defaults,
     feed_load,
+    fine_print,
     gateways,
     git,
     large_submits,
@@ -82,6 +84,7 @@ MODULES = (
     release_steps,
     snapshots,
     feed_load,
+    fine_print,
     long_history,
     peers,
     lying_peer,
@@ -141,6 +144,7 @@ class Stage:
                     run(GARAGE_SCRIPT, "down", rig.garage)
                 for machine in tmp.glob("machine-*"):
                     rig.cluster.cli("daemon", "stop", "--cache-dir", machine, code=None)
+                judge_logs(self.record, tmp)
                 for log in tmp.glob("cluster/*/node.log"):
                     shutil.copy(log, self.tmp / f"{name}-{log.parent.name}.log")
                 run("rm", "-rf", "--one-file-system", tmp, code=None)

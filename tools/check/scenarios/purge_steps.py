@@ -17,6 +17,9 @@ class Leak:
     def __init__(self, actor: Actor) -> None:
         self.actor, self.data, name = actor, actor.rng.randbytes(3000), actor.mark()
         self.sample = self.data[20:44]
+        # A purge waits for every described node, also for one that has never run.
+        if idle := [node for node in actor.rig.search_nodes if node["name"] not in actor.rig.processes]:
+            actor.rig.start(*idle)
         self.seq, self.path = actor.put({name: self.data}), f"{actor.folder}/{name}"
         for node in actor.rig.nodes:
             actor.must(f"/v1/file/{self.seq}/{self.path}", node=node)
@@ -128,18 +131,17 @@ def no_reader_shows_a_purged_text(actor: Actor) -> None:
     seq = actor.put({"key": f"first\n{secret}\n"})
     actor.do("tag", "create", "leaky")
     after = actor.put({"key": "first\nlast\n"})
-    routes = [f"/v1/diff/{before}/{seq}/{path}", f"/v1/diff/{seq}/{after}/{path}", f"/v1/diff/{before}/{version}/{path}"]
+    routes = [f"/v1/diff/{before}/{seq}/", f"/v1/diff/{seq}/{after}/", f"/v1/diff/{before}/{version}/"]
     commands: list[list] = [["show", "-p", seq], ["show", "-p", after], ["blame", path, "--at", seq]]
     for revision in seq, version, "leaky":
         routes += [f"/v1/file/{revision}/{path}", f"/v1/grep/{revision}?pattern={secret[:9]}"]
         commands += [["cat", path, "--at", revision], ["grep", secret[:9], "--at", revision]]
 
-    def whole_answer(route: str, node: dict) -> object:
-        """A page whose time is up may be empty, so a search is repeated until it fits one page."""
-        deadline = now() + 60
-        while (answer := actor.call(route, node=node)) and "/grep/" in route and answer[1].get("next"):
-            need(now() < deadline, f"{route} never fitted one page")
-        return answer
+    def whole_answer(route: str, node: dict) -> list:
+        pages = [actor.call(route, node=node)[1]]
+        while isinstance(pages[-1], dict) and (cursor := pages[-1].get("next")):
+            pages.append(actor.call(f"{route}{'&' if '?' in route else '?'}after={cursor}", node=node)[1])
+        return pages
 
     def readers() -> list[str]:
         answers = {f"{node['name']} {route}": whole_answer(route, node) for node in rig.nodes for route in routes}

@@ -188,7 +188,7 @@ def releases_under_faults(actor: Actor) -> None:
         rig.wipe(rig.gateways[0])
     refs, other_refs = map(load.git_refs, rig.gateways)
     load.observe("P268", "the branches and tags of an emptied gateway", sorted(refs), sorted(state["branches"] | state["tags"]))
-    load.observe("P81 P268", "the refs whose ids differ between gateways", sorted(refs.items() ^ other_refs.items()), [])
+    load.observe("P81 P268 P340", "the refs whose ids differ between gateways", sorted(refs.items() ^ other_refs.items()), [])
 
     load.do("backup", rig.tmp / "backup")
     codes = [load.attempt("verify", *flags)[0] for flags in ([], ["--backup", rig.tmp / "backup"])]

@@ -1,4 +1,4 @@
-"""Scenarios with version 0.1.0: going back to it during an upgrade, and the data and working copies of the other version."""
+"""Scenarios with the previous release: going back to it during an upgrade, and the data and working copies of the other version."""
 
 import signal
 

@@ -218,12 +218,6 @@ class Workload(Actor):
 
     def note_run(self, feature: str, **parts: object) -> None:
         self.note("feature", feature=feature, requests=self.requests, reads=self.reads, texts=self.texts, t0=now(), **parts)
-        self.note_panics()
-
-    def note_panics(self) -> None:
-        for node in self.rig.nodes + self.rig.search_nodes:
-            log = node["log"].read_text(errors="replace")
-            self.observe("P37", "what a node's log says of a panic", log.partition("panicked")[2][:300], "", node["name"])
 
 
 def texts_in(folder: Path) -> Texts:
