@@ -7,10 +7,10 @@ PAGE = Path(__file__).resolve().parents[2] / "docs/known-issues.md"
 
 # For each open bug, the promises that it breaks, and words that only its violations have.
 SIGNS = {
-    "log-crash-beside-a-dead-replica-stops-lands": ("P35", "had restarted beside a dead replica"),
-    "log-restart-without-the-blob-store-stops-lands": ("P40", "restarted without the blob store"),
+    "log-crash-beside-a-dead-replica-stops-lands": ("P35 P236", "had restarted beside a dead replica"),
+    "log-restart-without-the-blob-store-stops-lands": ("P40 P236", "restarted without the blob store"),
     "log-rename-waits-for-the-blob-store": ("P40", "submits of a rename succeeded without the blob store"),
-    "read-cache-cannot-start-without-a-replica": ("P33", "a cache that restarted without the replicas"),
+    "read-cache-cannot-start-without-a-replica": ("P33 P236", "a cache that restarted without the replicas"),
     "runs-overload-keeps-under-80-percent": ("P39", "kept 80% of its best rate"),
     "draft-refused-submit-leaves-bytes-for-good": ("P78", "refused large submits"),
 }

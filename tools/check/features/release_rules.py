@@ -39,8 +39,10 @@ class ReleaseRun(Run):
     def policies_during(self, requests: list[dict]) -> Iterator[Policies]:
         """The trunk's policies at each moment at which one of these requests can have taken effect."""
         began = min(request["t0"] for request in requests)
-        # A waiting submit can take effect after its answer, until a cancel finds the draft landed.
-        ended = max((request["t1"] for request in requests if request["answer"] in ("ok", "landed")), default=inf)
+        # A waiting submit can take effect after its answer 202, but not after the verdict on its cancel.
+        verdicts = [request for request in requests if request["answer"] not in UNDECIDED and request.get("status") != 202]
+        proofs = [request["t1"] for request in verdicts if request["answer"] in ("ok", "landed")]
+        ended = min(proofs, default=max((request["t1"] for request in verdicts), default=inf))
         low = max((head["seq"] for head in self.event["heads"] if head["t1"] < began), default=1)
         high = min((head["seq"] for head in self.event["heads"] if head["t0"] > ended), default=len(self.trunk))
         return map(self.policies_at, range(low, high + 1))

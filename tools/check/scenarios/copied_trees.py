@@ -60,7 +60,7 @@ def question(actor: Actor, node: dict, answers: dict[Question, object], hardship
         left = [asked for asked in left if got[asked] in UNDECIDED]
         wrong += [f"{asked}: {value!s:.80}" for asked, value in got.items() if asked not in left and value != answers[asked]]
         time.sleep(0.05)
-    actor.observe("P29 P222", "the wrong answers of a replica that began with no trees", wrong[:3], [], hardship)
+    actor.observe("P29 P222 P223 P407", "the wrong answers of a replica that began with no trees", wrong[:3], [], hardship)
     actor.observe("P29 P44", "the questions that a replica with new trees left open for 120 s", left[:3], [], hardship)
 
 

@@ -211,7 +211,11 @@ def reattach_on_a_lost_base(it):
         ]
         kind = "mount" if work.method == "mount" else "checkout"
         it.observe(
-            "P157", f"the exit code, commits and edit of a {kind} after `pull --reattach`", found, [0, messages, "uncommitted\n"], said
+            "P157",
+            f"the exit code, commits and edit of a {kind} after `pull --reattach`",
+            found,
+            [0, messages, "uncommitted\n"],
+            said.get("paths"),
         )
 
 
@@ -248,7 +252,7 @@ def restart_without_the_store(it):
             pauses.close()
             time.sleep(10)
             it.observe(
-                "P40",
+                "P40 P236",
                 "whether lands went on within 10 s after the replicas had restarted without the blob store",
                 acknowledged[-1][2] > t0,
             )
@@ -314,7 +318,7 @@ def restart_a_cache_without_the_replicas(it):
         note_fault(it, "restart_cache_without_replicas")
     time.sleep(10)
     it.observe(
-        "P33",
+        "P33 P236",
         "the answer of a cache that restarted without the replicas, for a file that it holds",
         it.ask(path, node=cache)[0]["answer"],
         "ok",

@@ -22,7 +22,11 @@ def clean_restart_beside_a_dead_one(it):
                 while not (went_on := len(acknowledged) >= count + 20) and now() < deadline:
                     time.sleep(0.1)
                 it.observe(
-                    "P35 P390", "whether lands went on within 10 s after a clean restart beside a dead replica", went_on, True, role
+                    "P35 P390",
+                    "whether lands went on within 10 s after a clean restart beside a dead replica",
+                    went_on,
+                    True,
+                    role,
                 )
         more_lands(acknowledged)
     read_ledger(it, "P35", acknowledged)
