@@ -12,6 +12,7 @@ mod regions;
 mod reviews;
 mod rollback;
 mod seeds;
+mod stalls;
 mod unfit_leaders;
 
 use trunkline_simulation::{Options, Violation, World};

@@ -225,44 +225,38 @@ fn a_large_land_gets_through_while_other_policies_keep_changing() {
     let cluster = Cluster::start();
     let (admin, bot) = (Person::admin(&cluster), Person::named(&cluster, "bot"));
     cluster.land("Start", &[("lib/POLICY", "owners = ['olga']\ndirect = ['bot']")]);
-    let wait_for_all_replicas = |seq: u64| {
-        for node in cluster.names("replica") {
-            wait_until("the replica has the policy", || {
-                cluster.get(&node, &format!("/v1/head?min={seq}")).status == 200
-            });
-        }
+    let land_at = |node: &str, who: &Person, id: &str, files: &[(&str, &str)]| {
+        let land = json!({"change_id": id, "base": who.head(), "changes": super::changes(files)});
+        cluster.write(id, land.to_string());
+        let body = format!("@{}", cluster.path(id).display());
+        wait_until("the land is accepted", || {
+            let arguments = ["--oauth2-bearer", &who.token, "--json", &body];
+            let status = cluster.curl(node, "/v1/land", &arguments).status;
+            assert!([0, 200, 429, 503].contains(&status), "{id} got {status}");
+            status == 200
+        });
     };
-    wait_for_all_replicas(1);
+    wait_until("it has the policy", || cluster.get("replica-1", "/v1/head?min=1").status == 200);
     let paths = Vec::from_iter((0..40_000).map(|n| format!("lib/{}/file-{n}", n % 200)));
     let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), "the same")));
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         for team in 0..4 {
-            let (admin, is_over) = (&admin, &is_over);
+            let (admin, is_over, land_at) = (&admin, &is_over, &land_at);
             scope.spawn(move || {
                 for round in (0..1000).take_while(|_| !is_over.load(Relaxed)) {
                     let (path, text) =
                         (format!("team-{team}/POLICY"), format!("approvals = {round}"));
-                    let landed =
-                        admin.land(&format!("edit {team} {round}"), &[(&path, &text)]).ok();
-                    // The next edit would rightly be judged again at a replica that lacked this one.
-                    wait_for_all_replicas(landed["seq"].as_u64().unwrap());
+                    land_at("replica-2", admin, &format!("edit-{team}-{round}"), &[(&path, &text)]);
                 }
             });
         }
         wait_until("the policies are changing", || admin.head() > 8);
-        let landed = bot.land("sweep", &files);
+        // This replica judges nothing else, so its counter tells only of the large land.
+        land_at("replica-1", &bot, "sweep", &files);
         is_over.store(true, Relaxed);
-        landed.ok();
     });
-    for node in cluster.names("replica") {
-        let metrics = String::from_utf8(cluster.get(&node, "/metrics").body).unwrap();
-        assert_eq!(
-            trunkline_client::metric_value(&metrics, "trunkline_lands_judged_again_total")
-                .unwrap_or(0.0),
-            0.0
-        );
-    }
+    assert_eq!(cluster.metric("replica-1", "trunkline_lands_judged_again_total"), 0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use super::version::Version;
-use crate::harness::wait_until;
+use crate::harness::{Cluster, wait_until};
 use crate::operations::wait_for_voters;
 
 #[test]
@@ -30,15 +30,7 @@ fn it_is_upgraded_with_equal_states_and_then_refuses_the_tokens_from_before_the_
     drop(survivors);
     old.shell(&cluster, "trunkline down --dir cluster");
     new.start_node(&cluster, "replica-3");
-    wait_for_voters(&cluster, &["replica-1", "replica-2", "replica-3"]);
-    let metric = |name| {
-        let metrics = String::from_utf8(cluster.get("replica-3", "/metrics").body).unwrap();
-        trunkline_client::metric_value(&metrics, name).unwrap_or(0.0)
-    };
-    // The replicas compare their digests at checkpoints, and the one that differs would be rebuilt.
-    wait_until("it has audited its state", || metric("trunkline_replica_audits_total") > 0.0);
-    assert_eq!(metric("trunkline_replica_rebuilds_total"), 0.0);
-    assert_eq!(metric("trunkline_snapshots_installed_total"), 0.0);
+    expect_equal_states(&cluster, 0.0);
 
     assert_eq!(cluster.land("After the upgrade", &[]), 2);
     let read_with = |token: &str| cluster.run(&format!("cat a --token {token}"));
@@ -46,4 +38,34 @@ fn it_is_upgraded_with_equal_states_and_then_refuses_the_tokens_from_before_the_
     assert_eq!(read_with(&after).ok(), "kept");
     cluster.run("token revoke after").ok();
     wait_until("the revocation covers its serial", || read_with(&after).code() == 1);
+}
+
+#[test]
+fn a_new_replica_agrees_with_the_old_replicas_that_have_accepted_a_loss() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let mut cluster = old.start_cluster("--caches 1 --git-gateways 0");
+    cluster.stop_the_survivor_at(cluster.land("Kept", &[("a", "kept")]));
+    ["replica-3", "replica-2"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    let _survivors = ["replica-1", "replica-2"].map(|name| old.start_alone(&cluster, name));
+    let accept = "trunkline cluster accept-data-loss --dir cluster --yes --url";
+    old.shell(&cluster, &format!("{accept} {}", cluster.node("replica-1").url));
+    let token = cluster.manifest().token;
+    cluster.set_variable("TRUNKLINE_TOKEN", token);
+    wait_until("it serves", || cluster.run("head").code() == 0);
+    new.start_node(&cluster, "replica-3");
+    // It joins the new trunk from a snapshot of the survivor.
+    expect_equal_states(&cluster, 1.0);
+    assert_eq!(cluster.land("Beside the old replicas", &[]), 2);
+}
+
+fn expect_equal_states(cluster: &Cluster, snapshot_count_max: f64) {
+    wait_for_voters(cluster, &["replica-1", "replica-2", "replica-3"]);
+    let metric = |name| {
+        let metrics = String::from_utf8(cluster.get("replica-3", "/metrics").body).unwrap();
+        trunkline_client::metric_value(&metrics, name).unwrap_or(0.0)
+    };
+    // The replicas compare their digests at checkpoints, and the one that differs would be rebuilt.
+    wait_until("it has audited its state", || metric("trunkline_replica_audits_total") > 0.0);
+    assert_eq!(metric("trunkline_replica_rebuilds_total"), 0.0);
+    assert!(metric("trunkline_snapshots_installed_total") <= snapshot_count_max);
 }

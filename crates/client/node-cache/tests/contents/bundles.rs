@@ -66,6 +66,22 @@ async fn popular_files_outlast_a_scan_and_make_way_when_popularity_shifts() {
 }
 
 #[tokio::test]
+async fn a_cache_that_churns_writes_little_more_than_it_fetches() {
+    let machine = Machine::start(TempDir::new().unwrap(), 4 << 20);
+    // A bundle only grows, and its name is not used again, so the last sizes add up to the writes.
+    let (mut sizes, mut fetched) = (std::collections::BTreeMap::new(), 0);
+    for start in (1000..3000).step_by(10) {
+        fetched += machine.read(0..50).await + machine.read(start..start + 10).await;
+        for path in bundles(&machine.folder) {
+            sizes.extend(path.metadata().map(|file| (path, file.len() as usize)));
+        }
+    }
+    let written: usize = sizes.values().sum();
+    assert_eq!(fetched, 2050, "the files in use were fetched only once");
+    assert!(written <= fetched * SIZE * 11 / 10, "{written} bytes were written");
+}
+
+#[tokio::test]
 async fn small_fetches_share_a_bundle() {
     let machine = Machine::start(TempDir::new().unwrap(), 1 << 30);
     for seed in 0..50 {
