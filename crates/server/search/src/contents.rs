@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read};
+use std::time::Instant;
 use std::vec;
 
 use bytes::{Buf, Bytes};
@@ -105,7 +106,19 @@ pub(crate) struct CacheSupply<'a> {
     pub(crate) upstream: &'a Upstream,
     /// The size of all files that the work may fetch, which decides its priority at the caches.
     pub(crate) total_bytes: u64,
+    /// From then on, the work no longer gives way to jobs, however large it is.
+    pub(crate) urgent_from: Option<Instant>,
     pub(crate) check_wanted: &'a (dyn Fn() -> Result<()> + Sync),
+}
+
+impl CacheSupply<'_> {
+    fn requester(&self) -> ObjectRequester {
+        let is_late = self.urgent_from.is_some_and(|from| from <= Instant::now());
+        match is_late || self.total_bytes <= URGENT_BYTES_MAX {
+            true => ObjectRequester::Client,
+            false => ObjectRequester::Prewarm,
+        }
+    }
 }
 
 impl ObjectSupply for CacheSupply<'_> {
@@ -114,11 +127,8 @@ impl ObjectSupply for CacheSupply<'_> {
         let mut found =
             HashMap::from_iter(ids.iter().filter_map(|id| Some((*id, fetched.get(id)?))));
         ids.retain(|id| !found.contains_key(id));
-        let requester = match self.total_bytes {
-            ..=URGENT_BYTES_MAX => ObjectRequester::Client,
-            _ => ObjectRequester::Prewarm,
-        };
-        let mut batches = client.objects(ids, requester).map_err(Error::of_landed_object);
+        let requester = self.requester();
+        let mut batches = client.objects(ids.clone(), requester).map_err(Error::of_landed_object);
         while let Some(batch) = self.upstream.wait_for(batches.try_next())? {
             self.check_wanted()?;
             metrics::counter!("trunkline_search_fetched_objects_total")
@@ -128,6 +138,12 @@ impl ObjectSupply for CacheSupply<'_> {
                 let packed = Bytes::copy_from_slice(&object.packed);
                 fetched.insert(object.id, packed.clone());
                 found.insert(object.id, packed);
+            }
+            if requester != self.requester() {
+                ids.retain(|id| !found.contains_key(id));
+                drop(batches);
+                found.extend(self.fetch(ids)?);
+                break;
             }
         }
         Ok(found)

@@ -14,7 +14,7 @@ use trunkline_protocol::Result;
 use crate::NodeState;
 use crate::contents::{CacheSupply, FileSource};
 use crate::differences::lost_lands;
-use crate::index::{NewVersion, Run, Segment, Snapshot};
+use crate::index::{NewVersion, Run, Segment, Snapshot, builder_count};
 use crate::limits::FAILURE_PAUSE_FACTOR;
 
 pub(crate) async fn keep_index_current(node: &Arc<NodeState>) {
@@ -55,12 +55,15 @@ impl NodeState {
         let mut writer = self.index.writer()?;
         writer.rewrite_segments(Segment::is_damaged, &|versions| self.build_segment(versions))?;
         let since = writer.index().newest_snapshot();
-        if head > since.seq {
-            writer.append(self.build_run(since, head)?)?;
-        } else if head < since.seq
-            && self.upstream.wait_for(self.upstream.client.quorum_head())? < since.seq
+        let unfinished = writer.index().unfinished_through();
+        let newest = unfinished.as_ref().map_or(since, |(through, _)| *through);
+        if head > since.seq && head >= newest.seq {
+            let (run, is_complete) = self.build_run(since, head, unfinished)?;
+            writer.append(run, is_complete)?;
+        } else if head < newest.seq
+            && self.upstream.wait_for(self.upstream.client.quorum_head())? < newest.seq
         {
-            self.index.discard_if_holding(since);
+            self.index.discard_if_holding(newest);
             return Err(lost_lands());
         }
         gauge!("trunkline_search_text_bytes").set(writer.index().text_bytes() as f64);
@@ -68,12 +71,24 @@ impl NodeState {
         writer.merge_newest_runs(&|versions| self.build_segment(versions))
     }
 
-    /// Indexes the files that differ between a snapshot and a later trunk number.
-    fn build_run(&self, since: Snapshot, seq: Seq) -> Result<Run> {
+    /// Indexes the files that differ between a snapshot and a later trunk number, as far as one
+    /// segment for each builder goes. Tells whether that has completed the run.
+    fn build_run(
+        &self,
+        since: Snapshot,
+        head: Seq,
+        unfinished: Option<(Snapshot, RepoPath)>,
+    ) -> Result<(Run, bool)> {
+        let (begun, done_through) = unfinished.unzip();
+        let seq = begun.map_or(head, |begun| begun.seq);
         let page_after =
             |after| self.fetch_differences(seq.into(), since, Selection::everything(), after);
-        let first = page_after(RepoPath::root())?;
+        let first = page_after(done_through.unwrap_or_default())?;
         let (through, mut after) = (Snapshot { seq, land: first.at_id }, first.next);
+        if let Some(lost) = begun.filter(|begun| *begun != through) {
+            self.index.discard_if_holding(lost);
+            return Err(lost_lands());
+        }
         let later = std::iter::from_fn(|| {
             Some(page_after(after.take()?).and_then(|page| {
                 after = page.next;
@@ -87,9 +102,10 @@ impl NodeState {
             is_purged: false,
         };
         [Ok(first.items)].into_iter().chain(later).process_results(|pages| {
-            Run::build(through, pages.flatten().map(version), &|versions| {
-                self.build_segment(versions)
-            })
+            let mut versions = pages.flatten().map(version).peekable();
+            let build = |versions: Vec<NewVersion<'_>>| self.build_segment(versions);
+            let run = Run::build_part(through, &mut versions, builder_count(), &build)?;
+            Ok((run, versions.peek().is_none()))
         })?
     }
 
@@ -101,8 +117,12 @@ impl NodeState {
         }
         let sources = versions.iter().filter_map(|version| version.source.as_ref());
         let total_bytes = sources.map(|source| source.file.size).sum();
-        let supply =
-            CacheSupply { upstream: &self.upstream, total_bytes, check_wanted: &|| Ok(()) };
+        let supply = CacheSupply {
+            upstream: &self.upstream,
+            total_bytes,
+            urgent_from: None,
+            check_wanted: &|| Ok(()),
+        };
         Segment::build(self.index.path(), versions, &supply)
     }
 }

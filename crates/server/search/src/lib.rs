@@ -86,7 +86,7 @@ impl SearchNode {
             client.trunk() == trunk,
             "`token_file` and `public_key_file` are of different trunks; take both from one cluster"
         );
-        let index = IndexFolder::new(&config.data_dir)
+        let index = IndexFolder::new(&config.data_dir, trunk)
             .with_context(|| format!("cannot use `data_dir` {}", config.data_dir.display()))?;
         let first_use = CancellationToken::new();
         if config.warm || index.has_been_used() {

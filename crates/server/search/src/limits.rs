@@ -16,6 +16,9 @@ pub(crate) const PAGE_TIME: Duration = Duration::from_secs(1);
 /// A page that is still at one file or fetch after this time fails. A long line is matched up to three
 /// times, and the request may take 60 s.
 pub(crate) const PAGE_TIME_MAX: Duration = Duration::from_secs(20);
+/// A page gives way to jobs at the caches for this long, and then fetches the rest of its batch as a job
+/// would. So a search takes little from a busy cache, and still ends.
+pub(crate) const PAGE_PATIENCE: Duration = Duration::from_secs(2);
 /// A page takes no further line once it has this many bytes.
 pub(crate) const PAGE_BYTES: usize = 4 << 20;
 /// One content may be at any number of paths, so a page names no more purged files than this.

@@ -17,7 +17,7 @@ use crate::NodeState;
 use crate::contents::{BatchReader, CacheSupply, FileSource, error_in_file, next_batch};
 use crate::index::PathRange;
 use crate::limits::{
-    PAGE_BYTES, PAGE_PURGED_FILES_MAX, PAGE_TIME, PAGE_TIME_MAX, SEARCH_THREADS_MAX,
+    PAGE_BYTES, PAGE_PATIENCE, PAGE_PURGED_FILES_MAX, PAGE_TIME, PAGE_TIME_MAX, SEARCH_THREADS_MAX,
     UNCHARGED_LINE_BYTES,
 };
 use crate::workers::{CORES, map_in_parallel};
@@ -67,7 +67,13 @@ pub(crate) fn search(
         if began.elapsed() > PAGE_TIME_MAX { Err(too_slow()) } else { Ok(()) }
     };
     let total_bytes = changes.iter().filter_map(|change| Some(change.file?.size)).sum();
-    let supply = CacheSupply { upstream: &node.upstream, total_bytes, check_wanted: &check_wanted };
+    let urgent_from = Some(began + PAGE_PATIENCE);
+    let supply = CacheSupply {
+        upstream: &node.upstream,
+        total_bytes,
+        urgent_from,
+        check_wanted: &check_wanted,
+    };
     let mut page = PageBuilder::new(request, began);
     let is_unchanged = |path: &&RepoPath| changes.binary_search_by(|it| it.path.cmp(path)).is_err();
     let changed = changes.iter().filter(|it| tombstones.covers_file(it.file)).map(|it| &it.path);

@@ -1,13 +1,14 @@
 //! The paths at which a search starts: where they lead, and how the files beneath them are named.
 
 use std::cell::OnceCell;
+use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use futures::TryStreamExt;
 use trunkline_grep::TypedPathFilter;
-use trunkline_model::{Mode, Name, PathEntry, RepoPath, View, resolve};
+use trunkline_model::{Mode, Name, PathEntry, RepoPath, Selection, Seq, View, resolve};
 use trunkline_protocol::Error;
 
 use super::SearchedFiles;
@@ -165,14 +166,15 @@ impl<'a> LinkFollower<'a> {
     /// What is at a path whose folders are no links.
     fn entry(&self, path: &RepoPath) -> Result<Entry> {
         let SearchedFiles { context, client, at, working_copy } = self.files;
+        let (selection, mut deleted) = (Selection::from(vec![path.clone()]), HashSet::new());
         if let Some(current) = working_copy {
             let on_disk = current.on_disk(path);
             if on_disk.symlink_metadata().is_ok() {
                 return Ok(on_disk.read_link().map_or(Entry::Other, Entry::Link));
             }
             // Unless it has been deleted, the path may be one that this checkout does not hold.
-            if current.open_to_read()?.paths_unlike_base(&vec![path.clone()].into())?.contains(path)
-            {
+            deleted.extend(current.open_to_read()?.paths_unlike_base(&selection)?);
+            if deleted.contains(path) {
                 return Ok(Entry::Missing);
             }
         }
@@ -185,6 +187,11 @@ impl<'a> LinkFollower<'a> {
                 Some(PathEntry::File(file)) if file.mode == Mode::Symlink => {
                     let target = client.read_file(file).try_collect::<Vec<_>>().await?.concat();
                     Entry::Link(OsString::from_vec(target).into())
+                }
+                Some(_) if !deleted.is_empty() => {
+                    let files = client.manifest(*at, Seq::ZERO, &selection).await?.items;
+                    let is_gone = files.iter().all(|file| deleted.contains(&file.path));
+                    if is_gone { Entry::Missing } else { Entry::Other }
                 }
                 Some(_) => Entry::Other,
                 None => Entry::Missing,

@@ -1,7 +1,11 @@
 //! The HTTP call, the page, the errors, and adding and removing search nodes.
 
+use futures::StreamExt;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use trunkline_client::{Client, Config};
+use trunkline_model::ObjectKind;
+use trunkline_protocol::ObjectRequester;
 
 use super::wait_until_indexed;
 use crate::harness::Cluster;
@@ -189,4 +193,40 @@ fn a_long_line_is_charged_to_the_caller_and_a_long_file_is_not() {
     assert_eq!(search("line").1["error"], "too_large");
     // An administrator's request may take its whole share instead.
     assert_eq!(cluster.run("grep -l word").ok(), "line\nrows\n");
+}
+
+#[test]
+fn a_folder_is_missing_once_the_working_copy_has_deleted_all_of_it() {
+    let cluster = Cluster::small();
+    cluster.land("Add", &[("app/src/a", "hit"), ("lib/held/b", "hit"), ("lib/other/c", "hit")]);
+    cluster.shell("trunkline checkout work app lib/held; rm -r work/app work/lib").ok();
+    let grep = |folder| cluster.shell(&format!("cd work; trunkline grep -l hit {folder}"));
+    for command in ["status", "commit -m Delete"] {
+        cluster.shell(&format!("cd work; trunkline {command}")).ok();
+        assert_eq!(["app", "app/src", "lib/held"].map(|folder| grep(folder).code()), [2; 3]);
+        assert_eq!(grep("lib").ok(), "lib/other/c\n");
+    }
+}
+
+#[test]
+fn a_large_search_without_an_index_ends_while_the_cache_holds_back_fetches_of_low_priority() {
+    let cluster = Cluster::small();
+    let land = "trunkline checkout work; cd work; mkdir text
+        head -c 36M /dev/urandom | base64 | split -b 200k - text/; trunkline land -m Add";
+    cluster.shell(land).ok();
+    // No index can be built while a file is in the place of its folder.
+    cluster.write("cluster/search-1/data/search-index", "");
+    let files = cluster.path("work/text").read_dir().unwrap().flatten();
+    let ids =
+        Vec::from_iter(files.map(|it| ObjectKind::Blob.id_of(&std::fs::read(it.path()).unwrap())));
+    let (token, runtime) =
+        (cluster.read("cluster/search-1/token"), tokio::runtime::Runtime::new().unwrap());
+    // These unread responses take all turns that the search node has at low priority.
+    let _unread = [(); 4].map(|()| {
+        let client = Client::new(Config::new(&cluster.node("cache-1").url, token.trim())).unwrap();
+        let mut batches = client.objects(ids.clone(), ObjectRequester::Prewarm);
+        runtime.block_on(batches.next()).unwrap().unwrap();
+        batches
+    });
+    assert_eq!(cluster.run("grep -l A").ok().lines().count(), ids.len());
 }

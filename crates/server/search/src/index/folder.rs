@@ -12,6 +12,7 @@ use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use trunkline_auth::make_private_folder;
+use trunkline_model::TrunkId;
 use trunkline_protocol::Result;
 
 use super::checked_file::{read_checked, write_checked};
@@ -28,9 +29,15 @@ struct Catalog {
     runs: Vec<(Snapshot, Vec<u64>)>,
     #[n(1)]
     snapshots: Vec<Snapshot>,
+    /// Release 0.2.0 did not record it.
+    #[n(2)]
+    trunk: Option<TrunkId>,
+    #[n(3)]
+    unfinished: Option<(Snapshot, Vec<u64>)>,
 }
 
 pub(crate) struct IndexFolder {
+    trunk: TrunkId,
     data_dir: PathBuf,
     path: PathBuf,
     current: RwLock<Arc<Index>>,
@@ -38,10 +45,16 @@ pub(crate) struct IndexFolder {
 }
 
 impl IndexFolder {
-    pub(crate) fn new(data_dir: &Path) -> io::Result<Self> {
+    pub(crate) fn new(data_dir: &Path, trunk: TrunkId) -> io::Result<Self> {
         make_private_folder(data_dir)?;
         let (data_dir, path) = (data_dir.to_owned(), data_dir.join("search-index"));
-        Ok(IndexFolder { data_dir, path, current: RwLock::default(), writing: Mutex::default() })
+        Ok(IndexFolder {
+            trunk,
+            data_dir,
+            path,
+            current: RwLock::default(),
+            writing: Mutex::default(),
+        })
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -58,7 +71,9 @@ impl IndexFolder {
 
     /// Reads the runs from the disk, as far as they are intact.
     pub(crate) fn load(&self) {
-        let Ok(Catalog { runs, mut snapshots }) = read_checked(&self.path.join(CATALOG)) else {
+        let Ok(Catalog { runs, mut snapshots, trunk, unfinished }) =
+            read_checked(&self.path.join(CATALOG))
+        else {
             return;
         };
         let open = |(through, names): (Snapshot, Vec<u64>)| {
@@ -69,17 +84,29 @@ impl IndexFolder {
             });
             Some(Run { through, segments: segments.ok()? })
         };
+        let (is_own, listed_count) = (trunk == Some(self.trunk), runs.len());
         let runs = Vec::from_iter(runs.into_iter().map_while(open));
-        let Some(newest) = runs.last().map(|run| run.through) else { return };
-        snapshots.retain(|snapshot| snapshot.seq < newest.seq);
-        snapshots.push(newest);
-        *self.current.write() = Arc::new(Index { runs, snapshots });
+        let newest = runs.last().map(|run| run.through);
+        snapshots.retain(|snapshot| newest.is_some_and(|newest| snapshot.seq < newest.seq));
+        snapshots.extend(newest);
+        let unfinished = unfinished.filter(|_| is_own && runs.len() == listed_count).and_then(open);
+        let index = Index { runs, snapshots, unfinished };
+        // The ids of the lands vouch for all files, but a restored trunk may lack the other's purges.
+        if !is_own && index.segments().any(Segment::lacks_purged) {
+            tracing::warn!(
+                "the index lacks files that another trunk may have purged; starting afresh"
+            );
+            return;
+        }
+        *self.current.write() = Arc::new(index);
     }
 
     /// Starts afresh if the index holds this snapshot, whose land the trunk has lost.
     pub(crate) fn discard_if_holding(&self, lost: Snapshot) {
         let mut current = self.current.write();
-        if current.snapshots.contains(&lost) {
+        if current.snapshots.contains(&lost)
+            || current.unfinished.iter().any(|run| run.through == lost)
+        {
             tracing::warn!(seq = %lost.seq, "the trunk has lost an indexed land; starting afresh");
             *current = Arc::default();
         }
@@ -110,15 +137,24 @@ impl IndexWriter<'_> {
         &self.index
     }
 
-    pub(crate) fn append(&mut self, run: Run) -> Result<()> {
+    /// Adds the next segments of a run.
+    pub(crate) fn append(&mut self, mut run: Run, is_complete: bool) -> Result<()> {
         let mut next = Index::clone(&self.index);
-        next.append(run);
+        if let Some(begun) = next.unfinished.take() {
+            assert_eq!(begun.through, run.through);
+            run.segments.splice(..0, begun.segments);
+        }
+        if is_complete {
+            next.append(run)
+        } else {
+            next.unfinished = Some(run)
+        }
         self.publish(next)
     }
 
     /// Keeps each run more than twice as large as all later ones together, so that there are few runs.
     pub(crate) fn merge_newest_runs(&mut self, build_segment: BuildSegment<'_>) -> Result<()> {
-        let Index { runs, snapshots } = &*self.index;
+        let Index { runs, snapshots, unfinished } = &*self.index;
         let is_outgrown = |first: &usize| {
             runs[*first].weight() <= 2 * runs[first + 1..].iter().map(Run::weight).sum::<u64>()
         };
@@ -127,7 +163,7 @@ impl IndexWriter<'_> {
         };
         let merged = Run::merge(&runs[first..], snapshots, build_segment)?;
         let runs = runs[..first].iter().cloned().chain([merged]).collect();
-        self.publish(Index { runs, snapshots: snapshots.clone() })
+        self.publish(Index { runs, snapshots: snapshots.clone(), unfinished: unfinished.clone() })
     }
 
     /// Builds the chosen segments again, from their own versions.
@@ -137,7 +173,8 @@ impl IndexWriter<'_> {
         build_segment: BuildSegment<'_>,
     ) -> Result<()> {
         let (mut next, mut has_changed) = (Index::clone(&self.index), false);
-        for segment in next.runs.iter_mut().flat_map(|run| &mut run.segments) {
+        let runs = next.runs.iter_mut().chain(&mut next.unfinished);
+        for segment in runs.flat_map(|run| &mut run.segments) {
             if is_chosen(segment) {
                 *segment = Arc::new(build_segment(segment.versions().collect())?);
                 has_changed = true;
@@ -152,6 +189,8 @@ impl IndexWriter<'_> {
         let catalog = Catalog {
             runs: next.runs.iter().map(listed).collect(),
             snapshots: next.snapshots.clone(),
+            trunk: Some(self.folder.trunk),
+            unfinished: next.unfinished.as_ref().map(listed),
         };
         {
             let mut current = self.folder.current.write();
@@ -171,7 +210,8 @@ impl IndexWriter<'_> {
     /// Searches that still read a deleted file keep it open.
     pub(crate) fn delete_unused_files(&self) -> io::Result<()> {
         let folder = &self.folder.path;
-        let segments = self.index.segments();
+        let segments =
+            self.index.runs.iter().chain(&self.index.unfinished).flat_map(|run| &run.segments);
         let used: HashSet<_> =
             segments.flat_map(|segment| Segment::files(folder, segment.name)).collect();
         for entry in fs::read_dir(folder)? {

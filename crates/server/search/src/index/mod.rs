@@ -20,7 +20,7 @@ use trunkline_model::{ChangesetId, RepoPath, Selection, Seq, Tombstones};
 use trunkline_protocol::{Error, Result};
 
 pub(crate) use self::folder::IndexFolder;
-pub(crate) use self::run::Run;
+pub(crate) use self::run::{Run, builder_count};
 pub(crate) use self::segment::{NewVersion, Segment};
 use self::trigrams::TrigramLookup;
 use crate::contents::FileSource;
@@ -62,9 +62,17 @@ pub(crate) struct Index {
     runs: Vec<Run>,
     /// Oldest first. The last one is where the newest run ends.
     snapshots: Vec<Snapshot>,
+    /// The first segments of the next run, which no search reads yet. A restart keeps them.
+    unfinished: Option<Run>,
 }
 
 impl Index {
+    /// The snapshot for which a run has been begun, and the last path that it has.
+    pub(crate) fn unfinished_through(&self) -> Option<(Snapshot, RepoPath)> {
+        let run = self.unfinished.as_ref()?;
+        Some((run.through, run.segments.last()?.last_path().clone()))
+    }
+
     pub(crate) fn newest_snapshot(&self) -> Snapshot {
         self.snapshots.last().copied().unwrap_or_default()
     }

@@ -1,5 +1,6 @@
 //! A run: the versions of files that the trunk got between two snapshots, sorted by path and age.
 
+use std::iter::Peekable;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -17,6 +18,11 @@ const BUILDERS_MAX: usize = 8;
 /// Makes a segment of some versions, which are sorted.
 pub(crate) type BuildSegment<'a> = &'a (dyn Fn(Vec<NewVersion<'_>>) -> Result<Segment> + Sync);
 
+/// How many segments are built at once.
+pub(crate) fn builder_count() -> usize {
+    CORES.div_ceil(2).min(BUILDERS_MAX)
+}
+
 #[derive(Clone)]
 pub(crate) struct Run {
     /// This run and those before it hold all files of this snapshot.
@@ -26,13 +32,23 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub(crate) fn build<'a>(
+    pub(super) fn build<'a>(
         through: Snapshot,
         versions: impl Iterator<Item = NewVersion<'a>> + Send,
         build_segment: BuildSegment<'_>,
     ) -> Result<Self> {
+        Run::build_part(through, &mut versions.peekable(), usize::MAX, build_segment)
+    }
+
+    /// Takes only as many versions as fill `segments_max` segments.
+    pub(crate) fn build_part<'a>(
+        through: Snapshot,
+        versions: &mut Peekable<impl Iterator<Item = NewVersion<'a>> + Send>,
+        segments_max: usize,
+        build_segment: BuildSegment<'_>,
+    ) -> Result<Self> {
         let has_failed = AtomicBool::new(false);
-        let parts = versions.peekable().batching(|versions| {
+        let parts = versions.batching(|versions| {
             let (mut part, mut weight) = (Vec::<NewVersion<'_>>::new(), 0);
             while let Some(version) = versions.next_if(|next| {
                 weight < SEGMENT_WEIGHT_BYTES
@@ -44,7 +60,7 @@ impl Run {
             }
             (!part.is_empty() && !has_failed.load(Ordering::Relaxed)).then_some(part)
         });
-        let segments = map_in_parallel(CORES.div_ceil(2).min(BUILDERS_MAX), parts, |part| {
+        let segments = map_in_parallel(builder_count(), parts.take(segments_max), |part| {
             build_segment(part)
                 .map(Arc::new)
                 .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))

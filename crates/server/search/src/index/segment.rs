@@ -146,6 +146,11 @@ impl Segment {
         self.contents.is_damaged()
     }
 
+    /// Whether a content was left out because it is purged.
+    pub(super) fn lacks_purged(&self) -> bool {
+        self.versions.iter().any(|version| version.is_purged)
+    }
+
     pub(crate) fn holds_purged(&self, tombstones: &Tombstones) -> bool {
         self.versions.iter().any(|version| tombstones.covers_file(version.file))
     }

@@ -8,12 +8,13 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use trunkline_grep::{Grep, LineWindow};
-use trunkline_model::{Mode, ObjectId, pack_content};
+use trunkline_model::{Mode, ObjectId, TrunkId, pack_content};
 use trunkline_protocol::SearchQuery;
 
 use super::*;
 use crate::contents::{BatchReader, ObjectSupply};
 
+const TRUNK: TrunkId = TrunkId([1; 16]);
 const PIECES: [&str; 16] = [
     "sack_", "backs", "ab", "a", "b", "c", "K", "k", "\u{212a}", "s", "\u{17f}", "é", "É", " ",
     "\n", "\r\n",
@@ -65,7 +66,7 @@ impl History {
             &|versions| Segment::build(folder.path(), versions, self);
         let (mut writer, through) =
             (folder.writer().unwrap(), Snapshot { seq, ..Snapshot::default() });
-        writer.append(Run::build(through, versions.into_values(), build).unwrap()).unwrap();
+        writer.append(Run::build(through, versions.into_values(), build).unwrap(), true).unwrap();
         writer.merge_newest_runs(build).unwrap();
     }
 
@@ -132,7 +133,8 @@ fn random_pattern(random: &mut StdRng, depth: u32) -> String {
 
 fn random_history(seed: u64, lands: usize) -> (StdRng, tempfile::TempDir, IndexFolder, History) {
     let (mut random, data_dir) = (StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
-    let (folder, mut history) = (IndexFolder::new(data_dir.path()).unwrap(), History::default());
+    let (folder, mut history) =
+        (IndexFolder::new(data_dir.path(), TRUNK).unwrap(), History::default());
     (0..lands).for_each(|_| history.land(&mut random, &folder));
     (random, data_dir, folder, history)
 }
@@ -150,7 +152,10 @@ fn the_index_finds_what_a_scan_finds_at_every_snapshot() {
         &|versions| Segment::build(folder.path(), versions, &history);
     let merged = Run::merge(&index.runs, &snapshots, build).unwrap();
     assert!(merged.weight() < index.runs.iter().map(Run::weight).sum());
-    assert!(history.check(&mut random, &Index { runs: vec![merged], snapshots }, 100) > 100);
+    assert!(
+        history.check(&mut random, &Index { runs: vec![merged], snapshots, unfinished: None }, 100)
+            > 100
+    );
 }
 
 #[test]
@@ -168,7 +173,7 @@ fn damage_to_any_file_of_the_index_changes_no_answer() {
         }
         fs::write(victim, bytes).unwrap();
         history.check(&mut random, &folder.current(), 10);
-        let reopened = IndexFolder::new(data_dir.path()).unwrap();
+        let reopened = IndexFolder::new(data_dir.path(), TRUNK).unwrap();
         reopened.load();
         history.check(&mut random, &reopened.current(), 10);
     }
@@ -186,4 +191,49 @@ fn every_recent_number_stays_near_a_snapshot() {
         let nearest = index.nearest_snapshot(Seq(head - age));
         assert!(nearest.seq.0.abs_diff(head - age) <= age / 100, "{nearest:?} for the age {age}");
     }
+}
+
+fn reopen(data_dir: &tempfile::TempDir, trunk: TrunkId) -> IndexFolder {
+    let folder = IndexFolder::new(data_dir.path(), trunk).unwrap();
+    folder.load();
+    folder
+}
+
+/// Adds a segment of one file to the run of trunk 1. A file without a text is purged.
+fn append_file(folder: &IndexFolder, path: &str, text: Option<&str>, is_complete: bool) {
+    let (file, objects) = pack_content(text.unwrap_or_default().as_bytes(), Mode::File);
+    let objects = objects.iter().map(|object| (object.id(), object.packed().clone())).collect();
+    let (history, seq) = (History { objects, trees: Vec::new() }, Seq(1));
+    let (path, source) = (RepoPath::new(path).unwrap(), FileSource::upstream(file));
+    let versions = [NewVersion { path, seq, source, is_purged: text.is_none() }].into_iter();
+    let mut writer = folder.writer().unwrap();
+    let run = Run::build(Snapshot { seq, ..Snapshot::default() }, versions, &|versions| {
+        Segment::build(folder.path(), versions, &history)
+    });
+    writer.append(run.unwrap(), is_complete).unwrap();
+}
+
+#[test]
+fn an_index_that_lacks_a_purged_file_serves_only_the_trunk_that_purged_it() {
+    let data_dir = tempfile::tempdir().unwrap();
+    append_file(&reopen(&data_dir, TRUNK), "key", None, true);
+    let indexed = |trunk| reopen(&data_dir, trunk).current().newest_snapshot().seq;
+    assert_eq!([TRUNK, TrunkId([2; 16])].map(indexed), [Seq(1), Seq::ZERO]);
+}
+
+#[test]
+fn a_restart_keeps_an_unfinished_run_which_counts_only_once_it_is_complete() {
+    let data_dir = tempfile::tempdir().unwrap();
+    let files = ["a", "b", "c"].map(|name| (RepoPath::new(name).unwrap(), name));
+    for (path, name) in &files[..2] {
+        append_file(&reopen(&data_dir, TRUNK), name, Some(name), false);
+        let index = reopen(&data_dir, TRUNK).current();
+        assert_eq!(index.unfinished_through().unwrap().1, *path);
+        assert_eq!(index.nearest_snapshot(Seq(1)), Snapshot::default());
+    }
+    append_file(&reopen(&data_dir, TRUNK), "c", Some("c"), true);
+    let trees = vec![files.map(|(path, name)| (path, name.into())).into()];
+    let (history, index) =
+        (History { trees, ..History::default() }, reopen(&data_dir, TRUNK).current());
+    assert!(history.check(&mut StdRng::seed_from_u64(1), &index, 300) > 3);
 }
