@@ -28,6 +28,11 @@ use crate::fallback::LOST_AFTER;
 pub(crate) const LATE_AFTER: Duration = Duration::from_millis(25);
 /// How long a node is avoided after it was last found to be slow.
 const SLOW_FOR: Duration = Duration::from_secs(2);
+/// How long a download waits before its own connection is probed, and how long that probe may take.
+const BULK_PROBE_AFTER: Duration = Duration::from_millis(500);
+const BULK_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a node is avoided after such a probe has failed. Finding the fault again takes seconds.
+const BLOCKED_FOR: Duration = Duration::from_secs(15);
 /// How long a request waits before the node is probed, and between probes.
 pub(crate) const PROBE_AFTER: Duration = Duration::from_millis(120);
 /// How long a probe may take, besides round trips.
@@ -113,6 +118,7 @@ struct Liveness {
     lost_from: Option<Instant>,
     slow_until: Instant,
     last_heard: Instant,
+    last_bulk_probe: Instant,
     round_trip: Duration,
     unanswered_probes: u32,
     /// The newest probe, and when it began.
@@ -137,6 +143,7 @@ impl Node {
             lost_from: None,
             slow_until: Instant::now(),
             last_heard: Instant::now(),
+            last_bulk_probe: Instant::now(),
             round_trip: Duration::ZERO,
             unanswered_probes: 0,
             probe: None,
@@ -221,8 +228,42 @@ impl Node {
     }
 
     pub(crate) fn mark_slow(&self) {
-        self.liveness.lock().slow_until = Instant::now() + SLOW_FOR;
+        self.mark_slow_for(SLOW_FOR);
+    }
+
+    fn mark_slow_for(&self, time: Duration) {
+        let slow_until = &mut self.liveness.lock().slow_until;
+        *slow_until = (Instant::now() + time).max(*slow_until);
         self.found_slow.notify_waiters();
+    }
+
+    /// Runs beside a download, and marks the node as slow if the download's connection is blocked.
+    ///
+    /// A link that loses only large packets passes every probe on another connection. On this one, the
+    /// answer waits behind the lost packet. A node that merely waits for the blob store answers at once.
+    pub(crate) async fn watch_bulk_connection(self: &Arc<Self>) {
+        loop {
+            sleep(BULK_PROBE_AFTER).await;
+            let last_probe = &mut self.liveness.lock().last_bulk_probe;
+            if last_probe.elapsed() >= BULK_PROBE_AFTER {
+                *last_probe = Instant::now();
+                tokio::spawn(self.clone().probe_bulk_connection());
+            }
+        }
+    }
+
+    async fn probe_bulk_connection(self: Arc<Self>) {
+        let answer =
+            self.within_round_trips(BULK_PROBE_TIMEOUT, self.send_probe(ConnectionKind::Bulk));
+        // A node that answers on no connection is down, and is used again as soon as it returns.
+        if answer.await.is_none() && self.probe(PROBE_AFTER).await != Health::Down {
+            self.mark_slow_for(BLOCKED_FOR);
+        }
+    }
+
+    async fn send_probe(&self, kind: ConnectionKind) -> Result<Response<Incoming>> {
+        let request = Request::get(format!("{}/healthz", self.url())).body(Full::default());
+        self.send_for(Purpose::Probe, kind, request.expect("the URL was checked")).await
     }
 
     /// Returns the next time that the node is found to be slow.
@@ -309,9 +350,7 @@ impl Node {
 
     async fn run_probe(self: Arc<Self>) -> Health {
         let began = Instant::now();
-        let request = Request::get(format!("{}/healthz", self.url())).body(Full::default());
-        let request = request.expect("the URL was checked");
-        let exchange = self.send_for(Purpose::Probe, ConnectionKind::Interactive, request);
+        let exchange = self.send_probe(ConnectionKind::Interactive);
         let answer = self.within_round_trips(PROBE_TIMEOUT, exchange).await;
         let mut liveness = self.liveness.lock();
         let health = match answer {

@@ -7,7 +7,7 @@ use foldhash::{HashSet, HashSetExt};
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use trunkline_model::ObjectId;
 use trunkline_protocol::wire::{Frame, OBJECT_IDS_MAX, ObjectsCall};
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Region, RequestId, Result, Stream};
@@ -273,7 +273,9 @@ impl NodeFetch {
                 batch = part.next_batch() => (batch, false),
                 () = node.until_health(Health::Down) => (Err(node.unresponsive()), false),
                 () = until_overtaken(&node, &rivals) => (Err(node.unresponsive()), true),
-                () = sleep(stall_timeouts[0]) => (Err(node.unresponsive()), true),
+                _ = timeout(stall_timeouts[0], node.watch_bulk_connection()) => {
+                    (Err(node.unresponsive()), true)
+                }
             };
             match batch {
                 Ok(batch) => Ok(Some((batch, part))),

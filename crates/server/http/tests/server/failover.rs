@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use trunkline_client::FileSource;
 use trunkline_model::{Change, Mode, ObjectId, ObjectKind, Seq, pack_content};
 use trunkline_protocol::{
@@ -308,4 +310,41 @@ async fn a_request_that_makes_progress_is_repeated_past_its_deadline() {
     nodes[0].fail(Fault::ContinueUntil(5), 0);
     client(&nodes).with_deadline(Duration::ZERO).land(empty_land()).await.unwrap();
     assert_eq!(nodes[0].script.lock().lands.len(), 5);
+}
+
+/// A link with a wrong MTU. After the first large packet, nothing more arrives on that connection.
+async fn link_that_loses_large_packets(node: &Node) -> String {
+    let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, server) =
+        (format!("http://{}", link.local_addr().unwrap()), node.server_address.clone());
+    tokio::spawn(async move {
+        while let Ok((outer, _)) = link.accept().await {
+            let (mut from_client, mut to_client) = outer.into_split();
+            let (mut from_node, mut to_node) =
+                TcpStream::connect(&server).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_node).await });
+            tokio::spawn(async move {
+                let mut packet = [0; 1501];
+                while let Ok(length @ 1..=1500) = from_node.read(&mut packet).await {
+                    to_client.write_all(&packet[..length]).await.ok();
+                }
+                std::future::pending::<()>().await;
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_node_that_answers_probes_but_loses_large_packets_counts_as_slow() {
+    let [node] = start().await;
+    let object = PackedObject { id: ObjectId([1; 32]), packed: vec![0; 9000].into() };
+    node.script.lock().objects.insert(object.id, object.clone());
+    let url = link_that_loses_large_packets(&node).await;
+    let client = client(&[node]).only(&url).unwrap();
+    let mut fetch = client.objects(vec![object.id], ObjectRequester::Peer);
+    tokio::select! {
+        outcome = fetch.next() => panic!("the fetch ended first: {outcome:?}"),
+        () = crate::rig::eventually("the node counts as slow", async || client.is_slow()) => {}
+    }
 }

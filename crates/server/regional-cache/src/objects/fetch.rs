@@ -70,15 +70,16 @@ impl ObjectCache {
                 let (objects, usable, context) = (self.clone(), usable.clone(), context.clone());
                 let mut part = claim.split_off(ids.iter().copied());
                 tokio::spawn(async move {
-                    let standby = &objects.peers.client(standby);
-                    // The standby usually lacks some of the objects, which is not a failure.
-                    let _ = Download {
+                    let client = &objects.peers.client(standby);
+                    let mut download = Download {
                         claim: &mut part,
                         local: &objects.local,
                         keeps: context.purpose.keeps_objects(),
-                    }
-                    .request(standby, ObjectRequester::LocalOnly, ObjectSource::Peer)
-                    .await;
+                    };
+                    let loan =
+                        download.request(client, ObjectRequester::LocalOnly, ObjectSource::Peer);
+                    // The standby usually lacks some of the objects, which is not a failure.
+                    let _ = objects.peers.unless_starved(standby, loan).await;
                     objects.fetch_from_network(part, context, &usable);
                 });
             }
