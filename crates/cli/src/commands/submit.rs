@@ -80,7 +80,7 @@ pub fn run(context: &Context, args: Args) -> Result {
     let client = context.client()?;
     let mut submitted = context.block_on(client.submit_draft(request.clone()));
     if submitted.as_ref().is_err_and(|error| error.needs_contents == Some(true))
-        && context.block_on(client.upload_draft_from_caches(version)).is_ok()
+        && context.block_on(client.upload_draft_from_caches(version, |_| Ok(()))).is_ok()
     {
         submitted = context.block_on(client.submit_draft(request));
     }

@@ -51,16 +51,24 @@ impl Client {
     }
 
     /// Like [`Self::upload_from_caches`], for the files of a version and of the versions beneath it.
-    pub async fn upload_draft_from_caches(&self, version: VersionNumber) -> Result<()> {
+    /// `admit` may refuse the size in bytes of each list of changes, and then of all contents.
+    pub async fn upload_draft_from_caches(
+        &self,
+        version: VersionNumber,
+        admit: impl Fn(u64) -> Result<()>,
+    ) -> Result<()> {
+        const CHANGE_BYTES: u64 = 512;
         let (mut files, mut next) = (Vec::new(), Some(version));
         while let Some(number) = next {
             let version = self.draft_version(number).await?;
             if self.draft(version.draft).await?.seq.is_some() {
                 break;
             }
+            admit(version.change_count * CHANGE_BYTES)?;
             files.extend(self.draft_changes(number).await?.iter().filter_map(|it| it.change.file));
             next = version.parent;
         }
+        admit(files.iter().map(|file| file.size).sum())?;
         self.upload_from_caches(&files).await
     }
 

@@ -6,13 +6,38 @@ use trunkline_model::{
 };
 use trunkline_protocol::wire::PolicyText;
 use trunkline_protocol::{
-    Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Freshness, QueuePage, QueueQuery,
-    Result, SaveRequest, SubmitRequest, Submitted, VoidedEvents,
+    Draft, DraftEvents, DraftPage, DraftQuery, DraftUpdate, Error, Freshness, QueuePage,
+    QueueQuery, Result, SaveRequest, SubmitRequest, Submitted, VoidedEvents,
 };
 use trunkline_repo::{DraftService, RequestContext};
 
 use crate::RegionalCache;
+use crate::limits::RESENT_BYTES_MAX;
 use crate::service::charge_for_copy;
+
+impl RegionalCache {
+    /// Sends the replicas the contents of a draft, which a browser or a script cannot do. The cache asks
+    /// itself with the caller's token, so the caller's rights and quota apply, and so do all purges.
+    async fn upload_contents(
+        &self,
+        context: &RequestContext,
+        submit: &SubmitRequest,
+    ) -> Result<()> {
+        let client = self.objects.peers.own().with_token(&context.caller().token)?;
+        let version = match submit.version {
+            Some(version) => version,
+            None => client.draft(submit.id.clone()).await?.newest().number,
+        };
+        let admit = |bytes| {
+            if bytes > RESENT_BYTES_MAX {
+                return Err(Error::too_large("the draft is too large for a cache to send"));
+            }
+            context.budget.keep(context.budget.try_reserve(bytes as usize)?);
+            Ok(())
+        };
+        client.upload_draft_from_caches(version, admit).await
+    }
+}
 
 #[async_trait]
 impl DraftService for RegionalCache {
@@ -34,7 +59,14 @@ impl DraftService for RegionalCache {
         context: &RequestContext,
         request: SubmitRequest,
     ) -> Result<Submitted> {
-        let submitted = self.replicas.client_for(context.caller())?.submit_draft(request).await?;
+        let replicas = self.replicas.client_for(context.caller())?;
+        let submitted = match replicas.submit_draft(request.clone()).await {
+            Err(refusal) if refusal.needs_contents == Some(true) => {
+                self.upload_contents(context, &request).await.map_err(|_| refusal)?;
+                replicas.submit_draft(request).await?
+            }
+            outcome => outcome?,
+        };
         if let Submitted::Landed { seq } = submitted
             && !seq.is_on_branch()
         {

@@ -148,3 +148,7 @@ pub(crate) const READY_WAIT: Duration = Duration::from_secs(1);
 pub(crate) const PEERS_WAIT: Duration = Duration::from_secs(3);
 /// A busy disk can take seconds for one write. Objects that are not written are fetched again.
 pub(crate) const FLUSH_WAIT: Duration = Duration::from_secs(5);
+
+/// A cache sends no more than this for a submit while the blob store is down. Each attempt may send it
+/// again, at the cost of the caller's upload quota.
+pub(crate) const RESENT_BYTES_MAX: u64 = 16 << 20;

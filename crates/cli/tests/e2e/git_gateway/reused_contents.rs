@@ -82,3 +82,15 @@ fn a_waiting_submit_of_a_lost_content_is_cancelled_with_advice() {
         olga.get(&format!("/v1/draft/{id}")).ok()["events"].to_string().contains("--upload-all")
     });
 }
+
+#[test]
+fn a_rename_is_submitted_through_the_http_api_while_the_blob_store_is_down() {
+    let cluster = with_stored_files(for_git(Cluster::with("--caches 1")));
+    cluster.shell("cd work; mv other/c other/d; trunkline draft save -m Rename").ok();
+    cluster.shell("mv cluster/blobs away").ok();
+    let admin = Person::admin(&cluster);
+    let id = admin.get("/v1/drafts").ok()["drafts"][0]["id"].as_str().unwrap().to_owned();
+    let (route, body) = (format!("/v1/draft/{id}/submit"), r#"{"version": "d1"}"#);
+    wait_until("it lands", || cluster.curl("cache-1", &route, &["--data", body]).status == 200);
+    assert_eq!(cluster.cat("other/d"), "c\n");
+}

@@ -94,6 +94,11 @@ impl Peers {
         }
     }
 
+    /// A client for this cache itself.
+    pub(crate) fn own(&self) -> &Client {
+        &self.clients[self.me]
+    }
+
     /// A client for each cache of the region except this one.
     pub(crate) fn others(&self) -> impl Iterator<Item = &Client> {
         self.clients.iter().enumerate().filter(|(at, _)| *at != self.me).map(|(_, client)| client)
