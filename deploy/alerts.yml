@@ -90,6 +90,10 @@ groups:
         expr: trunkline_certificate_expiry_timestamp_seconds - time() < 60 * 86400
         labels: { severity: ticket }
         annotations: { summary: "The certificate of {{ $labels.instance }} expires within 60 days" }
+      - alert: TrunklineAuthorityExpiring
+        expr: min(trunkline_authority_expiry_timestamp_seconds) - time() < 180 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of the cluster's authority expires within 180 days" }
       - alert: TrunklineStoreDamaged
         expr: sum(trunkline_store_damaged_total) > 0
         labels: { severity: page }

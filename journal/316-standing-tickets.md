@@ -28,7 +28,7 @@ Each part was removed in turn.
 | A marker drops the tickets | `a_standing_ticket_is_void_after_a_marker` |
 | A holder confirms to one run only | `a_standing_ticket_is_void_after_its_use` |
 | The floor includes the holders' logs | No scripted test at the time. `an_owner_on_an_old_disk_elects_nobody_who_lacks_the_holders_entries` was added for it, but never run without this part |
-| No answer is given in a later term before the withdrawal | No scripted test |
+| No answer is given in a later term before the withdrawal | `an_owner_that_cannot_withdraw_its_ticket_answers_nobody_in_a_later_term` |
 
 ## What stays open
 

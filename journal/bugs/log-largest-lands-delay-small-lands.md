@@ -2,7 +2,7 @@
 
 Tier 2. Cases: `log-largest-lands-delay-small-lands`, `log-one-large-land-passes-a-tokens-memory-bound`.
 
-Release 0.2.0 [loads a large land's rows before its verdict](../211-a-verdict-with-its-rows-at-hand.md), which leaves a fifth of the delay. Its test is `large_lands_through_every_replica_at_once_each_land_once`. The case now allows a delay of 0.05 s instead of 0.2 s, so that it shows what is left. The rest of this page describes 0.1.0.
+Release 0.3.0 [keeps a land within the bound on memory](read-busy-connections-pass-a-tokens-memory-bound.md). Release 0.2.0 [loads a large land's rows before its verdict](../211-a-verdict-with-its-rows-at-hand.md), which leaves a fifth of the delay. Its test is `large_lands_through_every_replica_at_once_each_land_once`. The case now allows a delay of 0.05 s instead of 0.2 s, so that it shows what is left. The rest of this page describes 0.1.0.
 
 **How it showed.** In a debug build, the slowest small land took 1.75 s beside a land of 149,000 files in new folders, and 0.10 s before it. Such a land made a replica grow by 122 MiB where `total_memory_bytes` was 32 MiB.
 

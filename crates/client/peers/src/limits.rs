@@ -32,8 +32,9 @@ pub(crate) const PEERS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A peer that has failed is not asked for this long.
 pub(crate) const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 pub(crate) const FAILED_PEERS_MAX: usize = 1024;
-/// Further callers are turned away at once, and ask somebody else.
-pub(crate) const CONNECTIONS_MAX: usize = 256;
+/// All addresses together may have twice as many. Further callers are turned away at once, and ask
+/// somebody else.
+pub(crate) const CONNECTIONS_PER_ADDRESS_MAX: usize = 128;
 /// A caller must have shown a valid ticket by then.
 pub(crate) const GREETING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bytes that are read from the bundles, or from the network, at a time.

@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use trunkline_admission::{FairPool, machine_address};
 use trunkline_model::TrunkId;
 use trunkline_node_cache::NodeCache;
 use trunkline_protocol::wire::{Frame, Wire};
@@ -21,8 +21,8 @@ use trunkline_protocol::{PeerRequest, PeerTicket};
 
 use crate::Peers;
 use crate::limits::{
-    BATCH_BYTES, CONNECT_TIMEOUT, CONNECTIONS_MAX, GREETING_TIMEOUT, HEARTBEAT_INTERVAL,
-    REQUEST_BYTES_MAX,
+    BATCH_BYTES, CONNECT_TIMEOUT, CONNECTIONS_PER_ADDRESS_MAX, GREETING_TIMEOUT,
+    HEARTBEAT_INTERVAL, REQUEST_BYTES_MAX,
 };
 
 impl Peers {
@@ -32,14 +32,15 @@ impl Peers {
         tls: TlsAcceptor,
         cache: NodeCache,
     ) {
-        let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        let places = FairPool::new(CONNECTIONS_PER_ADDRESS_MAX);
         loop {
             let Ok((socket, caller)) = listener.accept().await else {
                 // The process is out of descriptors, and trying at once would only spin.
                 sleep(CONNECT_TIMEOUT).await;
                 continue;
             };
-            let Ok(place) = places.clone().try_acquire_owned() else { continue };
+            let address = machine_address(caller.ip()).to_string().into();
+            let Some(place) = places.try_acquire(&address, 1) else { continue };
             let answer = self.clone().answer(socket, tls.clone(), cache.clone());
             tokio::spawn(async move {
                 let outcome = answer.await;

@@ -274,6 +274,8 @@ impl Budget {
     /// Charges for a request that was admitted here and then refused for overload further on. Such a
     /// refusal comes back quickly and costs much, so the charge makes this node refuse the next ones.
     pub fn record_late_refusal(&self) {
+        // The body is gone, and its charge would keep a large land's next attempt from ever fitting.
+        drop(self.0.as_ref().and_then(|request| request.memory.lock().take()));
         let (open, caller) = self.pool(Resource::Requests);
         let permits =
             std::iter::from_fn(|| open.try_acquire(caller, 1)).take(LATE_REFUSAL_WEIGHT - 1);
@@ -322,11 +324,13 @@ impl Budget {
         request.node.refuse_for_total_memory(request.workload)
     }
 
-    /// How much to charge for `bytes` more. A request that outgrows the share can never succeed, so
-    /// it gets a final refusal. An administrator's request takes the whole share instead.
+    /// How much to charge for `bytes` more. A request that outgrows the share or the total can never
+    /// succeed, so it gets a final refusal. An administrator's request takes the whole share instead.
     fn chargeable(&self, bytes: usize) -> Result<(usize, RequestSize), Refusal> {
         let Some(request) = &self.0 else { return Ok((bytes, RequestSize::Usual)) };
-        let limit_bytes = self.pool(Resource::Memory).0.share();
+        let total_bytes =
+            request.account.as_ref().map_or(usize::MAX, MemoryAccount::request_bytes_max);
+        let limit_bytes = self.pool(Resource::Memory).0.share().min(total_bytes);
         let kept_bytes = request.memory.lock().as_ref().map_or(0, Permit::amount);
         let needed_bytes = kept_bytes.saturating_add(bytes);
         if needed_bytes > limit_bytes && !request.is_administrator {

@@ -5,10 +5,14 @@
 //! part that no other workload can take, and the workloads share the rest in the order of arrival.
 //! Unread responses therefore cannot take the memory that the same caller's lands need.
 //!
+//! The caller's connections and their buffers count too. Requests usually leave a third of the total to
+//! them. Only a request that needs more than one workload can usually hold may use that third.
+//!
 //! A large land needs more than its guaranteed part. If it is refused because of what the caller's
 //! readers hold, it *claims* that memory. The server then ends their responses, and for a few seconds
 //! they get only their guaranteed parts.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -26,8 +30,12 @@ pub(crate) const OPEN_REQUEST_BYTES: usize = 8 << 10;
 /// The workloads of a caller with a token. They come first in [`Workload::ALL`].
 const WORKLOADS: usize = Workload::Anonymous as usize;
 const _: () = assert!(WORKLOADS + 1 == Workload::ALL.len());
-/// Each workload is guaranteed one such part of the total.
-const GUARANTEED_PARTS: usize = 20;
+/// Each [`ConnectionPhase`] has an account after those of the workloads.
+const ACCOUNTS: usize = WORKLOADS + 2;
+/// Each workload is guaranteed one such part of the total, and the connections share another.
+const TOTAL_PARTS: usize = 30;
+/// How many parts the requests of all workloads may usually hold together.
+const REQUEST_PARTS: usize = 20;
 /// The workloads whose memory a large land may claim.
 const READERS: [usize; 3] =
     [Workload::Read as usize, Workload::History as usize, Workload::Watch as usize];
@@ -45,8 +53,11 @@ impl CallerMemories {
         CallerMemories { total_bytes, callers: Mutex::default() }
     }
 
-    pub(crate) fn held_by(&self, caller: &str) -> usize {
-        lock(&self.callers).get(caller).map_or(0, |memory| lock(&memory.held).bytes.iter().sum())
+    pub(crate) fn unused_request_bytes(&self, caller: &str) -> usize {
+        let callers = lock(&self.callers);
+        let held =
+            callers.get(caller).map_or(0, |it| lock(&it.held).bytes[..WORKLOADS].iter().sum());
+        (self.total_bytes / TOTAL_PARTS * REQUEST_PARTS).saturating_sub(held)
     }
 
     /// Puts the new claims into force, and returns their callers.
@@ -65,9 +76,19 @@ impl CallerMemories {
 
     /// `None` for requests without a token, which have only one small pool.
     pub(crate) fn account(&self, caller: &CallerName, workload: Workload) -> Option<MemoryAccount> {
-        if workload == Workload::Anonymous {
-            return None;
-        }
+        (workload != Workload::Anonymous).then(|| self.numbered_account(caller, workload as usize))
+    }
+
+    pub(crate) fn for_connection(
+        &self,
+        caller: &CallerName,
+        phase: ConnectionPhase,
+    ) -> ConnectionMemory {
+        let account = self.numbered_account(caller, WORKLOADS + phase as usize);
+        ConnectionMemory { account, bytes: 0 }
+    }
+
+    fn numbered_account(&self, caller: &CallerName, number: usize) -> MemoryAccount {
         let mut callers = lock(&self.callers);
         if callers.len() == callers.capacity() {
             callers.retain(|_, memory| Arc::strong_count(memory) > 1);
@@ -76,21 +97,56 @@ impl CallerMemories {
             let (total_bytes, held, queues) = (self.total_bytes, <_>::default(), <_>::default());
             Arc::new(CallerMemory { total_bytes, held, queues })
         });
-        Some(MemoryAccount { memory: memory.clone(), workload: workload as usize })
+        MemoryAccount { memory: memory.clone(), number }
+    }
+}
+
+/// What a connection's memory is counted as.
+#[derive(Clone, Copy)]
+pub enum ConnectionPhase {
+    /// The connection stays for as long as its client likes.
+    Open,
+    /// The connection only finishes its requests. Such connections have a guaranteed part of their own,
+    /// so a caller whose watches hold all its memory can still connect and land.
+    Closing,
+}
+
+/// Memory that a connection holds of its caller's total, until it is dropped.
+pub struct ConnectionMemory {
+    account: MemoryAccount,
+    bytes: usize,
+}
+
+impl ConnectionMemory {
+    /// Adds `bytes`, and tells whether they fit.
+    pub fn try_grow(&mut self, bytes: usize) -> bool {
+        self.account.try_take(bytes, RequestSize::Usual).then(|| self.bytes += bytes).is_some()
+    }
+
+    /// Adds `bytes` once they fit.
+    pub async fn grow(&mut self, bytes: usize) {
+        self.account.take(bytes, RequestSize::Usual).await;
+        self.bytes += bytes;
+    }
+}
+
+impl Drop for ConnectionMemory {
+    fn drop(&mut self) {
+        self.account.release(self.bytes);
     }
 }
 
 struct CallerMemory {
     total_bytes: usize,
     held: Mutex<Held>,
-    queues: [WaitQueue; WORKLOADS],
+    queues: [WaitQueue; ACCOUNTS],
 }
 
 #[derive(Default)]
 struct Held {
-    bytes: [usize; WORKLOADS],
+    bytes: [usize; ACCOUNTS],
     /// Whether a waiter may need to be woken, which spares most releases that work.
-    has_waiter: [bool; WORKLOADS],
+    has_waiter: [bool; ACCOUNTS],
     has_new_claim: bool,
     claimed_until: Option<Instant>,
 }
@@ -106,26 +162,31 @@ struct WaitQueue {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum RequestSize {
     Usual,
-    /// The largest lands need more than the ceiling. Such a request is limited only by its pool, but
-    /// must wait until the caller's other workloads are within their guaranteed parts.
+    /// The largest lands need more than the ceiling. Such a request may have all that is not
+    /// guaranteed to others, but must wait until the caller's other workloads are within their guaranteed parts.
     AboveCeiling,
 }
 
-/// One workload's part of a caller's memory.
+/// The part of a caller's memory that one workload or its connections hold.
 #[derive(Clone)]
 pub(crate) struct MemoryAccount {
     memory: Arc<CallerMemory>,
-    workload: usize,
+    number: usize,
 }
 
 impl MemoryAccount {
     fn guaranteed_bytes(&self) -> usize {
-        self.memory.total_bytes / GUARANTEED_PARTS
+        self.memory.total_bytes / TOTAL_PARTS
     }
 
-    /// The most that one workload can hold.
+    /// The most that one workload can usually hold.
     pub(crate) fn ceiling_bytes(&self) -> usize {
-        self.memory.total_bytes - (WORKLOADS - 1) * self.guaranteed_bytes()
+        (REQUEST_PARTS - (WORKLOADS - 1)) * self.guaranteed_bytes()
+    }
+
+    /// The most that one request can ever reserve.
+    pub(crate) fn request_bytes_max(&self) -> usize {
+        ((TOTAL_PARTS - WORKLOADS) * self.guaranteed_bytes()).saturating_sub(OPEN_REQUEST_BYTES)
     }
 
     /// Counts `bytes` if they fit. The caller must [release](Self::release) them.
@@ -134,12 +195,14 @@ impl MemoryAccount {
     }
 
     /// Notes that a request which needs this much in all was refused, and lets a large write claim the
-    /// memory of the readers. A smaller write only has to wait for the caller's other writes.
+    /// memory of the readers and the connections. A smaller write only has to wait for the caller's other writes.
     pub(crate) fn claim_for(&self, needed_bytes: usize) {
         let guaranteed = self.guaranteed_bytes();
-        if needed_bytes + OPEN_REQUEST_BYTES > guaranteed && !READERS.contains(&self.workload) {
+        if needed_bytes + OPEN_REQUEST_BYTES > guaranteed && !READERS.contains(&self.number) {
             let mut held = lock(&self.memory.held);
-            held.has_new_claim |= READERS.iter().any(|reader| held.bytes[*reader] > guaranteed);
+            held.has_new_claim |= READERS.iter().any(|reader| held.bytes[*reader] > guaranteed)
+                || needed_bytes + self.borrowed(&held.bytes, WORKLOADS..ACCOUNTS)
+                    > self.request_bytes_max();
         }
     }
 
@@ -148,7 +211,7 @@ impl MemoryAccount {
         if self.try_take(bytes, size) {
             return;
         }
-        let queue = &self.memory.queues[self.workload];
+        let queue = &self.memory.queues[self.number];
         let _first = queue.first.lock().await;
         while !self.take_or_ask_to_be_woken(bytes, size) {
             queue.released.notified().await;
@@ -158,22 +221,32 @@ impl MemoryAccount {
     fn take_or_ask_to_be_woken(&self, bytes: usize, size: RequestSize) -> bool {
         let mut held = lock(&self.memory.held);
         let is_taken = self.take_from(&mut held, bytes, size);
-        held.has_waiter[self.workload] = !is_taken;
+        held.has_waiter[self.number] = !is_taken;
         is_taken
     }
 
+    /// What some accounts hold beyond their guaranteed parts.
+    fn borrowed(&self, bytes: &[usize; ACCOUNTS], accounts: Range<usize>) -> usize {
+        let guaranteed =
+            |at| self.guaranteed_bytes() / if at < WORKLOADS { 1 } else { ACCOUNTS - WORKLOADS };
+        accounts.map(|at| bytes[at].saturating_sub(guaranteed(at))).sum()
+    }
+
     fn take_from(&self, held: &mut Held, bytes: usize, size: RequestSize) -> bool {
-        let (guaranteed, own) = (self.guaranteed_bytes(), held.bytes[self.workload] + bytes);
-        let others = held.bytes.iter().enumerate().filter(|(at, _)| *at != self.workload);
-        let borrowed_by_others: usize =
-            others.map(|(_, bytes)| bytes.saturating_sub(guaranteed)).sum();
-        let is_claimed = READERS.contains(&self.workload)
+        let (part_bytes, mut wanted) = (self.guaranteed_bytes(), held.bytes);
+        wanted[self.number] += bytes;
+        let [by_this, by_requests, by_all] =
+            [self.number..self.number + 1, 0..WORKLOADS, 0..ACCOUNTS]
+                .map(|accounts| self.borrowed(&wanted, accounts));
+        let is_claimed = READERS.contains(&self.number)
             && held.claimed_until.is_some_and(|until| until > Instant::now());
-        let can_borrow = own + borrowed_by_others <= self.ceiling_bytes()
-            || (size == RequestSize::AboveCeiling && borrowed_by_others == 0);
-        let fits = own <= guaranteed || (can_borrow && !is_claimed);
+        let fits_among_requests = self.number >= WORKLOADS
+            || by_requests <= (REQUEST_PARTS - WORKLOADS) * part_bytes
+            || (size == RequestSize::AboveCeiling && by_requests == by_this);
+        let fits_in_total = by_all <= (TOTAL_PARTS - WORKLOADS - 1) * part_bytes;
+        let fits = by_this == 0 || (fits_among_requests && fits_in_total && !is_claimed);
         if fits {
-            held.bytes[self.workload] = own;
+            held.bytes = wanted;
         }
         fits || bytes == 0
     }
@@ -181,10 +254,39 @@ impl MemoryAccount {
     pub(crate) fn release(&self, bytes: usize) {
         let has_waiter = {
             let mut held = lock(&self.memory.held);
-            held.bytes[self.workload] -= bytes;
+            held.bytes[self.number] -= bytes;
             std::mem::take(&mut held.has_waiter)
         };
         let waiting = self.memory.queues.iter().zip(has_waiter).filter(|(_, waits)| *waits);
         waiting.for_each(|(queue, _)| queue.released.notify_one());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn no_mix_of_requests_and_connections_passes_the_total_or_takes_a_guaranteed_part(
+            steps in vec((0..ACCOUNTS, 0..3000_usize, 0..8_u32, any::<bool>()), 0..100),
+        ) {
+            let (memories, mut held) = (CallerMemories::new(3000), [0; ACCOUNTS]);
+            let accounts: [_; ACCOUNTS] =
+                std::array::from_fn(|at| memories.numbered_account(&"ada".into(), at));
+            for (at, bytes, shift, is_large) in steps {
+                let size = if is_large { RequestSize::AboveCeiling } else { RequestSize::Usual };
+                if accounts[at].try_take(bytes >> shift, size) {
+                    held[at] += bytes >> shift;
+                } else {
+                    let guaranteed_bytes = if at < WORKLOADS { 100 } else { 50 };
+                    prop_assert!(held[at] + (bytes >> shift) > guaranteed_bytes);
+                }
+                prop_assert!(held.iter().sum::<usize>() <= 3000);
+            }
+        }
     }
 }

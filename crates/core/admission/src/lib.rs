@@ -6,7 +6,8 @@
 //!   of its own, so one workload cannot starve another.
 //! - A [`FairPool`] holds one [`Resource`] of one workload. A caller may take more of a pool only
 //!   while as much stays free as the caller then holds, so a newcomer always finds room.
-//! - A caller's memory also has one bound over all its pools. Each workload is guaranteed a part of it.
+//! - A caller's memory also has one bound over all its pools and connections. Each workload is
+//!   guaranteed a part of it.
 //! - [`Admission::admit`] lets a request in, or refuses it at once. An admitted request has a
 //!   [`Budget`], through which every layer of the node charges the caller for memory, threads and
 //!   fetches. The budget also tells long work that its caller has gone.
@@ -18,6 +19,7 @@
 //! A node decides from its own pools alone, and tells no other node about its load. Backpressure
 //! crosses tiers only as the refusal of a request.
 
+mod address;
 mod background;
 mod budget;
 mod caller_memory;
@@ -30,8 +32,10 @@ mod quota;
 mod refusal;
 mod starvation;
 
+pub use address::machine_address;
 pub use background::BackgroundPriority;
 pub use budget::{Budget, CancelOnDrop};
+pub use caller_memory::{ConnectionMemory, ConnectionPhase};
 pub use limits::{Limits, Resource, Workload};
 pub use node::{Admission, CallerName};
 pub use pool::{Acquire, FairPool, Permit};

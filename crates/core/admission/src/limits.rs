@@ -172,9 +172,9 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Limits {
-            // A node should grow by less than 1 GiB for one caller. The rest of that is slack for the
-            // allocator, and for the caches that the caller's reads fill.
-            total_memory_bytes: 640 << 20,
+            // A node should grow by less than 1 GiB for one caller. Requests usually get 640 MiB of this,
+            // and the largest land 768 MiB.
+            total_memory_bytes: 960 << 20,
             // A whole CI fleet may share a token, with several connections from each machine.
             connections: 75_000,
 

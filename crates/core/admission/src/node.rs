@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metrics::{Counter, counter, gauge};
 
-use crate::caller_memory::CallerMemories;
+use crate::caller_memory::{CallerMemories, ConnectionMemory, ConnectionPhase};
 use crate::land_queue::LandQueues;
 use crate::limits::DRAFTS_WHILE_LANDS_QUEUE;
 use crate::quota::DailyQuota;
@@ -101,9 +101,18 @@ impl Admission {
         self.pool(workload, resource).used()
     }
 
-    /// The memory that one caller holds in all pools together.
-    pub fn memory_held_by(&self, caller: &str) -> usize {
-        self.caller_memories.held_by(caller)
+    /// How much more memory one caller's requests may usually take.
+    pub fn unused_request_bytes(&self, caller: &str) -> usize {
+        self.caller_memories.unused_request_bytes(caller)
+    }
+
+    /// Begins to count a connection's memory towards its caller's total.
+    pub fn connection_memory(
+        &self,
+        caller: &CallerName,
+        phase: ConnectionPhase,
+    ) -> ConnectionMemory {
+        self.caller_memories.for_connection(caller, phase)
     }
 
     /// The callers that have just had a large write refused because of the memory that their readers

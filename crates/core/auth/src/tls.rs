@@ -130,7 +130,7 @@ pub fn self_signed_dialer(
 }
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
-fn ring() -> Arc<CryptoProvider> {
+pub(crate) fn ring() -> Arc<CryptoProvider> {
     use rustls::crypto::ring::{cipher_suite, default_provider, kx_group};
     // The library would begin with P-384, which takes each end over half a millisecond, and AES-256.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
@@ -159,7 +159,7 @@ fn trusting(roots: RootCertStore) -> ConfigBuilder<ClientConfig, rustls::client:
         .with_root_certificates(roots)
 }
 
-fn roots(ca: &Path) -> Result<RootCertStore, KeyError> {
+pub(crate) fn roots(ca: &Path) -> Result<RootCertStore, KeyError> {
     let mut roots = RootCertStore::empty();
     for certificate in certificates(ca)? {
         roots.add(certificate).map_err(|cause| KeyError::new(ca, cause))?;
@@ -167,7 +167,7 @@ fn roots(ca: &Path) -> Result<RootCertStore, KeyError> {
     Ok(roots)
 }
 
-fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, KeyError> {
+pub(crate) fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, KeyError> {
     let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(read(path)?.as_bytes()).collect();
     let found = found.ok().filter(|found| !found.is_empty());
     found.ok_or_else(|| KeyError::new(path, "it holds no certificate in PEM form"))

@@ -8,11 +8,12 @@
 //! A caller also pays for the buffers that its connections have grown. A connection whose caller has no
 //! such memory left is not read, and the caller's idle connections are closed to make room.
 //!
-//! The connections themselves get what the caller's requests and buffers leave of its total memory.
-//! Idle connections beyond that are closed.
+//! The connections themselves count towards the caller's total memory too. Idle ones get only what the
+//! caller's requests could use and do not, and are closed beyond that.
 //!
 //! Before a connection has shown a valid token it passes two stages, each with a fixed number of
-//! places. In both, an old connection is closed to make room for a new one.
+//! places. In both, an old connection is closed to make room for a new one, unless its address holds
+//! far fewer places than the others.
 //!
 //! 1. It is *opening* until the first byte of a request has arrived. That can take a busy client
 //!    seconds, and holds little memory, so there are places for a whole fleet that reconnects. While
@@ -25,11 +26,15 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
-use trunkline_admission::{Acquire, Admission, CallerName, FairPool, Limits};
+use trunkline_admission::{
+    Admission, CallerName, ConnectionMemory, ConnectionPhase, FairPool, Limits, Permit,
+    machine_address,
+};
 use trunkline_auth::VerifiedToken;
 use trunkline_protocol::Revocations;
 
@@ -58,7 +63,6 @@ const UNSWEPT_BYTES_MAX: usize = 8 * CONNECTION_BYTES;
 
 pub(crate) struct ConnectionTable {
     admission: Arc<Admission>,
-    total_memory_bytes: usize,
     connections_max: usize,
     opening_max: usize,
     anonymous_max: usize,
@@ -86,26 +90,52 @@ struct Entries {
     /// The caller who pays for each connection. Administrators and regional caches do not pay.
     payers: HashMap<u64, CallerName>,
     by_payer: HashMap<CallerName, CallerConnections>,
+    /// The memory of the connections that are being closed for lack of it.
+    closing: HashMap<u64, ConnectionMemory>,
 }
+
+/// What a connection holds for its grown buffers: a part of the node's pool, and of its caller's total.
+pub(crate) type InputCharge = (Permit, ConnectionMemory);
 
 /// Connections that may be closed to make room, each with the time from which it may.
 #[derive(Default)]
-struct Displaceable(BTreeMap<u64, (Instant, Arc<ConnectionState>)>);
+struct Displaceable {
+    by_id: BTreeMap<u64, (Instant, Arc<ConnectionState>)>,
+    count_by_address: HashMap<IpAddr, usize>,
+}
 
 impl Displaceable {
     fn insert(&mut self, connection: &Arc<ConnectionState>) {
-        self.0.insert(connection.id, (Instant::now() + PROTECTED_FOR, connection.clone()));
+        self.by_id.insert(connection.id, (Instant::now() + PROTECTED_FOR, connection.clone()));
+        *self.count_by_address.entry(machine_address(connection.peer)).or_default() += 1;
+    }
+
+    fn remove(&mut self, id: u64) -> Option<Arc<ConnectionState>> {
+        let (_, connection) = self.by_id.remove(&id)?;
+        let address = machine_address(connection.peer);
+        if let Some(count @ 2..) = self.count_by_address.remove(&address) {
+            self.count_by_address.insert(address, count - 1);
+        }
+        Some(connection)
+    }
+
+    /// Whether the connection's address holds more than half of the average. Some address always does.
+    fn is_of_busy_address(&self, connection: &ConnectionState) -> bool {
+        let count = self.count_by_address[&machine_address(connection.peer)];
+        2 * count * self.count_by_address.len() > self.by_id.len()
     }
 
     /// Closes an old connection, and returns whether there was one. A connection that has sent nothing
     /// goes first, because a slow client may be in the middle of its handshake.
     fn displace_one(&mut self) -> bool {
         let now = Instant::now();
-        let mut old = self.0.values().filter(|(protected_until, _)| *protected_until <= now);
+        let mut old = self.by_id.values().filter(|(protected_until, connection)| {
+            *protected_until <= now && self.is_of_busy_address(connection)
+        });
         let silent = old.clone().take(SILENT_SEARCH_STEPS).find(|(_, old)| !old.has_sent_bytes());
         let id = silent.or_else(|| old.next()).map(|(_, connection)| connection.id);
-        let displaced = id.and_then(|id| self.0.remove(&id));
-        displaced.map(|(_, connection)| close(&connection, Duration::ZERO, "displaced")).is_some()
+        let displaced = id.and_then(|id| self.remove(id));
+        displaced.map(|connection| close(&connection, Duration::ZERO, "displaced")).is_some()
     }
 }
 
@@ -115,14 +145,13 @@ impl ConnectionTable {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         ConnectionTable {
             admission,
-            total_memory_bytes: limits.total_memory_bytes,
             connections_max,
             opening_max: limits.opening_connections.max(1),
             anonymous_max,
             displacement_turn: <_>::default(),
             // The pool holds twice this share. The listener's other places stay free for newcomers.
             connections: FairPool::new(connections_max.saturating_sub(anonymous_max) / 2),
-            input_memory: FairPool::new(limits.total_memory_bytes / 2),
+            input_memory: FairPool::new(limits.total_memory_bytes / 3),
             caller_connections_max: limits.connections,
             open_requests: FairPool::new(limits.requests() + UNREAD_REFUSALS_MAX),
             polls: FairPool::new(POLLS_PER_CORE * cores),
@@ -140,7 +169,7 @@ impl ConnectionTable {
         loop {
             {
                 let entries = &mut *self.entries.lock();
-                let opening_count = entries.opening.0.len() + entries.queued.len();
+                let opening_count = entries.opening.by_id.len() + entries.queued.len();
                 // Opening connections borrow the listener's free places, and never keep its last one.
                 let is_listener_full = entries.open_count + 1 >= self.connections_max;
                 let is_full =
@@ -165,24 +194,21 @@ impl ConnectionTable {
 
     /// Whether half of the anonymous places are taken.
     pub(crate) fn is_crowded(&self) -> bool {
-        2 * self.entries.lock().anonymous.0.len() >= self.anonymous_max
+        2 * self.entries.lock().anonymous.by_id.len() >= self.anonymous_max
     }
 
     /// Makes an opening connection anonymous, once there is room. It cannot be displaced while it waits.
     pub(crate) async fn admit_first_request(&self, connection: &Arc<ConnectionState>) {
         {
             let entries = &mut *self.entries.lock();
-            entries.opening.0.remove(&connection.id);
+            entries.opening.remove(connection.id);
             entries.queued.insert(connection.id);
         }
         connection.record_first_bytes();
         let try_admit = |may_displace: bool| {
             let Entries { anonymous, queued, .. } = &mut *self.entries.lock();
-            let has_room = anonymous.0.len() < self.anonymous_max
-                || (may_displace && anonymous.displace_one() && {
-                    counter!("trunkline_anon").increment(1);
-                    true
-                });
+            let has_room = anonymous.by_id.len() < self.anonymous_max
+                || (may_displace && anonymous.displace_one());
             if has_room {
                 queued.remove(&connection.id);
                 anonymous.insert(connection);
@@ -200,10 +226,11 @@ impl ConnectionTable {
     pub(crate) fn remove(&self, connection: &ConnectionState) {
         let mut entries = self.entries.lock();
         entries.open_count -= 1;
-        entries.opening.0.remove(&connection.id);
+        entries.opening.remove(connection.id);
         entries.queued.remove(&connection.id);
-        entries.anonymous.0.remove(&connection.id);
+        entries.anonymous.remove(connection.id);
         entries.attributed.remove(&connection.id);
+        entries.closing.remove(&connection.id);
         if let Some(payer) = entries.payers.remove(&connection.id)
             && let Some(connections) = entries.by_payer.get_mut(&payer)
         {
@@ -248,29 +275,56 @@ impl ConnectionTable {
             .then(|| CallerName::from(token.caller.account()))
             .map(|payer| (self.free_bytes(&payer), payer));
         let mut entries = self.entries.lock();
-        if entries.anonymous.0.contains_key(&connection.id) {
+        if entries.anonymous.by_id.contains_key(&connection.id) {
             entries.attributed.insert(connection.id, connection.clone());
             if let Some((free_bytes, payer)) = payer {
                 entries.payers.insert(connection.id, payer.clone());
-                let connections = entries.by_payer.entry(payer).or_default();
-                connections.insert(connection.clone());
-                close_idle(connections.take_excess(free_bytes, IDLE_SEARCH_STEPS));
-                // A caller whose requests hold all its memory must still be able to connect and land.
-                if connections.memory_bytes() > self.total_memory_bytes {
-                    connections.remove(connection);
-                    close(connection, CLOSE_GRACE, "too many connections");
+                let room_bytes = free_bytes.saturating_sub(CONNECTION_BYTES);
+                self.close_idle(&mut entries, &payer, room_bytes, IDLE_SEARCH_STEPS);
+                let mut memory = self.admission.connection_memory(&payer, ConnectionPhase::Open);
+                if memory.try_grow(CONNECTION_BYTES) {
+                    entries.by_payer.entry(payer).or_default().insert(connection.clone(), memory);
+                } else {
+                    self.close_for_memory(&mut entries, &payer, connection);
                 }
             }
         }
         if is_paid {
-            entries.anonymous.0.remove(&connection.id);
+            entries.anonymous.remove(connection.id);
         }
     }
 
-    /// What a caller's requests and buffers leave of its total memory.
+    /// Lets a connection finish its requests only if its caller has the memory for that.
+    fn close_for_memory(
+        &self,
+        entries: &mut Entries,
+        payer: &CallerName,
+        connection: &ConnectionState,
+    ) {
+        let mut memory = self.admission.connection_memory(payer, ConnectionPhase::Closing);
+        let grace = if memory.try_grow(CONNECTION_BYTES) { CLOSE_GRACE } else { Duration::ZERO };
+        entries.closing.insert(connection.id, memory);
+        close(connection, grace, "too much memory");
+    }
+
+    fn close_idle(
+        &self,
+        entries: &mut Entries,
+        payer: &CallerName,
+        free_bytes: usize,
+        steps_max: usize,
+    ) {
+        let Some(connections) = entries.by_payer.get_mut(payer) else { return };
+        for connection in connections.take_excess(free_bytes, steps_max) {
+            self.close_for_memory(entries, payer, &connection);
+        }
+    }
+
+    /// The memory beyond which a caller's idle connections are closed.
     fn free_bytes(&self, caller: &CallerName) -> usize {
-        let held_bytes = self.admission.memory_held_by(caller) + self.input_memory.held_by(caller);
-        self.total_memory_bytes.saturating_sub(held_bytes)
+        self.admission
+            .unused_request_bytes(caller)
+            .saturating_sub(self.input_memory.held_by(caller))
     }
 
     /// Closes the idle connections of each caller whose requests have come to need their memory.
@@ -284,21 +338,29 @@ impl ConnectionTable {
         };
         for payer in payers {
             let free_bytes = self.free_bytes(&payer).max(UNSWEPT_BYTES_MAX);
-            if let Some(connections) = self.entries.lock().by_payer.get_mut(&payer) {
-                close_idle(connections.take_excess(free_bytes, usize::MAX));
-            }
+            self.close_idle(&mut self.entries.lock(), &payer, free_bytes, usize::MAX);
         }
     }
 
     /// Waits until the caller may have this much more memory for a connection's input.
-    pub(crate) fn charge_input(&self, caller: &CallerName, bytes: usize) -> Acquire {
-        self.input_memory.acquire(caller, bytes)
+    pub(crate) fn charge_input(
+        &self,
+        caller: &CallerName,
+        bytes: usize,
+    ) -> BoxFuture<'static, InputCharge> {
+        let permit = self.input_memory.acquire(caller, bytes);
+        let mut memory = self.admission.connection_memory(caller, ConnectionPhase::Open);
+        Box::pin(async move {
+            let permit = permit.await;
+            memory.grow(bytes).await;
+            (permit, memory)
+        })
     }
 
     /// Notes that a caller has paid for the buffers of its connection.
     pub(crate) fn release_anonymous_place(&self, connection: &ConnectionState) {
         if !connection.closing.is_cancelled() {
-            self.entries.lock().anonymous.0.remove(&connection.id);
+            self.entries.lock().anonymous.remove(connection.id);
         }
     }
 
@@ -320,7 +382,7 @@ impl ConnectionTable {
         }
     }
 
-    /// Ends the watches and unread responses of each caller whose large land needs their memory.
+    /// Ends the watches, unread responses and idle connections of each caller whose large land needs their memory.
     /// A connection that other callers share stays open.
     pub(crate) fn close_for_claims(&self) {
         let callers = HashSet::<CallerName>::from_iter(self.admission.grant_memory_claims());
@@ -328,7 +390,7 @@ impl ConnectionTable {
             return;
         }
         for connection in self.attributed() {
-            if connection.is_only_sending()
+            if (connection.is_only_sending() || connection.is_idle())
                 && connection.sole_account().is_some_and(|caller| callers.contains(&caller))
             {
                 close(&connection, Duration::ZERO, "too much memory");
@@ -339,7 +401,7 @@ impl ConnectionTable {
     /// Closes the connections that have had a request, each once its responses have been sent.
     pub(crate) fn close_used(&self) {
         let anonymous =
-            Vec::from_iter(self.entries.lock().anonymous.0.values().map(|(_, it)| it.clone()));
+            Vec::from_iter(self.entries.lock().anonymous.by_id.values().map(|(_, it)| it.clone()));
         let all = anonymous.into_iter().chain(self.attributed());
         all.filter(|it| it.has_had_request()).for_each(|it| it.closing.cancel());
     }
@@ -387,10 +449,6 @@ impl ConnectionTable {
             }
         }
     }
-}
-
-fn close_idle(connections: Vec<Arc<ConnectionState>>) {
-    connections.iter().for_each(|connection| close(connection, CLOSE_GRACE, "too much memory"));
 }
 
 fn close(connection: &ConnectionState, grace: Duration, reason: &'static str) {

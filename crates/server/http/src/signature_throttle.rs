@@ -8,13 +8,14 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
+use trunkline_admission::machine_address;
 use trunkline_protocol::{Error, Result};
 
 /// Each failure is remembered for this much longer than the one before it.
@@ -58,16 +59,11 @@ pub(crate) struct SignatureThrottle {
 
 impl SignatureThrottles {
     pub(crate) fn for_connection(&self, peer: IpAddr) -> SignatureThrottle {
-        // One IPv6 machine usually has a whole network of 64 bits.
-        let address = match peer.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
         let mut sources = self.0.lock();
         if sources.len() == sources.capacity() {
             sources.retain(|_, it| Arc::strong_count(it) > 1 || !it.failure_time().is_zero());
         }
-        let source = sources.entry(address).or_default().clone();
+        let source = sources.entry(machine_address(peer)).or_default().clone();
         SignatureThrottle { source, has_failed: false.into(), place: <_>::default() }
     }
 }

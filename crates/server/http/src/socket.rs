@@ -10,10 +10,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use trunkline_admission::{Acquire, Permit};
 
 use crate::app::App;
 use crate::connection_state::ConnectionState;
+use crate::connection_table::InputCharge;
 use crate::read_pacer::wait_out_pause;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -30,8 +30,8 @@ pub(crate) struct MonitoredSocket<S> {
     /// Bytes that have been read from the socket, and that the state has not admitted yet.
     held_back: Bytes,
     /// The caller's memory for the connection's input, and the wait for more.
-    memory: Vec<Permit>,
-    memory_wait: Option<Acquire>,
+    memory: Vec<InputCharge>,
+    memory_wait: Option<BoxFuture<'static, InputCharge>>,
 }
 
 impl<S> MonitoredSocket<S> {
@@ -63,7 +63,7 @@ impl<S> MonitoredSocket<S> {
                 self.memory_wait = None;
                 self.app.connections.release_anonymous_place(&self.state);
             }
-            let paid_bytes = self.memory.iter().map(Permit::amount).sum();
+            let paid_bytes = self.memory.iter().map(|(permit, _)| permit.amount()).sum();
             let unpaid_bytes = self.state.extra_bytes().saturating_sub(paid_bytes);
             let Some(caller) = (unpaid_bytes > 0).then(|| self.state.account()).flatten() else {
                 return Poll::Ready(paid_bytes);

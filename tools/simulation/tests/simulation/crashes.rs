@@ -97,6 +97,24 @@ fn an_owner_that_cannot_withdraw_its_ticket_keeps_its_pledge() -> Outcome {
     Ok(())
 }
 
+/// The third replica has all entries and can withdraw its own ticket, so it lacks only the owner's vote.
+#[test]
+fn an_owner_that_cannot_withdraw_its_ticket_answers_nobody_in_a_later_term() -> Outcome {
+    let (mut world, [holder, owner, third]) = cluster()?;
+    world.cut(&[owner], &[third]);
+    world.run_for_ms(ISSUE_MS);
+    world.mend(owner, third);
+    world.cut(&[holder], &[owner]);
+    world.cut_off_from_stores(owner);
+    assert_lands(&mut world);
+    world.cut(&[holder], &[third]);
+    world.direct_clients_to(&[owner, third]);
+    assert_no_lands(&mut world);
+    world.direct_clients_to(&[]);
+    world.heal();
+    world.finish()
+}
+
 #[test]
 fn an_outage_of_the_blob_store_soon_frees_the_owner_from_its_pledge() -> Outcome {
     let (mut world, hosts) = with_tickets(false)?;

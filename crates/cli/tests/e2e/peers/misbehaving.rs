@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use trunkline_client::{Client, Config};
@@ -157,4 +157,26 @@ fn a_revoked_token_reads_nothing_from_a_peer_five_seconds_later() {
 
     cluster.run("token revoke ci").ok();
     assert_eq!(runtime.block_on(bytes_from(&peer, &client, &ids[..1])), 0);
+}
+
+#[test]
+fn one_address_cannot_take_all_connections_of_a_peer() {
+    if !needs::root() {
+        return;
+    }
+    let (cluster, runtime) = (cluster_with_peers(), Runtime::new().unwrap());
+    let token = cluster.run("token create --name ci --role read").ok();
+    first_job(&cluster, "machine", &format!("--token {}", token.trim()));
+    let (client, ids) = (client_of(&cluster, token.trim()), landed_ids(&cluster));
+    let find_peer =
+        async || offer(&client, ([127, 0, 0, 1], 0).into(), vec![1], &ids).await.remove(0);
+    runtime.block_on(async {
+        let (address, mut silent) = (find_peer().await.address, Vec::new());
+        for _ in 0..300 {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+            silent.push(socket.connect(address).await.unwrap());
+        }
+        assert!(bytes_from(&find_peer().await, &client, &ids[..1]).await > 2000);
+    });
 }

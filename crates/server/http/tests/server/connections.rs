@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use trunkline_admission::Limits;
 use trunkline_model::Seq;
 use trunkline_protocol::Freshness;
@@ -119,8 +119,8 @@ async fn shutdown_refuses_every_request_on_a_new_http2_connection() {
 
 #[tokio::test]
 async fn idle_connections_with_large_buffers_are_closed_when_their_token_needs_the_memory() {
-    // The share for buffers is half of the total. It has room for four connections with large frames.
-    let node = start_with(Limits { total_memory_bytes: 1 << 20, ..Limits::default() }).await;
+    // The share for buffers is a third of the total. It has room for four connections with large frames.
+    let node = start_with(Limits { total_memory_bytes: 1536 << 10, ..Limits::default() }).await;
     let land_in_one_frame = async |caller| {
         let head = request(END_HEADERS | END_STREAM, 1, "GET", "/v1/head", Some(caller));
         let mut socket = http2(&node, &head).await;
@@ -187,8 +187,8 @@ async fn a_new_good_token_gets_in_on_the_connection_that_carries_a_flood_of_forg
 
 #[tokio::test]
 async fn idle_connections_are_closed_once_they_outgrow_their_tokens_memory() {
-    // The total has room for 28 connections.
-    let node = start_with(Limits { total_memory_bytes: 1 << 20, ..Limits::default() }).await;
+    // Two thirds of the total have room for 28 idle connections.
+    let node = start_with(Limits { total_memory_bytes: 1536 << 10, ..Limits::default() }).await;
     let head =
         |stream, caller| request(END_HEADERS | END_STREAM, stream, "GET", "/v1/head", caller);
     let connect = async |caller| {
@@ -211,7 +211,7 @@ async fn idle_connections_are_closed_once_they_outgrow_their_tokens_memory() {
 #[tokio::test]
 async fn a_large_land_gets_the_memory_that_its_tokens_watches_hold() {
     // The watches take 1.2 MiB, and one pool may have 6 MiB.
-    let limits = Limits { total_memory_bytes: 8 << 20, queue_wait_ms: 100, ..Limits::default() };
+    let limits = Limits { total_memory_bytes: 12 << 20, queue_wait_ms: 100, ..Limits::default() };
     land_beside_watches(&*start_with(limits).await, &token("ada")).await;
 }
 
@@ -234,7 +234,7 @@ async fn land_beside_watches(node: &Node, ada: &str) {
 
 #[tokio::test]
 async fn a_large_land_does_not_cut_a_connection_that_carries_another_tokens_watch() {
-    let limits = Limits { total_memory_bytes: 8 << 20, queue_wait_ms: 100, ..Limits::default() };
+    let limits = Limits { total_memory_bytes: 12 << 20, queue_wait_ms: 100, ..Limits::default() };
     let (node, ada) = (start_with(limits).await, token("ada"));
     let get =
         |stream, path, caller| request(END_HEADERS | END_STREAM, stream, "GET", path, Some(caller));
@@ -245,4 +245,73 @@ async fn a_large_land_does_not_cut_a_connection_that_carries_another_tokens_watc
     land_beside_watches(&node, &ada).await;
     shared.write_all(&get(5, "/v1/head", "bob")).await.unwrap();
     assert!(is_answered(&mut shared, 5).await);
+}
+
+async fn http2_from_another_address(node: &Node, frames: &[u8]) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    begin_http2(socket.connect(node.server_address.parse().unwrap()).await.unwrap(), frames).await
+}
+
+fn health_check(stream: u32) -> Vec<u8> {
+    request(END_HEADERS | END_STREAM, stream, "GET", "/healthz", None)
+}
+
+#[tokio::test]
+async fn one_address_cannot_fill_the_pool_of_sign_ins() {
+    let [node] = start().await;
+    let unfinished =
+        |number: u32| request(END_HEADERS, 2 * number + 1, "POST", "/v1/token/exchange", None);
+    let frames = Vec::from_iter((0..31).flat_map(unfinished).chain(health_check(63)));
+    let mut flood = Vec::new();
+    for _ in 0..140 {
+        flood.push(http2_from_another_address(&node, &frames).await);
+    }
+    for socket in &mut flood {
+        assert!(is_answered(socket, 63).await);
+    }
+    let malformed = "POST /v1/token/exchange HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}";
+    assert_eq!(exchange(&node, malformed).await.0, 400);
+}
+
+#[tokio::test]
+async fn a_flood_of_connections_without_a_token_displaces_only_those_of_its_own_address() {
+    let limits = Limits { opening_connections: 8, anonymous_connections: 8, ..Limits::default() };
+    let node = start_with(limits).await;
+    let opening = TcpStream::connect(&node.server_address).await.unwrap();
+    let mut anonymous = http2(&node, &health_check(1)).await;
+    assert!(is_answered(&mut anonymous, 1).await);
+    let mut flood = Vec::new();
+    for _ in 0..10 {
+        flood.push(http2_from_another_address(&node, b"").await);
+        let mut socket = http2_from_another_address(&node, &health_check(1)).await;
+        is_answered(&mut socket, 1).await;
+        flood.push(socket);
+    }
+    anonymous.write_all(&health_check(3)).await.unwrap();
+    assert!(is_answered(&mut anonymous, 3).await);
+    assert!(is_answered(&mut begin_http2(opening, &health_check(1)).await, 1).await);
+}
+
+#[tokio::test]
+async fn busy_connections_and_their_requests_share_their_tokens_total() {
+    let node = start_with(Limits { total_memory_bytes: 6 << 20, ..Limits::default() }).await;
+    // This takes half of the total. The rest holds 85 connections of 36 KiB.
+    assert_eq!(http1(&node, "/hoard/read/0", &token("greedy")).await.0, 200);
+    let watch = |caller| request(END_HEADERS | END_STREAM, 1, "GET", "/v1/watch?from=51", caller);
+    let mut sockets = Vec::new();
+    for _ in 0..150 {
+        // A request that needs no token is charged to none, and still keeps its connection busy.
+        let unfinished = request(END_HEADERS, 3, "POST", "/v1/token/exchange", None);
+        sockets.push(http2(&node, &[watch(Some("greedy")), unfinished].concat()).await);
+    }
+    let mut served_count = 0;
+    for socket in &mut sockets {
+        let is_served = is_answered(socket, 1).await
+            && socket.write_all(&health_check(5)).await.is_ok()
+            && is_answered(socket, 5).await;
+        served_count += usize::from(is_served);
+    }
+    assert!((1..=85).contains(&served_count), "{served_count}");
+    assert_eq!(http1(&node, "/v1/head", &token("modest")).await.0, 200);
 }

@@ -105,33 +105,46 @@ async fn slow_clients_are_ended_but_idle_ones_kept() {
 }
 
 #[tokio::test]
-async fn a_running_node_takes_a_new_certificate_once_its_key_has_come_too() {
+async fn a_running_node_takes_only_a_whole_new_pair_that_its_callers_accept() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [old, new] = folders.each_ref().map(|folder| {
-        let authority = CertificateAuthority::create(folder.path()).unwrap();
-        authority.issue("node", NodeKind::Cache, &["127.0.0.1".into()]).unwrap()
-    });
+    let [own, other] =
+        folders.each_ref().map(|it| CertificateAuthority::create(it.path()).unwrap());
+    let hosts = ["127.0.0.1".to_owned(), "localhost".to_owned()];
+    let old = own.issue("old", NodeKind::Cache, &hosts[..1]).unwrap();
+    let new = own.issue("new", NodeKind::Cache, &hosts).unwrap();
+    let foreign = other.issue("foreign", NodeKind::Cache, &hosts).unwrap();
+    let neighbours =
+        own.issue("neighbour", NodeKind::Cache, &["neighbour.invalid".into()]).unwrap();
     let config = ListenConfig { listen: "127.0.0.1:0".parse().unwrap(), tls: Some(old.clone()) };
     let server = Server::bind(&config).unwrap();
-    let (url, [node]) = (format!("https://{}", server.address()), start().await);
+    let (port, [node]) = (server.address().port(), start().await);
     tokio::spawn(server.serve(node.clone(), KEY.public(), node.shutdown.clone()));
-    let shows = async |files: &trunkline_auth::TlsFiles| {
+    let is_accepted_as = async |host: &str| {
+        let url = format!("https://{host}:{port}");
         let mut config = trunkline_client::Config::new(&url, &token("ada"));
-        config.ca_file = Some(files.ca.clone());
+        config.ca_file = Some(old.ca.clone());
         Client::new(config).unwrap().is_healthy(&url).await
     };
 
+    for (certificate, key) in [(&new, &old), (&foreign, &foreign), (&neighbours, &neighbours)] {
+        std::fs::copy(&certificate.certificate, &old.certificate).unwrap();
+        std::fs::write(&old.key, std::fs::read(&key.key).unwrap()).unwrap();
+        // Long enough for the node to have read the pair.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(is_accepted_as("127.0.0.1").await, "{certificate:?}");
+    }
     std::fs::copy(&new.certificate, &old.certificate).unwrap();
-    // Long enough for the node to have read the pair that does not match.
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    assert!(shows(&old).await);
     std::fs::copy(&new.key, &old.key).unwrap();
-    crate::rig::eventually("the new certificate is shown", async || shows(&new).await).await;
+    let is_renewed = async || is_accepted_as("localhost").await;
+    crate::rig::eventually("the new certificate is shown", is_renewed).await;
 
-    let name = "trunkline_certificate_expiry_timestamp_seconds";
-    let expiry = trunkline_client::metric_value(&trunkline_http::metrics_text(), name).unwrap();
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
-    assert_eq!(((expiry - now) / 86400.0).round(), 730.0);
+    for (kind, days) in [("certificate", 730.0), ("authority", 3653.0)] {
+        let name = format!("trunkline_{kind}_expiry_timestamp_seconds");
+        let expiry =
+            trunkline_client::metric_value(&trunkline_http::metrics_text(), &name).unwrap();
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        assert_eq!(((expiry - now) / 86400.0).round(), days);
+    }
 }
 
 #[tokio::test]

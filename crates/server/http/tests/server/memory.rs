@@ -153,3 +153,13 @@ async fn tree_nodes_that_only_a_request_holds_count_against_its_token() {
         assert_eq!(status_of_get(&node, "/v1/tree/1/", "ada").await, status);
     }
 }
+
+#[tokio::test]
+async fn a_land_that_needs_more_than_its_tokens_total_is_too_large() {
+    let node = start_with(Limits { total_memory_bytes: 6 << 20, ..Limits::default() }).await;
+    let changes = (0..100_000).map(|n| Change::delete(format!("{n:05}").parse().unwrap()));
+    let land = LandRequest { stack: vec![draft(changes.collect())], ..empty_land() };
+    let refusal = client(&[node]).land(land).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::TooLarge);
+    assert!(refusal.message.contains("total_memory_bytes"), "{refusal}");
+}
