@@ -1,5 +1,6 @@
 """Finds the failures that no client sees, because a node repairs itself: a panic, and data that it gives up for no fault."""
 
+import os
 import re
 from pathlib import Path
 
@@ -30,7 +31,11 @@ def needless_discards(text: str) -> list[str]:
 
 def judge_logs(record: Record, folder: Path) -> None:
     """Covers every cluster and node cache that lies directly in the folder."""
-    for log in [*folder.glob("*/*/node.log"), *folder.glob("*/node/log"), *folder.glob("extra.log")]:
+    logs = list(folder.glob("extra.log"))
+    # A mount fails every read once its cluster has ended.
+    for place in (place for place in folder.iterdir() if os.path.isdir(place) and not os.path.ismount(place)):
+        logs += [*place.glob("*/node.log"), *place.glob("node/log")]
+    for log in logs:
         text = log.read_text(errors="replace")
         for promise, rule, found in (
             ("P37", "the panics in a node's log", re.findall(r"(?s)panicked.{0,300}", text)),
