@@ -19,4 +19,4 @@ A restored cluster gets its trunk id, and so its claim, only at its first start.
 
 ## What is left
 
-No store can call a deletion back. A collection that has read the claims just before the first start, and deletes only after that start's listing, is not noticed. `verify` then names the draft, and a repair brings it back.
+No store can call a deletion back. [Entry 370](370-a-collection-marks-its-week.md) deals with a collection that is under way during the first start.

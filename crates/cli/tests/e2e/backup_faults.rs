@@ -252,3 +252,15 @@ fn a_restore_by_an_old_description_starts_no_cluster_that_undoes_a_purge() {
     let cluster = destroy_and_restore(cluster, "safe --store second/cluster.toml");
     assert_eq!(cluster.run("cat key --at 1 --json").error_json(1)["error"], "purged");
 }
+
+#[test]
+fn no_replica_starts_with_a_backup_as_its_second_store() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    let add_store = r#"trunkline backup safe; trunkline down --dir cluster; mkdir safe/founders
+        printf '[second_store]\nfolder = "../safe"\n' >> cluster/cluster.toml
+        trunkline init cluster/cluster.toml --dir cluster"#;
+    cluster.shell(add_store).ok();
+    let refusal = cluster.run("up --dir cluster --detach");
+    assert!(refusal.to_string().contains("holds a backup"), "{refusal}");
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use trunkline_model::{Tombstones, TrunkId};
 use trunkline_state::{StateInfo, restore_receipt};
 use trunkline_store::{self as store, BlobStore, FOUNDERS, StoredRevocations, agreed_tombstones};
@@ -18,6 +18,8 @@ use crate::{ReplicaConfig, ReplicaError};
 /// The store may have been started only just now.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A replica must also start while its second store is down.
+const SECOND_STORE_WAIT: Duration = Duration::from_secs(2);
 
 /// The record of one first member, which no other attempt has put in the blob store.
 pub(crate) struct BootstrapRecord {
@@ -69,6 +71,7 @@ impl BootstrapRecord {
                 // With a claim but no copies, this trunk would seem to need the purged contents.
                 let copies = StoredRevocations::new(store.clone(), trunk);
                 patiently(|| copies.put_tombstones(restored)).await?;
+                patiently(|| store.announce(trunk)).await?;
             }
             let others = patiently(|| store.claim(trunk)).await?;
             // A restore fills only the first store.
@@ -76,7 +79,7 @@ impl BootstrapRecord {
             let receipt = receipt_of(&state);
             let refusal = if !own.includes(&agreed_tombstones(&others)) {
                 ReplicaError::PurgedSinceRestore
-            } else if !patiently(|| store.has_staged_list(&receipt, state.week())).await? {
+            } else if !patiently(|| store.secure_staged_list(&receipt, state.week())).await? {
                 ReplicaError::CollectedSinceRestore
             } else {
                 continue;
@@ -115,6 +118,17 @@ pub(crate) async fn recognise_store(
         }
     }
     Err(ReplicaError::StoreMissing(folder.clone()))
+}
+
+/// A second store may be added after the bootstrap. If it held a backup, lands would be written into that.
+pub(crate) async fn check_second_store(store: &BlobStore) -> Result<(), ReplicaError> {
+    if let [_, second] = &store.each()[..]
+        && let Ok(Ok(true)) = timeout(SECOND_STORE_WAIT, second.is_backup()).await
+    {
+        let problem = "`[second_store]` holds a backup; name another folder or bucket";
+        return Err(ReplicaError::Config(problem.into()));
+    }
+    Ok(())
 }
 
 async fn patiently<T, F>(call: impl Fn() -> F) -> Result<T, store::Error>

@@ -31,7 +31,7 @@ use trunkline_sign_in::{SignIn, SignInConfig};
 use trunkline_state::{ENTRY_BYTES, FEATURE_LEVEL};
 use trunkline_store::BlobStore;
 
-use crate::bootstrap_record::{BootstrapRecord, recognise_store};
+use crate::bootstrap_record::{BootstrapRecord, check_second_store, recognise_store};
 use crate::disk_gauges::DiskGauges;
 use crate::peer_loopback::LoopbackTransport;
 use crate::peer_tls::TlsTransport;
@@ -224,6 +224,7 @@ pub async fn run_replica(
         .map_err(|error| ReplicaError::Config(error.message))?;
     let store = BlobStore::open_for_node(&config.store, config.second_store.as_ref())?;
     recognise_store(&config, &store).await?;
+    check_second_store(&store).await?;
     store.require_volumes_of(&config.data_dir);
     let _lock = lock(&config.data_dir).map_err(in_folder)?;
     let anchor = Anchor::new(format_mark(&config.data_dir, *FORMATS.start())).map_err(in_folder)?;

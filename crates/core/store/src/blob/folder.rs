@@ -218,14 +218,16 @@ impl Folder {
         Ok(names)
     }
 
-    /// Deletes the staging folders of the weeks before `first_kept`, and returns those weeks.
-    pub(super) async fn delete_weeks_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
+    /// Deletes these objects of a week, and the week's folder unless it holds other files.
+    pub(super) async fn delete_staged(&self, week: u64, names: Vec<String>) -> Result<(), Error> {
         let delete = move |visit: &Visit| {
-            let weeks = names_in(visit, &visit.path.join(staging::PREFIX))?;
-            let weeks = weeks.iter().filter_map(|name| name.parse().ok());
-            let closed = Vec::from_iter(weeks.filter(|week| *week < first_kept));
-            closed.iter().try_for_each(|week| delete_staged(visit, *week))?;
-            Ok(closed)
+            let folder = week_folder(visit.path, week);
+            for name in names {
+                if_present(fs::remove_file(folder.join(name)))?;
+                visit.advance();
+            }
+            fs::remove_dir(folder).ok();
+            Ok(())
         };
         self.visit_marked(&self.named, delete).await
     }
@@ -281,17 +283,6 @@ pub(super) fn delete_file(store: &Path, key: &str) -> io::Result<()> {
         true => sync(path.parent().expect("it is inside the store")),
         false => Ok(()),
     }
-}
-
-/// Deletes the objects in a week's folder, and the folder unless somebody keeps other files in it.
-fn delete_staged(visit: &Visit, week: u64) -> io::Result<()> {
-    let folder = week_folder(visit.path, week);
-    for name in names_in(visit, &folder)?.iter().filter(|name| staging::names_object(name)) {
-        if_present(fs::remove_file(folder.join(name)))?;
-        visit.advance();
-    }
-    fs::remove_dir(folder).ok();
-    Ok(())
 }
 
 /// The canonical form of an absolute path whose last elements may not exist yet.

@@ -5,16 +5,26 @@
 //!
 //! The claims are in one value with a fixed name, so no listing can hide one. Listings only add to them,
 //! for the trunks of release 0.2.0, and for a claim that a concurrent one has overwritten.
+//!
+//! A collection lists staged objects, marks their week, reads the claims, and only then deletes. A restored
+//! trunk claims the store, and then reads the marks. So at least one of the two sees the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use trunkline_model::{Tombstone, Tombstones, TrunkId};
 
 use super::{BACKUP_INDEX, BlobStore, Error, FOUNDERS, revocations};
 
 /// One trunk id on each line.
 const CLAIMS: &str = "claims";
+/// Holds an empty value under the id of each restored trunk.
+const ANNOUNCED: &str = "announced";
+
+/// A deletion can arrive however late, so this mark is never removed.
+fn collection_mark(week: u64) -> String {
+    format!("collected/{week}")
+}
 
 impl BlobStore {
     /// Claims each store for a trunk. Gives the other trunks that have a claim, with their tombstones.
@@ -40,12 +50,21 @@ impl BlobStore {
         Ok(others)
     }
 
+    /// Adds a trunk to the listings ahead of its first start, so that no concurrent claim can overwrite its own.
+    pub async fn announce(&self, trunk: TrunkId) -> Result<(), Error> {
+        self.put_named(&format!("{ANNOUNCED}/{trunk}"), Default::default()).await
+    }
+
+    /// Whether the store holds a backup, and belongs to no cluster.
+    pub async fn is_backup(&self) -> Result<bool, Error> {
+        // The first release let a cluster back up into its own store.
+        Ok(self.get_named(BACKUP_INDEX).await?.is_some()
+            && self.list_named(FOUNDERS).await?.iter().all(|name| name.parse::<TrunkId>().is_err()))
+    }
+
     /// Fails if the store holds a backup, from which a cluster would delete contents.
     pub async fn check_is_no_backup(&self) -> Result<(), Error> {
-        // The first release let a cluster back up into its own store.
-        if self.get_named(BACKUP_INDEX).await?.is_none()
-            || self.list_named(FOUNDERS).await?.iter().any(|name| name.parse::<TrunkId>().is_ok())
-        {
+        if !self.is_backup().await? {
             return Ok(());
         }
         Err(Error::Config(
@@ -55,6 +74,7 @@ impl BlobStore {
 
     /// Withdraws the claim of a trunk that has never started.
     pub async fn withdraw_claim(&self, trunk: TrunkId) -> Result<(), Error> {
+        self.delete_named(&format!("{ANNOUNCED}/{trunk}")).await?;
         let mut trunks = self.noted_trunks().await?;
         trunks.remove(&trunk);
         self.note_trunks(&trunks).await
@@ -67,16 +87,31 @@ impl BlobStore {
         first_kept: u64,
     ) -> Result<Vec<u64>, Error> {
         let collect = |store: BlobStore| async move {
-            match store.claim(trunk).await?.into_keys().next() {
-                None => store.delete_staged_before(first_kept).await,
-                Some(other) => Err(Error::Config(format!(
-                    "the trunk {other} has used this store too, and may need its staged contents; if \
-                     that cluster is gone for good, run `trunkline purge forget-trunk {other}`"
-                ))),
-            }
+            let store = &store;
+            let confirm = |week| async move {
+                if !store.is_collected(week).await? {
+                    store.put_named(&collection_mark(week), Default::default()).await?;
+                }
+                store.check_is_owner(trunk).await
+            };
+            store.check_is_owner(trunk).await?;
+            store.members[0].store.delete_staged_before(first_kept, confirm).await
         };
         let outcomes = join_all(self.each().into_iter().map(collect)).await;
         outcomes.into_iter().reduce(Result::or).expect("there is a store")
+    }
+
+    /// Whether any trunk has set out to delete this week of staging.
+    pub(super) async fn is_collected(&self, week: u64) -> Result<bool, Error> {
+        Ok(self.get_named(&collection_mark(week)).await?.is_some())
+    }
+
+    async fn check_is_owner(&self, trunk: TrunkId) -> Result<(), Error> {
+        let Some(other) = self.claim(trunk).await?.into_keys().next() else { return Ok(()) };
+        Err(Error::Config(format!(
+            "the trunk {other} has used this store too, and may need its staged contents; if that \
+             cluster is gone for good, run `trunkline purge forget-trunk {other}`"
+        )))
     }
 
     /// The trunks that have a claim, with their tombstones.
@@ -119,7 +154,8 @@ impl BlobStore {
 
     async fn listed_trunks(&self) -> Result<BTreeSet<TrunkId>, Error> {
         // A trunk that has followed a loss of data has no founders.
-        let names = [self.list_named(FOUNDERS).await?, self.list_named("positions").await?];
+        let names =
+            try_join_all([FOUNDERS, "positions", ANNOUNCED].map(|it| self.list_named(it))).await?;
         Ok(names.iter().flatten().filter_map(|name| name.parse().ok()).collect())
     }
 }

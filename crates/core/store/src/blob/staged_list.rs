@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, stream};
 use trunkline_model::{ObjectId, codec};
 
-use super::{BlobStore, Error, Section};
+use super::{Area, BlobStore, Error, Section};
+
+/// A copy holds this many objects at once, each of up to a megabyte.
+const COPY_BATCH_OBJECTS: usize = 128;
 
 /// Objects by the week in which they are staged, unless they have a permanent key.
 pub type StagedList = BTreeMap<u64, BTreeSet<ObjectId>>;
@@ -32,16 +35,25 @@ impl BlobStore {
         }
     }
 
-    /// Whether the store still has each object of that list that has not been purged.
-    pub async fn has_staged_list(&self, receipt: &str, week: u64) -> Result<bool, Error> {
+    /// Whether the store still has each object of that list that has not been purged. Claim the store first.
+    ///
+    /// An object in a week whose deletion has begun is copied to `week`. If the deletion of `week` has
+    /// begun too, the object gets its permanent key.
+    pub async fn secure_staged_list(&self, receipt: &str, week: u64) -> Result<bool, Error> {
         let Some(bytes) = self.get_named(&name_of(receipt, week)).await? else { return Ok(true) };
         let Ok(list) = codec::decode::<StagedList>(&bytes) else { return Ok(false) };
         let purged = self.erased().await;
-        for (week, mut ids) in list {
-            for listed in self.list_objects(Section::Staging(week)).await? {
-                ids.remove(&listed);
-            }
+        let safe =
+            if self.is_collected(week).await? { Area::Permanent } else { Area::Staging(week) };
+        for (staged_in, mut ids) in list {
             ids.retain(|id| !purged.covers(*id));
+            let secured = match self.is_collected(staged_in).await? {
+                true => self.copy_staged(staged_in, &ids, safe).await?,
+                false => self.list_objects(Section::Staging(staged_in)).await?,
+            };
+            for id in secured {
+                ids.remove(&id);
+            }
             let mut answers = self.get_all(Vec::from_iter(ids)).flat_map(stream::iter);
             while let Some((_, answer)) = answers.next().await {
                 if matches!(answer, Err(Error::Damaged(_))) || answer?.is_none() {
@@ -50,5 +62,21 @@ impl BlobStore {
             }
         }
         Ok(true)
+    }
+
+    /// Copies those of `ids` that are staged in `week`, and returns them.
+    async fn copy_staged(
+        &self,
+        week: u64,
+        ids: &BTreeSet<ObjectId>,
+        target: Area,
+    ) -> Result<Vec<ObjectId>, Error> {
+        let mut copied = Vec::new();
+        for batch in Vec::from_iter(ids.iter().copied()).chunks(COPY_BATCH_OBJECTS) {
+            let found = self.find_staged([week].into_iter(), batch.to_vec()).await?;
+            copied.extend(found.iter().map(|(_, object)| object.id()));
+            self.put_all_in(target, found.into_iter().map(|(_, object)| object).collect()).await?;
+        }
+        Ok(copied)
     }
 }

@@ -70,25 +70,44 @@ impl BlobStore {
     /// Deletes everything that was staged before the week `first_kept`, and returns the weeks that
     /// still held something. After an error, call it again to delete the rest.
     pub async fn delete_staged_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
-        self.write(|store| store.delete_staged_before(first_kept)).await
+        self.write(|store| store.delete_staged_before(first_kept, |_| ready(Ok(())))).await
     }
 }
 
 impl SingleStore {
-    async fn delete_staged_before(&self, first_kept: u64) -> Result<Vec<u64>, Error> {
+    /// `confirm` gets the week after each listing of its objects. Only if it succeeds are they deleted.
+    pub(super) async fn delete_staged_before<F: Future<Output = Result<(), Error>>>(
+        &self,
+        first_kept: u64,
+        confirm: impl Fn(u64) -> F,
+    ) -> Result<Vec<u64>, Error> {
+        let closed_week = |name: &str| name.parse().ok().filter(|week| *week < first_kept);
+        let mut closed = Vec::new();
         if let Some(folder) = &self.folder {
-            return folder.delete_weeks_before(first_kept).await;
+            closed.extend(folder.list(PREFIX).await?.iter().filter_map(|name| closed_week(name)));
+            for &week in &closed {
+                let mut names = folder.list(&format!("{PREFIX}/{week}")).await?;
+                names.retain(|name| names_object(name));
+                confirm(week).await?;
+                folder.delete_staged(week, names).await?;
+            }
+            return Ok(closed);
         }
         // These requests are as slow as multipart writes, and would look stalled in another pool.
         let pool = &self.multipart_writes;
         let list = |store: Arc<dyn ObjectStore>| async move {
             store.list_with_delimiter(Some(&Path::from(PREFIX))).await
         };
-        let mut closed = Vec::new();
         for prefix in &pool.call(list).await?.common_prefixes {
-            let week = prefix.filename().and_then(|name| name.parse().ok());
-            let Some(week) = week.filter(|week| *week < first_kept) else { continue };
-            while pool.call(|store| delete_batch(store, prefix)).await? > 0 {}
+            let Some(week) = prefix.filename().and_then(closed_week) else { continue };
+            loop {
+                let keys = pool.call(|store| list_batch(store, prefix)).await?;
+                if keys.is_empty() {
+                    break;
+                }
+                confirm(week).await?;
+                pool.call(|store| delete_batch(store, keys.clone())).await?;
+            }
             closed.push(week);
         }
         Ok(closed)
@@ -100,16 +119,18 @@ pub(super) fn names_object(name: &str) -> bool {
     super::keys::parse_name(name).is_some()
 }
 
-/// Deletes some of the objects under a prefix, and returns their number.
-async fn delete_batch(store: Arc<dyn ObjectStore>, prefix: &Path) -> object_store::Result<usize> {
+/// The keys of some of the objects under a prefix.
+async fn list_batch(store: Arc<dyn ObjectStore>, prefix: &Path) -> object_store::Result<Vec<Path>> {
     let is_staged = |key: &Path| {
         key.parts().count() == prefix.parts().count() + 1
             && key.filename().is_some_and(names_object)
     };
     let keys = store.list(Some(prefix)).map_ok(|listed| listed.location);
     let keys = keys.try_filter(|key| ready(is_staged(key))).take(DELETE_BATCH_OBJECTS);
-    let keys: Vec<Path> = keys.try_collect().await?;
-    let count = keys.len();
+    keys.try_collect().await
+}
+
+async fn delete_batch(store: Arc<dyn ObjectStore>, keys: Vec<Path>) -> object_store::Result<()> {
     let mut outcomes = store.delete_stream(stream::iter(keys).map(Ok).boxed());
     while let Some(outcome) = outcomes.next().await {
         match outcome {
@@ -118,5 +139,5 @@ async fn delete_batch(store: Arc<dyn ObjectStore>, prefix: &Path) -> object_stor
             Err(cause) => return Err(cause),
         }
     }
-    Ok(count)
+    Ok(())
 }

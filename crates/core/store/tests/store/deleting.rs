@@ -148,3 +148,64 @@ async fn no_trunk_collects_garbage_in_a_backup() {
     assert!(store.collect_garbage(TrunkId([1; 16]), 9).await.is_err());
     assert_eq!(store.list_objects(Section::Staging(1)).await.unwrap().len(), 1);
 }
+
+/// A connection whose deletions arrive long after all its other requests.
+fn with_late_deletions(bucket: &Arc<InMemory>) -> BlobStore {
+    let time = Duration::from_millis(10);
+    let config = ThrottleConfig {
+        wait_get_per_call: time,
+        wait_put_per_call: time,
+        wait_delete_per_call: 10 * time,
+        wait_list_with_delimiter_per_call: time,
+        ..ThrottleConfig::default()
+    };
+    BlobStore::behind(vec![Arc::new(ThrottledStore::new(bucket.clone(), config))])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trunk_that_first_starts_during_a_collection_is_refused_or_keeps_its_drafts() {
+    let ([old, new], [restored, saved]) = ([1, 2].map(|it| TrunkId([it; 16])), [1, 2].map(object));
+    // The old trunk has closed the first of these weeks, and not the second.
+    for week in [2, 4] {
+        let mut outcomes = BTreeSet::new();
+        for start_at_ms in (0..900).step_by(5) {
+            let bucket = Arc::new(InMemory::new());
+            let (collector, store) =
+                (with_late_deletions(&bucket), BlobStore::behind(vec![bucket]));
+            store.claim(old).await.unwrap();
+            store.stage_all(1, vec![restored.clone()]).await.unwrap();
+            store.stage_all(2, vec![object(3)]).await.unwrap();
+            let list = [(1, [restored.id()].into())].into();
+            store.put_staged_list("receipt", week, &list).await.unwrap();
+            let start = async {
+                sleep(Duration::from_millis(start_at_ms)).await;
+                store.claim(new).await.unwrap();
+                let has_started = store.secure_staged_list("receipt", week).await.unwrap();
+                store.stage_all(week, vec![saved.clone()]).await.unwrap();
+                has_started
+            };
+            let (_, has_started) = tokio::join!(collector.collect_garbage(old, 3), start);
+            outcomes.insert(has_started);
+            for id in [restored.id(), saved.id()].into_iter().filter(|_| has_started) {
+                let is_staged = !store.find_staged(0..=week, vec![id]).await.unwrap().is_empty();
+                let is_permanent = store.get(id).await.unwrap().is_some();
+                assert!(is_staged || is_permanent, "week {week}, at {start_at_ms} ms");
+                assert!(week == 2 || !is_permanent, "the content can never expire");
+            }
+        }
+        assert_eq!(outcomes, [false, true].into());
+    }
+}
+
+#[tokio::test]
+async fn an_announced_trunk_keeps_its_claim_when_a_concurrent_one_overwrites_it() {
+    let store = BlobStore::behind(vec![Arc::new(InMemory::new())]);
+    let [old, new] = [1, 2].map(|byte| TrunkId([byte; 16]));
+    store.announce(new).await.unwrap();
+    store.claim(new).await.unwrap();
+    store.put_named("claims", format!("{old}\n").into()).await.unwrap();
+    assert!(store.collect_garbage(old, 9).await.is_err());
+
+    store.withdraw_claim(new).await.unwrap();
+    store.collect_garbage(old, 9).await.unwrap();
+}
