@@ -12,4 +12,4 @@ Cases: `job-checkout-in-memory-waits-twice-for-the-memory`.
 
 **Cost.** None.
 
-**Test.** Only the case shows it, because it takes 30 s of real time and a steady stream of jobs.
+**Test.** `a_checkout_that_gets_no_memory_waits_for_it_only_once` counts the waits in the node cache's log. It failed with the fix switched off.

@@ -3,7 +3,15 @@
 
 import threading
 
-from memory_lib import *
+from log_lib import *
+
+
+def land_of_many_files(name, count, path_of):
+    return {
+        "change_id": name,
+        "base": 0,
+        "changes": [{"path": f"{name}/{path_of(number)}", "text": ""} for number in range(count)],
+    }
 
 
 def main(tmp):

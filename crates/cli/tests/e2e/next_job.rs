@@ -55,6 +55,19 @@ fn a_checkout_in_memory_has_a_file_system_of_its_own_and_leaves_no_mount() {
 }
 
 #[test]
+fn a_checkout_that_gets_no_memory_waits_for_it_only_once() {
+    if !(needs::root() && needs::overlays()) {
+        return;
+    }
+    let script = "export TRUNKLINE_CACHE_MEMORY_BYTES=$((50 << 20))
+        { trunkline checkout work --method plain; head -c 30M /dev/urandom | split -b 100k - work/
+        (cd work; trunkline land -m Add)
+        for job in long next; do trunkline checkout $job --method memory; done; } >&2
+        find $TRUNKLINE_CACHE_DIR -name log -exec cat {} + | grep -c 'waited in vain for memory'";
+    assert_eq!(Cluster::small().shell(script).ok(), "1\n");
+}
+
+#[test]
 fn releasing_a_bind_mount_of_a_checkout_in_memory_succeeds() {
     if !needs::root() {
         return;

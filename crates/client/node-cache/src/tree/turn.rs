@@ -153,7 +153,11 @@ impl NodeCache {
                 }
             }
         };
-        timeout(TURN_WAIT_MAX, wait).await.unwrap_or_else(|_| try_charge())
+        let granted = timeout(TURN_WAIT_MAX, wait).await.unwrap_or_else(|_| try_charge());
+        if granted.is_none() {
+            tracing::info!(bytes, "a checkout has waited in vain for memory");
+        }
+        granted
     }
 }
 
