@@ -25,6 +25,13 @@ fn client_of(cluster: &Cluster, token: &str) -> Client {
     Client::new(Config::new(&cluster.node("cache-1").url, token)).unwrap()
 }
 
+/// Runs a job with the new token `ci`, and gives a client with that token.
+fn client_after_first_job(cluster: &Cluster) -> Client {
+    let token = cluster.run("token create --name ci --role read").ok();
+    first_job(cluster, "machine", &format!("--token {}", token.trim()));
+    client_of(cluster, token.trim())
+}
+
 fn landed_ids(cluster: &Cluster) -> Vec<ObjectId> {
     let files = cluster.path("work/app").read_dir().unwrap();
     files
@@ -148,9 +155,7 @@ fn a_revoked_token_reads_nothing_from_a_peer_five_seconds_later() {
         return;
     }
     let (cluster, runtime) = (cluster_with_peers(), Runtime::new().unwrap());
-    let token = cluster.run("token create --name ci --role read").ok();
-    first_job(&cluster, "machine", &format!("--token {}", token.trim()));
-    let (client, ids) = (client_of(&cluster, token.trim()), landed_ids(&cluster));
+    let (client, ids) = (client_after_first_job(&cluster), landed_ids(&cluster));
     let peer =
         runtime.block_on(offer(&client, ([127, 0, 0, 1], 0).into(), vec![1], &ids)).remove(0);
     assert!(runtime.block_on(bytes_from(&peer, &client, &ids[..1])) > 2000);
@@ -165,9 +170,7 @@ fn one_address_cannot_take_all_connections_of_a_peer() {
         return;
     }
     let (cluster, runtime) = (cluster_with_peers(), Runtime::new().unwrap());
-    let token = cluster.run("token create --name ci --role read").ok();
-    first_job(&cluster, "machine", &format!("--token {}", token.trim()));
-    let (client, ids) = (client_of(&cluster, token.trim()), landed_ids(&cluster));
+    let (client, ids) = (client_after_first_job(&cluster), landed_ids(&cluster));
     let find_peer =
         async || offer(&client, ([127, 0, 0, 1], 0).into(), vec![1], &ids).await.remove(0);
     runtime.block_on(async {
