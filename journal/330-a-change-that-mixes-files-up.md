@@ -29,5 +29,5 @@ A change that copies a file and edits the original conflicts with a concurrent e
 ## What the rule cannot see
 
 - A file that is renamed and rewritten by more than half, while a file closer to the old one takes its name. Nothing tells that from an edit and a new file.
-- In a change of more than 17 files, an edited version that is not among the 16 nearest in size. An exact copy is always found.
+- In a change of more than 17 files, an edited version that is not among the 16 nearest in size. [A later choice of files](373-which-files-are-compared.md) has narrowed this.
 - A command that stays on its base, or `undo`, compares only the working copy's own contents while it is offline.

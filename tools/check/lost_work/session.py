@@ -79,6 +79,7 @@ class Session:
         self.shelves: list[str] = []
         self.killed_output = folder / "killed-output"
         self.moves: list[Move] = []
+        self.undecided: dict[str, set[bytes]] = {}  # The landed marks that each conflict without markers puts at stake.
         self.seconds: dict[str, float] = {}
         self.counts: Counter[str] = Counter()
 
@@ -242,6 +243,9 @@ class Session:
         expect(done.code in (0, 1, 2, CONFLICT, 4) and "internal" not in done.said, f"command breaks: {words} {done.said}")
         after = self.disk()
         self.note_operations(before, after)
+        if words[0] == "revert" and done.code == 0:
+            reverted = "" if words[1] == "--all" else f"{words[1]}/"
+            self.undecided = {path: lines for path, lines in self.undecided.items() if not f"{path}/".startswith(reverted)}
         self.read_status()
         if "shelve" in words[0]:
             self.shelves = self.copy.json("shelve", "--list")["shelves"]
@@ -258,6 +262,8 @@ class Session:
             expect(before == after, f"files change without an operation: {differing(before, after)}")
             return
         self.newest_operation = new[-1][0]
+        if any(command != "revert" for _, command in new):
+            self.waive_undecided()
         removed = {file.content for file in before.values()} - {file.content for file in after.values()}
         self.moments.append(Moment(new[0][0], new[-1][0], new[0][1], before, removed, self.status))
 
@@ -281,7 +287,13 @@ class Session:
             self.colleague.kept |= marks([disk.get(path)]) - marks([base.get(path)])
             self.colleague.waived_modes |= marks([disk.get(path)])
             if path not in disk or not MARKER.search(disk[path].content):
-                self.colleague.waived |= marks([base.get(path), *self.other_sides(path, disk.get(path))])
+                self.undecided[path] = self.undecided.get(path, set()) | marks([base.get(path)])
+                self.colleague.waived |= marks(self.other_sides(path, disk.get(path)))
+
+    def waive_undecided(self) -> None:
+        """Any operation but `revert` may have settled a conflict for the user's side."""
+        self.colleague.waived.update(*self.undecided.values())
+        self.undecided = {}
 
     def kill_command(self) -> None:
         words = self.draw_command() if self.rng.random() < 0.6 else ["pull"]

@@ -4,19 +4,23 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 
 use trunkline_model::{
-    ChangedFiles, ContentId, FileEntry, FileHistory, FileLines, FileTexts, PathVersion, RepoPath,
-    Selection, Seq, follow_file, shared_last_names,
+    Change, ChangedFiles, ContentId, FileEntry, FileHistory, FileLife, FileLines, FileTexts,
+    PathVersion, RepoPath, Selection, Seq, follow_file, shared_last_names,
 };
+use trunkline_protocol::ErrorCode;
 
 use crate::contents::ContentStore;
 use crate::error::{Error, Result};
 use crate::files::FileList;
 use crate::host::{WorkingCopyHost, edits_between};
 use crate::mix_up::{is_mixed_up, run_blocking};
-use crate::work::{Commit, Departures, Edit, LayerFiles, Work};
+use crate::work::{Commit, Departures, Edit, Work, changed_files};
 
 /// How many lands of a file's history are asked for at a time.
 const HISTORY_PAGE_LANDS: u32 = 100;
+
+/// A request for the files of a large land names this many paths.
+const PATHS_PER_REQUEST: usize = 1000;
 
 /// This many files of a folder that is gone are followed, to tell whether the folder has moved.
 const SAMPLED_FILES_MAX: usize = 16;
@@ -26,6 +30,9 @@ pub(crate) struct Lineage<'a> {
     host: &'a dyn WorkingCopyHost,
     contents: &'a ContentStore<'a>,
     lands: HashMap<Seq, ChangedFiles>,
+    /// Stands in for the history of paths while the replicas derive that: a number, and the changes of
+    /// each land after it.
+    listed: Option<(Seq, Vec<Vec<Change>>)>,
 }
 
 impl FileTexts for Lineage<'_> {
@@ -38,30 +45,71 @@ impl FileTexts for Lineage<'_> {
 
 impl FileHistory for Lineage<'_> {
     async fn versions(&mut self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathVersion>> {
-        Ok(self.host.history(path, at, limit)?.iter().map(PathVersion::from).collect())
+        let Some((since, lands)) = &self.listed else {
+            return Ok(self.host.history(path, at, limit)?.iter().map(PathVersion::from).collect());
+        };
+        let version = |(land, changes): (u64, &Vec<Change>)| {
+            let file = changes[changes.binary_search_by(|it| it.path.cmp(path)).ok()?].file;
+            Some(PathVersion { land: Seq(land), file, change_count: changes.len() as u64 })
+        };
+        let mut versions = Vec::from_iter((since.0 + 1..=at.0).zip(lands).filter_map(version));
+        if !versions.is_empty() || at.0 < since.0 + lands.len() as u64 {
+            let file = files_at(self.host, *since, &vec![path.clone()].into())?.get(path);
+            versions.insert(0, PathVersion { land: *since, file, change_count: 1 });
+        }
+        Ok(versions.into_iter().rev().take(limit as usize).collect())
     }
 
     async fn changed_files(&mut self, land: Seq) -> Result<&ChangedFiles> {
         Ok(match self.lands.entry(land) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unread) => unread.insert(ChangedFiles::new(&self.host.changes(land)?)),
+            Entry::Vacant(unread) => {
+                let changes = self.host.changes(land)?;
+                let paths = changes.iter().map(|change| change.path.clone()).collect();
+                let before = files_at(self.host, Seq(land.0 - 1), &paths)?;
+                let replaced = Vec::from_iter(changes.iter().map(|it| before.get(&it.path)));
+                unread.insert(ChangedFiles::new(changes.into_iter().zip(replaced)))
+            }
         })
     }
+}
 
-    async fn files_before(
-        &mut self,
-        land: Seq,
-        paths: &[RepoPath],
-    ) -> Result<Vec<Option<FileEntry>>> {
-        let (parent, selection) = (Seq(land.0 - 1), paths.iter().cloned().collect());
-        let files = FileList::of_manifest(self.host.manifest(parent, Seq::ZERO, &selection)?.items);
-        Ok(paths.iter().map(|path| files.get(path)).collect())
+fn files_at(host: &dyn WorkingCopyHost, at: Seq, paths: &Selection) -> Result<FileList> {
+    let mut files = Vec::new();
+    for paths in paths.paths().chunks(PATHS_PER_REQUEST) {
+        files.extend(host.manifest(at, Seq::ZERO, &paths.to_vec().into())?.items);
     }
+    Ok(FileList::of_manifest(files))
 }
 
 impl<'a> Lineage<'a> {
     pub(crate) fn new(contents: &'a ContentStore<'a>) -> Self {
-        Lineage { host: contents.host, contents, lands: HashMap::new() }
+        Lineage { host: contents.host, contents, lands: HashMap::new(), listed: None }
+    }
+
+    /// The file that `path` has after the lands of `range`, and then the local commits of `stack`.
+    pub(crate) fn life_of(
+        &mut self,
+        path: &RepoPath,
+        range: (Seq, Seq),
+        stack: &[Commit],
+    ) -> Result<FileLife> {
+        let mut life = run_blocking(FileLife::read(self, path, range))?;
+        for Commit { edits, .. } in stack {
+            if let Some(edit) = edits.get(path) {
+                let has_left = edit.old.is_some()
+                    && self.name_after(&changed_files(edits), path)?.as_ref() != Some(path);
+                life.add(edit.new, has_left);
+            }
+        }
+        Ok(life)
+    }
+
+    /// The name that a local commit gives the file at `path`, if that is beyond doubt.
+    fn name_after(&self, commit: &ChangedFiles, path: &RepoPath) -> Result<Option<RepoPath>> {
+        let is_in_doubt =
+            commit.edit_of(path).map_or(Ok(false), |edit| is_mixed_up(self.contents, &edit))?;
+        Ok(commit.name_after(path).filter(|_| !is_in_doubt))
     }
 
     /// The name that the file at `path` in the land `from` has in the land `to`, if it exists there.
@@ -97,6 +145,28 @@ impl<'a> Lineage<'a> {
         Ok(departures)
     }
 
+    /// Like [`Self::departures`], but reads the lands one by one if the history of paths is unavailable,
+    /// as it is while the replicas derive it.
+    pub(crate) fn departures_by_any_means(
+        &mut self,
+        paths: &[&RepoPath],
+        range @ (from, to): (Seq, Seq),
+    ) -> Result<Departures> {
+        match self.departures(paths.iter().copied(), range) {
+            Err(Error::Trunk(cause))
+                if cause.code == ErrorCode::Unavailable
+                    && from < to
+                    && from.branch() == to.branch() =>
+            {
+                let (host, lands) = (self.host, Vec::from_iter(from.0 + 1..=to.0));
+                let lands = crate::parallel::map(&lands, 16, |land| host.changes(Seq(*land)))?;
+                Lineage { listed: Some((from, lands)), ..Lineage::new(self.contents) }
+                    .departures(paths.iter().copied(), range)
+            }
+            found => found,
+        }
+    }
+
     /// Leaves out the folders that no land in `range` has touched, to save a request for each file. The
     /// `paths` are sorted, and have their first `depth` names in common.
     fn maybe_touched<'p>(
@@ -110,17 +180,13 @@ impl<'a> Lineage<'a> {
             paths.chunk_by(|one, next| one.elements().nth(depth) == next.elements().nth(depth))
         {
             let folder = group[0].parents().find(|folder| folder.elements().count() == depth + 1);
-            let Some(folder) = folder.filter(|_| group.len() > 1) else {
+            let Some(folder) = folder.filter(|_| group.len() > 1 && self.listed.is_none()) else {
                 touched.extend(group);
                 continue;
             };
             let is_touched = match self.host.history(&folder, at, 1) {
                 // A token may be allowed to read the files, but not their folder.
-                Err(Error::Trunk(cause))
-                    if cause.code == trunkline_protocol::ErrorCode::Forbidden =>
-                {
-                    true
-                }
+                Err(Error::Trunk(cause)) if cause.code == ErrorCode::Forbidden => true,
                 newest => newest?.first().is_some_and(|it| it.summary.seq > since),
             };
             if is_touched {
@@ -139,7 +205,7 @@ impl<'a> Lineage<'a> {
         (since, at): (Seq, Seq),
         stack: &[Commit],
     ) -> Result<Departures> {
-        let local = Vec::from_iter(stack.iter().map(|commit| LayerFiles::of(&commit.edits)));
+        let local = Vec::from_iter(stack.iter().map(|commit| changed_files(&commit.edits)));
         let (mut names, mut departed) =
             (Departures::new(), self.departures(paths.clone(), (since, at.max(since)))?);
         for path in paths {
@@ -147,12 +213,7 @@ impl<'a> Lineage<'a> {
             let mut name = landed.clone().or(Some(path.clone()));
             for commit in &local {
                 let Some(before) = name.take() else { break };
-                if !commit
-                    .edit_of(&before)
-                    .map_or(Ok(false), |it| is_mixed_up(self.contents, &it))?
-                {
-                    name = commit.changed.name_after(&before);
-                }
+                name = self.name_after(commit, &before)?;
             }
             let name = name.filter(|name| landed.is_some() || name != path);
             names.extend((name.as_ref() != Some(path)).then(|| (path.clone(), name)));

@@ -48,7 +48,7 @@ pub(crate) fn is_mixed_up(
     mut texts: impl FileTexts<Error = Error>,
     edit: &EditAmongOthers,
 ) -> Result<bool> {
-    run_blocking(may_be_mixed_up(&mut texts, edit.versions, &edit.others))
+    run_blocking(may_be_mixed_up(&mut texts, edit))
 }
 
 /// Runs a rule that is `async` only for the server's sake.

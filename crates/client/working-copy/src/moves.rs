@@ -19,6 +19,9 @@ use crate::limits::COMPARED_FILES_MAX;
 /// Comparing an ignored file is taken to cost as much as listing this many.
 const LISTED_FILES_PER_READ: usize = 50;
 
+/// The time stamps that one move sets are at most this far apart.
+const MOVE_NS_MAX: u128 = 2_000_000;
+
 /// The result of a scan, in which to look for moves.
 pub(crate) struct MoveSearch<'a> {
     pub(crate) disk: &'a Disk,
@@ -139,7 +142,7 @@ impl MoveSearch<'_> {
         deleted.retain(|edit| {
             let equal = match edit.old.filter(|file| file.size > 0) {
                 Some(file) => by_content.get(&file.content),
-                None => likeliest_empty_file(&edit.path, &empty),
+                None => likeliest_empty_file(&edit.path, self.left_at_ns(&edit.path), &empty),
             };
             moves.extend(equal.map(|to| (edit.path.clone(), to.clone())));
             equal.is_none()
@@ -153,6 +156,13 @@ impl MoveSearch<'_> {
             }
         }
         moves
+    }
+
+    /// When the nearest remaining folder above `path` last gained or lost an entry.
+    fn left_at_ns(&self, path: &RepoPath) -> Option<i128> {
+        let folders = path.parents().chain([RepoPath::root()]);
+        let mut found = folders.filter_map(|it| self.disk.folder(&it).ok().flatten());
+        found.next()?.mtime_ns()
     }
 
     /// The ignored files, with those in ignored folders last.
@@ -232,15 +242,20 @@ fn may_have_moved(stat: &Stat) -> bool {
 /// Which of the ignored `empty` files may have been at `path`. Tools leave many, so one needs a further sign.
 fn likeliest_empty_file<'a>(
     path: &RepoPath,
+    left_at_ns: Option<i128>,
     empty: &'a [(RepoPath, Stat)],
 ) -> Option<&'a RepoPath> {
     let (name, folder) = (path.name(), path.parent());
     let namesakes = Vec::from_iter(empty.iter().filter(|(other, _)| other.name() == name));
-    if let [(only, _)] = namesakes[..] {
+    let stamped = Vec::from_iter(namesakes.iter().copied().filter(|(_, it)| may_have_moved(it)));
+    if let ([(only, _)], _) | (_, [(only, _)]) = (&namesakes[..], &stamped[..]) {
         return Some(only);
     }
-    let has_a_sign =
-        |(other, stat): &&(RepoPath, Stat)| may_have_moved(stat) || other.parent() == folder;
+    // Installers set times too. But a move stamps the file and its old folder at once.
+    let has_a_sign = |(other, stat): &&(RepoPath, Stat)| {
+        let is_at_once = |left: i128| left.abs_diff(stat.ctime_ns) <= MOVE_NS_MAX;
+        other.parent() == folder || may_have_moved(stat) && left_at_ns.is_some_and(is_at_once)
+    };
     namesakes.into_iter().chain(empty).find(has_a_sign).map(|(other, _)| other)
 }
 

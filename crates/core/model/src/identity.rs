@@ -5,11 +5,11 @@
 //! under that name, as in a backout. Any other file that gets the name is another file, however similar
 //! it is, and no edit of the first may be merged into it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::mix_up::{ChangedFiles, FileTexts, may_be_mixed_up};
 use crate::renames::FolderMoves;
-use crate::{Change, FileEntry, Mode, RepoPath, Seq};
+use crate::{Change, ContentId, FileEntry, Mode, RepoPath, Seq};
 
 /// How many lands of a path's history are asked for at a time.
 const PAGE_LANDS: u64 = 100;
@@ -42,13 +42,6 @@ pub trait FileHistory: FileTexts {
         &mut self,
         land: Seq,
     ) -> impl Future<Output = Result<&ChangedFiles, Self::Error>> + Send;
-
-    /// The files that a land found at some of the paths that it touched.
-    fn files_before(
-        &mut self,
-        land: Seq,
-        paths: &[RepoPath],
-    ) -> impl Future<Output = Result<Vec<Option<FileEntry>>, Self::Error>> + Send;
 }
 
 /// What becomes of the files that these changes delete.
@@ -94,7 +87,7 @@ pub async fn follow_file<History: FileHistory>(
                     return Ok(None);
                 }
             } else if let Some(old) = present.filter(|_| version.land > since) {
-                match name_after(history, &version, &name, old).await? {
+                match name_after(history, &version, &name).await? {
                     Some(next) if next == name => {}
                     Some(next) => {
                         (name, since) = (next, version.land);
@@ -109,25 +102,56 @@ pub async fn follow_file<History: FileHistory>(
     }
 }
 
-/// The name that the file `old` has after the land that replaces it by `version`, if that is beyond doubt.
+/// What the lands after some number show of the file that a path has in the end.
+#[derive(Default)]
+pub struct FileLife {
+    /// The contents with which they have written this file under this name.
+    pub contents: HashSet<ContentId>,
+    /// Whether they have taken the name from another file, or may have.
+    pub has_predecessor: bool,
+}
+
+impl FileLife {
+    /// Reads the lands after `since`, up to `at`.
+    pub async fn read<History: FileHistory>(
+        history: &mut History,
+        path: &RepoPath,
+        (since, at): (Seq, Seq),
+    ) -> Result<Self, History::Error> {
+        let (mut life, mut present) = (FileLife::default(), None::<FileEntry>);
+        for version in versions_since(history, path, (since, at)).await? {
+            if version.land > since {
+                let has_left = present.is_some()
+                    && name_after(history, &version, path).await?.as_ref() != Some(path);
+                life.add(version.file, has_left);
+            }
+            present = version.file;
+        }
+        Ok(life)
+    }
+
+    /// Notes the next version at the path, and whether the file so far `has_left` it.
+    pub fn add(&mut self, version: Option<FileEntry>, has_left: bool) {
+        if has_left {
+            *self = FileLife { contents: HashSet::new(), has_predecessor: true };
+        }
+        self.contents.extend(version.map(|file| file.content));
+    }
+}
+
+/// The name that the file at `path` has after the land that replaces it by `version`, if that is beyond doubt.
 async fn name_after<History: FileHistory>(
     history: &mut History,
     version: &PathVersion,
     path: &RepoPath,
-    old: FileEntry,
 ) -> Result<Option<RepoPath>, History::Error> {
     if version.change_count == 1 {
         return Ok(version.file.map(|_| path.clone()));
     }
     let changed = history.changed_files(version.land).await?;
-    let (name, neighbours) = (changed.name_after(path), changed.neighbours(path, old));
-    let Some(new) = changed.outcome(path).filter(|new| new.content != old.content) else {
-        return Ok(name);
-    };
-    let outcomes = Vec::from_iter(neighbours.iter().map(|it| changed.outcome(it)));
-    let found = history.files_before(version.land, &neighbours).await?;
-    let others = Vec::from_iter(found.into_iter().zip(outcomes).map(Into::into));
-    Ok(if may_be_mixed_up(history, [old, new], &others).await? { None } else { name })
+    let name = changed.name_after(path);
+    let Some(edit) = changed.edit_of(path) else { return Ok(name) };
+    Ok(if may_be_mixed_up(history, &edit).await? { None } else { name })
 }
 
 /// The versions of `path` up to `at`, oldest first, from the one that `since` has or an older one.

@@ -60,10 +60,10 @@ pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
     ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, TreeId, TrunkId,
 };
-pub use identity::{FileHistory, NewNames, PathVersion, follow_file, new_names};
+pub use identity::{FileHistory, FileLife, NewNames, PathVersion, follow_file, new_names};
 pub use literal_path::NotLiteral;
 pub use lowercase::stable_lowercase;
-pub use mix_up::{ChangedFiles, FileTexts, may_be_mixed_up};
+pub use mix_up::{ChangedFiles, EditAmongOthers, FileTexts, may_be_mixed_up};
 pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
     PACKED_HEADER_BYTES, UnpackedObject,

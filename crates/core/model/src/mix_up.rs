@@ -4,13 +4,22 @@
 //! old name again, swaps two files, or moves one over another, it seems to edit them. Only the contents
 //! show that, and they cannot tell it from a copy and an edit. So the outcome is a conflict.
 
-use std::collections::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use crate::{Change, ContentId, FileEntry, FileLines, Mode, NewNames, RepoPath, new_names};
+use crate::{
+    Change, ContentId, FileEntry, FileLines, Mode, NewNames, RepoPath, new_names, shared_last_names,
+};
 
-/// A file is compared with this many written files on each side of its size, and with as many deleted
-/// files on each side of its path. This bounds the reads for a large changeset.
-const NEIGHBOURS_PER_SIDE: usize = 8;
+/// Of a changeset's edited files, this many are compared with a file for each of three kinds of nearness.
+/// Otherwise each merge across a sweeping edit would fetch two versions of the whole tree.
+const NEAREST_EDITS: usize = 32;
+
+/// Contents are read and compared in batches of about this size.
+const BATCH_BYTES: u64 = 4 << 20;
+
+/// What a changeset finds under a name, and what it makes of that file.
+type Versions = [Option<FileEntry>; 2];
 
 /// A source of the contents that [`may_be_mixed_up`] compares.
 pub trait FileTexts {
@@ -27,30 +36,31 @@ pub trait FileTexts {
 /// The changes of one changeset, arranged for following files through it.
 pub struct ChangedFiles {
     new_names: NewNames,
-    /// Each written file, by the name that it had before.
-    outcomes: HashMap<RepoPath, FileEntry>,
-    /// The keys of `outcomes`, in the order of [`size_and_content`].
-    by_size: Vec<RepoPath>,
-    /// The deleted files that have no new name, in path order.
-    removed: Vec<RepoPath>,
+    /// Each file, by the name that it had before, if it had one.
+    files: BTreeMap<RepoPath, Versions>,
+}
+
+/// The old and the new version of a file, and of those with which its changeset could have mixed it up.
+pub struct EditAmongOthers {
+    own: [FileEntry; 2],
+    others: Vec<Versions>,
 }
 
 impl ChangedFiles {
-    /// Arranges all changes of a changeset.
-    pub fn new(changes: &[Change]) -> Self {
-        let (new_names, mut removed) = (new_names(changes), Vec::new());
-        let written = changes.iter().filter_map(|it| Some((it.path.clone(), it.file?)));
-        let mut outcomes = HashMap::<_, _>::from_iter(written);
-        for (from, to) in &new_names {
-            match to.as_ref().and_then(|to| outcomes.remove(to)) {
-                Some(file) => outcomes.extend([(from.clone(), file)]),
-                None => removed.push(from.clone()),
-            }
+    /// Arranges all changes of a changeset, each with the file that it replaces.
+    pub fn new(edits: impl IntoIterator<Item = (Change, Option<FileEntry>)>) -> Self {
+        let (changes, replaced): (Vec<_>, Vec<_>) = edits.into_iter().unzip();
+        let (mut new_names, mut overwritten) = (new_names(&changes), Vec::new());
+        let files = changes.into_iter().zip(replaced).map(|(it, old)| (it.path, [old, it.file]));
+        let mut files = BTreeMap::from_iter(files);
+        for (from, to) in new_names.iter().filter_map(|(from, to)| Some((from, to.as_ref()?))) {
+            let Some([old, new]) = files.get_mut(to) else { continue };
+            overwritten.extend(old.map(|_| (to.clone(), None)));
+            let moved = new.take();
+            files.entry(from.clone()).or_default()[1] = moved;
         }
-        let mut by_size = Vec::from_iter(outcomes.keys().cloned());
-        by_size.sort_by_cached_key(|path| (size_and_content(outcomes[path]), path.clone()));
-        removed.sort_unstable();
-        ChangedFiles { new_names, outcomes, by_size, removed }
+        new_names.extend(overwritten);
+        ChangedFiles { new_names, files }
     }
 
     /// The name that the changeset records for the file that it found at `path`, unless it deletes it.
@@ -58,68 +68,109 @@ impl ChangedFiles {
         self.new_names.get(path).cloned().unwrap_or_else(|| Some(path.clone()))
     }
 
-    /// What the changeset writes under [that name](Self::name_after).
-    pub fn outcome(&self, path: &RepoPath) -> Option<FileEntry> {
-        self.outcomes.get(path).copied()
+    /// Gives `None` unless the changeset finds a file at `path`, and gives it another content.
+    pub fn edit_of(&self, path: &RepoPath) -> Option<EditAmongOthers> {
+        let [old, new] = *self.files.get(path)?;
+        let own = old.zip(new).filter(|(old, new)| old.content != new.content)?.into();
+        let (mut others, mut edited) = (Vec::new(), Vec::new());
+        for (name, other) in self.files.iter().filter(|(name, _)| *name != path) {
+            let gaps = crossings(own, *other).map(|[from, to]| from.size.abs_diff(to.size));
+            let Some(size_gap) = gaps.min() else { continue };
+            let is_copy = crossings(own, *other).any(|[from, to]| from.content == to.content);
+            match is_copy || other.contains(&None) {
+                true => others.push(*other),
+                false => edited.push((nearness(path, name), size_gap, *other)),
+            }
+        }
+        for kind in 0..3 {
+            if edited.len() > NEAREST_EDITS {
+                edited.select_nth_unstable_by_key(NEAREST_EDITS, |(nearness, size_gap, _)| {
+                    (Reverse(nearness.get(kind).copied()), *size_gap)
+                });
+            }
+            others.extend(edited.drain(..NEAREST_EDITS.min(edited.len())).map(|(.., it)| it));
+        }
+        Some(EditAmongOthers { own, others })
     }
-
-    /// The former names of the files that are likeliest to be mixed up with `old`, the file at `path`.
-    pub fn neighbours(&self, path: &RepoPath, old: FileEntry) -> Vec<RepoPath> {
-        let is_smaller =
-            |it: &RepoPath| size_and_content(self.outcomes[it]) < size_and_content(old);
-        let written = around(&self.by_size, self.by_size.partition_point(is_smaller));
-        let removed = around(&self.removed, self.removed.partition_point(|it| it < path));
-        written.iter().chain(removed).filter(|it| *it != path).cloned().collect()
-    }
 }
 
-/// In this order, a file's exact copy is its nearest neighbour.
-fn size_and_content(file: FileEntry) -> (u64, ContentId) {
-    (file.size, file.content)
+/// How many first names, and how many last names, two paths share. The third kind of nearness is size.
+fn nearness(one: &RepoPath, other: &RepoPath) -> [usize; 2] {
+    let first = one.elements().zip(other.elements()).take_while(|(one, other)| one == other);
+    [first.count(), shared_last_names(one, other)]
 }
 
-fn around(paths: &[RepoPath], index: usize) -> &[RepoPath] {
-    &paths[index.saturating_sub(NEIGHBOURS_PER_SIDE)..paths.len().min(index + NEIGHBOURS_PER_SIDE)]
+/// The steps by which `old` could have become the other file, or the other file could have become `new`.
+fn crossings(
+    [old, new]: [FileEntry; 2],
+    [before, after]: Versions,
+) -> impl Iterator<Item = [FileEntry; 2]> {
+    // A copy of the file's own version offers no other account of the change.
+    let left = after.filter(|it| it.content != new.content).map(|after| [old, after]);
+    let came = before.filter(|it| it.content != old.content).map(|before| [before, new]);
+    left.into_iter().chain(came).filter(|[from, to]| {
+        from.size.abs_diff(to.size) < 2 * from.size.min(to.size)
+            && (from.content == to.content || may_be_text(from) && may_be_text(to))
+    })
 }
 
-/// Whether `new` may be another file than `old`, although a changeset makes one of the other. `others`
-/// holds the old and the new version of each of its [neighbours](ChangedFiles::neighbours).
+fn may_be_text(file: &FileEntry) -> bool {
+    file.size > 0 && !file.is_chunked() && file.mode != Mode::Gitlink
+}
+
+/// Whether the edit's new version may be another file than its old one.
 ///
-/// That is so if a neighbour's new version is as close to `old` as `new` is, or its old version is as
-/// close to `new` as `old` is, unless the neighbour's own two versions are as close to each other.
+/// That is so if another file's new version is as close to the old one, or its old version is as close
+/// to the new one, unless that file's own two versions are as close to each other.
 pub async fn may_be_mixed_up<Texts: FileTexts>(
     texts: &mut Texts,
-    [old, new]: [FileEntry; 2],
-    others: &[[Option<FileEntry>; 2]],
+    EditAmongOthers { own, others }: &EditAmongOthers,
 ) -> Result<bool, Texts::Error> {
-    let mut crossings = Vec::new();
-    for other @ [before, after] in others.iter().filter(|_| old.content != new.content) {
-        // A copy of the file's own version offers no other account of the change.
-        let left = after.filter(|it| it.content != new.content).map(|after| [old, after]);
-        let came = before.filter(|it| it.content != old.content).map(|before| [before, new]);
-        let possible = left.into_iter().chain(came).filter(have_similar_sizes);
-        crossings.extend(possible.map(|crossing| (crossing, *other)));
+    let mut others = others.iter().peekable();
+    while others.peek().is_some() {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        let mut files = HashSet::<_>::from_iter(own.iter().copied().filter(may_be_text));
+        while let Some(other) = others.next_if(|_| bytes < BATCH_BYTES) {
+            for file in other.iter().flatten().filter(|it| may_be_text(it) && files.insert(**it)) {
+                bytes += file.size;
+            }
+            batch.push(*other);
+        }
+        let lines = texts.lines(&Vec::from_iter(files)).await?;
+        if batch.into_iter().any(|other| offers_another_account(&lines, *own, other)) {
+            return Ok(true);
+        }
     }
-    if crossings.is_empty() {
-        return Ok(false);
-    }
-    let files = crossings.iter().flat_map(|(_, other)| *other).flatten().chain([old, new]);
-    let is_text =
-        |file: &FileEntry| file.size > 0 && !file.is_chunked() && file.mode != Mode::Gitlink;
-    let files = Vec::from_iter(HashSet::<_>::from_iter(files.filter(is_text)));
-    let lines = texts.lines(&files).await?;
-    let distance = |[from, to]: [FileEntry; 2]| match from.content == to.content {
-        true => Some(0),
-        false => Some(1 + lines.get(&from.content)?.distance(lines.get(&to.content)?)?),
-    };
-    let own = distance([old, new]);
-    Ok(crossings.into_iter().any(|(crossing, [before, after])| {
-        let Some(across) = distance(crossing) else { return false };
-        let other = before.zip(after).and_then(|versions| distance(versions.into()));
-        own.is_none_or(|own| across <= own) && other.is_none_or(|other| across < other)
-    }))
+    Ok(false)
 }
 
-fn have_similar_sizes([one, other]: &[FileEntry; 2]) -> bool {
-    one.size.abs_diff(other.size) < 2 * one.size.min(other.size)
+fn offers_another_account(
+    lines: &HashMap<ContentId, FileLines>,
+    own: [FileEntry; 2],
+    other @ [before, after]: Versions,
+) -> bool {
+    let texts =
+        |[from, to]: [FileEntry; 2]| Some([lines.get(&from.content)?, lines.get(&to.content)?]);
+    let distance = |step @ [from, to]: [FileEntry; 2]| match from.content == to.content {
+        true => Some(0),
+        false => texts(step).and_then(|[from, to]| Some(1 + from.distance(to)?)),
+    };
+    let other_edit = before.zip(after).map(Into::into);
+    let (own_distance, other_distance) = (distance(own), other_edit.and_then(distance));
+    let is_closer = |across: &usize| {
+        own_distance.is_none_or(|own| *across <= own)
+            && other_distance.is_none_or(|other| *across < other)
+    };
+    // Lines also pass one way between files that stay, as a version does from staging to production.
+    let both_stay = || {
+        let both = texts(own).zip(other_edit.and_then(texts));
+        own_distance.and(other_distance).and(both).is_some_and(|(own, other)| {
+            FileLines::keeps_own_line(own, other) || FileLines::keeps_own_line(other, own)
+        })
+    };
+    match Vec::from_iter(crossings(own, other).filter_map(distance).filter(is_closer))[..] {
+        [] => false,
+        [across] => across == 0 || !both_stay(),
+        _ => true,
+    }
 }

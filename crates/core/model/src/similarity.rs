@@ -56,6 +56,12 @@ impl FileLines {
     pub(crate) fn distance(&self, other: &FileLines) -> Option<usize> {
         Some(self.in_order.len() + other.in_order.len() - 2 * self.likeness(other)?)
     }
+
+    /// Whether both versions of one file have a line that neither version of another has.
+    pub(crate) fn keeps_own_line([old, new]: [&FileLines; 2], other: [&FileLines; 2]) -> bool {
+        let mut kept = old.distinct.intersection(&new.distinct);
+        kept.any(|line| other.iter().all(|version| !version.distinct.contains(line)))
+    }
 }
 
 /// `comment_end` holds what ends the comment that an earlier line has begun.

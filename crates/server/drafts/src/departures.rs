@@ -4,19 +4,20 @@
 //! the name, a deletion would miss a file that has moved, and a rename would bring back a deleted file.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use trunkline_model::{
-    ChangedFiles, ContentId, DraftChange, FileEntry, FileHistory, FileLines, FileTexts,
-    PathVersion, RepoPath, Seq, follow_file, may_be_mixed_up,
+    Change, ChangedFiles, ContentId, DraftChange, FileEntry, FileHistory, FileLines, FileTexts,
+    PathVersion, RepoPath, Seq, TreeSource, follow_file, may_be_mixed_up,
 };
 use trunkline_protocol::{Error, ErrorCode, LogRequest, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{LandRecord, Tables, disk_error, touched_since};
 
 use crate::Host;
+use crate::base_tree::find_all;
 use crate::contents::read_blobs;
-use crate::records::{CHANGE_MEMORY_BYTES, ancestry, read_record};
+use crate::records::{CHANGE_MEMORY_BYTES, ancestry, read_changes, read_record};
 use crate::stack::LoadedVersion;
 
 /// A text, and the hashes of its lines, take at most about this many times its size.
@@ -73,27 +74,19 @@ impl FileHistory for Departures<'_> {
                 budget.keep(budget.try_reserve(bytes.sum())?);
                 changes.extend(page);
             }
-            Ok(ChangedFiles::new(&changes))
+            Ok(changes)
         };
         Ok(match self.lands.entry(land) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(unread) => {
-                unread.insert(self.host.compute(&self.context.budget, read).await?)
+                let budget = &self.context.budget;
+                let changes: Vec<Change> = self.host.compute(budget, read).await?;
+                let before = self.host.trunk_view(budget, Seq(land.0 - 1)).await?;
+                let find = |trees: &dyn TreeSource, it: &Change| before.file(trees, &it.path);
+                let replaced = find_all(self.host, budget, &changes, find).await?;
+                unread.insert(ChangedFiles::new(changes.into_iter().zip(replaced)))
             }
         })
-    }
-
-    async fn files_before(
-        &mut self,
-        land: Seq,
-        paths: &[RepoPath],
-    ) -> Result<Vec<Option<FileEntry>>> {
-        let mut files = Vec::new();
-        for path in paths {
-            let newest = self.versions(path, Seq(land.0 - 1), 1).await?.pop();
-            files.push(newest.and_then(|version| version.file));
-        }
-        Ok(files)
     }
 }
 
@@ -111,7 +104,7 @@ impl<'a> Departures<'a> {
         present: &[Option<FileEntry>],
     ) -> Result<BTreeSet<RepoPath>> {
         let (starts, mut departed) = (self.starts(draft).await?, Vec::new());
-        let mut files_beneath = HashMap::new();
+        let (mut files_beneath, mut amendment) = (HashMap::new(), None);
         for (edit, present) in draft.changes.iter().zip(present) {
             let path = &edit.change.path;
             let touches =
@@ -121,7 +114,11 @@ impl<'a> Departures<'a> {
                 (Some(at), _) if edit.before.is_some() && *present != edit.before => {
                     let lower =
                         files_beneath.entry(at).or_insert_with(|| changed_files(&beneath[at]));
-                    let is_in_doubt = self.is_mixed_up(&beneath[at], lower, path).await?;
+                    let amendment = match &mut amendment {
+                        Some(known) => known,
+                        unread => unread.insert(self.amendment(draft, beneath).await?),
+                    };
+                    let is_in_doubt = self.is_mixed_up(amendment, path).await?;
                     lower.name_after(path).filter(|_| !is_in_doubt)
                 }
                 (None, Some(since)) => follow_file(self, path, (*since, self.head)).await?,
@@ -145,27 +142,47 @@ impl<'a> Departures<'a> {
             BTreeSet::from_iter(departed.into_iter().map(|(path, ..)| path.clone()));
         // The other side's edit must not reach a file that the draft has put in the place of theirs.
         for path in contested {
-            if self.is_mixed_up(&draft.changes, &own, path).await? {
+            if self.is_mixed_up(&own, path).await? {
                 conflicts.insert(path.clone());
             }
         }
         Ok(conflicts)
     }
 
-    /// Whether a draft with these `edits` may have put another file in the place of the one at `path`.
-    async fn is_mixed_up(
-        &mut self,
-        edits: &[DraftChange],
-        changed: &ChangedFiles,
-        path: &RepoPath,
-    ) -> Result<bool> {
-        let versions = |path: &RepoPath| {
-            let at = edits.binary_search_by(|it| it.change.path.cmp(path)).ok();
-            [at.and_then(|at| edits[at].before), changed.outcome(path)]
+    /// Whether these changes may have put another file in the place of the one at `path`.
+    async fn is_mixed_up(&mut self, changed: &ChangedFiles, path: &RepoPath) -> Result<bool> {
+        let Some(edit) = changed.edit_of(path) else { return Ok(false) };
+        may_be_mixed_up(self, &edit).await
+    }
+
+    /// The step from the unlanded versions on which `draft` was written to the drafts now `beneath` it.
+    async fn amendment(
+        &self,
+        draft: &LoadedVersion,
+        beneath: &[Vec<DraftChange>],
+    ) -> Result<ChangedFiles> {
+        let (parent, budget) = (draft.reviewed.version.parent, self.context.budget.clone());
+        let read = move |_: &dyn Host, live: &dyn Tables| {
+            let mut edits = Vec::new();
+            for version in ancestry(live, parent)? {
+                if read_record(live, &version.draft)?.landed_as.is_none() {
+                    edits.extend(read_changes(live, &budget, &version)?);
+                }
+            }
+            Ok(edits)
         };
-        let [Some(old), Some(new)] = versions(path) else { return Ok(false) };
-        let others = Vec::from_iter(changed.neighbours(path, old).iter().map(versions));
-        may_be_mixed_up(self, [old, new], &others).await
+        let earlier: Vec<DraftChange> = self.host.compute(&self.context.budget, read).await?;
+        let undone = earlier.iter().rev().map(|it| (&it.change.path, it.change.file, it.before));
+        let redone =
+            beneath.iter().flatten().map(|it| (&it.change.path, it.before, it.change.file));
+        let mut steps = BTreeMap::new();
+        for (path, old, new) in undone.chain(redone) {
+            steps.entry(path).or_insert([old, new])[1] = new;
+        }
+        let changed = steps.into_iter().filter(|(_, [old, new])| old != new);
+        Ok(ChangedFiles::new(changed.map(|(path, [old, file])| {
+            (Change { path: path.clone(), file, copied_from: None }, old)
+        })))
     }
 
     /// For each file that the draft replaces and that a later land has touched, the newest land that is
@@ -196,5 +213,5 @@ impl<'a> Departures<'a> {
 }
 
 fn changed_files(edits: &[DraftChange]) -> ChangedFiles {
-    ChangedFiles::new(&Vec::from_iter(edits.iter().map(|edit| edit.change.clone())))
+    ChangedFiles::new(edits.iter().map(|edit| (edit.change.clone(), edit.before)))
 }

@@ -151,6 +151,24 @@ fn the_server_does_not_merge_across_one_change_that_renames_a_file_and_reuses_it
 }
 
 #[test]
+fn the_server_judges_only_what_the_amendment_of_a_lower_draft_does_to_a_file() {
+    for (amendment, expected) in [
+        ("sed -i s/one/uno/ a", "0\n"),
+        ("mv a c; seq 0 20 > a", "3\n"),
+        ("echo 21 >> b; mv b a", "3\n"),
+    ] {
+        let cluster = Kind::Plain.in_new_cluster("seq 20 > a");
+        let script = format!(
+            "cp a b; sed -i s/^3/one/ a; quietly draft save -m Lower
+            sed -i s/12/two/ a; quietly draft save -m Upper
+            quietly draft take d1; {amendment}; quietly commit --amend; quietly draft save
+            code draft rebase d2"
+        );
+        assert_eq!(printed(&cluster, &script), expected, "{amendment}");
+    }
+}
+
+#[test]
 fn the_server_merges_the_same_move_and_a_restored_file() {
     for (ours, theirs) in [
         ("rm a", &["rm a"][..]),

@@ -602,6 +602,11 @@ impl Folder<'_> {
         self.names_where(|kind| matches!(kind, FileType::Directory | FileType::Unknown))
     }
 
+    pub(crate) fn mtime_ns(&self) -> Option<i128> {
+        let stat = fs::fstat(&self.fd).ok()?;
+        Some(i128::from(stat.st_mtime) * 1_000_000_000 + i128::from(stat.st_mtime_nsec))
+    }
+
     fn names_where(&self, is_wanted: impl Fn(FileType) -> bool) -> Result<Vec<Name>> {
         let list = || {
             let mut names = Vec::new();

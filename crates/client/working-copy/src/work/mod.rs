@@ -20,6 +20,8 @@ use trunkline_protocol::{Authorship, NewChangeset};
 use crate::error::Result;
 use crate::files::{FileEdit, FileList};
 
+pub(crate) use trunkline_model::EditAmongOthers;
+
 pub(crate) use self::replay::{
     Departures, FileMerge, NamedFile, Renames, TrunkMoves, rename_sources, renames_among,
 };
@@ -197,32 +199,8 @@ fn as_change((path, edit): (&RepoPath, &Edit)) -> Change {
 }
 
 /// What a layer does to each file, arranged for [`trunkline_model::may_be_mixed_up`].
-pub(crate) struct LayerFiles<'a> {
-    layer: &'a Layer,
-    pub(crate) changed: ChangedFiles,
-}
-
-/// The old and the new version of a file, and of those with which its layer could have mixed it up.
-pub(crate) struct EditAmongOthers {
-    pub(crate) versions: [FileEntry; 2],
-    pub(crate) others: Vec<[Option<FileEntry>; 2]>,
-}
-
-impl<'a> LayerFiles<'a> {
-    pub(crate) fn of(layer: &'a Layer) -> Self {
-        LayerFiles {
-            layer,
-            changed: ChangedFiles::new(&Vec::from_iter(layer.iter().map(as_change))),
-        }
-    }
-
-    /// Gives `None` unless the layer edits or renames a file that it finds at `path`.
-    pub(crate) fn edit_of(&self, path: &RepoPath) -> Option<EditAmongOthers> {
-        let (old, new) = (self.layer.get(path)?.old?, self.changed.outcome(path)?);
-        let neighbours = self.changed.neighbours(path, old).into_iter();
-        let others = neighbours.map(|it| [self.layer[&it].old, self.changed.outcome(&it)]);
-        Some(EditAmongOthers { versions: [old, new], others: others.collect() })
-    }
+pub(crate) fn changed_files(layer: &Layer) -> ChangedFiles {
+    ChangedFiles::new(layer.iter().map(|(path, edit)| (as_change((path, edit)), edit.old)))
 }
 
 impl Commit {

@@ -10,7 +10,7 @@ use trunkline_model::{FileEntry, RepoPath};
 
 use super::taken_back::TakenBack;
 use super::{
-    Conflict, ConflictCause, Edit, EditAmongOthers, FailedMerge, Layer, LayerFiles, Tree, Work,
+    Conflict, ConflictCause, Edit, EditAmongOthers, FailedMerge, Layer, Tree, Work, changed_files,
 };
 use crate::error::Result;
 use crate::files::{FileList, aside_name};
@@ -135,7 +135,7 @@ impl Work {
 impl Replay<'_> {
     fn replay_layer(&mut self, mut layer: Layer) -> Result<Layer> {
         let written = layer.clone();
-        let files = LazyCell::new(|| LayerFiles::of(&written));
+        let files = LazyCell::new(|| changed_files(&written));
         self.split_renames_of_departed_files(&mut layer)?;
         self.oppose_successors(&mut layer)?;
         let deleted =
@@ -426,7 +426,9 @@ impl Replay<'_> {
             edit.new = is_plain_copy.and_then(|merge| merge.ours).or(edit.new);
         }
         if needs_a_place {
-            let theirs = edit.copied_from.as_ref().and_then(|source| replayed.get(source)?.old);
+            let moved = edit.copied_from.as_ref().and_then(|source| replayed.get(source)?.old);
+            // A file that our move of its folder leaves behind is the other side's, so `revert` keeps it.
+            let theirs = self.tree.get(&path).or(moved);
             let conflict =
                 Conflict { cause: ConflictCause::MovedAside, theirs, failed_merge: None };
             edit.conflict = Some(Box::new(conflict));

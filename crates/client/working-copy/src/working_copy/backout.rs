@@ -1,6 +1,8 @@
 //! Undoing a land, or applying it again, with a new commit.
 
-use trunkline_model::{RepoPath, Selection, Seq};
+use std::collections::BTreeMap;
+
+use trunkline_model::{FileLife, RepoPath, Selection, Seq};
 use trunkline_protocol::NewChangeset;
 
 use super::WorkingCopy;
@@ -118,19 +120,22 @@ impl WorkingCopy<'_> {
     }
 
     /// Moves each step from its name in the first land of `range` to its name in the second, older one.
-    /// Gives the paths of the *successors*: the newer files that have taken the name of another.
+    /// Gives the *successors*: the newer files that have taken the name of another.
     fn follow_earlier_renames(
         &self,
         lineage: &mut Lineage<'_>,
         steps: &mut [FileEdit],
-        range @ (_, older): (Seq, Seq),
-    ) -> Result<Vec<RepoPath>> {
-        let (mut names, mut successors) = (Renames::new(), Vec::new());
+        range @ (newer, older): (Seq, Seq),
+    ) -> Result<BTreeMap<RepoPath, FileLife>> {
+        let (mut names, mut successors) = (Renames::new(), BTreeMap::new());
         let edited = steps.iter().filter(|step| step.old.is_some()).map(|step| &step.path);
         for (path, name) in lineage.departures(edited, range)? {
             match name {
                 Some(name) => drop(names.insert(path, name)),
-                None => successors.extend(self.host.is_file(older, &path)?.then_some(path)),
+                None => {
+                    let life = lineage.life_of(&path, (older, newer), &[])?;
+                    successors.extend(life.has_predecessor.then_some((path, life)));
+                }
             }
         }
         rename_steps(steps, &names).map(|()| successors)
@@ -141,16 +146,21 @@ impl WorkingCopy<'_> {
         &self,
         seq: Seq,
         steps: &[FileEdit],
-        successors: &[RepoPath],
+        successors: &BTreeMap<RepoPath, FileLife>,
     ) -> Result<Departures> {
         let changed = steps.iter().filter(|step| step.old.is_some()).map(|step| &step.path);
         let (mut lineage, lands) = (Lineage::new(&self.contents), (seq, self.origin().base));
-        let mut names = lineage.later_names(changed.clone(), lands, &self.state.view.work.stack)?;
-        // The tip has a successor only if the older file has left that name here too.
-        for path in changed.filter(|path| successors.binary_search(path).is_ok()) {
-            if names.remove(path).is_none() {
-                names.insert(path.clone(), None);
-            }
+        let stack = &self.state.view.work.stack;
+        let mut names = lineage.later_names(changed, lands, stack)?;
+        // The tip's file is a successor only if it is not the older file, and shares a version with it.
+        for (path, successor) in successors {
+            let ours = lineage.life_of(path, lands, stack)?;
+            let is_successor = !ours.contents.is_disjoint(&successor.contents)
+                && (names.contains_key(path) || !self.host.is_file(seq, path)?);
+            match is_successor {
+                true => names.remove(path),
+                false => names.insert(path.clone(), None),
+            };
         }
         let step_at =
             |path: &_| steps.binary_search_by(|it| it.path.cmp(path)).map(|at| &steps[at]);

@@ -225,7 +225,7 @@ impl WorkingCopy<'_> {
             }
         }
         for (since, paths) in by_start {
-            moves.departures.extend(lineage.departures(paths.into_iter(), (since, new_base))?);
+            moves.departures.extend(lineage.departures_by_any_means(&paths, (since, new_base))?);
         }
 
         let deleted = base_changes.iter().filter(|change| change.file.is_none());

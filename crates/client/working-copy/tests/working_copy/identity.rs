@@ -374,3 +374,126 @@ fn the_deletion_or_move_of_a_file_whose_rename_was_lost_is_a_conflict() {
         assert_eq!(pulled.unresolved, ["new".parse().unwrap()]);
     }
 }
+
+#[test]
+fn reverting_a_file_that_our_move_leaves_behind_keeps_it() {
+    for command in ["pull", "unshelve", "backout"] {
+        let sandbox = Sandbox::new(&[("old/main", "main\n")]);
+        rename(&sandbox, "old", "new");
+        sandbox.commit("Move");
+        match command {
+            "unshelve" => sandbox.open().shelve("task").unwrap(),
+            "backout" => drop(sandbox.open().land(None).unwrap()),
+            _ => {}
+        }
+        let added = if command == "backout" { "new/added" } else { "old/added" };
+        sandbox.trunk.land_texts(&[(added, Some("added\n"), None)]);
+        sandbox.open().pull().unwrap();
+        match command {
+            "unshelve" => drop(sandbox.open().unshelve("task").unwrap()),
+            "backout" => assert!(sandbox.open().back_out(Seq(2), "Back out").is_err()),
+            _ => {}
+        }
+        assert_eq!(sandbox.open().unresolved().unwrap(), [added.parse().unwrap()]);
+        sandbox.open().revert(&Selection::everything()).unwrap();
+        sandbox.open().land(None).unwrap();
+        let head = sandbox.trunk.history().head();
+        assert!(sandbox.trunk.texts_at(head).contains_key(added), "{command}");
+    }
+}
+
+#[test]
+fn a_pick_needs_proof_that_the_tip_has_the_newer_file_of_a_name() {
+    for step in ["copy", "replace", "add"] {
+        let sandbox = Sandbox::new(&[(if step == "add" { "x" } else { "a" }, &settings_of("old"))]);
+        let [older, newer] = ["older", "newer"].map(settings_of);
+        for text in [Some(&*older), None, Some(&newer), Some(&newer.replace('9', "fix"))] {
+            sandbox.trunk.land_texts(&[("a", text, None)]);
+        }
+        if step == "copy" {
+            sandbox.write("example", &settings_of("old"));
+        } else if step == "replace" {
+            fs::remove_file(sandbox.path("a")).unwrap();
+            sandbox.commit("Delete");
+        }
+        sandbox.write("a", &older);
+        sandbox.commit("Write");
+        let picked = sandbox.open().pick(Seq(5), Seq(1), "Fix").map(drop);
+        assert!(matches!(picked, Err(Error::Unresolved(..))), "{step}");
+    }
+}
+
+fn land_files(sandbox: &Sandbox, files: impl Iterator<Item = (String, Option<String>)>) {
+    let files = Vec::from_iter(files);
+    let changes = files.iter().map(|(path, text)| (path.as_str(), text.as_deref(), None));
+    sandbox.trunk.land_texts(&Vec::from_iter(changes));
+}
+
+#[test]
+fn a_large_folder_that_is_moved_over_another_gets_none_of_its_edits() {
+    for ending in ["", "edited\n"] {
+        let folder = |name: &'static str, version: Option<&'static str>, ending: &'static str| {
+            (100..200).map(move |number| {
+                let text = version.map(|it| format!("top\n{}{it}\n{ending}", numbers(10 * number)));
+                (format!("{name}/{number}"), text)
+            })
+        };
+        let sandbox = Sandbox::new(&[("other", "other")]);
+        land_files(&sandbox, folder("v1", Some("one"), "").chain(folder("v2", Some("two"), "")));
+        sandbox.open().pull().unwrap();
+        land_files(&sandbox, folder("v1", Some("two"), ending).chain(folder("v2", None, "")));
+        sandbox.replace("v1/199", "top", "edit");
+        assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+    }
+}
+
+#[test]
+fn a_reused_name_is_noticed_among_many_files_that_are_nearer_in_size() {
+    let [billing, search, mail] = ["billing", "search and more", "mail"].map(settings_of);
+    for (target, successor) in [("far/new", &mail), ("far/a", &search), ("app/b", &search)] {
+        let others = |letter: &str| {
+            let text = letter.repeat(billing.len() + 1);
+            (0..100).map(move |number| (format!("other/{number}"), Some(text.clone())))
+        };
+        let second = if *successor == search { target } else { "unrelated" };
+        let sandbox = Sandbox::new(&[("app/a", &billing), (second, &search)]);
+        land_files(&sandbox, others("x"));
+        let moved = [(target, &billing), ("app/a", successor)];
+        let moved =
+            moved.map(|(path, text)| (path.to_owned(), Some(format!("a new line\n{text}"))));
+        land_files(&sandbox, others("y").chain(moved));
+        sandbox.replace("app/a", "9", "edit");
+        assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1, "{target}");
+    }
+}
+
+#[test]
+fn a_recorded_move_over_a_file_gets_none_of_its_edits() {
+    let sandbox = Sandbox::new(&[("a", &settings_of("billing")), ("b", &settings_of("search"))]);
+    land_rename(&sandbox, "b", "a");
+    sandbox.replace("a", "9", "edit");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
+}
+
+#[test]
+fn files_that_keep_their_own_lines_may_pass_others_on_but_not_swap_them() {
+    let text = |name: &str, tag: u32| format!("tag {tag}\ndigest {tag}\n{}", settings_of(name));
+    for (next_tag, conflict_count) in [(3, 0), (1, 2)] {
+        let sandbox = Sandbox::new(&[("live", &text("live", 1)), ("test", &text("test", 2))]);
+        let tags = [("live", 2), ("test", next_tag)].into_iter();
+        land_files(&sandbox, tags.map(|(name, tag)| (name.to_owned(), Some(text(name, tag)))));
+        sandbox.replace("live", "9", "edit");
+        sandbox.replace("test", "9", "edit");
+        assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), conflict_count);
+    }
+}
+
+#[test]
+fn a_pull_follows_files_while_the_trunk_has_no_path_history() {
+    let sandbox = with_a_reused_name("billing");
+    sandbox.trunk.land_texts(&[("b", Some(&settings_of("accounts")), None)]);
+    sandbox.trunk.history().lacks_path_history = true;
+    sandbox.replace("a", "9", "edit");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved, []);
+    assert_eq!(files_with(&sandbox, "edit"), ["b"]);
+}

@@ -1,6 +1,8 @@
 //! Moves that take a file across an ignore rule.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
 
 use trunkline_model::{Selection, Seq};
 use trunkline_working_copy::{DoubtfulMove, Error};
@@ -170,6 +172,28 @@ fn an_empty_file_is_noticed_under_an_ignored_name() {
         sandbox.write("build/output", "output");
         rename(&sandbox, "app/marker", to);
         assert_eq!(refused_moves(&sandbox), [format!("app/marker {to}")]);
+    }
+}
+
+#[test]
+fn an_installed_empty_file_counts_only_if_it_was_stamped_along_with_the_old_folder() {
+    for (deleted, is_stamped) in
+        [("app/.gitkeep", false), ("app/__init__.py", false), ("app/.gitkeep", true)]
+    {
+        let sandbox = Sandbox::new(&[(".gitignore", "venv/\n"), (deleted, ""), ("app/a", "a")]);
+        let set_time = |path, time| {
+            let file = fs::File::open(sandbox.path(path)).unwrap();
+            file.set_modified(UNIX_EPOCH + time).unwrap();
+            let stat = file.metadata().unwrap();
+            Duration::new(stat.ctime() as u64, stat.ctime_nsec() as u32)
+        };
+        let [_, stamp] = ["venv/a/__init__.py", "venv/b/__init__.py"].map(|path| {
+            sandbox.write(path, "");
+            set_time(path, Duration::from_secs(1))
+        });
+        fs::remove_file(sandbox.path(deleted)).unwrap();
+        set_time("app", stamp + Duration::from_secs((!is_stamped).into()));
+        assert_eq!(sandbox.open().land(Some("Delete")).is_err(), is_stamped, "{deleted}");
     }
 }
 

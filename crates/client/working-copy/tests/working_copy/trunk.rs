@@ -31,6 +31,8 @@ pub struct History {
     pub uploads_to_lose: usize,
     /// Whether an old replica keeps the cluster from judging a land's conditions.
     pub is_half_upgraded: bool,
+    /// Whether the replicas are still deriving the history of paths.
+    pub lacks_path_history: bool,
 }
 
 impl MemoryTrunk {
@@ -212,6 +214,9 @@ impl WorkingCopyHost for MemoryTrunk {
     }
 
     fn history(&self, path: &RepoPath, at: Seq, limit: u32) -> Result<Vec<PathRevision>> {
+        if self.history().lacks_path_history {
+            return Err(Error::unavailable("the path history is not ready").into());
+        }
         let revision = |(summary, changes): &(Summary, Changes)| {
             let first = changes.iter().find(|it| path.covers(&it.path))?.clone();
             let (file, source) =

@@ -1,0 +1,13 @@
+# Promoting a version between similar files made a conflict
+
+**Who found it.** An independent test of working copies.
+
+**How it showed.** One land moved `staging` from version 2 to 3, and `production` from 1 to 2. An edit of a distant line of `production` conflicted.
+
+**Cause.** The new `production` was closer to the old `staging` than to its own old version.
+
+**Fix.** That is no sign of a move if both files resemble their old versions, and one keeps a line that the other lacks in both versions. An exact copy and a swap still conflict.
+
+**Cost.** See [the choice of files to compare](../373-which-files-are-compared.md).
+
+**Test.** `files_that_keep_their_own_lines_may_pass_others_on_but_not_swap_them` in `crates/client/working-copy/tests/working_copy/identity.rs`.
