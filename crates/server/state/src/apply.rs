@@ -164,9 +164,10 @@ fn execute(
                 if let Err(refusal) = execute(state, header, Command::decode(&command)?)? {
                     return Ok(Err(refusal));
                 }
+                // The digest covers the order of these writes, which 0.2.0 has fixed.
+                audit::put_receipt(state, &receipt_key, retry_id);
                 names::follow(state, &entry)?;
                 audit::append(state, *entry);
-                audit::put_receipt(state, &receipt_key, retry_id);
             }
         }
         Command::ChangeHooks(command) => return hooks::apply(state, *command),

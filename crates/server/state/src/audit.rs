@@ -37,7 +37,7 @@ pub(crate) fn append(state: &mut Transaction<'_>, entry: AuditEntry) {
     if state.info.feature_level < AUDIT_FEATURE_LEVEL {
         return;
     }
-    let number = state.info.last_audit_event.unwrap_or(0) + 1;
+    let number = next_number(state);
     state.info.last_audit_event = Some(number);
     state.put(Table::History, &event_key(number), &AuditEvent { number, entry });
 }
@@ -56,14 +56,18 @@ pub(crate) fn receipt_key(
     [RECEIPT_PREFIX, &hash.as_bytes()[..16]].concat()
 }
 
+fn next_number(state: &Transaction<'_>) -> u64 {
+    state.info.last_audit_event.unwrap_or(0) + 1
+}
+
 fn retry_key(by: &str, retry_id: RetryId) -> Vec<u8> {
     [RECEIPT_PREFIX, &retry_id.step(by).0].concat()
 }
 
-/// Records that the command with this receipt's key has made the newest event.
+/// Records that the command with this receipt's key makes the next event.
 pub(crate) fn put_receipt(state: &mut Transaction<'_>, key: &[u8], retry_id: Option<RetryId>) {
-    match retry_id.and(state.info.last_audit_event) {
-        Some(number) => state.put(Table::History, key, &number),
+    match retry_id {
+        Some(_) => state.put(Table::History, key, &next_number(state)),
         None => state.put(Table::History, key, &true),
     }
 }

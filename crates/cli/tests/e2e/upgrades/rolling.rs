@@ -270,3 +270,23 @@ fn a_delegated_token_that_was_revoked_before_the_upgrade_backs_no_draft() {
     new.start_node(&cluster, "replica-1");
     wait_until("the approval is void", || !is_ready());
 }
+
+/// The digest covers the order of a command's writes, so even that order must stay.
+#[test]
+fn old_and_new_replicas_agree_on_the_state_after_audited_commands() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--caches 1 --git-gateways 0");
+    cluster.stop("replica-3", Signal::TERM);
+    new.start_node(&cluster, "replica-3");
+    old.shell(
+        &cluster,
+        "trunkline token create --name ada --role land; trunkline token revoke ada",
+    );
+    let count = |what| cluster.metric("replica-3", &format!("trunkline_replica_{what}_total"));
+    let audits_before = count("audits");
+    wait_until("the replicas have compared their states", || {
+        cluster.land("Later", &[]);
+        count("rebuilds") > 0 || count("audits") > audits_before + 1
+    });
+    assert_eq!(count("rebuilds"), 0);
+}
