@@ -46,6 +46,10 @@ section "What holds today", and leave the rest.
 | 350 | [Knowing a draft's commit from its text](350-knowing-a-drafts-commit.md) |
 | 351 | [Telling a clone from a fetch without memory](351-telling-a-clone-from-a-fetch.md) |
 | 355 | [One test for a leader and its heir](355-one-test-for-leaders-and-heirs.md) |
+| 360 | [A judge for each promise](360-a-judge-for-each-promise.md) |
+| 365 | [One total for a caller's requests and connections](365-one-total-of-memory.md) |
+| 370 | [A collection marks its week](370-a-collection-marks-its-week.md) |
+| 373 | [Which files of a change are compared](373-which-files-are-compared.md) |
 
 ## Release 0.2.0
 

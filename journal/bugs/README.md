@@ -6,6 +6,26 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A backup was accepted as the second blob store](a-backup-is-accepted-as-the-second-store.md)
+- [A collection during a first start deleted a restored draft](collection-during-a-first-start-deletes-a-restored-draft.md)
+- [A copy in a lower draft blocked the rebase of the upper one](draft-rebase-is-refused-above-an-amended-draft-that-copies-a-file.md)
+- [Founding tokens, late renames and old serials are missed (open)](gaps-in-the-audit-stream-around-a-restore.md)
+- [A cache that lost large packets failed jobs beside a sound cache](job-cache-that-loses-large-packets-fails-jobs.md)
+- [Reordered writes made replicas discard their state during an upgrade](log-reordered-writes-rebuild-replicas-during-an-upgrade.md)
+- [One address could fill the pools that need no token](one-address-fills-the-pools-that-need-no-token.md)
+- [A node took a wrong certificate, and nothing watched the authority's expiry](ops-node-takes-a-certificate-that-its-callers-refuse.md)
+- [Busy connections and large lands passed their token's bound on memory](read-busy-connections-pass-a-tokens-memory-bound.md)
+- [`grep` in a deleted folder looked like a search without matches](read-grep-of-a-deleted-folder-finds-nothing.md)
+- [A large search failed after 20 s while the regional cache was busy](read-search-fails-while-the-cache-is-busy.md)
+- [A search index kept hiding a file whose purge a restore had undone](read-search-index-hides-a-file-after-a-restore.md)
+- [A search node that restarted during its first build began again](read-search-node-repeats-its-first-build.md)
+- [Installed packages blocked the deletion of an empty file](wc-deleting-an-empty-file-is-refused-beside-installed-packages.md)
+- [In a large land, an edit reached the file that had taken its name](wc-folder-moved-over-another-gets-the-old-folders-edits.md)
+- [`pick` took doubt for proof that a branch had a newer file](wc-pick-reaches-the-wrong-file-after-a-copy-on-the-branch.md)
+- [Promoting a version between similar files made a conflict](wc-promoting-a-version-between-similar-files-makes-a-conflict.md)
+- [A pull with edits failed while the replicas derived their path history](wc-pull-fails-while-the-path-history-is-derived.md)
+- [`revert` deleted a colleague's file from a renamed folder](wc-revert-of-a-left-behind-file-deletes-it-from-the-trunk.md)
+- [A leader's wrong clock ends waiting submits (open)](wrong-clocks-end-waiting-submits.md)
 - [A node that was added to a stopped cluster made no audit event](a-node-added-to-a-stopped-cluster-makes-no-audit-event.md)
 - [A repeated request about a token acted twice](a-repeated-request-about-a-token-acts-twice.md)
 - [A clock that was behind ejected running entries](draft-clock-that-was-behind-ejects-running-entries.md)
