@@ -37,7 +37,8 @@ pub(crate) async fn as_known(
 ) -> Result<Draft> {
     let budget = context.budget.clone();
     let read = move |host: &dyn Host, live: &dyn Tables| {
-        let (info, record) = (host.info(), read_record(live, &id)?);
+        let (info, mut record) = (host.info(), read_record(live, &id)?);
+        record.void_by_name(live).map_err(disk_error)?;
         // The history is held decoded, and once more in the answer.
         budget.keep(budget.try_reserve(2 * record.history_bytes as usize)?);
         let versions = record.versions.iter().map(|number| read_existing_version(live, *number));

@@ -130,3 +130,20 @@ fn the_block_of_a_renamed_owner_holds_until_they_vote_under_their_new_name() {
     assert_eq!(signed_in(&cluster, "1", "olga").vote("fix", &version, "withdraw"), NONE);
     ada.submit("fix").ok();
 }
+
+#[test]
+fn revoking_a_sign_in_after_a_restore_voids_its_approval() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+    let version = signed_in(&cluster, "2", "bob").save("fix", &[("a", "a")]);
+    signed_in(&cluster, "1", "ada").vote("fix", &version, "approve");
+    let events = cluster.audit_events("");
+    let serial = &events.iter().find(|event| event["by"] == "ada").unwrap()["serial"];
+    cluster.run("backup safe").ok();
+
+    let cluster = restore(cluster);
+    assert_eq!(Person::admin(&cluster).draft("fix")["needs"], json!([]));
+    cluster.run(&format!("token revoke --serial {serial}")).ok();
+    assert_eq!(Person::admin(&cluster).draft("fix")["reviews"], json!([]));
+    Person::admin(&cluster).submit("fix").refused(409, "policy");
+}

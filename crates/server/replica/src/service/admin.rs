@@ -54,7 +54,7 @@ pub(super) async fn admin(
         AdminRequest::RevokeSerial(serial, _) => {
             replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
             let holder = match Caller::RANDOM_SERIALS.contains(&serial) {
-                true => String::new(),
+                true => super::token_names::holder_of_sign_in(replica, context, serial).await?,
                 false => token_list::name_with_serial(replica, context, serial).await?,
             };
             revoke(replica, caller, Revocations::name_of_serial(serial, &holder), retry_id).await?;

@@ -20,6 +20,24 @@ fn of_sign_ins(replica: &Replica, tables: &dyn Tables) -> Result<BTreeSet<String
     Ok(names)
 }
 
+/// The name of the person whose sign-in has this serial. It is empty if the audit stream lacks that sign-in.
+pub(super) async fn holder_of_sign_in(
+    replica: &Replica,
+    context: &RequestContext,
+    wanted: u64,
+) -> Result<String> {
+    let find = move |_: &Replica, live: &LiveState| {
+        for event in audit_events_after(live, 0) {
+            let AuditEntry { by, kind, .. } = event.map_err(disk_error)?.entry;
+            if matches!(kind, AuditKind::SignedIn { serial, .. } if serial == wanted) {
+                return Ok(by);
+            }
+        }
+        Ok(String::new())
+    };
+    replica.compute(&context.budget, find).await
+}
+
 /// Every name under which somebody has a valid token, or can get one by signing in.
 pub(super) fn in_use(replica: &Replica, tables: &dyn Tables) -> Result<BTreeSet<String>> {
     let mut names = of_sign_ins(replica, tables)?;

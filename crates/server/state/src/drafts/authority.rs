@@ -4,7 +4,7 @@ use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{Actor, Vote};
-use trunkline_protocol::Revocations;
+use trunkline_protocol::{Caller, Revocations};
 
 use super::rows::{DraftRecord, read_version};
 use crate::{Tables, TokenId, tokens};
@@ -50,6 +50,16 @@ fn may_be_revoked(tables: &dyn Tables, actor: &Actor) -> io::Result<bool> {
         || tokens::revocations(tables)?.keys().any(is_own_serial))
 }
 
+/// Whether `token` stands for one that a restore has forgotten, and a sign-in of its name has been revoked.
+fn may_be_revoked_sign_in(tables: &dyn Tables, token: &TokenId) -> io::Result<bool> {
+    let is_own_sign_in = |revoked: &String| {
+        Revocations::serial_in(revoked).is_some_and(|(serial, holder)| {
+            Caller::RANDOM_SERIALS.contains(&serial) && holder == token.name
+        })
+    };
+    Ok(token.serial == 0 && tokens::revocations(tables)?.keys().any(is_own_sign_in))
+}
+
 impl DraftRecord {
     pub(super) fn note_administrator(&mut self, actor: &Actor, is_administrator: bool) {
         if is_administrator {
@@ -83,7 +93,7 @@ impl DraftRecord {
     }
 
     /// Voids the approvals, passed checks and saves that an earlier feature level stored without their
-    /// tokens, if any token of their name has been revoked.
+    /// tokens, if any token of their name has been revoked. Restored ones end with any sign-in of their name.
     ///
     /// Older replicas do not do this, so it must never run while the log is applied. It leaves the
     /// revision as the log knows it.
@@ -99,7 +109,12 @@ impl DraftRecord {
         if self.landed_as.is_some() {
             return Ok(());
         }
-        if unknown_saver.map_or(Ok(false), |actor| may_be_revoked(tables, &actor))? {
+        let is_save_void = match (unknown_saver, &self.last_save) {
+            (Some(actor), _) => may_be_revoked(tables, &actor)?,
+            (None, Some(save)) => may_be_revoked_sign_in(tables, &save.token)?,
+            (None, None) => false,
+        };
+        if is_save_void {
             self.last_save.iter_mut().for_each(|save| save.is_void = true);
         }
         let approvals = self.reviews.iter().filter(|review| review.vote == Vote::Approve);
@@ -108,8 +123,11 @@ impl DraftRecord {
             .chain(passes.map(|report| (report.actor.clone(), Some(report.result.name.clone()))));
         for (actor, check) in Vec::from_iter(in_favour) {
             let key = (actor.name.clone(), check);
-            let has_token = self.endorsements.iter().any(|tokens| tokens.contains_key(&key));
-            if !has_token && may_be_revoked(tables, &actor)? {
+            let is_void = match self.endorsements.as_ref().and_then(|tokens| tokens.get(&key)) {
+                Some(token) => may_be_revoked_sign_in(tables, token)?,
+                None => may_be_revoked(tables, &actor)?,
+            };
+            if is_void {
                 self.void(&key.0, key.1.as_deref());
             }
         }
