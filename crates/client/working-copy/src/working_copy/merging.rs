@@ -79,7 +79,11 @@ impl FileMerge for WorkMerger<'_> {
     fn oppose(&self, path: &RepoPath, versions: Versions, label: &str) -> Result<Merged> {
         let labels = || match (self.labels(path, label), self.names_in_base.get(path)) {
             ([ours, theirs], Some(source)) if versions.theirs.is_none() => {
-                [ours, format!("{source} deleted in {theirs}")]
+                let fate = match self.working_copy.host.is_file(self.new_base, source) {
+                    Ok(true) => "may have been replaced",
+                    _ => "deleted",
+                };
+                [ours, format!("{source} {fate} in {theirs}")]
             }
             (labels, _) => labels,
         };

@@ -497,3 +497,14 @@ fn a_pull_follows_files_while_the_trunk_has_no_path_history() {
     assert_eq!(sandbox.open().pull().unwrap().unresolved, []);
     assert_eq!(files_with(&sandbox, "edit"), ["b"]);
 }
+
+#[test]
+fn a_marker_does_not_call_a_file_deleted_that_is_only_in_doubt() {
+    let [old, new] = ["billing", "search"].map(settings_of);
+    let sandbox = Sandbox::new(&[("a", &old)]);
+    rename(&sandbox, "a", "ours");
+    sandbox.commit("Rename");
+    sandbox.trunk.land_texts(&[("a", Some(&new), None), ("copy", Some(&old), None)]);
+    sandbox.open().pull().unwrap();
+    assert_eq!(files_with(&sandbox, "a may have been replaced in land 2"), ["ours"]);
+}
