@@ -24,3 +24,5 @@ The search allows the replicas' clocks to differ by 15 minutes. The record is st
 
 - A draft that was saved after the backup is unknown to the restored cluster. Its commit looks just like that of a lost land, which users must be able to push again.
 - After `--reset-author`, the fetched top of a stack has the same tree, parent and author as a squash. Only the message differs: a squash keeps both messages. So a push may take in a lower draft only if it quotes that draft's message.
+
+[A later entry](379-a-drafts-commit-after-any-rebase.md) closes four gaps in this search.

@@ -10,4 +10,4 @@
 
 **Cost.** One call to the replicas for each pushed commit whose author has no address. It reads half an hour's versions.
 
-**Test.** `a_drafts_commit_is_known_after_a_restore_and_after_a_rebase`
+**Test.** `a_drafts_commit_is_known_after_a_restore_and_after_a_rebase`, `a_push_does_not_land_a_draft_that_was_fetched_before_the_upgrade`

@@ -10,4 +10,4 @@
 
 **Cost.** Each fetch of a `/trunk.git` with imported merges makes one more call to the replicas. They keep one row for each token's name that has cloned it.
 
-**Test.** `a_clone_is_known_by_its_own_request_at_any_gateway` and `every_gateway_knows_which_boundaries_a_tokens_clones_have`
+**Test.** `a_clone_is_known_by_its_own_request_at_any_gateway`, `a_pull_works_if_its_listing_and_its_pack_come_from_different_gateways` and `every_gateway_knows_which_boundaries_a_tokens_clones_have`

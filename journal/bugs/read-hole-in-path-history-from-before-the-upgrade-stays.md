@@ -10,4 +10,4 @@
 
 **Cost.** After its upgrade, a replica answers `log PATH` and `blame` of older lands with a retryable error until it has caught up.
 
-**Test.** `histories_that_release_0_2_0_derived_are_not_trusted`
+**Test.** `histories_that_release_0_2_0_derived_are_not_trusted`, `the_upgrade_mends_a_hole_from_an_older_copy_of_the_data_folder`

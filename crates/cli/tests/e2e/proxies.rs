@@ -2,15 +2,15 @@
 
 use crate::harness::{Cluster, Running, needs, wait_until};
 
-/// Starts nginx in front of the first cache, on a socket in the sandbox.
-fn behind_nginx(cluster: &Cluster) -> Running {
+/// Starts nginx on a socket in the sandbox, with these further directives for its server.
+pub(crate) fn start_nginx(cluster: &Cluster, directives: &str) -> Running {
     let temporaries = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let temporaries = temporaries.map(|kind| format!("{kind}_temp_path temporary;")).concat();
-    let (socket, cache) = (cluster.path("nginx.socket"), cluster.node("cache-1").url);
+    let socket = cluster.path("nginx.socket");
     let config = format!(
         "daemon off; master_process off; pid nginx.pid; error_log nginx.err; events {{}}
         http {{ access_log off; {temporaries}
-            server {{ listen unix:{}; location / {{ proxy_pass {cache}; }} }}
+            server {{ {directives} listen unix:{}; }}
         }}",
         socket.display()
     );
@@ -28,7 +28,8 @@ fn a_watch_delivers_each_event_at_once() {
     }
     let cluster = Cluster::small();
     cluster.land("First", &[("a", "one")]);
-    let _nginx = behind_nginx(&cluster);
+    let cache = cluster.node("cache-1").url;
+    let _nginx = start_nginx(&cluster, &format!("location / {{ proxy_pass {cache}; }}"));
     let mut curl = cluster.command("curl");
     curl.args(["-sN", "-m", "30", "--unix-socket", "nginx.socket", "--oauth2-bearer"]);
     let watch =

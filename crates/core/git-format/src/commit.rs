@@ -94,18 +94,20 @@ impl<'a> GitCommit<'a> {
         self.people.split_inclusive(|byte| *byte == b'\n').next().unwrap_or_default()
     }
 
-    /// The author as `Name <address>` and the author's time, if that time is in UTC, as it is in
-    /// every commit that is built from a land's header.
+    /// The author's name and time, if that time is in UTC, as it is in every commit that is built
+    /// from a land's header.
     pub fn author_in_utc(&self) -> Option<(&'a str, Timestamp)> {
         let line = take_line(&mut self.author_line(), b"author ")?;
-        let (person, _) = str::from_utf8(line).ok()?.strip_suffix(" +0000")?.rsplit_once(' ')?;
-        Some((person, time_of_person(line)?))
+        let in_utc = str::from_utf8(line).ok()?.strip_suffix(" +0000")?;
+        Some((name_of_person(in_utc), time_of_person(line)?))
     }
 
-    /// Whether the committer or the committer's date differs from the author's, as after a rebase.
-    pub fn is_rewritten(&self) -> bool {
+    /// Whether the author has an address, and is also the committer.
+    pub fn is_committed_by_author(&self) -> bool {
         let mut people = self.people;
-        take_line(&mut people, b"author ") != take_line(&mut people, b"committer ")
+        let mut next = |role| take_line(&mut people, role)?.split(|byte| *byte == b'>').next();
+        let author = next(b"author ");
+        author == next(b"committer ") && author.is_some_and(|it| !it.ends_with(b"<"))
     }
 
     /// The value of a single-line header, such as Jujutsu's `change-id`.
@@ -165,6 +167,11 @@ pub fn person(author: &str) -> String {
     let plain = |text: &str| text.replace(['<', '>', '\n', '\0'], "").trim_ascii().to_owned();
     let name = Some(plain(name)).filter(|name| !name.is_empty());
     format!("{} <{}>", name.as_deref().unwrap_or("unknown"), plain(address))
+}
+
+/// The name in `Name <address>`.
+pub fn name_of_person(person: &str) -> &str {
+    person.split_once(" <").map_or(person, |(name, _)| name)
 }
 
 /// Whether the land holds one part of an imported commit that later lands complete. The trunk's

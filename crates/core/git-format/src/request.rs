@@ -34,6 +34,8 @@ pub struct ListRefs {
     pub shows_peeled: bool,
     /// Whether the client calls itself Git, and not a library.
     pub is_from_git: bool,
+    /// The major and the minor number of Git's version, if the client has told them.
+    pub git_version: Option<(u32, u32)>,
 }
 
 /// One round of a fetch. Over HTTP, each round repeats all that the server must know.
@@ -134,15 +136,17 @@ impl UploadRequest {
         if body.get(4..9) == Some(b"want ") {
             return parse_version_0(&mut packets).map(UploadRequest::Fetch);
         }
-        let (mut command, mut fetch) = (None, Fetch::default());
+        let (mut command, mut git_version, mut fetch) = (None, None, Fetch::default());
         while let Some(line) = packets.line()? {
             fetch.is_from_git |= is_agent_of_git(line);
+            git_version = version_of_git(line).or(git_version);
             command = line.strip_prefix(b"command=").or(command);
             if line.starts_with(b"object-format=") && line != b"object-format=sha1" {
                 return Err("this server has only SHA-1 ids".into());
             }
         }
-        let mut list = ListRefs { is_from_git: fetch.is_from_git, ..ListRefs::default() };
+        let mut list =
+            ListRefs { is_from_git: fetch.is_from_git, git_version, ..ListRefs::default() };
         let mut is_relative = false;
         while !packets.rest.is_empty()
             && let Some(line) = packets.line()?
@@ -165,6 +169,11 @@ impl UploadRequest {
             _ => Err("this server knows only the commands `ls-refs` and `fetch`".into()),
         }
     }
+}
+
+fn version_of_git(capability: &[u8]) -> Option<(u32, u32)> {
+    let mut numbers = str::from_utf8(capability).ok()?.strip_prefix("agent=git/")?.split('.');
+    Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
 }
 
 fn parse_version_0(packets: &mut PacketReader<'_>) -> Result<Fetch, Malformed> {

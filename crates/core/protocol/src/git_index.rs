@@ -94,13 +94,14 @@ pub struct LayerObject {
 /// What a Git object is to a draft or a candidate. The numbers are part of stored keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub enum LayerRole {
-    /// The commit as which a gateway has served the layer.
+    /// The commit as which a gateway has served the layer, or the hash of that commit's author, date
+    /// and subject.
     #[n(0)]
     ServedCommit = 0,
     /// A tree or a blob that such a commit brings, and that a partial clone may ask for later.
     #[n(1)]
     TreeOrBlob = 1,
-    /// The commit that was pushed for review.
+    /// The commit that was pushed for review, or the same hash of it.
     #[n(2)]
     PushedCommit = 2,
 }
@@ -144,7 +145,7 @@ pub enum GitIndexRequest {
 /// What the commit of a draft's version tells about that version, even after a rebase.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub struct VersionSearch {
-    /// Who saved it, written as a commit's `Name <address>`.
+    /// The name in its commit's `Name <address>`. Jujutsu fills in an empty address when it rebases.
     #[n(0)]
     pub author: String,
     /// The first line of its message that is not blank.

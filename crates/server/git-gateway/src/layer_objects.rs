@@ -7,9 +7,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use trunkline_git_format::GitId;
+use trunkline_git_format::commit::GitCommit;
 use trunkline_git_format::request::Filter;
+use trunkline_model::Layer;
 use trunkline_protocol::{
-    ErrorCode, GitIndexReply, GitIndexRequest, LayerObject, LayerRole, Result,
+    ErrorCode, GitIndexReply, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
 };
 
 use crate::heads::answer_about_record;
@@ -42,7 +44,16 @@ impl GitGateway {
             for position in positions {
                 let commit = repository.commit(position)?;
                 let Some(layer) = repository.store.layer_of(&commit)? else { continue };
-                objects.push(LayerObject { id: commit.id.0, role: LayerRole::ServedCommit, layer });
+                let served =
+                    |id: GitId| LayerObject { id: id.0, role: LayerRole::ServedCommit, layer };
+                objects.push(served(commit.id));
+                // A date that comes from the parent does not tell when the version was saved.
+                if matches!(layer, Layer::Draft(_))
+                    && repository.parent(&commit)?.is_some_and(|parent| parent.time == commit.time)
+                    && let Ok(parsed) = GitCommit::parse(&commit.bytes)
+                {
+                    objects.extend(id_across_rebases(&parsed).map(served));
+                }
                 if filter != Filter::default() {
                     let parent = repository.parent_tree(&commit)?;
                     let ids = repository.store.objects_added(parent, commit.tree)?;
@@ -70,6 +81,13 @@ impl GitGateway {
         }
         Ok(())
     }
+}
+
+/// The hash of the author's name, the author's date and the subject, if that date is in UTC.
+pub(crate) fn id_across_rebases(commit: &GitCommit<'_>) -> Option<GitId> {
+    let ((name, time), message) = (commit.author_in_utc()?, commit.message());
+    let text = format!("{name}\0{}\0{}", time.0, VersionSearch::subject_of(&message));
+    blake3::hash(text.as_bytes()).as_bytes().first_chunk().copied().map(GitId)
 }
 
 impl Payer {

@@ -107,6 +107,6 @@ pub(crate) const REF_LISTS_BYTES: u64 = 256 << 20;
 /// The memory of one branch or tag in such a list, and also in the answer to one request.
 pub(crate) const LISTED_REF_BYTES: usize = 256;
 
-/// Three versions of a file are compared to tell whether a pushed commit holds a lower draft's edit.
-/// If they are larger together, the push is refused as if it did.
-pub(crate) const STACK_COMPARED_BYTES_MAX: u64 = 3 << 20;
+/// Four versions of a file are compared to tell whether a pushed commit holds a lower draft's edit.
+/// If they are larger together, it is taken to do so, unless its parent has changed the file too.
+pub(crate) const STACK_COMPARED_BYTES_MAX: u64 = 4 << 20;

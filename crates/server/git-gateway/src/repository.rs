@@ -437,10 +437,14 @@ impl Repository {
         }
     }
 
-    /// The tree of the commit before this one, unless this is the first.
-    pub(crate) fn parent_tree(&self, commit: &CommitRecord) -> Result<Option<GitId>> {
+    /// The commit before this one, unless this is the first.
+    pub(crate) fn parent(&self, commit: &CommitRecord) -> Result<Option<CommitRecord>> {
         let parent = Line::of(commit).position(height(commit.position) - 1);
-        (parent > 0).then(|| Ok(self.commit(parent)?.tree)).transpose()
+        (parent > 0).then(|| self.commit(parent)).transpose()
+    }
+
+    pub(crate) fn parent_tree(&self, commit: &CommitRecord) -> Result<Option<GitId>> {
+        Ok(self.parent(commit)?.map(|parent| parent.tree))
     }
 
     /// Every position of a commit, in order. So its position on `main` comes first.

@@ -1,7 +1,8 @@
 //! Histories that must end at an imported merge or after a purged file.
 
 use super::{expect_refusal, small_cluster, two_gateways};
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, needs, wait_until};
+use crate::proxies::start_nginx;
 
 /// The lands 2 and 4 of 5 are imported merges.
 fn with_merges(cluster: Cluster) -> Cluster {
@@ -131,4 +132,57 @@ fn every_gateway_knows_which_boundaries_a_tokens_clones_have() {
     cluster.run("branch create old --at 3").ok();
     let pull = "cd trunk; git remote set-url origin $SECOND/trunk.git; git pull -q; git rev-list --count origin/old";
     assert_eq!(cluster.shell(pull).ok(), "2\n");
+}
+
+#[test]
+fn a_pull_works_if_its_listing_and_its_pack_come_from_different_gateways() {
+    if !needs::programs(&["nginx"]) {
+        return;
+    }
+    let cluster = with_merges(two_gateways());
+    let [first, second] = ["git-1", "git-2"].map(|name| cluster.node(name).url);
+    let address = format!("127.0.0.1:{}", cluster.port(20));
+    let by_method = format!(
+        "listen {address}; proxy_http_version 1.1;
+        location / {{ proxy_pass {first}; if ($request_method = POST) {{ proxy_pass {second}; }} }}"
+    );
+    let _nginx = start_nginx(&cluster, &by_method);
+    cluster.shell(&format!("git clone -q http://me:$TRUNKLINE_TOKEN@{address}/trunk.git")).ok();
+    cluster.run("branch create old --at 3").ok();
+    cluster.land("Later", &[("new", "new\n")]);
+    // The documents allow one failure after such a branch.
+    let pull = "cd trunk; git pull -q --rebase || git pull -q --rebase
+        cat new; git rev-list --count origin/old";
+    assert_eq!(cluster.shell(pull).ok(), "new\n2\n");
+}
+
+#[test]
+fn after_a_purge_a_clone_downloads_nothing_that_its_reference_has() {
+    let cluster = small_cluster();
+    purge_first_land(&cluster);
+    cluster.land("Library", &[("lib/a", "a\n"), ("lib/sub/b", "b\n")]);
+    cluster.shell("git clone -q $GIT/trunk.git:/lib.git").ok();
+    // Git does not name the head if it has named a branch that starts there.
+    let branch = "echo 1 > a; git commit -qam Fix; git push -q origin HEAD^:refs/heads/rel
+        git push -q origin HEAD:rel; git reset -q --hard HEAD^";
+    for before in ["true", branch] {
+        let clone = format!(
+            "(cd lib; {before}); rm -rf job; git clone -q --reference lib $GIT/trunk.git:/lib.git job
+            cd job; git fsck --strict; cat sub/b; git count-objects -v | grep -e ^count -e in-pack"
+        );
+        assert_eq!(cluster.shell(&clone).ok(), "b\ncount: 0\nin-pack: 0\n");
+    }
+}
+
+#[test]
+fn after_a_purge_a_branch_whose_upstream_is_head_is_pulled() {
+    let cluster = small_cluster();
+    purge_first_land(&cluster);
+    cluster
+        .shell("git clone -q $GIT/trunk.git:/app.git; git -C app config branch.main.merge HEAD")
+        .ok();
+    for flag in ["--no-tags", "--tags", "--ff-only"] {
+        cluster.land("Later", &[("app/new", flag)]);
+        assert_eq!(cluster.in_app(&format!("git pull -q {flag}; cat new")).ok(), flag);
+    }
 }

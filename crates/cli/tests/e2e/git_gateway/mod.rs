@@ -12,6 +12,7 @@ mod lookup;
 mod node;
 mod outer_rules;
 mod pushing;
+mod rebased_drafts;
 mod releases;
 mod reused_contents;
 mod review;
@@ -36,7 +37,7 @@ fn two_gateways() -> Cluster {
 }
 
 /// Gives Git an identity and no other setting. `$GIT` is the start of the first gateway's URLs.
-fn for_git(mut cluster: Cluster) -> Cluster {
+pub(crate) fn for_git(mut cluster: Cluster) -> Cluster {
     for role in ["AUTHOR", "COMMITTER"] {
         cluster.set_variable(&format!("GIT_{role}_NAME"), "Ada");
         cluster.set_variable(&format!("GIT_{role}_EMAIL"), "ada@example.com");
@@ -63,13 +64,13 @@ impl Cluster {
     }
 
     /// Clones the folder `app` into `app`, after landing two files in it and one beside it.
-    fn clone_app(&self) {
+    pub(crate) fn clone_app(&self) {
         self.land("Start", &[("app/a", "a\n"), ("app/b", "b\n"), ("other/c", "c\n")]);
         self.shell("git clone -q $GIT/trunk.git:/app.git").ok();
     }
 
     /// Runs a script in the clone `app`. `save FILE TEXT` commits one file.
-    fn in_app(&self, script: &str) -> Run {
+    pub(crate) fn in_app(&self, script: &str) -> Run {
         let save = r#"save() { echo "$2" > "$1"; git add -A; git commit -qm "Write $1"; }"#;
         self.shell(&format!("cd app; {save}; {script}"))
     }
@@ -89,6 +90,6 @@ impl Cluster {
 
 /// Checks that a command failed, and that its output holds these words.
 #[track_caller]
-fn expect_refusal(run: Run, words: &str) {
+pub(crate) fn expect_refusal(run: Run, words: &str) {
     assert!(run.code() != 0 && run.to_string().contains(words), "expected {words:?} in:\n{run}");
 }

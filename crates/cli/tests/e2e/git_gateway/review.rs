@@ -409,3 +409,45 @@ fn a_new_author_does_not_turn_a_fetched_stack_into_a_squash() {
     push("git checkout -q main").ok();
     push("git rebase -q --onto HEAD~2 HEAD^").ok();
 }
+
+#[test]
+fn a_squash_needs_only_the_subject_lines_of_both_drafts() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    for (upper, squashed) in [
+        ("Test it", "Add parser\n\nTest it"),
+        ("Add parser tests", "Add parser\n\nAdd parser tests"),
+        ("squash! Add parser", "Add parser"),
+    ] {
+        let stack = format!(
+            "trunkline git-hook; git reset -q --hard origin/main
+            echo 1 > a; git commit -qam 'Add parser'; echo 1 > b; git commit -qam '{upper}'"
+        );
+        let top = &push_for_review(&cluster, &stack)[1].1;
+        let squash = |message| {
+            cluster.in_app(&format!(
+                "git reset -q --soft origin/main; git commit -qm '{message}'
+                git push origin HEAD:refs/for/main -o replace={top}"
+            ))
+        };
+        expect_refusal(squash(upper), "also holds the changes");
+        squash(squashed).ok();
+    }
+}
+
+#[test]
+fn an_upper_draft_is_rebased_onto_the_land_of_its_amended_lower_draft() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let stack = r#"save b "$(seq 40)"; git push -q; trunkline git-hook
+        save b "$(sed '2a one\ntwo\nrisky' b)"; save b "$(sed '$a upper' b)""#;
+    push_for_review(&cluster, stack);
+    let amend = "git switch -q --detach HEAD^; sed -i /risky/d b; git commit -qa --amend --no-edit";
+    push_for_review(&cluster, amend);
+    cluster.run("submit d3").ok();
+    let with_withdrawn_line = "git fetch -q; git rebase -q --onto origin/main main^ main
+        git switch -q --detach; sed -i '4a risky' b; git commit -qa --amend --no-edit
+        git push origin HEAD:refs/for/main";
+    expect_refusal(cluster.in_app(with_withdrawn_line), "withdrawn");
+    assert_eq!(push_for_review(&cluster, "git switch -q main")[0].1, "d4");
+}

@@ -1,8 +1,10 @@
 //! Running different versions together, and bringing data over from older ones.
 
 mod earlier_loss;
+mod fetched_drafts;
 mod mounts;
 mod other_formats;
+mod path_history;
 mod rolling;
 mod shelves;
 mod stored_data;

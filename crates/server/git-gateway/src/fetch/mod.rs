@@ -346,13 +346,13 @@ impl GitGateway {
 fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
     let FetchRound { repository, refs, request, limits, forced_ends, .. } = fetch;
     let mut wants = Wants::find(repository, refs, &request.wants)?;
-    let is_clone = clones::take_mark(repository, &request.wants, &mut wants)?;
     let (mut common, mut haves, mut shallows) = (Vec::new(), Vec::new(), BTreeSet::new());
     for &id in &request.haves {
         let positions = repository.positions(id)?;
         common.extend(positions.first().map(|_| id));
         haves.extend(positions);
     }
+    let is_clone = clones::take_mark(repository, request, &haves, &mut wants)?;
     for &id in &request.shallows {
         shallows.extend(repository.positions(id)?);
     }
@@ -373,8 +373,11 @@ fn negotiate(fetch: &FetchRound) -> Result<(Vec<u8>, Option<PackPlan>)> {
     // Unless it clones, Git ignores a ref behind a boundary that it did not ask for, and exits 0.
     let has_unasked_boundary = request.deepen.is_none() && !selection.new_shallows.is_empty();
     let would_be_ignored = has_unasked_boundary && !common.is_empty() && !is_clone;
-    // A later round may still name a commit after that boundary.
-    let is_ready = !common.is_empty() && !would_be_ignored && are_enough(&haves, &wants.commits);
+    // A later round may still name a commit after that boundary, or the commit of a clone's mark.
+    let is_ready = !common.is_empty()
+        && !would_be_ignored
+        && wants.trees.is_empty()
+        && are_enough(&haves, &wants.commits);
     let (mut opening, round) = (Vec::new(), Round { common: &common, is_ready });
     let sends_pack = match request.version_0 {
         Some(client) => negotiate_in_version_0(&mut opening, request, client, round, &selection),

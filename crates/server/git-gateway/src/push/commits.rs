@@ -21,6 +21,7 @@ use trunkline_protocol::{Error, NewChangeset, Result};
 
 use super::foreign_commits::{builds_on_layer, builds_on_other_branch};
 use super::renames::{self, Unpaired};
+use crate::layer_objects::id_across_rebases;
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
@@ -60,6 +61,11 @@ pub(super) struct PushedCommit {
 impl PushedCommit {
     pub(super) fn parsed(&self) -> GitCommit<'_> {
         GitCommit::parse(&self.raw).expect("the commit was parsed when it was found")
+    }
+
+    /// The ids under which the replicas may have [a record](crate::layer_objects) of this commit.
+    pub(super) fn recorded_ids(&self) -> Vec<GitId> {
+        id_across_rebases(&self.parsed()).into_iter().chain([self.id]).collect()
     }
 
     /// Whether the author is written as in a commit that the gateway derives for this token's name.

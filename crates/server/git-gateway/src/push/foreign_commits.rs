@@ -4,9 +4,12 @@
 //! on what earlier requests have left in this gateway, so every branch is derived before the commits
 //! are read, and the replicas are asked about drafts.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream, try_join};
+use trunkline_client::Client;
 use trunkline_git_format::GitId;
-use trunkline_model::{DraftState, Layer, VersionNumber};
+use trunkline_model::{DraftState, DraftVersion, Layer, Timestamp, VersionNumber};
 use trunkline_protocol::{
     Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
 };
@@ -63,16 +66,14 @@ impl PushInProgress<'_> {
             || !self.fetched_versions(commit).await?.is_empty())
     }
 
-    /// The versions of drafts that have this commit's author, date and subject.
+    /// The versions of drafts whose commit this is, even after a rebase. They have its author's name,
+    /// its author's date and its subject.
     pub(super) async fn fetched_versions(
         &self,
         commit: &PushedCommit,
-    ) -> Result<Vec<VersionNumber>> {
+    ) -> Result<Vec<DraftVersion>> {
         let (client, parsed) = (&self.payer.client, commit.parsed());
-        let Some((author, time)) = parsed.author_in_utc().filter(|(it, _)| it.ends_with("<>"))
-        else {
-            return Ok(Vec::new());
-        };
+        let Some((author, time)) = parsed.author_in_utc() else { return Ok(Vec::new()) };
         // A version's commit takes the date of its parent if that is later, as a pushed commit's can be.
         let earliest = match &self.chain.base {
             Some(base) if base.time == time => {
@@ -82,27 +83,59 @@ impl PushInProgress<'_> {
         };
         let subject = VersionSearch::subject_of(&commit.message).to_owned();
         let search = VersionSearch { author: author.to_owned(), subject, earliest, latest: time };
-        let found = self.payer.ask_git_index(GitIndexRequest::FindVersions(search)).await?;
-        let numbers = found.versions.unwrap_or_default();
-        // A draft can land within the second of its save. This is then a cherry-pick of that land.
-        if parsed.is_rewritten() {
-            for &number in &numbers {
-                let draft = client.draft(client.draft_version(number).await?.draft).await?;
-                if draft.seq.is_some() && number >= draft.newest().saved_as() {
-                    return Ok(Vec::new());
-                }
+        let ids = commit.recorded_ids();
+        let (found, records) = try_join!(
+            self.payer.ask_git_index(GitIndexRequest::FindVersions(search)),
+            self.payer.find_layer_objects(&ids)
+        )?;
+        let served =
+            BTreeSet::from_iter(records.iter().filter_map(|it| match (it.role, it.layer) {
+                (LayerRole::ServedCommit, Layer::Draft(number)) => Some(number),
+                _ => None,
+            }));
+        // A job whose name in Git is that of its token can save a commit within the second of its date.
+        let may_be_original = parsed.is_committed_by_author()
+            && records.iter().any(|it| it.role == LayerRole::PushedCommit);
+        let mut versions = Vec::new();
+        for number in &served | &BTreeSet::from_iter(found.versions.unwrap_or_default()) {
+            let Some(version) = find_version(client, number).await? else { continue };
+            let is_original = may_be_original && version.actor == self.caller.actor();
+            if !is_original && !self.is_copy_of_land(commit, time, &version).await? {
+                versions.push(version);
             }
         }
-        Ok(numbers)
+        Ok(versions)
+    }
+
+    /// A version that lands within the second of its commit's date shares that date with the land's
+    /// commit, which anybody may cherry-pick.
+    async fn is_copy_of_land(
+        &self,
+        commit: &PushedCommit,
+        time: Timestamp,
+        version: &DraftVersion,
+    ) -> Result<bool> {
+        let draft = self.payer.client.draft(version.draft.clone()).await?;
+        let Some(seq) = draft.seq else { return Ok(false) };
+        Ok(version.number >= draft.newest().saved_as()
+            && summary(&self.payer.client, seq).await?.header.time <= time
+            && self.hidden_version(commit, version).await?.is_none())
     }
 
     async fn is_for_other_branch(&self, layer: Layer) -> Result<bool> {
         let Layer::Draft(number) = layer else { return Ok(false) };
-        let version = match self.payer.client.draft_version(number).await {
-            Err(error) if error.code == ErrorCode::NotFound => return Ok(false),
-            found => found?,
-        };
-        Ok(version.base.branch() != self.branch_number())
+        let version = find_version(&self.payer.client, number).await?;
+        Ok(version.is_some_and(|version| version.base.branch() != self.branch_number()))
+    }
+}
+
+pub(super) async fn find_version(
+    client: &Client,
+    number: VersionNumber,
+) -> Result<Option<DraftVersion>> {
+    match client.draft_version(number).await {
+        Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+        found => found.map(Some),
     }
 }
 

@@ -11,9 +11,10 @@ use trunkline_client::Client;
 use trunkline_model::{
     Change, ChangeId, DraftState, DraftVersion, FileEntry, RepoPath, Seq, VersionNumber,
 };
-use trunkline_protocol::{Draft, Error, ErrorCode, Result};
+use trunkline_protocol::{Draft, Error, ErrorCode, Result, VersionSearch};
 
 use super::commits::PushedCommit;
+use super::foreign_commits::find_version;
 use super::land::PushInProgress;
 use crate::limits::STACK_COMPARED_BYTES_MAX;
 
@@ -52,22 +53,24 @@ impl PushInProgress<'_> {
         }
         for LowerVersion { number, base, message, is_open, unlanded } in beneath {
             // A squash keeps both messages, and a fetched commit has only that of its own draft.
-            let quotes = |text: &str| text.contains(message.trim());
-            if !is_fetched && quotes(&commit.message) && !quotes(&newest.message) {
+            let count = |text| count_lines(text, VersionSearch::subject_of(&message));
+            if !is_fetched && count(&commit.message) > count(&newest.message) {
                 continue;
             }
             for change in commit.changes.iter() {
                 let Some(&lower) = unlanded.get(&change.path) else { continue };
-                if !is_fetched && !self.has_edit(change, base, lower).await? {
+                if !is_fetched && !self.has_edit(commit, change, base, lower).await? {
                     continue;
                 }
                 let other_way = match is_open {
                     true => format!("after {number} has landed"),
                     false => "take out those changes, which have been withdrawn".to_owned(),
                 };
+                let squash =
+                    if is_fetched { "" } else { "; a squash must keep both subject lines" };
                 return Err(Error::invalid(format!(
                     "commit {} also holds the changes of version {number}, which lies beneath \
-                     {replaced}; continue a stacked draft in a working copy, or {other_way}",
+                     {replaced}; continue a stacked draft in a working copy, or {other_way}{squash}",
                     commit.id
                 )));
             }
@@ -97,34 +100,53 @@ impl PushInProgress<'_> {
 
     /// Refuses the fetched commit of a stacked draft while it holds changes of the drafts beneath it.
     pub(super) async fn check_hides_no_draft(&self, commit: &PushedCommit) -> Result<()> {
-        let (client, mut hidden) = (&self.payer.client, None);
-        let numbers = self.fetched_versions(commit).await?;
         // Of several versions that were saved within one second, the commit may stand for any.
-        for &number in &numbers {
-            let beneath = lower_versions(client, &client.draft_version(number).await?, &[]).await?;
-            hidden = beneath.into_iter().find(|lower| {
-                commit.changes.iter().any(|change| lower.unlanded.contains_key(&change.path))
-            });
-            if hidden.is_some() {
-                break;
+        for version in self.fetched_versions(commit).await? {
+            if let Some(number) = self.hidden_version(commit, &version).await?
+                && self.find(commit.id).await?.is_none()
+            {
+                return Err(Error::invalid(format!(
+                    "commit {} also holds the changes of version {number}, which lies beneath its draft \
+                     and has not landed; take those changes out, or make the commit your own with \
+                     `git commit --amend --reset-author`",
+                    commit.id
+                )));
             }
         }
-        match hidden {
-            Some(LowerVersion { number, .. }) if self.find(commit.id).await?.is_none() => {
-                Err(Error::invalid(format!(
-                    "commit {} also holds the changes of version {number}, which lies beneath its draft \
-                 and has not landed; take those changes out, or make the commit your own with \
-                 `git commit --amend --reset-author`",
-                    commit.id
-                )))
-            }
-            _ => Ok(()),
+        Ok(())
+    }
+
+    /// A version beneath `top` that has an unlanded change of one of the commit's paths.
+    pub(super) async fn hidden_version(
+        &self,
+        commit: &PushedCommit,
+        top: &DraftVersion,
+    ) -> Result<Option<VersionNumber>> {
+        let is_touched = |lower: &&LowerVersion| {
+            commit.changes.iter().any(|change| lower.unlanded.contains_key(&change.path))
+        };
+        let beneath = lower_versions(&self.payer.client, top, &[]).await?;
+        Ok(beneath.iter().find(is_touched).map(|lower| lower.number))
+    }
+
+    async fn file_in_parent(
+        &self,
+        commit: &PushedCommit,
+        path: &RepoPath,
+    ) -> Result<Option<FileEntry>> {
+        let earlier = self.chain.commits.iter().take_while(|it| it.id != commit.id);
+        let newest = earlier.flat_map(|it| it.changes.iter()).filter(|it| it.path == *path).last();
+        match newest {
+            Some(change) => Ok(change.file),
+            None => self.payer.client.find_file(self.base().await?.0, path).await,
         }
     }
 
-    /// Whether a change includes the edit by which a version turns its base's file into `edited`. In doubt, it does.
+    /// Whether a commit's change includes the edit by which a version turns its base's file into `edited`.
+    /// In doubt it does, unless the commit's parent has another file than that base.
     async fn has_edit(
         &self,
+        commit: &PushedCommit,
         change: &Change,
         base: Seq,
         edited: Option<FileEntry>,
@@ -133,14 +155,17 @@ impl PushInProgress<'_> {
             return Ok(edited == change.file);
         };
         let client = &self.payer.client;
-        let files = [client.find_file(base, &change.path).await?, Some(edited), Some(pushed)];
+        let original = client.find_file(base, &change.path).await?;
+        let parent = self.file_in_parent(commit, &change.path).await?;
+        let files = [original, Some(edited), parent, Some(pushed)];
         let bytes: u64 = files.iter().flatten().map(|file| file.size).sum();
+        let in_doubt = parent == original;
         if edited == pushed || bytes > STACK_COMPARED_BYTES_MAX {
-            return Ok(true);
+            return Ok(edited == pushed || in_doubt);
         }
         // The table of lines is larger than the texts.
         let _memory = self.payer.budget.reserve(16 * bytes as usize).await?;
-        let mut texts = [const { Vec::new() }; 3];
+        let mut texts = [const { Vec::new() }; 4];
         for (text, file) in texts.iter_mut().zip(files) {
             let Some(file) = file else { continue };
             if let Some(pushed) = self.chain.blobs.get(&file.content) {
@@ -148,27 +173,39 @@ impl PushInProgress<'_> {
                 continue;
             }
             match client.read_file(file).try_collect::<Vec<Bytes>>().await {
-                Err(error) if !error.is_retryable() => return Ok(true),
+                Err(error) if !error.is_retryable() => return Ok(in_doubt),
                 pieces => *text = pieces?.concat(),
             }
         }
-        self.payer.compute(move || Ok(repeats_edit(&texts))).await
+        self.payer.compute(move || Ok(repeats_edit(&texts).unwrap_or(in_doubt))).await
     }
 }
 
-/// Whether the third text adds or removes over half of the lines that the second adds to or removes
-/// from the first.
-fn repeats_edit(texts: &[Vec<u8>; 3]) -> bool {
-    let mut counts = HashMap::<&[u8], [u32; 3]>::new();
+/// The texts are a file before and after an edit, and before and after a commit. Tells whether the commit
+/// adds or removes over half of the edit's lines that its parent lacks, if there are any.
+fn repeats_edit(texts: &[Vec<u8>; 4]) -> Option<bool> {
+    let mut counts = HashMap::<&[u8], [u32; 4]>::new();
     for (side, text) in texts.iter().enumerate() {
         for line in text.split_inclusive(|byte| *byte == b'\n') {
             counts.entry(line).or_default()[side] += 1;
         }
     }
-    counts.retain(|_, [base, edited, _]| base != edited);
-    let repeated =
-        counts.values().filter(|[base, edited, pushed]| edited.cmp(base) == pushed.cmp(base));
-    counts.is_empty() || 2 * repeated.count() > counts.len()
+    // Unrelated edits share blank lines and brackets.
+    counts.retain(|line, [base, edited, parent, _]| {
+        base != edited
+            && Ord::cmp(edited, base) == Ord::cmp(edited, parent)
+            && !line.iter().all(|byte| byte.is_ascii_whitespace() || byte.is_ascii_punctuation())
+    });
+    let repeated = counts
+        .values()
+        .filter(|[_, edited, parent, pushed]| edited.cmp(parent) == pushed.cmp(parent));
+    (!counts.is_empty()).then(|| 2 * repeated.count() > counts.len())
+}
+
+/// How many lines of a message are this subject, even behind a bullet.
+fn count_lines(message: &str, subject: &str) -> usize {
+    let starts = message.lines().filter_map(|line| line.trim_end().strip_suffix(subject));
+    starts.filter(|start| !subject.is_empty() && !start.contains(char::is_alphanumeric)).count()
 }
 
 /// The versions beneath `top`. They end before a draft in `saved`, which is checked in its own turn.
@@ -179,10 +216,7 @@ async fn lower_versions(
 ) -> Result<Vec<LowerVersion>> {
     let (mut found, mut next) = (Vec::new(), top.parent);
     while let Some(number) = next {
-        let version = match client.draft_version(number).await {
-            Err(error) if error.code == ErrorCode::NotFound => break,
-            version => version?,
-        };
+        let Some(version) = find_version(client, number).await? else { break };
         if saved.contains(&&version.draft) {
             break;
         }

@@ -3,7 +3,7 @@
 use std::io;
 
 use trunkline_admission::Budget;
-use trunkline_git_format::commit::person;
+use trunkline_git_format::commit::{name_of_person, person};
 use trunkline_model::{VersionNumber, codec};
 use trunkline_protocol::{
     Error, ErrorCode, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary, VersionSearch,
@@ -142,7 +142,7 @@ fn find_versions(
         }
         if (search.earliest..=search.latest).contains(&version.time)
             && VersionSearch::subject_of(&version.message) == search.subject
-            && person(&version.actor.name) == search.author
+            && name_of_person(&person(&version.actor.name)) == search.author
         {
             found.push(version.number);
         }

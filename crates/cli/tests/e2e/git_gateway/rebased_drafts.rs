@@ -1,0 +1,94 @@
+//! A push does not land the fetched commit of a draft, whatever a rebase has made of that commit.
+
+use super::{expect_refusal, small_cluster};
+use crate::harness::Cluster;
+
+fn build_on(cluster: &Cluster, version: &str) {
+    let fetch =
+        format!("git fetch -q origin refs/drafts/{version}; git reset -q --hard FETCH_HEAD");
+    cluster.in_app(&format!("{fetch}; save mine 1")).ok();
+}
+
+/// The URL of the folder `app`, with a new token of this name.
+fn url_for(cluster: &Cluster, name: &str) -> String {
+    let token = cluster.shell(&format!("trunkline token create --role land --name '{name}'")).ok();
+    cluster.git_url("git-1", token.trim()) + "/trunk.git:/app.git"
+}
+
+#[test]
+fn the_address_of_the_drafts_author_does_not_matter() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let like_jujutsu = |name| {
+        format!(
+            "git reset -q --hard HEAD^
+            git commit -q --amend --no-edit --author '{name} <ada@example.com>'; save mine 1"
+        )
+    };
+    for (version, name, rewrite) in [
+        ("d1", "Eve <eve@example.com>", "true".to_owned()),
+        ("d2", "eve", like_jujutsu("eve")),
+        // The pusher's own draft.
+        ("d3", "admin", format!("export GIT_COMMITTER_NAME=admin; {}", like_jujutsu("admin"))),
+    ] {
+        let url = if name == "admin" { "origin".to_owned() } else { url_for(&cluster, name) };
+        let save = format!(
+            "git reset -q --hard origin/main; save a draft; git push -q {url} HEAD:refs/for/main"
+        );
+        cluster.in_app(&save).ok();
+        build_on(&cluster, version);
+        cluster.land("Later", &[("app/later", version)]);
+        expect_refusal(
+            cluster.in_app(&format!("git pull -q --rebase; {rewrite}; git push")),
+            "of a draft",
+        );
+    }
+}
+
+#[test]
+fn a_job_with_the_name_of_its_token_lands_its_own_rebased_commits() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let url = url_for(&cluster, "Ada");
+    // The commit gets the date of its version, as if both had been made within one second.
+    let script = format!(
+        r#"git remote set-url origin {url}; save a 1; git push -q origin HEAD:refs/for/main
+        git fetch -q origin refs/drafts/d1
+        git commit -q --amend --no-edit --date "$(git log -1 --format=%aI FETCH_HEAD)"
+        git push -q origin HEAD:refs/for/main -o replace=d1; save a 2"#
+    );
+    cluster.in_app(&script).ok();
+    cluster.land("Later", &[("app/later", "1")]);
+    cluster.in_app("git pull -q --rebase; git push").ok();
+}
+
+#[test]
+fn a_draft_with_the_date_of_a_fast_clock_is_known_on_any_later_commit() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let save = "GIT_COMMITTER_DATE=2090-01-01T00:00:00 save first 1; git push -q
+        save a draft; git push -q origin HEAD:refs/for/main";
+    cluster.in_app(save).ok();
+    build_on(&cluster, "d1");
+    let push = "git switch -q --detach origin/main; GIT_COMMITTER_DATE=2091-01-01T00:00:00 save later 1
+        git push -q origin HEAD:refs/heads/main; git switch -q main; git pull -q --rebase; git push";
+    expect_refusal(cluster.in_app(push), "of a draft");
+}
+
+#[test]
+fn a_file_that_was_withdrawn_from_a_landed_stack_does_not_land() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let stack = "trunkline git-hook; echo 1 > risky; save lower 1; save upper 1
+        git push -q origin HEAD:refs/for/main; git reset -q --hard HEAD^
+        git rm -q risky; git commit -q --amend --no-edit; git push -q origin HEAD:refs/for/main";
+    cluster.in_app(stack).ok();
+    build_on(&cluster, "d2");
+    cluster.shell("trunkline submit d3; trunkline draft rebase d2; trunkline submit d4").ok();
+    expect_refusal(cluster.in_app("git pull -q --rebase; git push"), "of a draft");
+    expect_refusal(
+        cluster.in_app("git push origin HEAD^:refs/heads/main"),
+        "changes of version d1",
+    );
+    cluster.in_app("git rebase -q --onto origin/main HEAD^; git push").ok();
+}

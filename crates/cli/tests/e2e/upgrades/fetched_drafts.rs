@@ -1,0 +1,34 @@
+//! Commits of drafts that Git has fetched from release 0.2.0, which recorded no fetch.
+
+use super::version::Version;
+use crate::git_gateway::{expect_refusal, for_git};
+use crate::harness::wait_until;
+
+#[test]
+fn a_push_does_not_land_a_draft_that_was_fetched_before_the_upgrade() {
+    let Some(old) = Version::of_commit("128a5779") else { return };
+    let cluster = for_git(old.start_cluster("--replicas 1 --caches 1"));
+    let wait_for_feature_level = || {
+        wait_until("the feature level has risen", || {
+            let status = cluster.run("cluster status --json").json();
+            status["feature_level"]
+                == status["nodes"][0]["supported_feature_level"].as_u64().unwrap_or(0)
+        })
+    };
+    wait_for_feature_level();
+    cluster.clone_app();
+    let save = "export TRUNKLINE_TOKEN=$(trunkline token create --role land --name bob)
+        trunkline checkout work; cd work; echo 'not ready' > app/a
+        trunkline draft save -m Experiment; trunkline daemon stop";
+    old.shell(&cluster, save);
+    cluster
+        .in_app("git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD; save b fixed")
+        .ok();
+
+    old.shell(&cluster, "trunkline down --dir cluster");
+    Version::newest().start_node(&cluster, "git-1");
+    wait_for_feature_level();
+    wait_until("the gateway serves", || cluster.in_app("git fetch").code() == 0);
+    expect_refusal(cluster.in_app("git push"), "of a draft");
+    assert_eq!(cluster.run("cat app/a").ok(), "a\n");
+}
