@@ -13,6 +13,7 @@ use trunkline_protocol::{
 };
 
 use crate::Client;
+use crate::node::ConnectionKind;
 
 /// A cache that takes longer to say what it has counted is asked last.
 const COUNT_WAIT: Duration = Duration::from_secs(1);
@@ -52,7 +53,9 @@ impl Client {
                 let client = client.clone();
                 async move {
                     let Some(after) = cursor else { return Ok(None) };
-                    let page = client.call_in_bulk(PopularFilesRequest { after }).await?;
+                    let page = client
+                        .call_with_fallback_on(ConnectionKind::Bulk, PopularFilesRequest { after })
+                        .await?;
                     let mut files = Vec::new();
                     for (folder, own) in page.items {
                         for (name, file) in own {

@@ -42,7 +42,7 @@ impl Client {
 
     /// See [`ContentRulesCall`].
     pub async fn content_rules(&self, folders: Vec<RepoPath>) -> Result<Vec<PolicyText>> {
-        self.call(ContentRulesCall(folders)).await
+        self.call_with_fallback(ContentRulesCall(folders)).await
     }
 
     /// Those policies of these folders that may refuse contents, or `None` from a node of release 0.2.0.

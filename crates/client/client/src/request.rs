@@ -40,6 +40,8 @@ pub(crate) struct EncodedCall {
     kind: ConnectionKind,
     versions: VersionRange,
     is_never_hedged: bool,
+    /// Whether the caller does without the call if the nodes that answer do not support it.
+    pub(crate) has_fallback: bool,
     id: RequestId,
 }
 
@@ -59,7 +61,15 @@ impl EncodedCall {
             (true, true) => ConnectionKind::Upload,
         };
         let versions = VersionRange { oldest: call.version_min(), ..VersionRange::SUPPORTED };
-        Ok(EncodedCall { route: C::ROUTE, body, kind, versions, is_never_hedged: false, id })
+        Ok(EncodedCall {
+            route: C::ROUTE,
+            body,
+            kind,
+            versions,
+            is_never_hedged: false,
+            has_fallback: false,
+            id,
+        })
     }
 
     pub(crate) fn is_large(&self) -> bool {
@@ -81,6 +91,10 @@ impl EncodedCall {
 
     pub(crate) fn never_hedged(self) -> Self {
         EncodedCall { is_never_hedged: true, ..self }
+    }
+
+    pub(crate) fn with_fallback(self) -> Self {
+        EncodedCall { has_fallback: true, ..self }
     }
 
     pub(crate) fn on(self, kind: ConnectionKind) -> Self {

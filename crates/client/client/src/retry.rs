@@ -135,6 +135,24 @@ impl Client {
         self.call_encoded(&encoded).await
     }
 
+    /// For callers that have another way if the call is [unsupported](ErrorCode::Unsupported). They get
+    /// that refusal even while some nodes are down.
+    pub(crate) async fn call_with_fallback<C: Call<Reply: Wire>>(
+        &self,
+        call: C,
+    ) -> Result<C::Reply> {
+        self.call_encoded(&EncodedCall::new(&call, RequestId::current())?.with_fallback()).await
+    }
+
+    pub(crate) async fn call_with_fallback_on<C: Call<Reply: Wire>>(
+        &self,
+        kind: ConnectionKind,
+        call: C,
+    ) -> Result<C::Reply> {
+        self.call_encoded(&EncodedCall::new(&call, RequestId::current())?.with_fallback().on(kind))
+            .await
+    }
+
     /// For calls whose reply can be megabytes long, and would delay the lands behind it.
     pub(crate) async fn call_in_bulk<C: Call<Reply: Wire>>(&self, call: C) -> Result<C::Reply> {
         self.call_on(ConnectionKind::Bulk, call).await
@@ -242,7 +260,11 @@ impl Client {
             match backoff.after(&error) {
                 Some(when) if when <= Instant::now() => (start_at, is_due) = (None, true),
                 Some(when) => start_at = Some(when),
-                // An earlier attempt may have taken effect, so the refusal must not look final.
+                None if error.code == ErrorCode::Unsupported && encoded.has_fallback => {
+                    return Err(error);
+                }
+                // An earlier attempt may have taken effect, or its node may support the call once it is
+                // back. So the refusal must not look final.
                 None if error.code == ErrorCode::Unsupported
                     && (best_error.is_some() || !running.is_empty()) =>
                 {

@@ -31,11 +31,8 @@ pub const HEAD: Seq = Seq(50);
 pub static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::generate(TrunkId([1; 16])));
 
 pub fn token(name: &str) -> String {
-    KEY.sign(
-        &Grant { name: name.into(), role: Role::Land, paths: Vec::new(), acts_for: None },
-        1,
-        3600,
-    )
+    let role = if name == "admin" { Role::Admin } else { Role::Land };
+    KEY.sign(&Grant { name: name.into(), role, paths: Vec::new(), acts_for: None }, 1, 3600)
 }
 
 /// What a node does once it has sent [`Script::good_items`] of a stream, or is asked to land.
@@ -145,8 +142,12 @@ async fn relay(link: TcpListener, server: SocketAddr, silence: CancellationToken
 
 /// A client that tries the first node first.
 pub fn client(nodes: &[Arc<Node>]) -> Client {
+    client_of("ada", nodes)
+}
+
+pub fn client_of(name: &str, nodes: &[Arc<Node>]) -> Client {
     let urls: Vec<_> = nodes.iter().map(|node| node.url.as_str()).collect();
-    let client = Client::new(trunkline_client::Config::new(&urls.join(","), &token("ada")));
+    let client = Client::new(trunkline_client::Config::new(&urls.join(","), &token(name)));
     client.unwrap().preferring(urls[0]).with_deadline(Duration::from_secs(60))
 }
 
@@ -292,6 +293,7 @@ impl ReadService for Node {
     }
 
     async fn releases(&self, _: &RequestContext, _: ReleaseQuery) -> Result<Releases> {
+        self.strike().await?;
         unscripted()
     }
 
@@ -388,6 +390,7 @@ impl WriteService for Node {
     }
 
     async fn git_index(&self, _: &RequestContext, _: GitIndexRequest) -> Result<GitIndexReply> {
+        self.strike().await?;
         Ok(GitIndexReply::default())
     }
 
@@ -399,6 +402,7 @@ impl WriteService for Node {
 #[async_trait]
 impl AdminService for Node {
     async fn admin(&self, _: &RequestContext, _: AdminRequest) -> Result<AdminReply> {
+        self.strike().await?;
         unscripted()
     }
 }
@@ -455,6 +459,7 @@ impl DraftService for Node {
         _: &RequestContext,
         _: Vec<RepoPath>,
     ) -> Result<Vec<trunkline_protocol::wire::PolicyText>> {
+        self.strike().await?;
         unscripted()
     }
 
