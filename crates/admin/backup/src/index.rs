@@ -59,6 +59,8 @@ pub(crate) struct Index {
     pub(crate) last_revocation: Option<(TrunkId, u64)>,
     /// The sorted serials of all revocations that those lists reflect, if they are known.
     pub(crate) revocation_serials: Option<Vec<u64>>,
+    /// The trunks whose runs have saved an index. Release 0.2.0 leaves them out.
+    pub(crate) saved_by: BTreeSet<TrunkId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +85,8 @@ struct IndexFields {
     voided_lists: BTreeSet<String>,
     last_revocation: Option<(TrunkId, u64)>,
     revocation_serials: Option<Vec<u64>>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    saved_by: BTreeSet<TrunkId>,
 }
 
 /// How far an index has come. No number of a feed falls while the log grows, so the later of two
@@ -166,6 +170,7 @@ impl IndexCopy {
             voided_lists,
             last_revocation,
             revocation_serials,
+            saved_by,
         } = IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
@@ -185,6 +190,7 @@ impl IndexCopy {
             voided_lists,
             last_revocation,
             revocation_serials,
+            saved_by,
         };
         Ok(IndexCopy { index, checksum })
     }
@@ -223,6 +229,7 @@ impl Index {
             voided_lists: BTreeSet::new(),
             last_revocation: None,
             revocation_serials: None,
+            saved_by: BTreeSet::new(),
         }
     }
 
@@ -310,6 +317,7 @@ impl Index {
             voided_lists: self.voided_lists.clone(),
             last_revocation: self.last_revocation,
             revocation_serials: self.revocation_serials.clone(),
+            saved_by: self.saved_by.clone(),
         };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");

@@ -112,9 +112,10 @@ async fn late_names(backup: &Backup, stores: &[&BlobStore]) -> Result<Vec<String
             None => *serial > last_known,
         });
         names.extend(late.into_keys());
-        // The other trunks that have written the backup came before that of its last run.
-        let writers = backup.writers().await?;
-        others.retain(|it| *it != trunk && (decided.contains_key(it) || !writers.contains(it)));
+        // The other trunks that have finished a run came before that of the last run.
+        others.retain(|it| {
+            *it != trunk && (decided.contains_key(it) || !index.saved_by.contains(it))
+        });
     }
     for trunk in others.into_iter().filter(|trunk| decided.get(trunk) != Some(&false)) {
         let mut late = newest(&copies_of(trunk).await?);

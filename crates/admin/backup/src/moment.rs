@@ -14,8 +14,10 @@ use crate::drafts::DraftsEnd;
 use crate::standings::Standings;
 use crate::{BackupError, voided};
 
-/// How long an update waits for a pause between revocations, changes of hooks, and changes of one draft.
+/// How long an update waits for a pause between revocations and changes of hooks.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// The drafts of a busy cluster never rest, so after this many readings their events must fill the gaps.
+const STANDINGS_READINGS_MAX: usize = 3;
 
 pub(crate) struct Moment {
     pub(crate) position: LogPosition,
@@ -35,17 +37,19 @@ impl Moment {
         audit_events: u64,
         standings: &mut Standings,
     ) -> Result<Self, BackupError> {
-        let mut first_failure = None;
+        let (mut first_failure, mut readings) = (None, 0);
         while first_failure.is_none_or(|time: Instant| time.elapsed() < PATIENCE) {
-            if let Some(moment) = Self::try_read(client, store, audit_events).await?
-                && standings.advance(client, moment.position.feeds.drafts).await?
-            {
+            let Some(moment) = Self::try_read(client, store, audit_events).await? else {
+                first_failure.get_or_insert_with(Instant::now);
+                continue;
+            };
+            let are_exact = standings.advance(client, moment.position.feeds.drafts).await?;
+            (first_failure, readings) = (None, readings + 1);
+            if are_exact || readings == STANDINGS_READINGS_MAX {
                 return Ok(moment);
             }
-            first_failure.get_or_insert_with(Instant::now);
         }
-        let message =
-            "the cluster's tokens, hooks or drafts change too often to be read; try again";
+        let message = "the cluster's tokens or hooks change too often to be read; try again";
         Err(Error::unavailable(message).into())
     }
 

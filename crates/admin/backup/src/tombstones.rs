@@ -27,7 +27,7 @@ impl Backup {
         Ok(self.store.tombstones_in(FOLDER).await.inspect(|own| self.store.learn(own))?)
     }
 
-    /// The trunks that have written to the backup.
+    /// The trunks that have begun a run, whether or not it has finished.
     pub(crate) async fn writers(&self) -> Result<Vec<TrunkId>, BackupError> {
         let names = self.store.list_named(FOLDER).await?;
         Ok(names.iter().filter_map(|it| it.strip_prefix(WRITER_PREFIX)?.parse().ok()).collect())

@@ -97,6 +97,10 @@ impl Backup {
         self.index.last_revocation =
             position.last_revocation.map(|serial| (client.trunk(), serial));
         self.index.revocation_serials = revocation_serials;
+        if self.index.saved_by.is_empty() {
+            self.index.saved_by = self.writers().await?.into_iter().collect();
+        }
+        self.index.saved_by.insert(client.trunk());
         let progress = ProgressCounter::new(head.0 - start.seq.0, on_progress);
         let mut run = Run { client, branches: BranchNames::default(), standings, progress };
         run.branches.follow(&release_events);

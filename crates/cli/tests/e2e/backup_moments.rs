@@ -23,6 +23,10 @@ fn upgraded(cluster: Cluster) -> Cluster {
 /// Backs up to `safe` through a relay, which calls `change` before it passes on each of the first 40 parts
 /// that the command sends.
 fn back_up_while(cluster: &Cluster, change: impl FnMut() + Send) {
+    back_up_with_changes(cluster, 40, change);
+}
+
+fn back_up_with_changes(cluster: &Cluster, changes_max: usize, change: impl FnMut() + Send) {
     let (listener, replica) =
         (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node("replica-1").url);
     let (address, (scheme, target)) =
@@ -34,7 +38,7 @@ fn back_up_while(cluster: &Cluster, change: impl FnMut() + Send) {
         thread::scope(|scope| {
             scope.spawn(|| (io::copy(&mut &far, &mut &near), near.shutdown(Shutdown::Both)));
             while let Ok(length @ 1..) = (&near).read(&mut buffer) {
-                if part_count.fetch_add(1, Ordering::SeqCst) < 40 {
+                if part_count.fetch_add(1, Ordering::SeqCst) < changes_max {
                     change.lock().unwrap()();
                 }
                 let _ = (&far).write_all(&buffer[..length]);
@@ -141,6 +145,15 @@ fn the_audit_stream_outlives_an_overtaking_reader_and_takes_nothing_from_a_kille
 
 #[test]
 fn a_result_on_a_candidate_that_is_replaced_during_the_run_is_restored() {
+    expect_restored_result_after_reruns(40);
+}
+
+#[test]
+fn a_backup_finishes_although_results_on_a_candidate_never_pause() {
+    expect_restored_result_after_reruns(usize::MAX);
+}
+
+fn expect_restored_result_after_reruns(reruns_max: usize) {
     let cluster = upgraded(Cluster::small());
     let policy = "approvals = 0\nqueue = true\n[check.test]\nby = 'ci'\n[check.lint]\nby = 'ci'\n";
     cluster.land("Policy", &[("POLICY", policy)]);
@@ -151,7 +164,7 @@ fn a_result_on_a_candidate_that_is_replaced_during_the_run_is_restored() {
     admin.act("fix", "submit", json!({"wait": true}));
     let candidate = at_rest(&admin, "fix")["queue"]["candidate"].clone();
     let mut runs = 1..;
-    back_up_while(&cluster, || {
+    back_up_with_changes(&cluster, reruns_max, || {
         let link = format!("https://ci.example/{}", runs.next().unwrap());
         let result = json!({"name": "lint", "at": candidate, "passed": true, "link": link});
         ci.act("fix", "check", result).ok();

@@ -43,6 +43,22 @@ fn a_restore_heeds_the_revocations_of_a_successor() {
     assert_eq!(approvers(&destroy_and_restore(successor, RESTORE)), ["pat"]);
 }
 
+/// The copy leaves what a run has written before it is interrupted.
+#[test]
+fn only_a_finished_backup_makes_the_revocations_of_a_successor_old() {
+    let cluster = cluster_with_approvals();
+    cluster.run("backup safe").ok();
+    let second = destroy_and_restore(cluster, RESTORE);
+    wait_for_strict_rules(&second);
+    second.run("backup safe").ok();
+    let third = destroy_and_restore(second, RESTORE);
+    assert_eq!(approvers(&third), ["olga", "pat"]);
+    third.shell("cp -r safe whole; trunkline backup whole; cp -r whole/tombstones safe").ok();
+    Person::named(&third, "olga");
+    third.run("token revoke olga").ok();
+    assert_eq!(approvers(&destroy_and_restore(third, RESTORE)), ["pat"]);
+}
+
 #[test]
 fn a_restore_heeds_the_revocation_of_a_token_whose_holder_is_unknown() {
     let cluster = cluster_with_approvals();
