@@ -153,6 +153,9 @@ pub async fn run(context: &Context, args: Args) -> Result {
     if !is_current {
         result["store_unchecked"] = json!(true);
     }
+    if is_only_a_repair {
+        result["repair_only"] = json!(true);
+    }
     for (name, files) in [("lost", backup.lost_files()), ("purged", purged_at_heads)] {
         if !files.is_empty() {
             result[name] = json!(files);

@@ -171,13 +171,31 @@ fn a_restore_heeds_the_later_purges_and_revocations_in_either_reused_store() {
     });
 }
 
-#[test]
-fn a_key_that_fails_in_one_of_two_stores_keeps_no_later_land_out_of_a_backup() {
+fn cluster_with_two_stores() -> Cluster {
     let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
     let add_store = r#"trunkline down --dir cluster; mkdir -p second/founders
         printf '[second_store]\nfolder = "../second"\n' >> cluster/cluster.toml
         trunkline init cluster/cluster.toml --dir cluster; trunkline up --detach --dir cluster"#;
     cluster.shell(add_store).ok();
+    cluster
+}
+
+/// `verify` and the weekly scrub share the repair.
+#[test]
+fn a_copy_that_cannot_be_read_is_replaced_from_the_other_store() {
+    let cluster = cluster_with_two_stores();
+    cluster.wait_until_only_stored(cluster.land("Work", &[("a", "text")]));
+    let copy = object_file(&cluster, "second", first_object("text"));
+    wait_until("both stores have it", || copy.exists());
+    // Like a bad sector, a link to itself fails each read until the file is replaced.
+    fs::remove_file(&copy).and_then(|()| std::os::unix::fs::symlink(&copy, &copy)).unwrap();
+    cluster.run("verify").ok();
+    assert!(fs::read(copy).is_ok());
+}
+
+#[test]
+fn a_key_that_fails_in_one_of_two_stores_keeps_no_later_land_out_of_a_backup() {
+    let cluster = cluster_with_two_stores();
     cluster.wait_until_only_stored(cluster.land("Old", &[("old", "old")]));
     // The node's error then names neither the key nor the cause.
     let [failing, missing] =
@@ -248,6 +266,7 @@ fn a_restore_by_an_old_description_starts_no_cluster_that_undoes_a_purge() {
 
     let repair = cluster.run("restore safe --dir scratch --store first/cluster.toml --json").json();
     assert_eq!(repair["store_unchecked"], true);
+    assert_eq!(repair["repair_only"], true);
     assert!(!cluster.path("scratch/restored/history").exists());
     let cluster = destroy_and_restore(cluster, "safe --store second/cluster.toml");
     assert_eq!(cluster.run("cat key --at 1 --json").error_json(1)["error"], "purged");

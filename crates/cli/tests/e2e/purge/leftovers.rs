@@ -4,8 +4,8 @@ use rustix::process::Signal;
 use serde_json::json;
 use tokio::runtime::Runtime;
 use trunkline_client::{Client, Config};
-use trunkline_model::{Mode, pack_content};
-use trunkline_protocol::PackedObject;
+use trunkline_model::{Change, ChangeId, Changes, Mode, Seq, pack_content};
+use trunkline_protocol::{LandRequest, NewChangeset, PackedObject, Resends};
 
 use super::{Secret, text};
 use crate::backups::{first_object, object_file};
@@ -185,5 +185,59 @@ fn a_purge_is_never_done_while_a_store_that_has_gone_back_holds_the_secret() {
             .shell("cp -a snapshot/?? cluster/blobs; rm cluster/blobs/revocations/*/purged-*")
             .ok();
         cluster.signal("replica-1", Signal::CONT);
+    }
+}
+
+#[test]
+fn a_purge_is_not_done_because_an_older_store_has_got_its_tombstones_back() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 1000));
+    cluster.land("Leak", &[("key", &secret.text)]);
+    cluster.wait_until_stored(cluster.land("Clean", &[("key", "none")]));
+    cluster.shell("cp -a cluster/blobs snapshot").ok();
+    cluster.purge("key", 1);
+    cluster.wait_until_erased();
+    // With damaged claims, an erasure fails after it has stored the tombstones.
+    let go_back = "echo damage > cluster/blobs/claims; cp -a snapshot/?? cluster/blobs
+        rm -rf cluster/blobs/revocations/*/purged-* cluster/blobs/erased/*/*";
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.shell(go_back).ok();
+    cluster.restart();
+    wait_until("the tombstone is back", || {
+        cluster.shell("ls cluster/blobs/revocations/*/purged-*").code() == 0
+    });
+    // The replica then knows no more than one that never saw the tombstone missing.
+    cluster.stop("replica-1", Signal::TERM);
+    cluster.restart();
+    wait_until("the store is awaited", || cluster.unfinished_nodes().contains("blob-store"));
+    cluster.shell("rm cluster/blobs/claims").ok();
+    cluster.wait_until_erased();
+    secret.expect_gone(&cluster, "cluster/blobs");
+}
+
+#[test]
+fn a_sender_goes_on_if_a_repeated_purge_takes_its_waiver_back() {
+    let (cluster, secret) = (Cluster::small(), Secret::within(1, 4_000_000));
+    cluster.land("Leak", &[("dump", &secret.text)]);
+    cluster.land("Remove", &[("dump", "")]);
+    let ((runtime, client), purged) = (connect(&cluster), pack(&secret.text));
+    let (file, objects) = pack_content(text(1, 4_000_000).as_bytes(), Mode::File);
+    let mut objects = Vec::from_iter(objects.into_iter().map(PackedObject::from));
+    objects.retain(|object| purged.iter().all(|it| it.id != object.id));
+    let stack = vec![NewChangeset {
+        change_id: ChangeId::new("clean").unwrap(),
+        message: "Clean".into(),
+        authorship: None,
+        changes: Changes::new(vec![Change::write("dump".parse().unwrap(), file)]).unwrap(),
+        git_commit: None,
+    }];
+    let request = LandRequest { base: Seq(2), stack, objects, ..Default::default() };
+    let mut resends = Resends::default();
+    for waiver in 1..=2 {
+        cluster.purge("dump", 1);
+        cluster.wait_until_erased();
+        let refusal = runtime.block_on(client.land(request.clone())).unwrap_err();
+        // The chunk that a refusal names may differ by chance.
+        assert!(refusal.message.contains(&format!("waiver {waiver}")), "{refusal}");
+        assert!(resends.should_follow(&refusal), "{refusal}");
     }
 }

@@ -15,6 +15,9 @@ use super::{Area, BlobStore, Error, hidden_copies, revocations, staging};
 
 /// How the name of a tombstone's copy begins. The content's id follows.
 const TOMBSTONE_PREFIX: &str = "purged-";
+/// The empty value `erased/TRUNK/N` marks that this store has deleted the objects of the trunk's first
+/// N tombstones. It must never be copied to another store.
+const ERASED: &str = "erased";
 
 const DELETES_AT_ONCE: usize = 16;
 
@@ -93,6 +96,19 @@ impl BlobStore {
         !contents.is_empty() && answers.await.contains(&true)
     }
 
+    /// Whether a store that answers has no mark that a trunk's first `count` tombstones were carried out.
+    pub async fn lacks_erasure(&self, trunk: TrunkId, count: u64) -> bool {
+        let lacks = |store: BlobStore| async move {
+            store.erased_count(trunk).await.is_ok_and(|erased| erased < count)
+        };
+        futures::future::join_all(self.each().into_iter().map(lacks)).await.contains(&true)
+    }
+
+    async fn erased_count(&self, trunk: TrunkId) -> Result<u64, Error> {
+        let names = self.list_named(&format!("{ERASED}/{trunk}")).await?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0))
+    }
+
     /// Deletes the purged objects from every area of a store that no trunk uses, such as a backup.
     ///
     /// A put that was given up earlier may still arrive, so call this again later.
@@ -124,6 +140,11 @@ impl BlobStore {
                     .iter()
                     .any(|it| tombstones.covers(it.content) && !purged.covers(it.purged_content()))
             });
+            // The tombstones precede the deletions, so only this mark shows other replicas that those are done.
+            let count = tombstones.len() as u64;
+            if others.is_empty() && store.erased_count(trunk).await? < count {
+                store.put_named(&format!("{ERASED}/{trunk}/{count}"), Default::default()).await?;
+            }
             Ok(Vec::from_iter(others.into_keys()))
         };
         let outcomes = futures::future::join_all(self.each().into_iter().map(erase_one)).await;

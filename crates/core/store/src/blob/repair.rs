@@ -1,4 +1,4 @@
-//! Checks the copy of an object in every store, and repairs one that is damaged or missing.
+//! Checks the copy of an object in every store, and repairs one that is damaged, unreadable or missing.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +30,7 @@ impl BlobStore {
 
 async fn repair(area: Area, copies: Vec<(BlobStore, Answer)>) -> Answer {
     let (mut intact, mut damage, mut lacking) = (None, None, Vec::new());
+    let mut unreadable = None;
     for (store, answer) in copies {
         match answer {
             Ok(Some(object)) => intact = Some(object),
@@ -37,8 +38,21 @@ async fn repair(area: Area, copies: Vec<(BlobStore, Answer)>) -> Answer {
                 damage = damage.or(answer.err());
                 lacking.push(store);
             }
-            Err(outage) => return Err(outage),
+            Err(failure) => unreadable = unreadable.or(Some((store, failure))),
         }
+    }
+    if let Some((store, failure)) = unreadable {
+        // Only a write tells a bad sector or one bad key from an outage.
+        let Some(object) = &intact else { return Err(failure) };
+        if store.put_all_in(area, vec![object.clone()]).await.is_err()
+            || !matches!(
+                store.get_all_in(area, vec![object.id()]).concat().await[..],
+                [(_, Ok(Some(_)))]
+            )
+        {
+            return Err(failure);
+        }
+        counter!("trunkline_store_copied_total").increment(1);
     }
     let Some(object) = intact else { return damage.map_or(Ok(None), Err) };
     for store in lacking {

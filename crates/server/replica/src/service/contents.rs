@@ -301,9 +301,11 @@ impl Contents {
                 missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
                 return Err(match self.lost.contains(&(*content).into()) {
                     true => Error::lost_content(*content),
+                    // A sender takes a repeated message for final, so each waiver needs its own.
                     false if self.waived.contains(&(*content).into()) => Error::invalid(format!(
                         "a file shares the chunk {content} with a purged file, and the servers have \
-                         only now agreed to store it; send the change again"
+                         only now agreed to store it (waiver {}); send the change again",
+                        replica.state.tombstones().generation((*content).into())
                     )),
                     false => Error::invalid(format!(
                         "the content {content} was not sent with the change, and was not uploaded \

@@ -60,10 +60,12 @@ pub(super) async fn answer(
         }
         PurgeRequest::Record(purge) => record(replica, context, purge).await,
         PurgeRequest::Status => {
-            let read =
-                |replica: &Replica, live: &LiveState| status(replica, live).map_err(disk_error);
-            let mut statuses = replica.compute(&context.budget, read).await?;
-            notice_older_store(replica, &mut statuses).await;
+            let read = |replica: &Replica, live: &LiveState| {
+                let statuses = status(replica, live).map_err(disk_error)?;
+                Ok((statuses, erased_count(replica, live).map_err(disk_error)?))
+            };
+            let (mut statuses, erased_count) = replica.compute(&context.budget, read).await?;
+            notice_older_store(replica, &mut statuses, erased_count).await;
             if statuses.iter().any(|status| !status.done) {
                 name_other_trunks(replica, &mut statuses).await;
             }
@@ -93,12 +95,19 @@ async fn scan(
     replica.compute(&context.budget, read).await.map(AdminReply::WrittenFiles)
 }
 
-/// A store without the tombstone of a finished purge has been put back from an older copy.
-async fn notice_older_store(replica: &Replica, statuses: &mut [PurgeStatus]) {
+/// How many tombstones every node has reported as carried out.
+fn erased_count(replica: &Replica, live: &LiveState) -> std::io::Result<u64> {
+    Ok(awaited_reports(replica, live)?.values().map(|it| it.tombstones).min().unwrap_or(0))
+}
+
+/// A store without the tombstone or the mark of a finished purge has been put back from an older copy.
+async fn notice_older_store(replica: &Replica, statuses: &mut [PurgeStatus], erased_count: u64) {
     let done = BTreeSet::from_iter(statuses.iter().filter(|it| it.done).map(|it| it.content));
-    if timeout(STORE_WAIT, replica.store.lacks_tombstone(replica.trunk_id(), &done)).await
-        == Ok(true)
-    {
+    let (lacks_tombstone, lacks_erasure) = tokio::join!(
+        timeout(STORE_WAIT, replica.store.lacks_tombstone(replica.trunk_id(), &done)),
+        timeout(STORE_WAIT, replica.store.lacks_erasure(replica.trunk_id(), erased_count)),
+    );
+    if lacks_tombstone == Ok(true) || lacks_erasure == Ok(true) {
         replica.extra_erasures.request();
     }
     if replica.extra_erasures.due_count() > 0 {
