@@ -1,6 +1,6 @@
 # Copying entries from a replica that waits behind the guard
 
-**What holds today.** After 3 s without a leader, a running replica asks its peers for the entries that follow its own. Only a replica that has not passed the guard answers. The guard's rules are unchanged.
+**What holds today.** After 3 s without a leader, a running replica asks its peers for the entries that follow its own. Only a replica that has not passed the guard answers. The guard's rules are unchanged. [Entry 356](356-fewer-waits-for-the-blob-store.md) has added snapshots and diverged tails.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Rejoining after a crash beside dead replicas
 
-**What holds today.** While the others are no majority without it, a running replica keeps a *standing ticket*. The ticket gives its next run a floor, even after a crash and on an older disk. `guard/standing` has the argument.
+**What holds today.** While the others are no majority without it, a running replica keeps a *standing ticket*. The ticket gives its next run a floor, even after a crash and on an older disk. `guard/standing` has the argument. [Entry 356](356-fewer-waits-for-the-blob-store.md) takes up what stayed open.
 
 ## The problem
 

@@ -14,3 +14,5 @@ Tier 3. Case: `log-crash-beside-a-dead-replica-stops-lands`, which kills both re
 A replica that loses the store and all its running peers at once cannot work with a returning replica until one of them is back.
 
 **Tests.** `crashes.rs` in `tools/simulation`.
+
+**A later attempt in code** let an old disk pass the guard, and was dropped. See [entry 356](../356-fewer-waits-for-the-blob-store.md).

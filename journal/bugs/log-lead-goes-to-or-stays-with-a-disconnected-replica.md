@@ -11,3 +11,5 @@ Tier 3. Cases: `log-leader-that-loses-large-packets-keeps-the-lead`, `log-lead-s
 **Fix and cost.** See [entry 355](../355-one-test-for-leaders-and-heirs.md).
 
 **Test.** `a_leader_whose_large_packets_are_lost_is_replaced`, `the_lead_leaves_a_region_that_nobody_can_call`, `a_preferred_replica_gets_the_lead_only_once_calls_pass_both_ways` and `a_leader_whose_contents_the_blob_store_refuses_is_replaced` in the simulation's `unfit_leaders.rs`. All failed before the fix.
+
+**A sibling.** A follower that could not call its leader refused every land, but passed its `/healthz`. It now fails that check and names the cause. `a_follower_that_cannot_call_its_leader_says_so` fails without that.

@@ -1,15 +1,15 @@
-# Two intact replicas of three elected nobody after the longest log was lost, while the blob store was down (open)
+# A running majority elected nobody while the blob store was down
 
-Tier 3. It has no case.
+Tier 3.
 
-**How it showed.** Seed 7017544 of the simulation got stuck at 237b3e2e. All replicas lost power, restarted and passed the guard. Before they elected a leader, the former leader's log was damaged, and then the blob store went down. The two intact replicas waited for "a leader". That breaks two promises: lands go on while a minority of the disks is lost, and while the blob store is down. Nothing is lost.
+**Who found it.** Seed 7017544 of the simulation, at 237b3e2e.
 
-**Cause.** A restarted replica takes the best log in its survey as its floor, and votes for no log below it. That log can end in entries that nobody else holds. If it is lost, no candidate reaches the floor. In the seed, both floors were at entry 364, and the intact logs ended at 363 and 323. `refresh_floor` lowers such a floor with a new survey, but [every survey reads the blob store](log-restart-without-the-blob-store-stops-lands.md). The status does not name the blob store as the obstacle.
+**How it showed.** All replicas lost power, restarted and passed the guard. Before they elected a leader, the former leader's log was damaged, and then the blob store went down. The two intact replicas waited until it was back. They also waited if [a restarted replica alone held the newest lands](log-only-holder-waits-behind-the-guard.md), and their logs ended before its log began, or had diverged from it.
 
-**Fix.** None was tried, because the bug was found just before a release. The wait ends by itself when the blob store is back. `accept-data-loss` does not end it sooner, because it needs the blob store too. A later survey might reuse the record that the first one read, but we have not shown that this is safe.
+**Cause.** A restarted replica takes the best log in its survey as its floor, and votes for no log below it. Only a new survey could lower a floor that no log reached, and every survey read the blob store. A replica behind the guard lent only entries that followed the borrower's last one.
 
-**Test.** `lands_go_on_without_the_blob_store_when_the_longest_log_is_lost` in `tools/simulation/tests/simulation/floors.rs` shows the bug, and is expected to fail. The other test in that file shows that the override fails, that lands resume with the blob store, and that nothing is lost.
+**Fix.** A repeated survey may reuse the record that the process has read, if the members are the same. A borrower replaces a tail that differs, or copies the lender's state. See [entry 356](../356-fewer-waits-for-the-blob-store.md).
 
-**Attempt to break it.** A reviewer read both tests. They show the symptom: no land succeeds for 30 s, the override fails and names the blob store, and lands resume when the blob store is back. The expected failure names its message, so a failure in the setup cannot pass for it. They do not prove the cause. Neither asserts that the damaged log was the longest or that a floor is above the intact logs, and no control runs with a shorter log damaged. Neither checks what the status says.
+**Test.** `lands_go_on_without_the_blob_store_when_the_longest_log_is_lost`, `a_majority_that_lags_by_more_than_the_log_copies_a_snapshot` and `a_majority_whose_logs_have_diverged_replaces_their_tails` in the simulation's `floors.rs`. All failed before the fix.
 
-**Cost.** None.
+**Cost.** One more kind of connection between replicas, which release 0.2.0 refuses.

@@ -1,4 +1,4 @@
-# A running majority elected nobody, because the newest entries were on a replica that waited for the blob store (open for very long lags)
+# A running majority elected nobody, because the newest entries were on a replica that waited for the blob store
 
 Tier 3. It has no case.
 
@@ -14,9 +14,8 @@ Tier 3. It has no case.
 **Cause.** r0, r1 and r4 were a running majority. But r1 rightly voted for nobody who lacked r2's entries, and r2 could pass the guard only with a leader or with both stores.
 
 **Fix.** A running replica [copies the entries](../246-lending-entries.md) from the one that waits. That needs the entries to be in its log, which keeps 200,000 entries or 256 MiB.
-**The seed's own history still stalls,** because the simulation keeps very short logs: r2 had entries 924 to 986, and the best other log ended at 918. The seed passes today only because it plays another history.
+That was not enough for the seed's own history: r2 had entries 924 to 986, and the best other log ended at 918. [A later fix](log-lost-longest-log-needs-the-blob-store.md) copies a snapshot in that case.
 
-**Test.** `a_running_majority_copies_the_entries_that_only_a_restarted_replica_holds` in `tools/simulation` failed with the copying switched off. `a_majority_that_lags_by_more_than_the_log_waits_for_the_blob_store` shows what is left, and that nothing is lost.
-The simulation's rule for excusing a wait is unchanged, so a long run can still report such a seed.
+**Test.** `a_running_majority_copies_the_entries_that_only_a_restarted_replica_holds` in `tools/simulation` failed with the copying switched off.
 
 **Cost.** A replica without a leader asks each peer once in 3 s.

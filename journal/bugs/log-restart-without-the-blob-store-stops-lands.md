@@ -15,3 +15,5 @@ Tier 3. Cases: `log-restart-without-the-blob-store-stops-lands`.
 **Attempt to break it.** A review checked the argument, and [ran the loss that it describes](log-removed-machine-helps-older-disks-lead.md). The argument is sound for an odd number of voters, and also covers a first start, because the disks that `init` wrote are older copies too. The review ran the remedy for a lost blob store, and found [a fault in it](a-new-store-folder-takes-no-writes.md).
 
 **Cost.** None.
+
+**A later attempt in code** let an old disk pass the guard, and was dropped. See [entry 356](../356-fewer-waits-for-the-blob-store.md).

@@ -33,3 +33,5 @@ It now asks Raft's own question: have a majority of the disks of each set passed
 **Attempt to break it.** A review ran the rewritten case. It shows the wait, and holds when the blob store works. Unlike the three seeds, it does not depend on the simulation's histories. The review also traced seed 6000651.
 
 **Cost.** None.
+
+**A later attempt in code** let an old disk pass the guard, and was dropped. See [entry 356](../356-fewer-waits-for-the-blob-store.md).

@@ -36,8 +36,19 @@ impl Disks {
 
     /// Whether this replica's log takes no writes. It may still be ready, if little has been written.
     pub fn is_hanging(&self, name: &str) -> bool {
-        let disk = self.answers().find(|(answered, _)| *answered == name);
-        disk.and_then(|(_, disk)| disk.details.as_ref()?.is_hanging) == Some(true)
+        self.details_of(name).is_some_and(|details| details.is_hanging == Some(true))
+    }
+
+    /// Whether this replica has answered, but another disk of its name still has a vote.
+    pub fn is_unfinished_successor(&self, name: &str) -> bool {
+        let Some(id) = self.details_of(name).and_then(|details| details.id) else { return false };
+        let best = self.best().and_then(|(_, disk)| disk.details.as_ref());
+        let mut members = best.into_iter().flat_map(|details| &details.members);
+        members.any(|it| it.name == name && it.is_voter && it.id != id)
+    }
+
+    fn details_of(&self, name: &str) -> Option<&DiskDetails> {
+        self.answers().find(|(answered, _)| *answered == name)?.1.details.as_ref()
     }
 
     /// The most complete disk.

@@ -70,7 +70,8 @@ pub(crate) async fn plan_replacement(
     let with_data = BTreeSet::from_iter(with_data.map(|(name, _)| name.to_owned()));
     let members = disks.details().flat_map(|details| &details.members);
     let lost = BTreeSet::from_iter(members.filter(|it| it.name == *name).map(|it| it.id));
-    if with_data.contains(name) || (&with_data & &others).len() < majority || lost.is_empty() {
+    let is_intact = with_data.contains(name) && !disks.is_unfinished_successor(name);
+    if is_intact || (&with_data & &others).len() < majority || lost.is_empty() {
         return Err(refusal);
     }
     match disks.unheard_replica(cluster) {

@@ -42,6 +42,46 @@ fn a_new_machine_ends_the_wait_for_a_lost_one_and_nothing_is_lost() {
 }
 
 #[test]
+fn a_move_that_crashes_have_interrupted_can_be_repeated() {
+    let cluster = Cluster::with(ONLY_REPLICAS);
+    administer_from_afar(&cluster);
+    cluster.land("First", &[("a", "1")]);
+    cluster.stop("replica-3", Signal::KILL);
+    cluster.run(&replace("replica-3")).ok();
+    // The successor gets no vote while the leader cannot record it.
+    wait_until("there is a record", || cluster.path("cluster/blobs/positions").exists());
+    let break_records = "cd cluster/blobs; mv positions ../..; ln -sT positions positions";
+    let pause = |signal| ["replica-1", "replica-2"].map(|name| cluster.signal(name, signal));
+    pause(Signal::STOP);
+    cluster.shell(break_records).ok();
+    pause(Signal::CONT);
+    let serve = "serve replica --config admin/replica-3/node.toml";
+    let learner = Running::start(&mut cluster.trunkline(serve));
+    let url = cluster.node("replica-3").url.replace(".0.1", ".0.2");
+    let probe =
+        format!("curl -s {url}/metrics | grep '^trunkline_snapshots_installed_total [1-9]'");
+    wait_until("the successor has data", || cluster.shell(&probe).code() == 0);
+    ["replica-1", "replica-2"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    cluster.shell("rm cluster/blobs/positions; mv positions cluster/blobs").ok();
+    let _crashed = ["replica-1", "replica-2"].map(|name| cluster.start_alone(name));
+
+    let generation = || {
+        let config: toml::Table = cluster.read("admin/replica-3/node.toml").parse().unwrap();
+        config["generation"].as_integer()
+    };
+    let earlier = generation();
+    cluster.run(&replace("replica-3")).ok();
+    assert!(generation() > earlier);
+    drop(learner);
+    cluster.shell("rm -r admin/replica-3/data").ok();
+    let _new = Running::start(&mut cluster.trunkline(serve));
+    wait_until("there is a leader", || {
+        cluster.get("replica-1", "/v1/head?fresh=true").status == 200
+    });
+    assert_eq!(cluster.land("Second", &[("a", "2")]), 2);
+}
+
+#[test]
 fn a_replica_of_a_bare_majority_moves_while_its_old_machine_runs() {
     let cluster = Cluster::with(ONLY_REPLICAS);
     administer_from_afar(&cluster);

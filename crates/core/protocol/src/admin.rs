@@ -526,6 +526,9 @@ pub struct DiskDetails {
     /// Set if a write to the replica's log did not finish in time.
     #[n(4)]
     pub is_hanging: Option<bool>,
+    /// The id of the replica's own disk, if that is open.
+    #[n(5)]
+    pub id: Option<u64>,
 }
 
 /// The disk on which a member of the cluster runs.

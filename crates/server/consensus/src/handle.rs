@@ -14,7 +14,7 @@ use tokio_util::sync::DropGuard;
 use crate::disk::Disk;
 use crate::node::{Node, Route};
 use crate::peer::{Lane, LeaderRequest, Request, Response, unexpected};
-use crate::route::{ask_leader, ask_leader_within};
+use crate::route::{ask_leader, ask_leader_within, cannot_call_leader};
 use crate::types::LogId;
 use crate::{
     Config, DiskPosition, Duties, Error, LogStore, Machine, Member, MemberStatus, Role, Software,
@@ -127,6 +127,11 @@ impl Consensus {
     /// This replica's role and leader.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.node.status.subscribe()
+    }
+
+    /// Whether this replica hears a leader that it cannot call. It then takes no proposals or read barriers.
+    pub fn cannot_call_leader(&self) -> bool {
+        cannot_call_leader(&self.node)
     }
 
     /// The members that this replica knows of, by name.

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
+use crate::guard::SurveyBasis;
 use crate::guard::standing::{HeldTickets, OwnTicket};
 use crate::peer::Peers;
 use crate::session::{HandOverAttempts, Session, Staging};
@@ -87,6 +88,7 @@ pub(crate) struct Node {
     pub has_recorded: AtomicBool,
     /// Whether the only voter is waiting to apply a commit that the witness has failed to note.
     pub is_witness_down: AtomicBool,
+    pub last_survey: Mutex<Option<SurveyBasis>>,
     pub held_ticket: Mutex<Option<HeldTicket>>,
     pub standing_ticket: OwnTicket,
     pub held_standing_tickets: Mutex<HeldTickets>,
@@ -133,6 +135,7 @@ impl Node {
             status: watch::Sender::new(status),
             route: watch::Sender::new(Route::CutOff),
             earlier_disk: Mutex::default(),
+            last_survey: Mutex::default(),
             held_ticket: Mutex::default(),
             standing_ticket: OwnTicket::default(),
             held_standing_tickets: Mutex::default(),

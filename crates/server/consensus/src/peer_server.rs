@@ -61,6 +61,7 @@ async fn serve_connection(node: Arc<Node>, incoming: Incoming) -> io::Result<()>
     match check_hello(&node.config.cluster_id, hello) {
         Ok(Purpose::Calls) => answer_calls(&node, frames).await,
         Ok(Purpose::Snapshot { to, vote }) => snapshot::receive(&node, frames, to, vote).await,
+        Ok(Purpose::BorrowSnapshot) => lending::lend_snapshot(&node, frames).await,
         Err(refusal) => framing::send(&mut frames, &Welcome { refusal: Some(refusal) }).await,
     }
 }

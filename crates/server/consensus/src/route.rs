@@ -27,9 +27,7 @@ pub(crate) async fn ask_leader_within(
             if route == Route::CutOff {
                 return Err(Error::unavailable("this replica cannot reach a majority"));
             }
-            if let Route::Via { term, .. } = route
-                && node.session().is_ok_and(|session| session.cannot_call_leader_of(term))
-            {
+            if cannot_call_leader(node) {
                 return Err(Error::unavailable("this replica cannot call the leader"));
             }
             tokio::select! {
@@ -41,6 +39,11 @@ pub(crate) async fn ask_leader_within(
     };
     let outcome = timeout(patience, attempts).await;
     outcome.unwrap_or_else(|_| Err(Error::unavailable("no majority answered in time")))
+}
+
+pub(crate) fn cannot_call_leader(node: &Node) -> bool {
+    let Route::Via { term, .. } = *node.route.borrow() else { return false };
+    node.session().is_ok_and(|session| session.cannot_call_leader_of(term))
 }
 
 async fn ask_until_answered(

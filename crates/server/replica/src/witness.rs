@@ -6,7 +6,8 @@
 //!
 //! A listing cannot show that its newest entry is missing. So two *pointers* with fixed names repeat the
 //! positions of the newest record and of the newest commit. A late put can set a pointer back, so a
-//! pointer only ever adds to the listing.
+//! pointer only ever adds to the listing. Release 0.2.0 writes no pointers, so a third object says that both
+//! exist. A pointer that is missing beside it may have vanished together with the newest position.
 
 use std::io;
 
@@ -25,6 +26,9 @@ const RECORDS_KEPT: usize = 3;
 const COMMIT_SUFFIX: &str = ".commit";
 const RECORD_POINTER: &str = "newest-record";
 const COMMIT_POINTER: &str = "newest-commit";
+const POINTERS: [&str; 2] = [RECORD_POINTER, COMMIT_POINTER];
+/// It sorts after the pointers, so a copy of the folder gets it last.
+const POINTERS_NOTE: &str = "newest-required";
 const VOID_SUFFIX: &str = ".void";
 /// Commits are added one at a time, so this many deletions at once keep up with them.
 const DELETIONS_AT_ONCE: usize = 8;
@@ -40,10 +44,12 @@ pub struct StoreWitness {
 }
 
 /// The positions in the folder. Each list has the highest first.
-#[derive(Default)]
 struct Listing {
     records: Vec<Position>,
     commits: Vec<Position>,
+    names: Vec<String>,
+    /// Set if a pointer was read, and gave no position.
+    may_lack_pointer: bool,
 }
 
 impl Listing {
@@ -83,7 +89,12 @@ impl StoreWitness {
             positions.sort_by(|a, b| b.cmp(a));
             positions
         };
-        Ok(Listing { records: with_suffix(""), commits: with_suffix(COMMIT_SUFFIX) })
+        Ok(Listing {
+            records: with_suffix(""),
+            commits: with_suffix(COMMIT_SUFFIX),
+            names,
+            may_lack_pointer: false,
+        })
     }
 
     /// The listing, with whatever the pointers of any store show that it lacks at its top.
@@ -95,6 +106,7 @@ impl StoreWitness {
         let pointers = try_join_all(Vec::from_iter(pointers));
         let (pointers, mut listing) = try_join(pointers, self.list()).await?;
         for (record, commit) in pointers {
+            listing.may_lack_pointer |= record.is_none() || commit.is_none();
             for (pointer, listed) in
                 [(record, &mut listing.records), (commit, &mut listing.commits)]
             {
@@ -102,6 +114,16 @@ impl StoreWitness {
                     listed.insert(0, position);
                 }
             }
+        }
+        Ok(listing)
+    }
+
+    /// Like [`Self::list_with_pointers`], but fails if a store has lost a pointer.
+    async fn list_whole(&self) -> io::Result<Listing> {
+        let listing = self.list_with_pointers().await?;
+        if listing.may_lack_pointer {
+            let each = self.each();
+            try_join_all(Vec::from_iter(each.iter().map(Self::expect_pointers))).await?;
         }
         Ok(listing)
     }
@@ -136,19 +158,52 @@ impl StoreWitness {
         self.store.put_named(&self.name(position), record).await.map_err(io::Error::other)?;
         self.write_pointer(RECORD_POINTER, position).await?;
         let each = self.each().into_iter();
-        join_all(Vec::from_iter(each.map(|witness| witness.delete_before(position)))).await;
+        join_all(Vec::from_iter(each.map(|witness| witness.tidy(position)))).await;
         Ok(())
     }
 
-    async fn delete_before(self, position: Position) {
-        let Listing { records, commits } = self.list().await.unwrap_or_default();
+    /// Tidies one store after a record. What fails now is done after the next record.
+    async fn tidy(self, position: Position) {
+        let Ok(listing) = self.list().await else { return };
+        self.require_pointers(&listing, position).await.ok();
+        self.delete_before(listing, position).await;
+    }
+
+    async fn require_pointers(&self, listing: &Listing, position: Position) -> io::Result<()> {
+        let is_missing = |name: &&str| !listing.names.iter().any(|it| it == name);
+        for pointer in POINTERS.into_iter().filter(is_missing) {
+            self.write_pointer(pointer, position).await?;
+        }
+        if is_missing(&POINTERS_NOTE) {
+            let name = format!("{}/{POINTERS_NOTE}", self.folder);
+            self.store.put_named(&name, Bytes::new()).await.map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
+    /// Checks one store. The note is read first, because it is written last.
+    async fn expect_pointers(&self) -> io::Result<()> {
+        let exists = |name: &str| {
+            let name = format!("{}/{name}", self.folder);
+            async move {
+                self.store.get_named(&name).await.map(|it| it.is_some()).map_err(io::Error::other)
+            }
+        };
+        if exists(POINTERS_NOTE).await?
+            && try_join_all(POINTERS.map(exists)).await?.contains(&false)
+        {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a pointer is missing"));
+        }
+        Ok(())
+    }
+
+    async fn delete_before(&self, Listing { records, commits, .. }: Listing, position: Position) {
         let mut old = Vec::from_iter(records.iter().skip(RECORDS_KEPT).map(|it| self.name(*it)));
         let covered = commits.into_iter().filter(|commit| *commit < position);
         old.extend(covered.map(|commit| self.name(commit) + COMMIT_SUFFIX));
         let store = &self.store;
         let deletions =
             stream::iter(old).map(|name| async move { store.delete_named(&name).await });
-        // What cannot be deleted now is deleted after the next record.
         deletions.buffer_unordered(DELETIONS_AT_ONCE).try_collect::<()>().await.ok();
     }
 
@@ -192,7 +247,7 @@ impl StoreWitness {
             let [ticket, void] = names
                 .each_ref()
                 .map(|name| witness.store.get_named(name).map_err(io::Error::other));
-            match try_join3(ticket, void, witness.list_with_pointers()).await {
+            match try_join3(ticket, void, witness.list_whole()).await {
                 Ok((ticket, void, positions)) => {
                     let is_outdated =
                         positions.highest().is_some_and(|position| position.term > term);
@@ -211,7 +266,7 @@ impl StoreWitness {
     }
 
     async fn get_newest(self) -> io::Result<Option<(Position, Option<Bytes>)>> {
-        let listing = self.list_with_pointers().await?;
+        let listing = self.list_whole().await?;
         let Some(highest) = listing.highest() else { return Ok(None) };
         let Some(&position) = listing.records.first() else { return Ok(Some((highest, None))) };
         let record = self.store.get_named(&self.name(position)).await.map_err(io::Error::other)?;
@@ -306,6 +361,29 @@ mod tests {
         witness.add_commit(commit).await.unwrap();
         witness.store.delete_named(&(witness.name(commit) + COMMIT_SUFFIX)).await.unwrap();
         assert_eq!(witness.newest_position().await.unwrap(), Some(commit));
+    }
+
+    #[tokio::test]
+    async fn the_loss_of_a_position_together_with_its_pointer_is_noticed_until_the_next_record() {
+        let folder = tempfile::tempdir().unwrap();
+        let (witness, at) = (witness_in(&folder), |index| Position { term: 1, index });
+        let lose = async |name: String, pointer: &str| {
+            witness.store.delete_named(&name).await.unwrap();
+            witness.store.delete_named(&format!("{}/{pointer}", witness.folder)).await.unwrap();
+            assert_eq!(witness.newest().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+        };
+        // Release 0.2.0 writes no pointers.
+        witness.store.put_named(&witness.name(at(1)), "old".into()).await.unwrap();
+        assert_eq!(witness.newest().await.unwrap(), Some((at(1), Some("old".into()))));
+        witness.add(at(2), "lost".into()).await.unwrap();
+        lose(witness.name(at(2)), RECORD_POINTER).await;
+
+        witness.add(at(3), "kept".into()).await.unwrap();
+        witness.add_commit(at(4)).await.unwrap();
+        lose(witness.name(at(4)) + COMMIT_SUFFIX, COMMIT_POINTER).await;
+
+        witness.add(at(5), "new".into()).await.unwrap();
+        assert_eq!(witness.newest().await.unwrap(), Some((at(5), Some("new".into()))));
     }
 
     #[tokio::test]

@@ -1,9 +1,9 @@
 //! Restarted replicas vote for no log below their floor, which may rest on a log that is then lost.
 
-use trunkline_simulation::{Options, StoreHealth, Violation, World};
+use trunkline_simulation::{Image, Options, StoreHealth, Violation, World};
 use trunkline_state::{Command, FEATURE_LEVEL};
 
-use crate::{Outcome, assert_lands, assert_no_lands, busy_cluster, cluster, lands_within_ms};
+use crate::{Outcome, assert_lands, busy_cluster, cluster, lands_within_ms};
 
 /// All replicas restart and pass the guard. Before they elect a leader, the blob store fails and the
 /// longest log is damaged.
@@ -25,21 +25,34 @@ fn lose_the_longest_log_after_a_restart() -> Result<World, Violation> {
     Ok(world)
 }
 
-/// This bug is open: `journal/bugs/log-lost-longest-log-needs-the-blob-store.md`.
 #[test]
-#[should_panic(expected = "two intact replicas of three took no land")]
-fn lands_go_on_without_the_blob_store_when_the_longest_log_is_lost() {
-    let mut world = lose_the_longest_log_after_a_restart().unwrap();
+fn lands_go_on_without_the_blob_store_when_the_longest_log_is_lost() -> Outcome {
+    let mut world = lose_the_longest_log_after_a_restart()?;
     assert!(lands_within_ms(&mut world, 30_000) > 0, "two intact replicas of three took no land");
+    world.finish()
 }
 
+/// The record that a replica read long ago does not show that the cluster has outgrown it since.
 #[test]
-fn a_floor_that_no_log_reaches_is_lowered_once_the_blob_store_is_back() -> Outcome {
-    let mut world = lose_the_longest_log_after_a_restart()?;
-    assert_no_lands(&mut world);
-    world.set_store(StoreHealth::Up);
+fn without_the_blob_store_no_floor_falls_below_a_change_of_members() -> Outcome {
+    let (mut world, [leader, forgetful, behind]) = cluster()?;
+    let before = world.copy_disk(forgetful);
+    world.cut(&[behind], &[leader, forgetful]);
+    world.direct_clients_to(&[leader]);
+    world.call(leader, |it| async move { it.remove_member(&format!("r{behind}")).await }).unwrap();
     assert_lands(&mut world);
-    world.finish()
+    world.replace_disk(forgetful, before);
+    world.start(forgetful);
+    world.run_until("it has a floor", |world| world.has_passed_guard(forgetful))?;
+
+    world.set_store(StoreHealth::Down);
+    world.replace_disk(leader, Image::default());
+    world.reset_connections(leader);
+    world.heal();
+    world.start(leader);
+    world.run_for_ms(30_000);
+    assert_eq!(world.leader(), None);
+    Ok(())
 }
 
 /// Acknowledged lands are left on one disk, whose replica restarts while the blob store is down.
@@ -70,11 +83,77 @@ fn a_running_majority_copies_the_entries_that_only_a_restarted_replica_holds() -
 }
 
 #[test]
-fn a_majority_that_lags_by_more_than_the_log_waits_for_the_blob_store() -> Outcome {
+fn a_majority_that_lags_by_more_than_the_log_copies_a_snapshot() -> Outcome {
     let options = Options { configure: |config| config.log_keep_count = 5, ..Options::new(3) };
     let mut world = restart_the_only_holder_of_some_lands(options)?;
-    assert_no_lands(&mut world);
-    world.set_store(StoreHealth::Up);
     assert!(lands_within_ms(&mut world, 10_000) > 0);
+    world.finish()
+}
+
+/// Two former leaders each end in entries that were never committed.
+fn copy_over_diverged_logs(options: Options) -> Outcome {
+    let (mut world, hosts) = busy_cluster::<3>(1, options)?;
+    let mut copies = Vec::new();
+    for _ in 0..2 {
+        let leader = world.settle()?;
+        world.cut(&[leader], &hosts);
+        for _ in 0..2000 {
+            let entry = Command::RaiseFeatureLevel(1).encode();
+            drop(world.start_call(leader, |it| async move { it.propose(entry).await }));
+        }
+        world.run_for_ms(2000);
+        copies.push((leader, world.copy_disk(leader)));
+        world.heal();
+        world.run_for_ms(3000);
+    }
+    assert_lands(&mut world);
+    let diverged = [copies[0].0, copies[1].0];
+    let holder = world.all_but(&diverged)[0];
+    world.kill(holder);
+    copies.into_iter().for_each(|(host, copy)| world.replace_disk(host, copy));
+    hosts.iter().for_each(|host| world.start(*host));
+    world.cut_off_from_stores(holder);
+    world.run_until("they have floors", |it| {
+        diverged.iter().all(|host| it.has_passed_guard(*host))
+    })?;
+    assert!(lands_within_ms(&mut world, 15_000) > 0);
+    world.finish()
+}
+
+#[test]
+fn a_majority_whose_logs_have_diverged_replaces_their_tails() -> Outcome {
+    let options = Options::new(3);
+    copy_over_diverged_logs(Options { configure: |it| it.log_keep_count = 10_000, ..options })?;
+    copy_over_diverged_logs(Options { configure: |it| it.log_keep_count = 5, ..options })
+}
+
+/// To the three machines this looks like an emptied disk and a restart beside a replica that kept running.
+#[test]
+fn a_replica_that_kept_running_does_not_stand_in_for_the_blob_store() -> Outcome {
+    let (mut world, hosts @ [emptied, restarted, dropped]) = cluster()?;
+    let before = world.copy_disk(restarted);
+    world.cut(&[dropped], &Vec::from_iter(0..6));
+    world
+        .call(emptied, |it| async move { it.remove_member(&format!("r{dropped}")).await })
+        .unwrap();
+    for name in ["r3", "r4", "r5"] {
+        let (host, member) = world.add_host(name);
+        world.call(emptied, |replica| async move { replica.add_member(member).await }).unwrap();
+        world.start(host);
+        world.settle()?;
+    }
+    assert_lands(&mut world);
+
+    world.set_store(StoreHealth::Down);
+    world.replace_disk(emptied, Image::default());
+    world.replace_disk(restarted, before);
+    world.reset_connections(dropped);
+    world.heal();
+    world.cut(&hosts, &world.all_but(&hosts));
+    world.direct_clients_to(&hosts);
+    hosts.iter().for_each(|host| world.start(*host));
+    world.run_for_ms(45_000);
+    assert!(hosts.iter().all(|host| world.status(*host).unwrap().leader.is_none()));
+    world.kill(dropped);
     world.finish()
 }

@@ -1,5 +1,6 @@
 //! A leader keeps the lead only while it can do its work, or while no other replica could.
 
+use trunkline_repo::ReadService;
 use trunkline_simulation::{Options, StoreHealth, World};
 use trunkline_state::Command;
 
@@ -175,4 +176,19 @@ fn contents_that_no_replica_can_store_do_not_pass_the_lead_around() -> Outcome {
 
 fn is_no_probe(key: &str) -> bool {
     key != "write-probe"
+}
+
+#[test]
+fn a_follower_that_cannot_call_its_leader_says_so() -> Outcome {
+    let (mut world, [leader, follower, _]) = cluster()?;
+    let reports_ready = |world: &mut World| {
+        world.run_for_ms(10_000);
+        let ready = world.send(follower, |replica, _, _| async move { replica.status().ready });
+        world.wait_for(ready)
+    };
+    world.block_calls(&[follower], &[leader]);
+    assert!(!reports_ready(&mut world));
+    world.heal();
+    assert!(reports_ready(&mut world));
+    world.finish()
 }

@@ -138,6 +138,7 @@ pub fn samples() -> Vec<Sample> {
                     running_peers: vec![(name(), "host:1".into())],
                     store_problem: None,
                     is_hanging: None,
+                    id: None,
                 }),
             }),
         ),

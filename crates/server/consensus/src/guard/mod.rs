@@ -45,7 +45,7 @@ use futures::future::join;
 use futures::stream::FuturesUnordered;
 pub(crate) use record::Record;
 pub(crate) use repair::rewrite_record;
-pub(crate) use survey::{floor_from_survey, note_introduction, report};
+pub(crate) use survey::{SurveyBasis, floor_from_repeated_survey, note_introduction, report};
 pub(crate) use ticket::{confirm_ticket, hold_ticket, leave_ticket};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -69,7 +69,7 @@ pub(crate) async fn find_floor(node: &Node, disk: &Disk) -> Floor {
     let surveys = async {
         loop {
             let survey = async {
-                let floor = floor_from_survey(node, disk).await?;
+                let floor = survey::floor_from_survey(node, disk).await?;
                 survey::require_whole_witness(node).await?;
                 let voided = retry_step(node, TICKETS, || node.witness.void_tickets()).await;
                 voided.map(|()| floor).map_err(|_| TICKETS.to_owned())

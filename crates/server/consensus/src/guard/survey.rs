@@ -9,7 +9,7 @@
 //! best log must reach that record, and the record's newcomers must answer. No other machine can have
 //! got a vote since.
 //!
-//! A survey never does without the witness. Disks that are a minority of today's voters can be a
+//! A first survey never does without the witness. Disks that are a minority of today's voters can be a
 //! majority of an earlier list, and nothing that they hold or hear shows that the list has changed.
 //!
 //! A disk remembers that it has stored a record. If it answers and the witness has none, the records
@@ -21,6 +21,11 @@
 //! first round, its answer covers the promise. If not, it has restarted, and whatever it achieved
 //! with the promise (a commit, an election) was achieved before the second round began; so that
 //! round finds it on any member of that quorum whose disk is intact.
+//!
+//! A process may repeat its survey in order to lower its floor. If the witness is down by then, the
+//! record that the process read before will do, but only if the best log names the same members as it did
+//! then. No floor thus falls below a committed change of the members. A majority that is outdated by such
+//! a change includes a replica that acknowledged it, and that replica still elects nobody who lacks it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -37,7 +42,7 @@ use super::{Record, report_wait, retry_step};
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
 use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
-use crate::types::{LogId, is_voter, position_of};
+use crate::types::{LogId, Membership, ReplicaId, is_voter, position_of};
 use crate::{Error, Member, Position};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -82,19 +87,63 @@ fn report_on(node: &Node, disk: &Disk) -> Report {
     }
 }
 
-/// The error says what the replica has to wait for.
-pub(crate) async fn floor_from_survey(node: &Node, disk: &Disk) -> Result<Floor, String> {
-    let first = ask_all_voters(node, disk).await?;
-    let second = ask_all_voters(node, disk).await?;
-    Ok(first.raised_to(second))
+/// What a round of a survey has rested on.
+#[derive(Clone)]
+pub(crate) struct SurveyBasis {
+    disk: ReplicaId,
+    record: Option<(LogId, Record)>,
+    /// As the best log named it.
+    membership: Membership,
 }
 
-async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
+/// The error says what the replica has to wait for.
+pub(super) async fn floor_from_survey(node: &Node, disk: &Disk) -> Result<Floor, String> {
+    let (floor, basis) = ask_twice(node, disk, None).await?;
+    *node.last_survey.lock() = basis;
+    Ok(floor)
+}
+
+/// Like [`floor_from_survey`], for a replica that has passed the guard.
+pub(crate) async fn floor_from_repeated_survey(node: &Node, disk: &Disk) -> Option<Floor> {
+    match floor_from_survey(node, disk).await {
+        Err(awaited) if awaited == WORKING_STORE => {}
+        outcome => return outcome.ok(),
+    }
+    let earlier = node.last_survey.lock().clone().filter(|basis| basis.disk == disk.id)?;
+    let (floor, basis) = ask_twice(node, disk, Some(&earlier)).await.ok()?;
+    (basis?.membership == earlier.membership).then_some(floor)
+}
+
+/// There is no basis if the members were changing.
+async fn ask_twice(
+    node: &Node,
+    disk: &Disk,
+    earlier: Option<&SurveyBasis>,
+) -> Result<(Floor, Option<SurveyBasis>), String> {
+    let (first, SurveyBasis { membership, .. }) = ask_all_voters(node, disk, earlier).await?;
+    let (second, basis) = ask_all_voters(node, disk, earlier).await?;
+    let is_settled = membership == basis.membership && membership.get_joint_config().len() == 1;
+    Ok((first.raised_to(second), is_settled.then_some(basis)))
+}
+
+async fn ask_all_voters(
+    node: &Node,
+    disk: &Disk,
+    earlier: Option<&SurveyBasis>,
+) -> Result<(Floor, SurveyBasis), String> {
     let own = report_on(node, disk);
     let mut round = Round { best: own.clone(), reports: vec![own], outcomes: BTreeMap::new() };
     round.hear_everyone(node, None, &Record::default()).await?;
     let must_exist = round.reports.iter().any(|report| report.has_recorded.is_some());
-    if let Some((marker, record)) = read_record(node, must_exist).await? {
+    let record = match earlier {
+        Some(basis) => basis.record.clone(),
+        None => read_record(node, must_exist).await?,
+    };
+    if let Some(basis) = &mut *node.last_survey.lock() {
+        // Even if this survey fails, a later outage must not hide what the witness has shown.
+        basis.record = record.clone();
+    }
+    if let Some((marker, record)) = record.clone() {
         if position_of(marker) == Position::CLOSED {
             return Err(NEW_FOLDER.into());
         }
@@ -108,7 +157,8 @@ async fn ask_all_voters(node: &Node, disk: &Disk) -> Result<Floor, String> {
             ));
         }
     }
-    Ok(Floor { term: round.term(), log: round.best.log })
+    let floor = Floor { term: round.term(), log: round.best.log };
+    Ok((floor, SurveyBasis { disk: disk.id, record, membership: round.best.membership }))
 }
 
 /// Fails with what to wait for, unless the witness has every record that was ever acknowledged.

@@ -148,11 +148,17 @@ impl Log {
         Ok(commands)
     }
 
+    /// `None` unless the log holds this entry, or has been cut just behind it.
+    pub async fn id_at(&self, index: u64) -> io::Result<Option<LogId>> {
+        let entries = self.read_some(index..index.saturating_add(1)).await?;
+        let purged = self.header().purged.filter(|purged| purged.index == index);
+        Ok(entries.first().map(|entry| entry.log_id).or(purged))
+    }
+
     /// Some of the entries after `known`. There are none unless this log has that very entry.
     pub async fn entries_following(&self, known: LogId) -> io::Result<Vec<Entry>> {
         let next = known.index.saturating_add(1);
-        let own = self.read_some(known.index..next).await?.first().map(|entry| entry.log_id);
-        if own.or(self.header().purged) != Some(known) {
+        if self.id_at(known.index).await? != Some(known) {
             return Ok(Vec::new());
         }
         let entries = self.read_some(next..u64::MAX).await?;

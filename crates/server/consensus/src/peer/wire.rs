@@ -77,6 +77,9 @@ pub(crate) enum Purpose {
         #[cbor(n(1), with = "mirror")]
         vote: Vote,
     },
+    /// Fetches a snapshot from a replica that waits behind the guard. Release 0.2.0 refuses it.
+    #[n(2)]
+    BorrowSnapshot,
 }
 
 #[derive(Encode, Decode)]
@@ -118,7 +121,7 @@ pub(crate) enum Request {
         #[n(1)]
         run: u64,
     },
-    /// Asks for the entries that follow the sender's last one. It is answered with [`Response::Lent`].
+    /// Asks for the entries that follow one of the sender's. It is answered with [`Response::Lent`].
     #[n(9)]
     Borrow {
         #[cbor(n(0), with = "mirror")]
@@ -270,6 +273,9 @@ pub(crate) enum Response {
         term: u64,
         #[cbor(n(1), with = "mirror")]
         entries: Vec<Entry>,
+        /// How far the lender's snapshot would reach. Release 0.2.0 lends none.
+        #[cbor(n(2), with = "mirror")]
+        applied: Option<LogId>,
     },
     #[n(16)]
     Ability(#[n(0)] Ability),

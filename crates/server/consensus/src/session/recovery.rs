@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::Session;
-use crate::guard::floor_from_survey;
+use crate::guard::floor_from_repeated_survey;
 use crate::node::{Node, Route};
 use crate::peer::{Lane, LeaderRequest, Request, Response};
 use crate::route::ask_leader;
@@ -94,7 +94,7 @@ pub(super) async fn refresh_floor(session: &Session, node: &Node) -> Infallible 
         if !session.may_campaign()
             && session.disk.membership().voter_ids().count() > 1
             && !node.route.borrow().has_leader()
-            && let Ok(surveyed) = floor_from_survey(node, &session.disk).await
+            && let Some(surveyed) = floor_from_repeated_survey(node, &session.disk).await
         {
             let mut floor = session.floor.lock();
             floor.log = floor.log.min(surveyed.log);

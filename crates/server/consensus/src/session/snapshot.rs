@@ -13,12 +13,14 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::Session;
+use crate::alarm::Alarm;
 use crate::encoding::{Mirrored, decode, encode};
 use crate::node::Node;
 use crate::peer::framing::{self, Frames};
 use crate::peer::wire::{Purpose, SnapshotPart, Welcome};
 use crate::state_machine::{Meta, SnapshotData};
 use crate::types::{ReplicaId, Types, Vote, term_of};
+use crate::{Chunks, StagedState};
 
 /// Both ends send keepalives while their disks work.
 const RECEIVER_SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -49,22 +51,32 @@ pub(crate) async fn send(
 ) -> io::Result<Vote> {
     let frames = node.peers.dialer.dial(address, Purpose::Snapshot { to, vote }).await?;
     let alarm = node.session().map_err(io::Error::other)?.disk.alarm.clone();
-    let snapshot = node.machine.snapshot().await.inspect_err(|error| alarm.raise(error))?;
-    let meta: Meta = decode(&snapshot.meta)?;
+    let (meta, messages) = read(node, alarm).await?;
     if meta.applied.is_some_and(|applied| term_of(&applied) > vote.leader_id.term) {
         return Err(io::Error::other("this replica no longer leads"));
     }
     tracing::info!(address, "sending a snapshot");
+    transmit(frames, messages).await.map(|Mirrored(vote)| vote)
+}
 
-    let chunks = snapshot.chunks.inspect_err(|error| alarm.raise(error));
+/// The live state's meta, and the frames that carry that state.
+pub(crate) async fn read(node: &Node, alarm: Alarm) -> io::Result<(Meta, Chunks)> {
+    let snapshot = node.machine.snapshot().await.inspect_err(|error| alarm.raise(error))?;
+    let meta = decode(&snapshot.meta)?;
+    let chunks = snapshot.chunks.inspect_err(move |error| alarm.raise(error));
     let messages = stream::iter([Ok(snapshot.meta)])
         .chain(chunks.map_ok(|chunk| encode(&SnapshotPart { chunk: Some(chunk) })))
         .chain(stream::iter([Ok(encode(&SnapshotPart { chunk: None }))]));
+    Ok((meta, messages.boxed()))
+}
+
+/// Returns the receiver's answer.
+pub(crate) async fn transmit(frames: Frames, messages: Chunks) -> io::Result<Mirrored<Vote>> {
     let (sink, mut source) = frames.split();
     tokio::select! {
         biased;
-        vote = framing::receive(&mut source, RECEIVER_SILENCE_MAX) => vote.map(|Mirrored(vote)| vote),
-        Err(error) = stream::select(messages.boxed(), framing::keepalives()).forward(sink) => Err(error),
+        vote = framing::receive(&mut source, RECEIVER_SILENCE_MAX) => vote,
+        Err(error) = stream::select(messages, framing::keepalives()).forward(sink) => Err(error),
     }
 }
 
@@ -82,6 +94,14 @@ pub(crate) async fn receive(
         return framing::send(&mut frames, &Welcome { refusal }).await;
     };
     framing::send(&mut frames, &Welcome { refusal: None }).await?;
+    answer_with(frames, |source| stage_and_install(node, &session, source, vote)).await
+}
+
+/// Keeps the link alive while `work` reads from it, and then sends the vote that results.
+pub(crate) async fn answer_with<F: Future<Output = io::Result<Vote>>>(
+    frames: Frames,
+    work: impl FnOnce(stream::SplitStream<Frames>) -> F,
+) -> io::Result<()> {
     let (mut sink, source) = frames.split();
 
     // Staging is never abandoned halfway: a broken link ends it through its stream of chunks.
@@ -91,30 +111,40 @@ pub(crate) async fn receive(
     };
     let vote = tokio::select! {
         biased;
-        vote = stage_and_install(node, &session, source, vote) => vote?,
+        vote = work(source) => vote?,
         never = keepalives => never,
     };
     futures::SinkExt::send(&mut sink, encode(&Mirrored(vote))).await
 }
 
-async fn stage_and_install(
+/// The staging place is taken for as long as the returned guard lives.
+pub(crate) async fn stage(
     node: &Node,
-    session: &Session,
     mut source: stream::SplitStream<Frames>,
-    vote: Vote,
-) -> io::Result<Vote> {
-    let meta: Meta = framing::receive(&mut source, SENDER_SILENCE_MAX).await?;
-    let (superseded, _turn) = node.staging.take_over().await;
-    let chunks = stream::try_unfold((source, superseded), |(mut source, superseded)| async move {
-        let chunk =
-            superseded.run_until_cancelled(framing::receive(&mut source, SENDER_SILENCE_MAX));
-        let SnapshotPart { chunk } =
-            chunk.await.ok_or_else(|| io::Error::other("a newer one came"))??;
-        Ok(chunk.map(|chunk| (chunk, (source, superseded))))
-    });
+    silence_max: Duration,
+) -> io::Result<(Meta, Box<dyn StagedState>, tokio::sync::MutexGuard<'_, ()>)> {
+    let meta: Meta = framing::receive(&mut source, silence_max).await?;
+    let (superseded, turn) = node.staging.take_over().await;
+    let chunks =
+        stream::try_unfold((source, superseded), move |(mut source, superseded)| async move {
+            let chunk = superseded.run_until_cancelled(framing::receive(&mut source, silence_max));
+            let SnapshotPart { chunk } =
+                chunk.await.ok_or_else(|| io::Error::other("a newer one came"))??;
+            Ok(chunk.map(|chunk| (chunk, (source, superseded))))
+        });
     let staged = node.machine.stage(chunks.fuse().boxed()).await;
     let staged =
         staged.inspect_err(|error| tracing::warn!(%error, "could not receive a snapshot"))?;
+    Ok((meta, staged, turn))
+}
+
+async fn stage_and_install(
+    node: &Node,
+    session: &Session,
+    source: stream::SplitStream<Frames>,
+    vote: Vote,
+) -> io::Result<Vote> {
+    let (meta, staged, _turn) = stage(node, source, SENDER_SILENCE_MAX).await?;
     session.expect_same_history(&vote, meta.applied).map_err(io::Error::other)?;
     let snapshot =
         SnapshotOf::<Types, _> { meta: meta.for_raft(), snapshot: SnapshotData::Staged(staged) };

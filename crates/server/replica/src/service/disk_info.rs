@@ -32,6 +32,7 @@ pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
         members: replica.log.members().into_iter().map(member_disk).collect(),
         running_peers: peers.into_iter().map(|peer| (peer.name, peer.address)).collect(),
         store_problem,
+        id: replica.log.replica_id(),
         is_hanging: write.is_err().then_some(true),
     };
     Ok(DiskInfo { has_leader: replica.knows_leader(), position, details: Some(details) })

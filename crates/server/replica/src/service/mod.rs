@@ -426,6 +426,8 @@ impl TreeSource for Replica {
 impl ReadService for Replica {
     fn status(&self) -> Status {
         let consensus::Status { role, waiting_for, .. } = self.log.status().borrow().clone();
+        let is_blocked = self.log.cannot_call_leader();
+        let connection = || "a connection to the leader; check the firewalls between them".into();
         Status {
             name: self.name.clone(),
             role: match role {
@@ -435,7 +437,7 @@ impl ReadService for Replica {
             },
             trunk: self.key.trunk(),
             head: self.state.info().head,
-            ready: role.is_ready(),
+            ready: role.is_ready() && !is_blocked,
             region: Vec::new(),
             replicas: self
                 .log
@@ -443,7 +445,7 @@ impl ReadService for Replica {
                 .iter()
                 .filter_map(|it| self.member_urls.of(&it.member))
                 .collect(),
-            waiting_for,
+            waiting_for: is_blocked.then(connection).or(waiting_for),
             version: self.log.software().version.clone(),
             git_gateways: Some(self.git_gateways.clone()),
             warming: None,
