@@ -28,4 +28,4 @@ If the lost log held a change of the members that no other log has, the floors s
 
 ## Evidence
 
-SWEEP
+The 200 seeds from 8355000 passed on a draft of this change, and the 50 from 8359000 on its final form. Each ran plain, with `--losses` and with `--regions`.

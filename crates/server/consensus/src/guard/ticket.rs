@@ -11,7 +11,8 @@
 //! - **A marker** is a new entry, and needs a majority without the replica. That includes a holder. So a
 //!   holder confirms if it has got no newer entry. If it has, it confirms only while its term is
 //!   the same, and only if that term's leader is a holder or the stopped replica. A
-//!   leader drops its ticket when it gives a marker.
+//!   leader drops its ticket when it gives a marker. So it also confirms in a later term, if it wrote
+//!   all the newer entries itself.
 //! - **A survey** voids every ticket with the witness before its floor is used.
 //! - **The ticket itself** is confirmed to only one run.
 //!
@@ -32,7 +33,7 @@ use crate::disk::Disk;
 use crate::node::{HeldTicket, Node, Stage};
 use crate::peer::{Epoch, Floor, Lane, Request, Response, Ticket};
 use crate::session::Session;
-use crate::types::{LogId, ReplicaId, has_sole_voter, is_quorum};
+use crate::types::{LogId, ReplicaId, has_sole_voter, is_quorum, term_of};
 
 /// Bounds each wait of a stopping replica, and each attempt of a starting one.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -166,8 +167,10 @@ pub(crate) fn confirm_ticket(node: &Node, number: u64, run: u64) -> Result<Respo
     let disk = &session.disk;
     let is_confirmed = node.held_ticket.lock().as_mut().is_some_and(|held| {
         let Some(epoch) = epoch_of(disk) else { return false };
-        let leader_would_know = epoch.term == held.epoch.term
-            && (held.includes_leader || disk.log.has_won(held.epoch.term));
+        let wrote_newer_entries = disk.log.has_won(held.epoch.term)
+            && newest_entry(&session).is_none_or(|entry| term_of(&entry) <= held.epoch.term);
+        let leader_would_know =
+            wrote_newer_entries || held.includes_leader && epoch.term == held.epoch.term;
         (held.number, held.holder, held.epoch.membership) == (number, disk.id, epoch.membership)
             && (newest_entry(&session) <= held.newest_entry || leader_would_know)
             && *held.confirmed_to.get_or_insert(run) == run
