@@ -10,7 +10,7 @@ use trunkline_model::{
     Change, ChangedFiles, ContentId, DraftChange, FileEntry, FileHistory, FileLines, FileTexts,
     PathVersion, RepoPath, Seq, TreeSource, follow_file, may_be_mixed_up,
 };
-use trunkline_protocol::{Error, ErrorCode, LogRequest, Result};
+use trunkline_protocol::{Error, ErrorCode, LogRequest, PackedObject, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{LandRecord, Tables, disk_error, touched_since};
 
@@ -28,6 +28,8 @@ pub(crate) struct Departures<'a> {
     host: &'a dyn Host,
     context: &'a RequestContext,
     head: Seq,
+    /// The contents that this merge has made, which are not stored yet.
+    merged_objects: Vec<PackedObject>,
     lands: HashMap<Seq, ChangedFiles>,
 }
 
@@ -40,7 +42,7 @@ impl FileTexts for Departures<'_> {
         while let Some(batch) = batches.pop() {
             let bytes: u64 = batch.iter().map(|file| file.size).sum();
             let _memory = budget.reserve(MEMORY_PER_TEXT_BYTE * bytes as usize).await?;
-            match read_blobs(self.host, self.context, batch, &[]).await {
+            match read_blobs(self.host, self.context, batch, &self.merged_objects).await {
                 Ok(texts) => {
                     let hash = move |_: &dyn Host, _: &dyn Tables| {
                         Ok(Vec::from_iter(texts.iter().map(|(id, it)| (*id, FileLines::new(it)))))
@@ -92,7 +94,7 @@ impl FileHistory for Departures<'_> {
 
 impl<'a> Departures<'a> {
     pub(crate) fn up_to(host: &'a dyn Host, context: &'a RequestContext, head: Seq) -> Self {
-        Departures { host, context, head, lands: HashMap::new() }
+        Departures { host, context, head, merged_objects: Vec::new(), lands: HashMap::new() }
     }
 
     /// The paths whose files have left, unless the draft does the same to them. It is merged onto the
@@ -102,7 +104,9 @@ impl<'a> Departures<'a> {
         draft: &LoadedVersion,
         beneath: &[Vec<DraftChange>],
         present: &[Option<FileEntry>],
+        merged_objects: &[PackedObject],
     ) -> Result<BTreeSet<RepoPath>> {
+        self.merged_objects = merged_objects.to_vec();
         let (starts, mut departed) = (self.starts(draft).await?, Vec::new());
         let (mut files_beneath, mut amendment) = (HashMap::new(), None);
         for (edit, present) in draft.changes.iter().zip(present) {

@@ -121,7 +121,7 @@ impl Merger<'_> {
     ) -> Result<Vec<DraftChange>> {
         let find = |trees: &dyn TreeSource, old: &DraftChange| tree.file(trees, &old.change.path);
         let entries = find_all(self.host, &self.context.budget, &draft.changes, find).await?;
-        let departed = self.departures.conflicts(draft, beneath, &entries).await?;
+        let departed = self.departures.conflicts(draft, beneath, &entries, &self.objects).await?;
         let changed_by_both =
             draft.changes.iter().zip(&entries).filter(|(old, theirs)| old.before != **theirs);
         let paths = Vec::from_iter(changed_by_both.map(|(old, _)| old.change.path.clone()));

@@ -17,6 +17,7 @@ use crate::State;
 const PROBE_NAME: &str = "write-probe";
 /// Several packets and blocks, since a broken route or a full volume may still take an empty value.
 static PROBE_VALUE: [u8; 16 << 10] = [0; 16 << 10];
+const LEADER_ATTEMPTS: u32 = 6;
 /// Puts that fail beside more probes than this in a row are refused for another reason than an outage.
 const PROBES_BESIDE_FAILURES_MAX: u32 = 10;
 /// No probe shows when the store takes a follower's contents again, so it may try to lead after this long.
@@ -87,11 +88,21 @@ impl LeaderDuties {
         if stored != stored_before {
             true
         } else if is_waiting && was_waiting {
-            self.can_put_probe().await
+            passes_once(|| self.can_put_probe()).await
         } else {
-            self.store.get_named(PROBE_NAME).await.is_ok()
+            passes_once(|| async { self.store.get_named(PROBE_NAME).await.is_ok() }).await
         }
     }
+}
+
+/// A leader gets more attempts than its heir, so that a store which fails at random causes no election.
+async fn passes_once<F: Future<Output = bool>>(probe: impl Fn() -> F) -> bool {
+    for _ in 0..LEADER_ATTEMPTS {
+        if probe().await {
+            return true;
+        }
+    }
+    false
 }
 
 #[async_trait]

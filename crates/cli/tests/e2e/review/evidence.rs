@@ -336,10 +336,14 @@ fn an_interrupted_backup_does_not_end_between_a_voided_approval_and_the_next_vot
     let interrupt = |cluster: &Cluster, place: &str| {
         let obstacle = object_file(cluster, place, first_object("the backup stops here"));
         std::fs::create_dir_all(obstacle.join("folder")).unwrap();
+        // One failing key stops no backup, so the probe must fail too.
+        let probe = cluster.path(place).join("write-probe");
+        std::fs::create_dir(&probe).unwrap();
         assert_ne!(cluster.run(&format!("backup {place}")).code(), 0);
         let index = std::fs::read_to_string(cluster.path(place).join("backup.json")).unwrap();
         assert!(index.contains(r#""drafts":{"week":0,"segments":[]}"#), "{index}");
         std::fs::remove_dir_all(obstacle).unwrap();
+        std::fs::remove_dir(probe).unwrap();
         cluster.run(&format!("backup {place}")).ok();
     };
     interrupt(&cluster, "first");
