@@ -28,4 +28,4 @@ The leader asks only at the moment of the land. So a submit that never gets its 
 ## What it costs
 
 The replicas' disks now hold refresh tokens, beside the key that decrypts them. Backups hold none.
-If the leader and the person renew in the same instant, the provider may end that sign-in, and the person signs in again. The same follows if the provider's own answer is lost.
+If the provider's own answer is lost, the provider may end that sign-in, and the person signs in again. The same followed if the leader and the person renewed together, until [renewals took turns](375-renewals-take-turns-at-the-leader.md).

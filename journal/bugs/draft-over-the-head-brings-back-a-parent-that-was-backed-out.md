@@ -12,6 +12,6 @@ A replica first waits until it has reached the number. Nodes keep the overlay of
 
 A result at `41+d7` may come from a run that a node of 0.2.0 served. So the queue lets such a result stand only if both readings equal the tree that lands, within the guard.
 
-**Cost.** A version with parents costs each regional cache one request to a replica for each number, and not one in all. During an upgrade, old nodes still give the old answer.
+**Cost.** A version with parents costs each regional cache one request to a replica for each number, and not one in all. During an upgrade, old nodes still give the old answer. Later fixes ended [the first](read-cut-off-cache-refuses-a-stacked-version-that-it-holds.md) and [the second](mix-version-over-a-number-has-two-trees-during-an-upgrade.md).
 
 **Test.** `a_version_over_a_number_leaves_out_the_parents_that_had_landed_by_then`. The models of the fault suite and of the independent check follow the new rule.

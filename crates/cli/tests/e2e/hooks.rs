@@ -383,4 +383,11 @@ fn a_revocation_pauses_the_hooks_that_its_token_added_or_last_resumed() {
     let serial = trunkline_auth::claimed_caller(&max.token).unwrap().own_serial();
     cluster.run(&format!("token revoke --serial {serial} --no-wait")).ok();
     assert_eq!(paused(), [true, false]);
+
+    let leaver = Person::named(&cluster, "leaver --role admin");
+    for person in [&leaver, &Person::admin(&cluster)] {
+        run_as(person, &format!("hook resume {}", added["id"]));
+    }
+    cluster.run("token revoke leaver --no-wait").ok();
+    assert_eq!(paused(), [false, false]);
 }

@@ -276,8 +276,12 @@ impl Client {
     }
 
     /// See [`ConfirmRevocationsCall`].
-    pub async fn confirm_revocations(&self, known: Arc<Revocations>) -> Result<bool> {
-        self.call(ConfirmRevocationsCall(known)).await
+    pub async fn confirm_revocations(
+        &self,
+        known: Arc<Revocations>,
+        cache_level: u32,
+    ) -> Result<bool> {
+        self.call(ConfirmRevocationsCall(known, Some(cache_level))).await
     }
 
     /// Makes an administrator's request.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 
-use crate::{Change, DraftChange, FileChange, FileEntry, RepoPath, Selection, Seq, View};
+use crate::{Change, ChangeId, DraftChange, FileChange, FileEntry, RepoPath, Selection, Seq, View};
 
 /// The net effect of a layer's changes, such as those of a stack of versions.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -19,10 +19,10 @@ pub struct Overlay {
     /// Sorted by path.
     #[n(1)]
     paths: Vec<OverlaidPath>,
-    /// Set if the overlay includes the parents of a version. It then holds only up to `base`, because
-    /// a parent is left out over the numbers at which it has landed.
-    #[n(2)]
-    pub has_parents: Option<bool>,
+    // The number 2 told only whether there are parents.
+    /// The included parents that are left out over the numbers at which they have landed.
+    #[n(3)]
+    pub parents: Option<Vec<ChangeId>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -45,7 +45,7 @@ impl Overlay {
             let last = Change { copied_from: None, ..change };
             paths.insert(last.path.clone(), OverlaidPath { last, earlier });
         }
-        Overlay { base, paths: paths.into_values().collect(), has_parents: None }
+        Overlay { base, paths: paths.into_values().collect(), parents: None }
     }
 
     /// The view with this overlay on top. It keeps the number and the id of `trunk`. Unless `trunk`

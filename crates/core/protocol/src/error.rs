@@ -263,6 +263,11 @@ impl Error {
         self.is_retryable() && self.message.contains("blob store")
     }
 
+    /// Whether the request may succeed once the identity provider has answered.
+    pub fn is_about_identity_provider(&self) -> bool {
+        self.is_retryable() && self.message.contains("identity provider")
+    }
+
     /// A read names a purged object.
     pub fn purged(id: impl std::fmt::Display) -> Self {
         let message =

@@ -220,6 +220,7 @@ mod tests {
             digest: plain.unwrap().digest(),
             week: 0,
             merged_authors: None,
+            omits_landed_parents: None,
         };
         let new = NewVersion::new(rebase_of, version, &changes, Vec::new());
         entry("ada", DraftOperation::Save(Box::new(new)))

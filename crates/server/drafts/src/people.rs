@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use trunkline_model::{Actor, Review, Vote};
+use trunkline_model::{Actor, DraftEventKind, EventNumber, Review, Timestamp, Vote};
 use trunkline_policy::{NameOrigin, People, Person};
 use trunkline_protocol::Result;
-use trunkline_state::{DraftRecord, NameHistory, Tables, disk_error, name_of_person};
+use trunkline_state::{
+    DraftRecord, NameHistory, Tables, disk_error, name_of_person, read_draft_event,
+};
 
 use crate::records::read_existing_version;
 
@@ -26,7 +28,7 @@ pub(crate) fn read_people(tables: &dyn Tables, record: &DraftRecord) -> Result<P
             true => NameOrigin::SelfChosen,
             false => NameOrigin::Assigned,
         };
-        people.by_name.insert(name.clone(), Person { origin, accounts: history.into_accounts() });
+        people.by_name.insert(name.clone(), Person { origin, accounts: history.accounts() });
     }
     // An agent's person is an author too, and agents matter only beside a self-chosen or a lost name.
     let mut origins = people.by_name.values().map(|person| person.origin);
@@ -39,16 +41,24 @@ pub(crate) fn read_people(tables: &dyn Tables, record: &DraftRecord) -> Result<P
 /// Lets the block of a renamed person hold under their present name too, until they vote under that name.
 pub(crate) fn follow_renamed_blockers(
     tables: &dyn Tables,
-    reviews: &mut Vec<Review>,
+    DraftRecord { reviews, events, .. }: &mut DraftRecord,
 ) -> Result<()> {
     // The votes are in the order in which they came.
     for at in (0..reviews.len()).rev() {
         let Review { actor, vote: vote @ Vote::Block, version } = &reviews[at] else { continue };
         let (former, vote, version) = (actor.name.clone(), *vote, *version);
         let history = NameHistory::read(tables, &former).map_err(disk_error)?.unwrap_or_default();
-        let mut present = BTreeSet::new();
-        for account in history.into_accounts() {
-            present.extend(name_of_person(tables, &account).map_err(disk_error)?);
+        let (mut present, mut has_last_holder) = (BTreeSet::new(), false);
+        for account in history.accounts() {
+            let Some(name) = name_of_person(tables, &account).map_err(disk_error)? else {
+                continue;
+            };
+            match history.succeeded_at(&account) {
+                Some(end) if last_vote_time(tables, events, &former)? > Some(end) => continue,
+                Some(_) => {}
+                None => has_last_holder = true,
+            }
+            present.insert(name);
         }
         if present.is_empty() {
             continue;
@@ -56,7 +66,8 @@ pub(crate) fn follow_renamed_blockers(
         present.retain(|name| {
             reviews[at + 1..].iter().all(|later| later.actor.name != *name || later.vote == vote)
         });
-        if present.is_empty() {
+        // Clocks may differ, so only the name's last holder can lift what stands under that name.
+        if present.is_empty() && has_last_holder {
             reviews.remove(at);
         }
         let blocks = present.into_iter().filter(|name| *name != former);
@@ -67,6 +78,20 @@ pub(crate) fn follow_renamed_blockers(
         }));
     }
     Ok(())
+}
+
+fn last_vote_time(
+    tables: &dyn Tables,
+    events: &[EventNumber],
+    name: &str,
+) -> Result<Option<Timestamp>> {
+    for number in events.iter().rev() {
+        let event = read_draft_event(tables, *number).map_err(disk_error)?;
+        if event.actor.name == name && matches!(event.kind, DraftEventKind::Voted { .. }) {
+            return Ok(Some(event.time));
+        }
+    }
+    Ok(None)
 }
 
 fn agents(tables: &dyn Tables, record: &DraftRecord) -> Result<BTreeSet<String>> {

@@ -353,9 +353,7 @@ impl PolicyGate {
                 drafts.extend(DraftRecord::read(live, id).map_err(disk_error)?.map(|it| (at, it)));
             }
         }
-        drafts
-            .values_mut()
-            .try_for_each(|draft| follow_renamed_blockers(live, &mut draft.reviews))?;
+        drafts.values_mut().try_for_each(|draft| follow_renamed_blockers(live, draft))?;
         Ok(drafts)
     }
 
@@ -438,6 +436,9 @@ impl PolicyGate {
         for ParsedEdit { edit, policy, .. } in self.edits.iter().filter(|it| !it.edit.is_imported) {
             let checked = policy.as_ref().map_or(Ok(()), |policy| policy.check_groups(root));
             checked.map_err(|cause| malformed(&edit.folder, &cause))?;
+        }
+        if self.edits.iter().any(|it| !it.edit.is_imported) {
+            after.check_groups_stay_used(policies).map_err(Error::invalid)?;
         }
         let written = self.edits.iter().filter(|it| it.edit.text.is_some());
         let folders = Vec::from_iter(written.map(|it| &it.edit.folder));

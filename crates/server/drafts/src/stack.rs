@@ -47,7 +47,7 @@ impl LoadedVersion {
         version: DraftVersion,
     ) -> Result<Self> {
         record.void_by_name(live).map_err(disk_error)?;
-        follow_renamed_blockers(live, &mut record.reviews)?;
+        follow_renamed_blockers(live, &mut record)?;
         let people = read_people(live, &record)?;
         let changes = read_changes(live, budget, &version)?;
         let mut files = approvable_files(live, budget, &record, &version, &changes)?;
@@ -408,6 +408,7 @@ mod tests {
             digest: changes(name).digest(),
             week: 0,
             merged_authors: None,
+            omits_landed_parents: None,
         };
         let change = DraftChange::new(changes(name)[0].clone(), None);
         let operation =

@@ -44,6 +44,8 @@ use crate::peer_tls::TlsTransport;
 const FORMATS: RangeInclusive<u32> = 3..=FEATURE_LEVEL;
 const LOG_THREADS: usize = 3;
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A stop waits this long for the identity provider, whose answer replaces a refresh token.
+const RENEWALS_TIMEOUT: Duration = Duration::from_secs(8);
 /// Well below the pause after which the log would start over on whatever is in the folder now.
 const FOLDER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -255,19 +257,25 @@ pub async fn run_replica(
     });
 
     let stop_serving = CancellationToken::new();
-    let serving = server.serve(Arc::new(replica), public_key, stop_serving.clone());
+    let serving = server.serve(Arc::new(replica.clone()), public_key, stop_serving.clone());
     let stopping = async {
         let loss = shutdown.run_until_cancelled(loss_of(anchor)).await;
         if loss.is_some() {
             log.shutdown().await;
-        } else if let Ok(Err(cause)) = timeout(HAND_OVER_TIMEOUT, log.hand_over()).await {
-            tracing::warn!(%cause, "stopping without a successor");
+        } else {
+            if timeout(RENEWALS_TIMEOUT, replica.finish_renewals()).await.is_err() {
+                tracing::warn!("stopping before the identity provider has answered a renewal");
+            }
+            if let Ok(Err(cause)) = timeout(HAND_OVER_TIMEOUT, log.hand_over()).await {
+                tracing::warn!(%cause, "stopping without a successor");
+            }
         }
         stop_serving.cancel();
         loss
     };
     let marking = stop_serving.run_until_cancelled(keep_marking(&config.data_dir, &state));
     let ((), loss, _) = tokio::join!(serving, stopping, marking);
+    drop(replica);
     tasks.shutdown().await;
     log.shutdown().await;
     if let Some(cause) = loss {

@@ -2,7 +2,7 @@
 //! Nothing lands beneath such a policy until an administrator has mended it.
 
 use crate::set::PolicyFile;
-use crate::{Policies, Policy, new_files};
+use crate::{Policies, new_files};
 
 impl Policies {
     /// What is wrong with one of these policies, and how to mend it.
@@ -12,14 +12,27 @@ impl Policies {
         let check = || new_files::check_file_patterns(policy, |line| line.starts_with('!')).err();
         match file.pattern_mistake.get_or_init(check) {
             None if file.folder.is_root() => {
-                self.misplaced_key.get_or_init(|| self.find_misplaced_key(policy)).as_deref()
+                let describe = || self.find_misplaced_key().map(new_files::misplaced_key);
+                self.misplaced_key.get_or_init(describe).as_deref()
             }
             mistake => mistake.as_deref(),
         }
     }
 
+    /// Refuses an edit after which a group of the root's would count as a misplaced key, and stop all lands.
+    pub fn check_groups_stay_used(&self, before: &Policies) -> Result<(), String> {
+        match self.find_misplaced_key().filter(|_| before.find_misplaced_key().is_none()) {
+            Some(key) => Err(format!(
+                "this change drops the last use of `@{key}`, so that group would look like a misplaced \
+                 key in the root's POLICY; remove or rename the group there in the same change"
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// The other keys only give rights, so their absence makes no land easier.
-    fn find_misplaced_key(&self, root: &Policy) -> Option<String> {
+    fn find_misplaced_key(&self) -> Option<&'static str> {
+        let root = self.root()?;
         let keys = [
             ("owners", root.owners.is_empty()),
             ("refuse_content", true),
@@ -28,7 +41,7 @@ impl Policies {
         let is_misplaced = |(key, would_restrict): &(&str, bool)| {
             *would_restrict && root.groups.contains_key(*key) && !self.uses_group(key)
         };
-        keys.into_iter().find(is_misplaced).map(|(key, _)| new_files::misplaced_key(key))
+        keys.into_iter().find(is_misplaced).map(|(key, _)| key)
     }
 }
 

@@ -63,6 +63,7 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
         digest: ChangesDigest([0; 32]),
         week: 0,
         merged_authors: None,
+        omits_landed_parents: None,
     };
     let approval =
         |name: &&str| Review { actor: actor(name), vote: Vote::Approve, version: version.number };

@@ -3,13 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trunkline_client::Client;
 use trunkline_protocol::{ErrorCode, Revocations};
 use trunkline_store::StoredRevocations;
 
 use crate::limits::{CONFIRMATION_INTERVAL, REVOCATIONS_WAIT};
 use crate::trunk::TrunkState;
+
+/// The feature level whose rules for reads this cache knows.
+const CACHE_LEVEL: u32 = 6;
+/// The replicas can record that level only once they have been upgraded too.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Asks the blob store, and otherwise each of `upstreams`. News from another node keeps its age, so
 /// the leases of several tiers end together.
@@ -52,13 +57,17 @@ async fn ask(upstream: &Client) -> Option<(Arc<Revocations>, Duration)> {
 /// Tells the replicas of each list that this cache has received, because `token revoke` waits for that.
 pub(crate) async fn keep_confirming(trunk: Arc<TrunkState>, replicas: Client) {
     let (replicas, mut confirmed) = (replicas.with_deadline(REVOCATIONS_WAIT), None);
+    let mut confirmed_at = Instant::now();
     loop {
         sleep(CONFIRMATION_INTERVAL).await;
         let Some(known) = trunk.revocations_from_log() else { continue };
-        if confirmed.as_ref().is_some_and(|confirmed| Arc::ptr_eq(confirmed, &known)) {
+        if confirmed.as_ref().is_some_and(|confirmed| Arc::ptr_eq(confirmed, &known))
+            && confirmed_at.elapsed() < REPEAT_INTERVAL
+        {
             continue;
         }
-        let is_current = match replicas.confirm_revocations(known.clone()).await {
+        confirmed_at = Instant::now();
+        let is_current = match replicas.confirm_revocations(known.clone(), CACHE_LEVEL).await {
             Ok(is_current) => is_current,
             // Until a new cluster has reached its feature level, `token revoke` waits for no node, and says so.
             Err(error) if error.code == ErrorCode::Unsupported => false,

@@ -111,6 +111,10 @@ impl ReadService for RegionalCache {
         self.replicas.client_for(context.caller())?.overlay_over(layer, over).await
     }
 
+    fn rules_out_lands(&self, ids: &[ChangeId], after: Seq, through: Seq) -> bool {
+        self.trunk.rules_out_lands(ids, after, through)
+    }
+
     async fn trees(
         &self,
         context: &RequestContext,

@@ -2,7 +2,7 @@
 //!
 //! A regional cache fetches a layer's overlay once, and lays it over its own views of the trunk.
 //! So many jobs that test one version on different heads cost the replicas one request.
-//! A version with parents costs one more for each head, because any parent may have landed by then.
+//! A version with parents costs one more whenever the cache cannot rule out that a parent has landed.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -46,6 +46,8 @@ pub(crate) struct LayerViews {
 struct CachedOverlay {
     overlay: Arc<Overlay>,
     serial: u64,
+    /// The highest number over which the same layer has been fetched.
+    newest_over: AtomicU64,
     checked_at: Mutex<Instant>,
 }
 
@@ -107,10 +109,22 @@ impl Repo {
         over: Option<Seq>,
     ) -> Result<Arc<CachedOverlay>> {
         let whole = self.cached_overlay((layer, None)).await?;
-        if whole.overlay.has_parents == Some(true) && over > Some(whole.overlay.base) {
-            return self.cached_overlay((layer, over)).await;
+        let base = whole.overlay.base;
+        let Some(over) = over.filter(|over| whole.overlay.parents.is_some() && *over > base) else {
+            return Ok(whole);
+        };
+        let newest = Seq(whole.newest_over.load(Ordering::Relaxed));
+        let at_newest = self.node.layers.overlays.get(&(layer, Some(newest)));
+        for (known_over, known) in [(None, Some(whole.clone())), (Some(newest), at_newest)] {
+            let parents = known.as_ref().and_then(|known| known.overlay.parents.as_deref());
+            let after = known_over.unwrap_or(base);
+            if parents.is_some_and(|ids| self.service().rules_out_lands(ids, after, over)) {
+                return self.cached_overlay((layer, known_over)).await;
+            }
         }
-        Ok(whole)
+        let fetched = self.cached_overlay((layer, Some(over))).await?;
+        whole.newest_over.fetch_max(over.0, Ordering::Relaxed);
+        Ok(fetched)
     }
 
     async fn cached_overlay(&self, key @ (layer, over): OverlayKey) -> Result<Arc<CachedOverlay>> {
@@ -127,7 +141,12 @@ impl Repo {
         let (budget, fetch) = (&self.context().budget, async {
             let overlay = self.service().overlay(self.context(), layer, over).await?.into();
             let serial = next_serial.fetch_add(1, Ordering::Relaxed);
-            Ok(Arc::new(CachedOverlay { overlay, serial, checked_at: Instant::now().into() }))
+            Ok(Arc::new(CachedOverlay {
+                overlay,
+                serial,
+                newest_over: 0.into(),
+                checked_at: Instant::now().into(),
+            }))
         });
         let cached = timeout(FETCH_TIMEOUT, async {
             // The wait for the caller's own share comes first, so that no other caller waits with it.

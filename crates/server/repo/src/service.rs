@@ -110,6 +110,11 @@ pub trait ReadService: TreeSource + Send + Sync + 'static {
         over: Option<Seq>,
     ) -> Result<Overlay>;
 
+    /// Whether this node's memory shows that none of these ids has landed on the trunk after `after` and up to `through`.
+    fn rules_out_lands(&self, _ids: &[ChangeId], _after: Seq, _through: Seq) -> bool {
+        false
+    }
+
     /// Loads tree nodes that [`TreeSource::node`] did not have in memory.
     async fn trees(
         &self,
@@ -320,7 +325,12 @@ pub trait AdminService: Send + Sync + 'static {
 
     /// Records that the calling regional cache knows these revocations, unless they are out of date.
     /// Only a replica does that.
-    async fn confirm_revocations(&self, _: &RequestContext, _: &Revocations) -> Result<bool> {
+    async fn confirm_revocations(
+        &self,
+        _: &RequestContext,
+        _: &Revocations,
+        _cache_level: Option<u32>,
+    ) -> Result<bool> {
         Ok(false)
     }
 }

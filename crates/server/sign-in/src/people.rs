@@ -89,7 +89,7 @@ pub struct Person {
 }
 
 /// What it takes to renew a sign-in.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Renewal {
     /// The token that the sign-in gave. Each later token has its serials, so one revocation ends all.
     pub first_token: String,

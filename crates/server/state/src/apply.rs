@@ -174,6 +174,7 @@ fn execute(
         Command::RecordHookProgress(reports) => hooks::record_progress(state, reports)?,
         Command::RestoreHooks(restored) => hooks::restore(state, restored),
         Command::RestoreAuditEvent(entry) => {
+            crate::name_history::explain_restored(state, &entry);
             names::follow(state, &entry)?;
             audit::append(state, *entry);
         }
@@ -233,8 +234,8 @@ fn execute(
         Command::FollowLoss(loss) => drafts::follow_loss(state, loss)?,
         Command::Tick(number) => weeks::tick(&mut state.info, number),
         Command::BlobsStored(blobs) => uploads::add_lasting_receipts(state, &blobs)?,
-        Command::RecordInformed { token, version } => {
-            tokens::record_informed(state, token, version)?
+        Command::RecordInformed { token, version, cache_level } => {
+            tokens::record_informed(state, token, version, cache_level)?
         }
         Command::RecordToken(record) => tokens::record(state, &record)?,
         Command::RecordQuotaUse { id, added } => quotas::record(state, id, added)?,

@@ -20,6 +20,11 @@ fn read_holders(tables: &dyn Tables) -> io::Result<Holders> {
     Ok(read(tables, Table::Metadata, KEY)?.unwrap_or_default())
 }
 
+/// Whether a hook runs on the authority of this token alone.
+pub fn is_hook_holder(tables: &dyn Tables, id: &str, token: TokenId) -> io::Result<bool> {
+    Ok(read_holders(tables)?.get(id).is_some_and(|tokens| *tokens == [token]))
+}
+
 /// Records the token on whose authority a hook runs or, with `None`, that the hook has stopped.
 pub(crate) fn set(
     state: &mut Transaction<'_>,

@@ -95,6 +95,7 @@ pub use drafts::{
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, changes_starting_with, find_change};
 pub use history_scan::scan_lands;
+pub use hook_holders::is_hook_holder;
 pub use hooks::{HOOKS_FEATURE_LEVEL, HookCommand, next_position, read_hooks};
 pub use index::{files_beneath, last_write, touched_since};
 pub use info::{
@@ -131,7 +132,7 @@ pub use staged_contents::{StagedReceipt, staged_object};
 pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
 pub use tip::{Tip, changeset_id_at, land_at};
-pub use tokens::{informed_nodes, revocations, token_records};
+pub use tokens::{cache_levels, informed_nodes, revocations, token_records};
 pub use uploads::{Upload, UploadEvent, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::{Week, oldest_live_week};
 pub use written_files::written_files;

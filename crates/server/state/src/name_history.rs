@@ -5,6 +5,7 @@
 use std::io;
 
 use minicbor::{Decode, Encode};
+use trunkline_model::Timestamp;
 use trunkline_protocol::{AuditEntry, AuditKind, Identity};
 
 use crate::tables::{encode, read};
@@ -21,6 +22,9 @@ pub struct NameHistory {
     /// leaves no trace.
     #[n(1)]
     users: Vec<Identity>,
+    /// The accounts that have lost the name, each with the time at which somebody else first got it.
+    #[n(2)]
+    succeeded: Option<Vec<(Identity, Timestamp)>>,
 }
 
 fn history_key(name: &str) -> Vec<u8> {
@@ -32,7 +36,8 @@ fn self_named_key(account: &Identity) -> Vec<u8> {
     [&b"self-named/"[..], blake3::hash(&encode(account)).as_bytes()].concat()
 }
 
-/// The row exists from a restore until a token gets the name.
+/// The row is `true` from a restore until a token gets the name. It is `false` if the restored audit
+/// stream explains the name although nobody holds it.
 fn lost_key(name: &str) -> Vec<u8> {
     [&b"lost-history/"[..], blake3::hash(name.as_bytes()).as_bytes()].concat()
 }
@@ -41,7 +46,8 @@ impl NameHistory {
     /// Whether a name that has no history here may have had one in the cluster that this one was restored from.
     /// That matters only where people sign in.
     pub fn may_be_lost(tables: &dyn Tables, name: &str) -> io::Result<bool> {
-        Ok(tables.get(Table::Metadata, &lost_key(name))?.is_some() && names::has_people(tables)?)
+        Ok(read(tables, Table::Metadata, &lost_key(name))? == Some(true)
+            && names::has_people(tables)?)
     }
 
     /// The result is `None` for a name that only tokens have had.
@@ -55,9 +61,15 @@ impl NameHistory {
         Ok(tables.get(Table::Metadata, &self_named_key(account))?.is_some())
     }
 
+    /// When a token or another account got the name, after this account had lost it.
+    pub fn succeeded_at(&self, account: &Identity) -> Option<Timestamp> {
+        self.succeeded.iter().flatten().find(|(former, _)| former == account).map(|(_, time)| *time)
+    }
+
     /// The accounts whose holders may have acted under the name.
-    pub fn into_accounts(self) -> Vec<Identity> {
-        self.users.into_iter().chain(self.last_holder).collect()
+    pub fn accounts(&self) -> Vec<Identity> {
+        let unused = self.last_holder.iter().filter(|holder| !self.users.contains(holder));
+        self.users.iter().chain(unused).cloned().collect()
     }
 }
 
@@ -70,10 +82,13 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
         if state.get(Table::Metadata, &lost_key(name))?.is_some() {
             state.set(Table::Metadata, &lost_key(name), None);
         }
+        if let Some(history) = NameHistory::read(state, name)? {
+            put_with_new_holder(state, name, history, entry.time)?;
+        }
     } else if let AuditKind::NameBound { name, identity } = &entry.kind {
         let mut history = NameHistory::read(state, name)?.unwrap_or_default();
         history.last_holder = Some(identity.clone());
-        state.put(Table::Metadata, &history_key(name), &history);
+        put_with_new_holder(state, name, history, entry.time)?;
         state.set(Table::Metadata, &self_named_key(identity), None);
     } else if let AuditKind::SignedIn { identity, .. } = &entry.kind {
         let mut history = NameHistory::read(state, &entry.by)?.unwrap_or_default();
@@ -87,6 +102,31 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
         }
     }
     Ok(())
+}
+
+fn put_with_new_holder(
+    state: &mut Transaction<'_>,
+    name: &str,
+    mut history: NameHistory,
+    time: Timestamp,
+) -> io::Result<()> {
+    let mut succeeded = Vec::new();
+    for account in history.accounts() {
+        if names::name_of_person(state, &account)?.as_deref() != Some(name) {
+            let since = history.succeeded_at(&account).unwrap_or(time);
+            succeeded.push((account, since));
+        }
+    }
+    history.succeeded = Some(succeeded).filter(|accounts| !accounts.is_empty());
+    state.put(Table::Metadata, &history_key(name), &history);
+    Ok(())
+}
+
+/// Records that a restored event tells how an agent's person came to be an author.
+pub(crate) fn explain_restored(state: &mut Transaction<'_>, entry: &AuditEntry) {
+    if let AuditKind::TokenCreated { acts_for: Some(person), .. } = &entry.kind {
+        state.put(Table::Metadata, &lost_key(person), &false);
+    }
 }
 
 /// Follows the events from before the state kept these rows, if it has just begun to.
@@ -110,7 +150,8 @@ pub(crate) fn add_workload(state: &mut Transaction<'_>, name: &str) -> io::Resul
 /// Holds a name of a restored history. Unless the restored audit stream tells, nobody knows who had it.
 pub(crate) fn add_restored(state: &mut Transaction<'_>, name: &str) -> io::Result<()> {
     // The cluster's folder signs the tokens of `admin` by itself.
-    if name != "admin" && names::is_name_free(state, name)? {
+    let is_explained = name == "admin" || state.get(Table::Metadata, &lost_key(name))?.is_some();
+    if !is_explained && names::is_name_free(state, name)? {
         state.put(Table::Metadata, &lost_key(name), &true);
     }
     names::hold(state, name)

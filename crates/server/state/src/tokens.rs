@@ -127,30 +127,48 @@ struct InformedRow {
     token: TokenId,
     #[n(1)]
     version: u64,
+    #[n(2)]
+    cache_level: Option<u32>,
 }
 
 /// For each node, by the name on its token, the newest version of the revocations that it has
 /// confirmed. A node whose own token is revoked has been retired, and is left out.
 pub fn informed_nodes(tables: &dyn Tables) -> io::Result<BTreeMap<String, u64>> {
-    let mut nodes = BTreeMap::new();
+    Ok(informed_rows(tables)?.into_iter().map(|row| (row.token.name, row.version)).collect())
+}
+
+/// For each regional cache among the [`informed_nodes`], the feature level whose rules it knows.
+/// A cache of release 0.2.0 states none.
+pub fn cache_levels(tables: &dyn Tables) -> io::Result<BTreeMap<String, Option<u32>>> {
+    let levels = informed_rows(tables)?.into_iter().map(|row| (row.token.name, row.cache_level));
+    Ok(levels
+        .filter(|(name, _)| name.starts_with(trunkline_protocol::Grant::CACHE_PREFIX))
+        .collect())
+}
+
+fn informed_rows(tables: &dyn Tables) -> io::Result<Vec<InformedRow>> {
+    let mut rows = Vec::new();
     for row in tables.scan(Table::Metadata, &KeyRange::prefix(INFORMED_PREFIX)) {
-        let InformedRow { token, version } = decode(&row?.1)?;
-        if !is_revoked(tables, &token)? {
-            nodes.insert(token.name, version);
+        let row: InformedRow = decode(&row?.1)?;
+        if !is_revoked(tables, &row.token)? {
+            rows.push(row);
         }
     }
-    Ok(nodes)
+    Ok(rows)
 }
 
 pub(crate) fn record_informed(
     state: &mut Transaction<'_>,
     token: TokenId,
     version: u64,
+    cache_level: Option<u32>,
 ) -> io::Result<()> {
     let key = [INFORMED_PREFIX, blake3::hash(token.name.as_bytes()).as_bytes()].concat();
     let earlier: Option<InformedRow> = read(state, Table::Metadata, &key)?;
-    if earlier.is_none_or(|row| (row.version, row.token.serial) < (version, token.serial)) {
-        state.put(Table::Metadata, &key, &InformedRow { token, version });
+    match earlier.filter(|row| (row.version, row.token.serial) >= (version, token.serial)) {
+        Some(row) if row.cache_level == cache_level => {}
+        Some(row) => state.put(Table::Metadata, &key, &InformedRow { cache_level, ..row }),
+        None => state.put(Table::Metadata, &key, &InformedRow { token, version, cache_level }),
     }
     Ok(())
 }

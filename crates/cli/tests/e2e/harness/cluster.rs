@@ -110,6 +110,14 @@ impl Cluster {
         self.sandbox.set_variable("TRUNKLINE_URL", urls);
     }
 
+    pub fn wait_for_newest_feature_level(&self) {
+        wait_until("the cluster uses the newest feature level", || {
+            let status = self.run("cluster status --json").json();
+            status["feature_level"]
+                == status["nodes"][0]["supported_feature_level"].as_u64().unwrap_or(0)
+        });
+    }
+
     pub fn manifest(&self) -> Manifest {
         serde_json::from_str(&self.read("cluster/cluster.json")).unwrap()
     }

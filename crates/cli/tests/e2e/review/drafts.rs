@@ -372,3 +372,18 @@ fn a_version_over_a_number_leaves_out_the_parents_that_had_landed_by_then() {
     assert_eq!(ada.submit("top").ok()["seq"], 7);
     assert_eq!(cluster.run(&format!("diff --from 5+{top} --to 7")).stdout(), "");
 }
+
+#[test]
+fn a_cache_without_replicas_lays_a_stacked_version_over_another_number_that_it_holds() {
+    let cluster = Cluster::small();
+    let ada = Person::named(&cluster, "ada");
+    let read =
+        |at: &str, path: &str| cluster.get("cache-1", &format!("/v1/file/{at}/{path}")).status;
+    ada.land("start", &[("a", "1")]).ok();
+    let top = ada.save_on(&ada.save("low", &[("low", "")]), "top", &[("top", "")]);
+    ada.land("b", &[("b", "1")]).ok();
+    ada.land("c", &[("c", "1")]).ok();
+    assert_eq!([read(&format!("2+{top}"), "low"), read("3", "a")], [200; 2]);
+    cluster.stop("replica-1", rustix::process::Signal::KILL);
+    assert_eq!(read(&format!("3+{top}"), "low"), 200);
+}

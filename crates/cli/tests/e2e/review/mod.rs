@@ -137,7 +137,7 @@ impl<'a> Person<'a> {
         self.send("PUT", &format!("/v1/draft/{id}"), &body)
     }
 
-    fn newest(&self, id: &str) -> String {
+    pub fn newest(&self, id: &str) -> String {
         let draft = self.draft(id);
         draft["versions"].as_array().unwrap().last().unwrap()["version"].as_str().unwrap().into()
     }

@@ -193,7 +193,7 @@ fn imported_history_may_hold_any_file_named_policy() {
 fn a_large_land_gets_through_while_its_own_policy_keeps_changing() {
     let cluster = Cluster::small();
     let [ada, bot] = ["ada", "bot"].map(|name| Person::named(&cluster, name));
-    let paths = Vec::from_iter((0..5000).map(|n| format!("lib/{}/file-{n}", n % 200)));
+    let paths = Vec::from_iter((0..20_000).map(|n| format!("lib/{}/file-{n}", n % 200)));
     let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), "the same")));
     let body = json!({"base": 0, "change_id": "sweep", "changes": super::changes(&files)});
     cluster.write("sweep.json", body.to_string());

@@ -147,3 +147,30 @@ fn revoking_a_sign_in_after_a_restore_voids_its_approval() {
     assert_eq!(Person::admin(&cluster).draft("fix")["reviews"], json!([]));
     Person::admin(&cluster).submit("fix").refused(409, "policy");
 }
+
+#[test]
+fn the_former_holder_of_a_name_cannot_lift_the_block_of_its_next_holder() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    sign_in(&cluster, "1", "security").ok();
+    cluster.run("token bind sam --subject 1").ok();
+    let (sam, security) = (signed_in(&cluster, "1", "sam"), Person::named(&cluster, "security"));
+    cluster.land("Rules", &[("POLICY", "owners = ['security']\napprovals = 0")]);
+    let version = sam.save("fix", &[("a", "a")]);
+    security.vote("fix", &version, "block");
+    sam.vote("fix", &version, "withdraw");
+    assert_eq!(sam.submit("fix").needs(), ["unblock of a from security"]);
+    security.vote("fix", &version, "withdraw");
+    sam.submit("fix").ok();
+}
+
+#[test]
+fn a_full_restore_knows_the_person_of_an_agent_who_never_had_a_token() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    cluster.land("Rules", &[("POLICY", "owners = ['ada', 'olga']")]);
+    let version = Person::named(&cluster, "agent --for ada").save("fix", &[("a", "a")]);
+    cluster.run("token bind olga --subject 2").ok();
+    cluster.run("backup safe").ok();
+    let cluster = restore(cluster);
+    cluster.wait_for_newest_feature_level();
+    assert_eq!(Person::named(&cluster, "olga").vote("fix", &version, "approve"), NONE);
+}

@@ -3,6 +3,7 @@
 mod approvals;
 mod people;
 mod quirks;
+mod waiting_submits;
 mod workloads;
 
 use std::path::PathBuf;
@@ -34,13 +35,18 @@ fn start_provider(sandbox: &Sandbox) -> Option<Running> {
 
 /// A provider, and a cluster with these `settings`, in which `ISSUER` stands for that provider.
 fn start(settings: &str, flags: &str) -> Option<(Cluster, Running)> {
+    let (sandbox, provider) = sandbox_with_provider(settings)?;
+    Some((Cluster::in_sandbox(sandbox, &format!("--sign-in sign-in.toml {flags}")), provider))
+}
+
+fn sandbox_with_provider(settings: &str) -> Option<(Sandbox, Running)> {
     let mut sandbox = Sandbox::new();
     sandbox.set_variable("TRUNKLINE_LOG", "trace");
     sandbox.set_variable("BROWSER", script("browser.sh").display());
     sandbox.write("secret", "client-secret-of-the-test\r\n");
     sandbox.write("sign-in.toml", settings.replace("ISSUER", &format!("{:?}", issuer(&sandbox))));
     let provider = start_provider(&sandbox)?;
-    Some((Cluster::in_sandbox(sandbox, &format!("--sign-in sign-in.toml {flags}")), provider))
+    Some((sandbox, provider))
 }
 
 #[track_caller]

@@ -10,8 +10,8 @@ use crate::harness::{Cluster, Run, Running, needs, wait_until};
 use crate::review::Person;
 use crate::web::browser::Browser;
 
-pub(super) fn start_with_lifetime(lifetime: &str) -> Option<(Cluster, Running)> {
-    let settings = format!(
+pub(super) fn settings(lifetime: &str) -> String {
+    format!(
         "[sign_in]
          issuer = ISSUER
          client_id = 'trunkline'
@@ -19,14 +19,17 @@ pub(super) fn start_with_lifetime(lifetime: &str) -> Option<(Cluster, Running)> 
          role = 'land'
          lifetime = '{lifetime}'
          workloads = [{{ issuer = ISSUER, audience = 'ci', subject = '*', name = 'job', role = 'read', for = 'pat' }}]"
-    );
-    let (cluster, provider) = start(&settings, "--caches 1")?;
+    )
+}
+
+pub(super) fn start_with_lifetime(lifetime: &str) -> Option<(Cluster, Running)> {
+    let (cluster, provider) = start(&settings(lifetime), "--caches 1")?;
     set_names(&cluster, &[("1", "ada"), ("2", "bob")]);
     Some((cluster, provider))
 }
 
 /// Sets the provider's subjects, and the name of each.
-fn set_names(cluster: &Cluster, people: &[(&str, &str)]) {
+pub(super) fn set_names(cluster: &Cluster, people: &[(&str, &str)]) {
     let claims = |&(subject, name)| (subject, json!({"preferred_username": name}));
     cluster.write("people.new", Value::from_iter(people.iter().map(claims)).to_string());
     cluster.shell("mv people.new people.json").ok();

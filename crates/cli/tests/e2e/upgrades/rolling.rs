@@ -44,11 +44,7 @@ fn upgrade_under_load(place_of_leader: usize) {
         wait_for_voters(&cluster, &["replica-1", "replica-2", "replica-3"]);
         upgrade(&replicas[2]);
         upgrade("cache-2");
-        wait_until("the cluster uses the newest feature level", || {
-            let status = cluster.run("cluster status --json").json();
-            status["feature_level"]
-                == status["nodes"][0]["supported_feature_level"].as_u64().unwrap_or(0)
-        });
+        cluster.wait_for_newest_feature_level();
     });
     cluster.run("verify").ok();
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 use crate::harness::{Cluster, Running, Sandbox, needs, repository};
 
 /// One version of the `trunkline` binary.
-pub(super) struct Version(PathBuf);
+pub struct Version(PathBuf);
 
 impl Version {
     pub(super) fn newest() -> Self {
@@ -14,7 +14,7 @@ impl Version {
     }
 
     /// `None` if the test must be skipped.
-    pub(super) fn oldest() -> Option<Self> {
+    pub fn oldest() -> Option<Self> {
         Self::build(&[])
     }
 
@@ -42,13 +42,16 @@ impl Version {
 
     /// Runs a script in which `trunkline` is this version, and returns its output.
     #[track_caller]
-    pub(super) fn shell(&self, sandbox: &Sandbox, script: &str) -> String {
+    pub fn shell(&self, sandbox: &Sandbox, script: &str) -> String {
         let folder = self.0.parent().unwrap().display();
         sandbox.shell(&format!("PATH='{folder}':$PATH\n{script}")).ok()
     }
 
     pub(super) fn start_cluster(&self, flags: &str) -> Cluster {
-        let sandbox = Sandbox::new();
+        self.start_cluster_in(Sandbox::new(), flags)
+    }
+
+    pub fn start_cluster_in(&self, sandbox: Sandbox, flags: &str) -> Cluster {
         let port = sandbox.port(0);
         self.shell(&sandbox, &format!("trunkline up --detach --dir cluster --port {port} {flags}"));
         Cluster::in_sandbox(sandbox, "")

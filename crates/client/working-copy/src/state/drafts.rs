@@ -193,6 +193,7 @@ mod tests {
             digest: commit.changes.digest(),
             week: 0,
             merged_authors: None,
+            omits_landed_parents: None,
         };
         Draft {
             branch: None,

@@ -89,6 +89,9 @@ pub struct RevocationNews {
 #[derive(Debug, Encode, Decode)]
 pub struct ConfirmRevocationsCall(
     #[cbor(n(0), with = "trunkline_model::codec::foreign")] pub std::sync::Arc<crate::Revocations>,
+    /// The feature level whose rules the cache knows.
+    #[n(1)]
+    pub Option<u32>,
 );
 
 /// Asks a node for the tombstones that it knows.

@@ -283,6 +283,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         digest: ChangesDigest([2; 32]),
         week: 4,
         merged_authors: None,
+        omits_landed_parents: None,
     };
     let comment = || Comment {
         text: "how".into(),

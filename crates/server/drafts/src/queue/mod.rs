@@ -10,7 +10,7 @@ mod plan;
 mod stack;
 mod status;
 pub(crate) mod terms;
-mod trees;
+pub(crate) mod trees;
 
 pub(crate) use decide::{Wake, advance, take_step};
 pub(crate) use stack::{Admission, QueuedStack};

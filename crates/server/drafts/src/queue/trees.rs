@@ -9,12 +9,21 @@ use trunkline_model::{
     Seq, TreeSource, VersionNumber, View,
 };
 use trunkline_protocol::{Error, Result};
-use trunkline_state::{Tables, Week, disk_error, read_branch, read_candidate};
+use trunkline_state::{Tables, Week, cache_levels, disk_error, read_branch, read_candidate};
 
 use crate::Host;
 use crate::base_tree::{find_all, with_changes};
 use crate::queue_limits::NAMED_CAUSES_MAX;
 use crate::records::{ancestry, read_changes, read_existing_version, read_record};
+
+const LANDED_PARENTS_FEATURE_LEVEL: u32 = 6;
+
+/// Whether all replicas and regional caches would leave out the landed parents of a new version.
+pub(crate) fn can_omit_landed_parents(host: &dyn Host, live: &dyn Tables) -> Result<bool> {
+    let caches = cache_levels(live).map_err(disk_error)?;
+    Ok(host.info().feature_level >= LANDED_PARENTS_FEATURE_LEVEL
+        && caches.values().all(|level| *level >= Some(LANDED_PARENTS_FEATURE_LEVEL)))
+}
 
 fn read_existing_candidate(live: &dyn Tables, number: CandidateNumber) -> Result<Candidate> {
     let unknown = || Error::not_found(format!("there is no candidate {number}"));
@@ -55,6 +64,7 @@ impl LayerParts {
     /// A submit does not land a parent again, so a parent that has landed by `over` is left out.
     fn of_version(live: &dyn Tables, number: VersionNumber, over: Option<Seq>) -> Result<Self> {
         let top = read_existing_version(live, number)?;
+        let over = over.filter(|_| top.omits_landed_parents == Some(true));
         let (base, mut versions) = (top.base, Vec::new());
         for parent in ancestry(live, top.parent)? {
             let has_landed = match over {

@@ -6,10 +6,12 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trunkline_admission::{Budget, Workload};
 use trunkline_auth::VerifiedToken;
-use trunkline_model::ChangeId;
-use trunkline_protocol::{self as protocol, Caller, Grant, Issuer, Result};
+use trunkline_model::{ChangeId, RepoPath, codec};
+use trunkline_protocol::{self as protocol, Caller, Grant, Issuer, Result, TokenInfo};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftOperation, QueueStep, WaitingSubmit};
+use trunkline_state::{
+    DraftOperation, QueueStep, Tables, WaitingSubmit, disk_error, token_records,
+};
 
 use crate::Host;
 use crate::line::Neighbours;
@@ -22,8 +24,8 @@ const LOST_CONTENT_WAIT: Duration = Duration::from_secs(20);
 /// An entry that cannot take its step for this long gives up its place. Otherwise a submitter who has
 /// used up a quota would hold up everyone behind.
 const STUCK_ENTRY_WAIT: Duration = Duration::from_secs(30);
-/// An entry gives up its place this soon if it needs the blob store, and that is down.
-const BLOB_STORE_WAIT: Duration = Duration::from_secs(2);
+/// An entry gives up its place this soon if it needs the blob store or the identity provider, and that is down.
+const OUTAGE_WAIT: Duration = Duration::from_secs(2);
 /// It then stays outside while a blob store is down, but no longer than this, because one of two may do.
 const OUTSIDE_WAIT_MAX: Duration = Duration::from_secs(600);
 
@@ -38,6 +40,7 @@ pub(super) struct Failing {
 enum Cause {
     LostContent,
     BlobStore,
+    Provider,
     Other,
 }
 
@@ -48,6 +51,8 @@ impl Failing {
             Cause::LostContent
         } else if error.is_about_blob_store() {
             Cause::BlobStore
+        } else if error.is_about_identity_provider() {
+            Cause::Provider
         } else {
             Cause::Other
         };
@@ -57,9 +62,13 @@ impl Failing {
         Failing { since: earlier.map_or_else(Instant::now, |it| it.since), cause }
     }
 
+    fn awaits_provider(self) -> bool {
+        self.cause == Cause::Provider && self.since.elapsed() >= OUTAGE_WAIT
+    }
+
     async fn awaits_blob_store(self, host: &dyn Host) -> bool {
         self.cause == Cause::BlobStore
-            && (BLOB_STORE_WAIT..OUTSIDE_WAIT_MAX).contains(&self.since.elapsed())
+            && (OUTAGE_WAIT..OUTSIDE_WAIT_MAX).contains(&self.since.elapsed())
             && host.is_blob_store_down().await
     }
 }
@@ -87,9 +96,11 @@ pub(super) async fn look_at(
     let failing = Failing::after(failing, &error);
     let failing_for = failing.since.elapsed();
     if error.is_retryable() && (failing_for < LOST_CONTENT_WAIT || !error.is_lost_content()) {
-        if record.entry.is_some() && failing_for >= STUCK_ENTRY_WAIT {
+        if record.entry.is_some() && failing_for >= STUCK_ENTRY_WAIT && !failing.awaits_provider() {
             return take_step(host, &record, QueueStep::Leave(reason)).await.map(|()| ended);
-        } else if record.entry.is_some() && failing.awaits_blob_store(host).await {
+        } else if record.entry.is_some()
+            && (failing.awaits_provider() || failing.awaits_blob_store(host).await)
+        {
             take_step(host, &record, QueueStep::Leave(reason)).await?;
         }
         return Err(error);
@@ -115,7 +126,7 @@ async fn try_to_land(
         waiting: Some(waiting.retry_id),
         retry_id: None,
     };
-    let token = Arc::new(token_of(waiting));
+    let token = Arc::new(token_of(waiting, unchecked_paths(host, waiting).await?));
     // The stack may be as large as a land can be, and only that pool has room for it.
     let budget = host.admit(&token.caller, Workload::Upload)?;
     let (_cancel_on_drop, context) = (budget.cancel_on_drop(), RequestContext { token, budget });
@@ -137,10 +148,12 @@ async fn try_to_land(
         }
         Attempt::Queued(queued) => queued,
     };
-    if let Some(failing) = failing.filter(|_| queued.stack.top().record.entry.is_none())
-        && failing.awaits_blob_store(host).await
-    {
-        return Err(protocol::Error::unavailable("the blob store is still down"));
+    if let Some(failing) = failing.filter(|_| queued.stack.top().record.entry.is_none()) {
+        if failing.awaits_provider() {
+            host.confirm_submitter(context.caller()).await?;
+        } else if failing.awaits_blob_store(host).await {
+            return Err(protocol::Error::unavailable("the blob store is still down"));
+        }
     }
     match Box::pin(advance(host, &context, &queued, neighbours)).await? {
         Wake::Land => {
@@ -152,18 +165,32 @@ async fn try_to_land(
     }
 }
 
-/// The submitter's token, as far as it matters now. Its paths were checked when it submitted, and
-/// the files of the stack cannot change while it waits.
+/// A token's paths were checked when it submitted, and the files of the stack cannot change while it
+/// waits. But release 0.2.0 let an empty path allow everything, so such a token's paths are checked again.
+async fn unchecked_paths(host: &dyn Host, waiting: &WaitingSubmit) -> Result<Vec<RepoPath>> {
+    if waiting.token.random_serial.is_some() {
+        return Ok(Vec::new());
+    }
+    let (expires, serial) = (waiting.expires, waiting.token.serial);
+    let read = move |_: &dyn Host, live: &dyn Tables| {
+        let next = token_records(live, (expires, serial.saturating_sub(1))).next().transpose();
+        let Some(record) = next.map_err(disk_error)?.filter(|it| it.serial == serial) else {
+            return Ok(Vec::new());
+        };
+        let damaged = |_| protocol::Error::unavailable("the record of the token is damaged");
+        let TokenInfo { grant, .. } = codec::decode(&record.description).map_err(damaged)?;
+        Ok(if grant.paths.iter().any(RepoPath::is_root) { grant.paths } else { Vec::new() })
+    };
+    host.compute(&Budget::unlimited(), read).await
+}
+
+/// The submitter's token, as far as it matters now.
 fn token_of(
     WaitingSubmit { token, actor, is_full_admin, expires, .. }: &WaitingSubmit,
+    paths: Vec<RepoPath>,
 ) -> VerifiedToken {
     let role = if *is_full_admin { protocol::Role::Admin } else { protocol::Role::Land };
-    let grant = Grant {
-        name: token.name.clone(),
-        role,
-        paths: Vec::new(),
-        acts_for: actor.acts_for.clone(),
-    };
+    let grant = Grant { name: token.name.clone(), role, paths, acts_for: actor.acts_for.clone() };
     let issuer =
         token.issuer.as_ref().map(|it| Issuer { name: it.name.clone(), serial: it.serial });
     let caller = Caller {

@@ -331,6 +331,13 @@ impl TrunkState {
         }
     }
 
+    pub(crate) fn rules_out_lands(&self, ids: &[ChangeId], after: Seq, through: Seq) -> bool {
+        let recent = self.recent.read();
+        !through.is_on_branch()
+            && [recent.edge(), after, through, recent.newest()].is_sorted()
+            && ids.iter().all(|id| recent.find_change(id).is_none_or(|seq| seq > through))
+    }
+
     pub(crate) async fn find_change(
         &self,
         caller: &Caller,

@@ -9,7 +9,10 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use trunkline_protocol::{AdminReply, Caller, Error, ErrorCode, Result, Revocations};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, INFORMED_NODES_FEATURE_LEVEL, StateInfo, TokenId, informed_nodes};
+use trunkline_state::{
+    AUTHORITY_FEATURE_LEVEL, Command, INFORMED_NODES_FEATURE_LEVEL, StateInfo, TokenId,
+    cache_levels, informed_nodes,
+};
 
 use super::{Replica, disk_error};
 use crate::state::token_id;
@@ -51,7 +54,7 @@ pub(super) async fn keep_confirming(replica: Replica) {
                 && info.revocations_version > confirmed
         };
         let version = replica.state.reach(is_due).await.revocations_version;
-        match record(&replica, own_token(&replica), version).await {
+        match record(&replica, own_token(&replica), version, None).await {
             Ok(()) => confirmed = version,
             Err(_) => sleep(RETRY_PAUSE).await,
         }
@@ -64,6 +67,7 @@ pub(super) async fn confirm(
     replica: &Replica,
     caller: &Caller,
     known: &Revocations,
+    cache_level: Option<u32>,
 ) -> Result<bool> {
     if !caller.grant.is_regional_cache() {
         return Err(Error::forbidden("only a regional cache confirms revocations"));
@@ -75,16 +79,39 @@ pub(super) async fn confirm(
     let progress = replica.state.progress();
     let is_current = progress.revocations.0.iter().all(|(name, serial)| known.voids(name, *serial))
         && known.1.includes(&progress.revocations.1);
+    let cache_level =
+        cache_level.filter(|_| progress.info.feature_level >= AUTHORITY_FEATURE_LEVEL);
     // This writes nothing for a cache that the log knows, so such a cache restarts without a majority.
-    record(replica, token_id(caller), 0).await?;
+    record(replica, token_id(caller), 0, cache_level).await?;
+    note_cache_level(replica, token_id(caller), cache_level).await?;
     let version = progress.info.revocations_version;
-    Ok(is_current && record(replica, token_id(caller), version).await.is_ok())
+    Ok(is_current && record(replica, token_id(caller), version, cache_level).await.is_ok())
 }
 
-async fn record(replica: &Replica, token: TokenId, version: u64) -> Result<()> {
+/// Records that a cache has changed its program. The cache does not wait for that, and says it again soon.
+async fn note_cache_level(
+    replica: &Replica,
+    token: TokenId,
+    cache_level: Option<u32>,
+) -> Result<()> {
+    let recorded = replica.state.read(|live| cache_levels(live)).await.map_err(disk_error)?;
+    if recorded.get(&token.name).is_some_and(|level| *level != cache_level) {
+        let (replica, command) =
+            (replica.clone(), Command::RecordInformed { token, version: 0, cache_level });
+        tokio::spawn(async move { replica.propose(command.encode()).await });
+    }
+    Ok(())
+}
+
+async fn record(
+    replica: &Replica,
+    token: TokenId,
+    version: u64,
+    cache_level: Option<u32>,
+) -> Result<()> {
     let recorded = replica.state.read(|live| informed_nodes(live)).await.map_err(disk_error)?;
     if recorded.get(&token.name) < Some(&version) {
-        replica.propose(Command::RecordInformed { token, version }.encode()).await?;
+        replica.propose(Command::RecordInformed { token, version, cache_level }.encode()).await?;
     }
     Ok(())
 }

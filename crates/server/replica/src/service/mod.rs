@@ -26,6 +26,7 @@ mod pacing;
 mod purges;
 mod quota;
 mod releases;
+mod renewal_turns;
 mod renewals;
 mod returned_chunks;
 mod sign_in;
@@ -155,6 +156,7 @@ pub struct ReplicaInner {
     pub(crate) extra_erasures: erasing::ExtraErasures,
     paused_searches: lost_contents::PausedSearches,
     stored_marks: deployment::StoredMarks,
+    renewal_turns: renewal_turns::RenewalTurns,
     /// Limits how many upload entries this replica can have proposed and not yet applied.
     upload_entries: Semaphore,
     check_queues: check_batches::CheckQueues,
@@ -249,6 +251,7 @@ impl Replica {
         Replica(Arc::new(ReplicaInner {
             name,
             failing_puts: FailingPuts::default(),
+            renewal_turns: Default::default(),
             git_gateways,
             member_urls,
             limits,
@@ -663,7 +666,8 @@ impl AdminService for Replica {
         &self,
         context: &RequestContext,
         known: &Revocations,
+        cache_level: Option<u32>,
     ) -> Result<bool> {
-        informed_nodes::confirm(self, context.caller(), known).await
+        informed_nodes::confirm(self, context.caller(), known, cache_level).await
     }
 }

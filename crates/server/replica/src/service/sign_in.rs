@@ -17,7 +17,7 @@ use trunkline_state::{
 };
 
 use super::admin::check_subject;
-use super::{Replica, admin, deployment, disk_error, renewals, token_list};
+use super::{Replica, admin, deployment, disk_error, renewal_turns, renewals, token_list};
 use crate::state::{LiveState, refusal_error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -49,11 +49,14 @@ pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<Si
 
 /// Records in the log that this replica has a provider, and the names of its trust rules. Both outlast the settings.
 pub(super) async fn record_settings(replica: Replica) {
-    if replica.sign_in.people.is_some() {
+    if let Some(people) = &replica.sign_in.people {
         replica.state.reach(|info| info.feature_level >= AUTHORITY_FEATURE_LEVEL).await;
         while !replica.state.read(|live| has_people(live)).await.unwrap_or(false)
             && replica.propose(Command::RecordProvider.encode()).await.is_err()
         {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        while renewals::record_earlier_sign_ins(&replica, people).await.is_err() {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
@@ -133,10 +136,8 @@ async fn renew(replica: &Replica, people: &People, renewal: Renewal) -> Result<S
     }
     let terms = terms_of_person(replica, people, &first.grant.name).await?;
     let terms = TokenTerms { serial: first.serial, random_serial: first.random_serial, ..terms };
-    let renewal = renewals::updated(replica, people, renewal).await?;
     // The provider may use up the refresh token, so nothing that can fail comes after this.
-    let (renewal, expires) =
-        renewals::refresh(replica, Renewal { count: renewal.count + 1, ..renewal }).await?;
+    let (renewal, expires) = renewal_turns::renew(replica, people, renewal).await?;
     // The token counts from the provider's answer, however long that took.
     Ok(Session {
         renewal: Some(renewal),

@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use trunkline_consensus::Consensus;
 use trunkline_derived::TreePeers;
 
-use super::Replica;
+use super::{Replica, renewal_turns};
 
 /// The other members of the log.
 pub(super) struct OtherReplicas {
@@ -31,6 +31,7 @@ impl TreePeers for OtherReplicas {
     }
 }
 
+/// Answers the other replicas' questions, which are about trees unless they are renewals of sign-ins.
 pub(super) fn start_answering(replica: &Replica) {
     // The replica owns the log, which would otherwise keep the replica alive.
     let weak = Arc::downgrade(&replica.0);
@@ -38,6 +39,9 @@ pub(super) fn start_answering(replica: &Replica) {
         let replica = weak.upgrade().map(Replica);
         async move {
             let replica = replica.ok_or("the replica has stopped")?;
+            if let Some(sealed) = question.strip_prefix(renewal_turns::QUESTION_PREFIX) {
+                return Ok(renewal_turns::answer(&replica, sealed).await);
+            }
             // Until then, its trees could be of lands that were given up.
             replica.check_ready().map_err(|error| error.message)?;
             let derived = replica.derived.current();

@@ -194,7 +194,11 @@ pub(super) async fn overlay(
         }
         changes.extend(merged);
         let mut overlay = Overlay::new(base, changes);
-        overlay.has_parents = (matches!(layer, Layer::Draft(_)) && stack.len() > 1).then_some(true);
+        if let (Layer::Draft(_), [parents @ .., top]) = (layer, &stack[..])
+            && top.omits_landed_parents == Some(true)
+        {
+            overlay.parents = Some(parents.iter().map(|parent| parent.draft.clone()).collect());
+        }
         Ok(overlay)
     };
     replica.compute(budget, combine).await

@@ -343,6 +343,9 @@ pub enum Command {
         /// A [`revocations_version`](crate::StateInfo::revocations_version).
         #[n(1)]
         version: u64,
+        /// The feature level whose rules a regional cache knows. It is recorded from level 6 on.
+        #[n(2)]
+        cache_level: Option<u32>,
     },
 }
 
@@ -595,6 +598,7 @@ impl Command {
             | Command::AnnounceLand(_)
             | Command::NamedUpload(_)
             | Command::StagedUpload(_) => RETENTION_FEATURE_LEVEL,
+            Command::RecordInformed { cache_level: Some(_), .. } => crate::AUTHORITY_FEATURE_LEVEL,
             Command::RecordInformed { .. } => INFORMED_NODES_FEATURE_LEVEL,
             Command::ChangeReleases(_) | Command::RestoreReleaseEvent(_) => {
                 crate::RELEASES_FEATURE_LEVEL

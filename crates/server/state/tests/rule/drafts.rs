@@ -150,6 +150,7 @@ fn save(previous: Option<u64>) -> DraftOperation {
         digest: list.digest(),
         week: 0,
         merged_authors: None,
+        omits_landed_parents: None,
     };
     let changes = [DraftChange::new(list[0].clone(), None)];
     DraftOperation::Save(Box::new(NewVersion::new(
