@@ -24,4 +24,4 @@ Every cache already confirms revocations in the log before it serves. That call 
 
 ## What is left
 
-A search node of 0.2.0 is not waited for, and lays all parents over a number until it is upgraded. So does a cache that goes back to 0.2.0 after all nodes had been upgraded.
+A cache that goes back to 0.2.0 after all nodes had been upgraded lays all parents over a number again. The guide to upgrades allows going back only before that.

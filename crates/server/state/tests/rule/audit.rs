@@ -59,7 +59,7 @@ fn the_history_of_names_includes_the_events_from_before_its_feature_level() {
     for name in ["ada", "king"] {
         let history = NameHistory::read(&trunk.0, name).unwrap().unwrap();
         assert!(!history.is_self_chosen(&trunk.0).unwrap());
-        let mut accounts = history.into_accounts();
+        let mut accounts = history.accounts();
         accounts.dedup();
         assert_eq!(accounts, [account("1")]);
     }
