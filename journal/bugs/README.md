@@ -284,7 +284,7 @@ story is in that decision.
 Bugs with one cause share a file.
 
 - [A copy of the blob store passed for the volume, with a seal that was never recorded](log-seal-that-was-never-recorded.md)
-- [A running majority elected nobody, because the newest entries were on a replica that waited for the blob store (open for very long lags)](log-only-holder-waits-behind-the-guard.md)
+- [A running majority elected nobody, because the newest entries were on a replica that waited for the blob store](log-only-holder-waits-behind-the-guard.md)
 - [The queue ignored the result of a check that only a lower draft required](queue-ignores-a-lower-drafts-check.md)
 - [A hook with a path missed runs of its folder's check](hook-with-a-path-misses-runs.md)
 - [A starved cache became an owner again whenever it missed a probe](read-starved-cache-became-an-owner-again.md)
@@ -766,7 +766,7 @@ the bug. A title that ends in "(open)" records an attempt that has not ended the
 - [After an accepted loss, a machine that had seen a lost number could not check out](log-checkout-needs-help-after-accepted-data-loss.md)
 - [Damage that compaction found first was taken for a full disk, and never repaired](log-damage-found-by-compaction-is-never-repaired.md)
 - [A message of exactly 1 MiB was refused](log-largest-message-is-refused.md)
-- [Two intact replicas of three elected nobody after the longest log was lost, while the blob store was down (open)](log-lost-longest-log-needs-the-blob-store.md)
+- [Two intact replicas of three elected nobody after the longest log was lost, while the blob store was down](log-lost-longest-log-needs-the-blob-store.md)
 - [An older program changed a data folder before it refused that folder](log-refused-data-folder-is-changed.md)
 - [A rename could not land while the blob store was down (open)](log-rename-waits-for-the-blob-store.md)
 - [With one replica dead, the restart of a second stops lands although a majority is up (open)](log-restart-beside-a-dead-replica-stops-lands.md)
