@@ -46,10 +46,15 @@ section "What holds today", and leave the rest.
 | 350 | [Knowing a draft's commit from its text](350-knowing-a-drafts-commit.md) |
 | 351 | [Telling a clone from a fetch without memory](351-telling-a-clone-from-a-fetch.md) |
 | 355 | [One test for a leader and its heir](355-one-test-for-leaders-and-heirs.md) |
+| 356 | [Which waits for the blob store can end](356-fewer-waits-for-the-blob-store.md) |
 | 360 | [A judge for each promise](360-a-judge-for-each-promise.md) |
 | 365 | [One total for a caller's requests and connections](365-one-total-of-memory.md) |
 | 370 | [A collection marks its week](370-a-collection-marks-its-week.md) |
 | 373 | [Which files of a change are compared](373-which-files-are-compared.md) |
+| 375 | [Renewals take turns at the leader](375-renewals-take-turns-at-the-leader.md) |
+| 376 | [A version keeps the meaning with which it was saved](376-a-version-keeps-its-meaning.md) |
+| 377 | [A backup rewinds the drafts that keep changing](377-a-backup-rewinds-busy-drafts.md) |
+| 379 | [Knowing a draft's commit after any rebase](379-a-drafts-commit-after-any-rebase.md) |
 
 ## Release 0.2.0
 

@@ -6,6 +6,35 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A holder that led for a moment voided the ticket of a clean stop](deposed-holder-voids-a-ticket.md)
+- [An outage of the identity provider held up the queue](draft-providers-outage-holds-up-the-queue.md)
+- [The rebase of a stack asked for a content that it had just merged](draft-rebase-of-a-stack-asks-for-its-own-merge.md)
+- [A clone with a reference downloaded the whole head](git-clone-with-a-reference-downloads-every-file-after-a-purge.md)
+- [A pull of `HEAD` got the mark of a clone](git-pull-of-a-branch-that-follows-head-fails-after-a-purge.md)
+- [A push still landed a rebased draft](git-push-lands-a-file-withdrawn-from-a-landed-stack.md)
+- [A rebased upper draft was refused for what had landed beneath it](git-review-push-is-refused-after-the-amended-lower-draft-lands.md)
+- [Plain squashes of two drafts were refused](git-squash-that-keeps-both-messages-is-refused.md)
+- [A blob store that failed at random caused an election](log-flaky-store-causes-an-election.md)
+- [The loss of the newest record together with its pointer went unnoticed](lost-record-and-pointer-go-unnoticed.md)
+- [An edit of one folder's policy stopped all lands](mix-edit-of-one-folders-policy-stops-all-lands.md)
+- [Large lands failed while a node of release 0.2.0 was down](mix-large-land-fails-while-an-old-replica-is-down.md)
+- [An upgrade cancelled the submits of people who had signed in](mix-upgrade-cancels-the-submits-of-signed-in-people.md)
+- [`41+d7` had two trees during an upgrade](mix-version-over-a-number-has-two-trees-during-an-upgrade.md)
+- [The waiting submit of a token with an empty path still landed](mix-waiting-submit-of-an-empty-path-token-lands.md)
+- [A busy queue kept every backup from starting](ops-busy-ci-keeps-every-backup-from-starting.md)
+- [A full restore made an agent's draft unapprovable](ops-full-restore-makes-an-agents-draft-unapprovable.md)
+- [An interrupted backup hid a successor's revocations](ops-interrupted-backup-hides-a-successors-revocations.md)
+- [The JSON of a repair did not say that no cluster can start](ops-json-of-a-repair-hides-that-no-cluster-can-start.md)
+- [A purge was done at one replica while another knew better](ops-purge-is-done-at-one-replica-while-another-knows-better.md)
+- [`replace-replica` could not be repeated once the successor had data](ops-replace-replica-is-refused-once-the-successor-has-data.md)
+- [Open: the restore of an older backup can block that of a newer one](ops-restore-of-an-older-backup-blocks-a-newer-one.md)
+- [A resumed hook stopped with its former token](ops-resumed-hook-stops-with-its-former-token.md)
+- [The scrub left a copy that could not be read](ops-scrub-leaves-an-unreadable-copy.md)
+- [A cut-off cache refused a stacked version that it held](read-cut-off-cache-refuses-a-stacked-version-that-it-holds.md)
+- [A name's former holder lifted its next holder's block](use-former-holder-of-a-name-lifts-its-owners-block.md)
+- [One refresh token was used twice](use-two-ready-submits-renew-one-sign-in-twice.md)
+- [A conflict marker called an edited file deleted](wc-marker-calls-an-edited-file-deleted.md)
+- [A slow land of a cleaned copy was refused as invalid](wc-slow-land-of-a-cleaned-copy-is-refused-as-invalid.md)
 - [A backup was accepted as the second blob store](a-backup-is-accepted-as-the-second-store.md)
 - [A collection during a first start deleted a restored draft](collection-during-a-first-start-deletes-a-restored-draft.md)
 - [A copy in a lower draft blocked the rebase of the upper one](draft-rebase-is-refused-above-an-amended-draft-that-copies-a-file.md)
