@@ -6,6 +6,8 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A rebase across a land of many new files times out (open)](draft-rebase-across-a-vendored-library-times-out.md)
+- [A rebase sent an edit to a file that an amendment had moved over its own](draft-rebase-sends-an-edit-to-a-file-that-an-amendment-moved-over-it.md)
 - [A holder that led for a moment voided the ticket of a clean stop](deposed-holder-voids-a-ticket.md)
 - [An outage of the identity provider held up the queue](draft-providers-outage-holds-up-the-queue.md)
 - [The rebase of a stack asked for a content that it had just merged](draft-rebase-of-a-stack-asks-for-its-own-merge.md)

@@ -183,6 +183,12 @@ impl<'a> Departures<'a> {
         for (path, old, new) in undone.chain(redone) {
             steps.entry(path).or_insert([old, new])[1] = new;
         }
+        // A file that both versions delete may now have been moved over another.
+        for edit in beneath.iter().flatten() {
+            if let Some([old @ None, None]) = steps.get_mut(&edit.change.path) {
+                *old = edit.before;
+            }
+        }
         let changed = steps.into_iter().filter(|(_, [old, new])| old != new);
         Ok(ChangedFiles::new(changed.map(|(path, [old, file])| {
             (Change { path: path.clone(), file, copied_from: None }, old)

@@ -169,6 +169,16 @@ fn the_server_judges_only_what_the_amendment_of_a_lower_draft_does_to_a_file() {
 }
 
 #[test]
+fn the_server_notices_that_an_amendment_moves_a_deleted_file_over_another() {
+    let cluster = Kind::Plain.in_new_cluster("seq 20 > a; seq 0 20 > b");
+    let script = "rm b; quietly draft save -m Lower
+        sed -i s/12/two/ a; quietly draft save -m Upper
+        quietly draft take d1; seq 0 20 > a; quietly commit --amend; quietly draft save
+        code draft rebase d2";
+    assert_eq!(printed(&cluster, script), "3\n");
+}
+
+#[test]
 fn the_server_merges_the_same_move_and_a_restored_file() {
     for (ours, theirs) in [
         ("rm a", &["rm a"][..]),
