@@ -14,6 +14,7 @@ A commit stands for a version if it has that version's author's *name*, date and
 
 Without the address, a job's own commit can match the version that it saved within the same second. So a push for review records the same hash.
 That commit is exempt if its author is its committer, and the pusher has saved the version.
+Both exceptions [proved too narrow](bugs/git-backport-of-two-landed-drafts-is-refused.md).
 
 ## Options for the inherited date
 

@@ -8,6 +8,6 @@
 
 **Fix.** The file is compared with that of the commit's own parent. Only those lines of the lower edit count that the parent lacks, and that hold more than punctuation.
 
-**Cost.** Where lines cannot tell, as in a file of over 1 MiB, and the parent has changed the file, the push is refused only if the file equals the lower version's.
+**Cost.** Where lines cannot tell, as in a file of over 1 MiB, the push is [still refused](git-draft-takes-in-a-lower-drafts-edit-of-a-large-file.md).
 
 **Test.** `an_upper_draft_is_rebased_onto_the_land_of_its_amended_lower_draft`

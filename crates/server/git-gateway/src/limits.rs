@@ -108,5 +108,5 @@ pub(crate) const REF_LISTS_BYTES: u64 = 256 << 20;
 pub(crate) const LISTED_REF_BYTES: usize = 256;
 
 /// Four versions of a file are compared to tell whether a pushed commit holds a lower draft's edit.
-/// If they are larger together, it is taken to do so, unless its parent has changed the file too.
+/// If they are larger together, it is taken to do so.
 pub(crate) const STACK_COMPARED_BYTES_MAX: u64 = 4 << 20;

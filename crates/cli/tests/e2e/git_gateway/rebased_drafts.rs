@@ -92,3 +92,61 @@ fn a_file_that_was_withdrawn_from_a_landed_stack_does_not_land() {
     );
     cluster.in_app("git rebase -q --onto origin/main HEAD^; git push").ok();
 }
+
+#[test]
+fn a_lower_edit_is_found_after_a_land_has_changed_its_file() {
+    for (lines, edit) in [(90_000, "2a risky"), (100, "2G"), (100, "2{h;d};3G")] {
+        let cluster = small_cluster();
+        cluster.clone_app();
+        let script = format!(
+            "seq -f 'package %g' {lines} > lock; save a start; git push -q
+            sed -i '{edit}' lock; git commit -qam Lower; save upper 1; git push -q origin HEAD:refs/for/main
+            git reset -q --hard origin/main; echo later >> lock; git commit -qam Later; git push -q
+            git fetch -q origin refs/drafts/d2; git reset -q --hard FETCH_HEAD
+            git commit -q --amend --no-edit --reset-author; git pull -q --rebase"
+        );
+        cluster.in_app(&script).ok();
+        let push = cluster.in_app("git push origin HEAD:refs/for/main -o replace=d2");
+        expect_refusal(push, "changes of version d1");
+    }
+}
+
+#[test]
+fn a_draft_leaves_a_lower_draft_that_only_removes_a_blank_line() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = r#"save b "$(seq 40 | sed 1G)"; git push -q; trunkline git-hook
+        sed -i 2d b; git commit -qam Format; echo fix >> b; git commit -qam Fix
+        git push -q origin HEAD:refs/for/main; git rebase -q --onto origin/main HEAD^"#;
+    cluster.in_app(script).ok();
+    cluster.in_app("git push origin HEAD:refs/for/main").ok();
+}
+
+#[test]
+fn the_commit_of_a_landed_draft_is_backported_beneath_another_commit() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    // The land must have a later date than the draft's commit.
+    let script = r#"git push -q origin HEAD:refs/heads/rel; save fix 1; git push -q origin HEAD:refs/for/main
+        git fetch -q origin refs/drafts/d1:refs/heads/fix
+        until [ "$(date +%s)" -gt "$(git log -1 --format=%at fix --)" ]; do sleep 0.1; done
+        trunkline submit d1; git fetch -q; git switch -q rel; save version 1; git push -q
+        git cherry-pick fix; save version 2"#;
+    cluster.in_app(script).ok();
+    cluster.in_app("git push").ok();
+}
+
+#[test]
+fn a_job_lands_its_own_commits_under_another_committer() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let url = url_for(&cluster, "bot");
+    // The version takes its parent's later date, as if it had been saved within the commit's second.
+    let script = format!(
+        "git remote set-url origin {url}; export GIT_AUTHOR_NAME=bot
+        export GIT_AUTHOR_DATE=2090-01-01T00:00:00Z GIT_COMMITTER_DATE=2090-01-01T00:00:00Z
+        save first 1; git push -q; save second 1; git push -q origin HEAD:refs/for/main; save third 1"
+    );
+    cluster.in_app(&script).ok();
+    cluster.in_app("git push").ok();
+}

@@ -99,7 +99,12 @@ impl PushInProgress<'_> {
         let mut versions = Vec::new();
         for number in &served | &BTreeSet::from_iter(found.versions.unwrap_or_default()) {
             let Some(version) = find_version(client, number).await? else { continue };
-            let is_original = may_be_original && version.actor == self.caller.actor();
+            let source = (commit.id.0, LayerRole::PushedCommit, Layer::Draft(number));
+            let is_source = !commit.has_author(&version.actor.name)
+                && records.iter().any(|it| (it.id, it.role, it.layer) == source);
+            // Somebody else's unchanged push of a fetched draft leaves the same record.
+            let is_original =
+                (is_source || may_be_original) && version.actor == self.caller.actor();
             if !is_original && !self.is_copy_of_land(commit, time, &version).await? {
                 versions.push(version);
             }
@@ -108,7 +113,7 @@ impl PushInProgress<'_> {
     }
 
     /// A version that lands within the second of its commit's date shares that date with the land's
-    /// commit, which anybody may cherry-pick.
+    /// commit, which anybody may cherry-pick. For another branch, either commit is a backport.
     async fn is_copy_of_land(
         &self,
         commit: &PushedCommit,
@@ -118,7 +123,8 @@ impl PushInProgress<'_> {
         let draft = self.payer.client.draft(version.draft.clone()).await?;
         let Some(seq) = draft.seq else { return Ok(false) };
         Ok(version.number >= draft.newest().saved_as()
-            && summary(&self.payer.client, seq).await?.header.time <= time
+            && (seq.branch() != self.branch_number()
+                || summary(&self.payer.client, seq).await?.header.time <= time)
             && self.hidden_version(commit, version).await?.is_none())
     }
 

@@ -4,6 +4,7 @@
 //! includes the drafts beneath it. Saving that commit must neither drop the first nor take in the second.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -143,7 +144,7 @@ impl PushInProgress<'_> {
     }
 
     /// Whether a commit's change includes the edit by which a version turns its base's file into `edited`.
-    /// In doubt it does, unless the commit's parent has another file than that base.
+    /// In doubt it does.
     async fn has_edit(
         &self,
         commit: &PushedCommit,
@@ -159,9 +160,11 @@ impl PushInProgress<'_> {
         let parent = self.file_in_parent(commit, &change.path).await?;
         let files = [original, Some(edited), parent, Some(pushed)];
         let bytes: u64 = files.iter().flatten().map(|file| file.size).sum();
-        let in_doubt = parent == original;
+        if parent == Some(edited) {
+            return Ok(false);
+        }
         if edited == pushed || bytes > STACK_COMPARED_BYTES_MAX {
-            return Ok(edited == pushed || in_doubt);
+            return Ok(true);
         }
         // The table of lines is larger than the texts.
         let _memory = self.payer.budget.reserve(16 * bytes as usize).await?;
@@ -173,33 +176,52 @@ impl PushInProgress<'_> {
                 continue;
             }
             match client.read_file(file).try_collect::<Vec<Bytes>>().await {
-                Err(error) if !error.is_retryable() => return Ok(in_doubt),
+                Err(error) if !error.is_retryable() => return Ok(true),
                 pieces => *text = pieces?.concat(),
             }
         }
-        self.payer.compute(move || Ok(repeats_edit(&texts).unwrap_or(in_doubt))).await
+        self.payer.compute(move || Ok(repeats_edit(&texts))).await
     }
 }
 
 /// The texts are a file before and after an edit, and before and after a commit. Tells whether the commit
-/// adds or removes over half of the edit's lines that its parent lacks, if there are any.
-fn repeats_edit(texts: &[Vec<u8>; 4]) -> Option<bool> {
+/// adds or removes over half of the edit's lines that its parent lacks.
+fn repeats_edit(texts: &[Vec<u8>; 4]) -> bool {
+    let is_lacking = |[base, edited, parent, _]: &&[u32; 4]| edited.cmp(base) == edited.cmp(parent);
+    let is_repeated =
+        |[_, edited, parent, pushed]: &&[u32; 4]| edited.cmp(parent) == pushed.cmp(parent);
+    let mut lines = count_edited(texts, |_, line| line);
+    // Unrelated edits share blank lines and brackets.
+    lines.retain(|line, _| {
+        !line.iter().all(|byte| byte.is_ascii_whitespace() || byte.is_ascii_punctuation())
+    });
+    if !lines.is_empty() {
+        let lacking = lines.values().filter(is_lacking);
+        return 2 * lacking.clone().filter(is_repeated).count() > lacking.count();
+    }
+    drop(lines);
+    // An edit of only such lines, or of the order of lines, shows in which lines are neighbours.
+    let pairs = count_edited(texts, |previous, line| previous.start..line.end);
+    pairs.is_empty() || pairs.values().any(|counts| is_lacking(&counts) && is_repeated(&counts))
+}
+
+/// How often each text has the pieces whose number differs between the first two texts.
+/// `piece` gets the places of the previous line and of each line.
+fn count_edited(
+    texts: &[Vec<u8>; 4],
+    piece: fn(Range<usize>, Range<usize>) -> Range<usize>,
+) -> HashMap<&[u8], [u32; 4]> {
     let mut counts = HashMap::<&[u8], [u32; 4]>::new();
     for (side, text) in texts.iter().enumerate() {
+        let mut previous = 0..0;
         for line in text.split_inclusive(|byte| *byte == b'\n') {
-            counts.entry(line).or_default()[side] += 1;
+            let place = previous.end..previous.end + line.len();
+            counts.entry(&text[piece(previous, place.clone())]).or_default()[side] += 1;
+            previous = place;
         }
     }
-    // Unrelated edits share blank lines and brackets.
-    counts.retain(|line, [base, edited, parent, _]| {
-        base != edited
-            && Ord::cmp(edited, base) == Ord::cmp(edited, parent)
-            && !line.iter().all(|byte| byte.is_ascii_whitespace() || byte.is_ascii_punctuation())
-    });
-    let repeated = counts
-        .values()
-        .filter(|[_, edited, parent, pushed]| edited.cmp(parent) == pushed.cmp(parent));
-    (!counts.is_empty()).then(|| 2 * repeated.count() > counts.len())
+    counts.retain(|_, [base, edited, ..]| base != edited);
+    counts
 }
 
 /// How many lines of a message are this subject, even behind a bullet.
