@@ -21,6 +21,7 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_util::io::InspectReader;
 use trunkline_protocol::{Error, Result, grow_receive_buffer};
 
 const TCP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,6 +40,13 @@ const FRAME_BYTES_MAX: u32 = 1 << 20;
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read of this size is taken for data, because answers to probes and pings are far smaller.
+const DATA_BYTES_MIN: usize = 1024;
+/// A congested link pauses for up to this long while it repeats a lost packet.
+const DATA_PAUSE_MAX: Duration = Duration::from_secs(3);
+
+/// When data last arrived on a connection.
+type LastData = Arc<Mutex<Option<Instant>>>;
 
 /// A stream of bytes to and from a node, above any TLS.
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -144,9 +152,14 @@ impl Endpoint {
         Error::unavailable(format!("cannot reach {}: {}", self.url, root.unwrap_or(cause)))
     }
 
-    async fn dial(&self, window_bytes: u32) -> Result<OpenConnection> {
+    async fn dial(&self, window_bytes: u32, last_data: LastData) -> Result<OpenConnection> {
         let (transport, round_trip) = self.connect().await?;
-        let sender = speak_http2(transport, window_bytes).await;
+        let transport = InspectReader::new(transport, move |bytes: &[u8]| {
+            if bytes.len() >= DATA_BYTES_MIN {
+                *last_data.lock() = Some(Instant::now());
+            }
+        });
+        let sender = speak_http2(Box::new(transport), window_bytes).await;
         let sender = sender.map_err(|cause| self.unreachable(&cause))?;
         Ok(OpenConnection { sender, round_trip: Arc::new(Mutex::new(round_trip)) })
     }
@@ -233,6 +246,7 @@ pub(crate) struct Connection {
     dial: Arc<Mutex<Option<Dial>>>,
     /// How much the node may send on all streams together, ahead of their readers.
     window_bytes: u32,
+    last_data: LastData,
 }
 
 /// One attempt to connect. A call keeps its clone until it has an answer.
@@ -253,7 +267,12 @@ impl Dial {
 
 impl Connection {
     pub(crate) fn new(window_bytes: u32) -> Self {
-        Connection { dial: Arc::default(), window_bytes }
+        Connection { dial: Arc::default(), window_bytes, last_data: Arc::default() }
+    }
+
+    /// Whether data keeps arriving. Readers see only whole frames, which take seconds on a slow link.
+    pub(crate) fn is_delivering(&self) -> bool {
+        self.last_data.lock().is_some_and(|time| time.elapsed() < DATA_PAUSE_MAX)
     }
 
     pub(crate) fn get(&self, endpoint: &Arc<Endpoint>, purpose: Purpose) -> Dial {
@@ -269,8 +288,9 @@ impl Connection {
 
     fn start(&self, endpoint: Arc<Endpoint>) -> Dial {
         let (window_bytes, has_answered) = (self.window_bytes, Arc::default());
+        let last_data = self.last_data.clone();
         let outcome = async move {
-            let outcome = timeout(DIAL_TIMEOUT, endpoint.dial(window_bytes)).await;
+            let outcome = timeout(DIAL_TIMEOUT, endpoint.dial(window_bytes, last_data)).await;
             outcome.map_err(|cause| endpoint.unreachable(&cause))?
         };
         let outcome = outcome.boxed().shared();

@@ -1,5 +1,7 @@
 //! The calls about drafts and their review.
 
+use std::collections::HashMap;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{
     ChangeId, DraftChange, DraftEvent, DraftVersion, EventNumber, Layer, Overlay, Page, RepoPath,
@@ -51,7 +53,7 @@ impl Client {
     }
 
     /// Like [`Self::upload_from_caches`], for the files of a version and of the versions beneath it.
-    /// `admit` may refuse the size in bytes of each list of changes, and then of all contents.
+    /// `admit` may refuse the size in bytes of each list of changes, and then of all distinct contents.
     pub async fn upload_draft_from_caches(
         &self,
         version: VersionNumber,
@@ -68,7 +70,8 @@ impl Client {
             files.extend(self.draft_changes(number).await?.iter().filter_map(|it| it.change.file));
             next = version.parent;
         }
-        admit(files.iter().map(|file| file.size).sum())?;
+        let sizes: HashMap<_, _> = files.iter().map(|file| (file.content, file.size)).collect();
+        admit(sizes.values().sum())?;
         self.upload_from_caches(&files).await
     }
 

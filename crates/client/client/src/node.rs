@@ -252,11 +252,19 @@ impl Node {
         }
     }
 
+    /// Whether downloads keep arriving. Probes may then be late only because they queue behind them.
+    pub(crate) fn is_delivering(&self) -> bool {
+        self.connections[ConnectionKind::Bulk as usize].is_delivering()
+    }
+
     async fn probe_bulk_connection(self: Arc<Self>) {
         let answer =
             self.within_round_trips(BULK_PROBE_TIMEOUT, self.send_probe(ConnectionKind::Bulk));
         // A node that answers on no connection is down, and is used again as soon as it returns.
-        if answer.await.is_none() && self.probe(PROBE_AFTER).await != Health::Down {
+        if answer.await.is_none()
+            && !self.is_delivering()
+            && self.probe(PROBE_AFTER).await != Health::Down
+        {
             self.mark_slow_for(BLOCKED_FOR);
         }
     }

@@ -7,7 +7,7 @@ use foldhash::{HashSet, HashSetExt};
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trunkline_model::ObjectId;
 use trunkline_protocol::wire::{Frame, OBJECT_IDS_MAX, ObjectsCall};
 use trunkline_protocol::{Error, ObjectRequester, PackedObject, Region, RequestId, Result, Stream};
@@ -16,8 +16,8 @@ use crate::Client;
 use crate::client::RetryPolicy;
 use crate::fallback::{usable_among, usual_count};
 use crate::hedging::until_overtaken;
-use crate::node::{ConnectionKind, Health, Node};
-use crate::request::{EncodedCall, ResponseBody, bad_response};
+use crate::node::{ConnectionKind, Health, Node, PROBE_AFTER};
+use crate::request::{ATTEMPT_TIMEOUT, EncodedCall, ResponseBody, bad_response};
 use crate::retry::Backoff;
 
 /// How long the list of a region's caches is used before it is asked for again.
@@ -223,6 +223,7 @@ impl ObjectFetch {
                 requester: self.requester,
                 node: nodes[at].clone(),
                 rivals: rivals.clone(),
+                is_last_resort: self.failures[at] > 0,
                 start_at,
                 stall_timeouts,
                 not_requested: share.into_iter().filter(|id| missing.insert(*id)).collect(),
@@ -243,6 +244,8 @@ struct NodeFetch {
     node: Arc<Node>,
     /// The nodes that may take over if this one is slow.
     rivals: Arc<[Arc<Node>]>,
+    /// The node has failed this fetch before, and is asked again because no other is better.
+    is_last_resort: bool,
     start_at: Option<Instant>,
     /// This node's stall timeout, followed by those of the nodes that would take over.
     stall_timeouts: &'static [Duration],
@@ -267,15 +270,29 @@ impl NodeFetch {
                 sleep_until(when).await;
             }
             let (node, stall_timeouts) = (part.node.clone(), part.stall_timeouts);
-            let rivals = part.rivals.clone();
+            let (rivals, is_last_resort) = (part.rivals.clone(), part.is_last_resort);
+            let is_worth_waiting = || is_last_resort && node.is_delivering();
+            // On a slow link, another attempt would only throw away a partly received object.
+            let until_down = async {
+                node.until_health(Health::Down).await;
+                while is_worth_waiting() {
+                    node.until_health(Health::Down).await;
+                }
+            };
+            let until_stalled = async {
+                let began = Instant::now();
+                _ = timeout(stall_timeouts[0], node.watch_bulk_connection()).await;
+                // The data may be that of other fetches, so this wait has a limit too.
+                while is_worth_waiting() && began.elapsed() < ATTEMPT_TIMEOUT {
+                    sleep(PROBE_AFTER).await;
+                }
+            };
             let (batch, has_stalled) = tokio::select! {
                 biased;
                 batch = part.next_batch() => (batch, false),
-                () = node.until_health(Health::Down) => (Err(node.unresponsive()), false),
+                () = until_down => (Err(node.unresponsive()), false),
                 () = until_overtaken(&node, &rivals) => (Err(node.unresponsive()), true),
-                _ = timeout(stall_timeouts[0], node.watch_bulk_connection()) => {
-                    (Err(node.unresponsive()), true)
-                }
+                () = until_stalled => (Err(node.unresponsive()), true),
             };
             match batch {
                 Ok(batch) => Ok(Some((batch, part))),

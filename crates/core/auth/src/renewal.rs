@@ -53,10 +53,9 @@ impl RenewableCertificate {
         }
         let [old_names, new_names] =
             [&*old, &new].map(|key| names(&key.cert[0]).unwrap_or_default());
-        let (marks, hosts): (Vec<_>, Vec<_>) =
-            old_names.iter().partition(|name| **name == GeneralName::DNSName(REPLICA_NAME));
-        let is_kept = |name| new_names.contains(name);
-        if !marks.into_iter().all(is_kept) || !hosts.into_iter().any(is_kept) {
+        let mark = GeneralName::DNSName(REPLICA_NAME);
+        let keeps_a_host = old_names.iter().any(|name| *name != mark && new_names.contains(name));
+        if old_names.contains(&mark) != new_names.contains(&mark) || !keeps_a_host {
             return Err("it is for another node".into());
         }
         *self.current.write().expect("no holder of the lock panics") = new.into();

@@ -177,6 +177,7 @@ impl ConnectionHandler {
             }
             streams.extend(std::mem::take(&mut *new_streams.lock()));
             while let Poll::Ready(Some(())) = streams.poll_next_unpin(context) {}
+            state.wake_at_end_of_grace(context.waker());
             // The deadline moves with every request, so the timer is reset only when it must be.
             loop {
                 let deadline = state.deadline();

@@ -40,6 +40,8 @@ pub(crate) struct ConnectionState {
     progress: Mutex<Progress>,
     /// Wakes the connection's task once the handlers have taken the bodies that were parsed.
     reader: AtomicWaker,
+    /// Wakes the connection's task when its grace is cut short.
+    closer: AtomicWaker,
 }
 
 /// Who is charged for a connection.
@@ -156,6 +158,7 @@ impl ConnectionState {
             is_output_blocked: false.into(),
             progress,
             reader: AtomicWaker::new(),
+            closer: AtomicWaker::new(),
         })
     }
 
@@ -345,6 +348,16 @@ impl ConnectionState {
         let is_news = !self.closing.is_cancelled();
         self.closing.cancel();
         is_news
+    }
+
+    /// Ends a closing connection without the rest of its grace.
+    pub(crate) fn end_grace(&self) {
+        self.progress.lock().close_by = Some(Instant::now());
+        self.closer.wake();
+    }
+
+    pub(crate) fn wake_at_end_of_grace(&self, task: &Waker) {
+        self.closer.register(task);
     }
 
     /// When the connection is to be ended, if nothing more happens.

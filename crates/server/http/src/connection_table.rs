@@ -90,8 +90,34 @@ struct Entries {
     /// The caller who pays for each connection. Administrators and regional caches do not pay.
     payers: HashMap<u64, CallerName>,
     by_payer: HashMap<CallerName, CallerConnections>,
-    /// The memory of the connections that are being closed for lack of it.
-    closing: HashMap<u64, ConnectionMemory>,
+    /// The connections that are being closed for lack of memory and have a grace, by payer.
+    closing: BTreeMap<(CallerName, u64), (Arc<ConnectionState>, ConnectionMemory)>,
+}
+
+impl Entries {
+    /// Lets a connection finish its requests only if it has the memory for that.
+    fn close_for_memory(
+        &mut self,
+        payer: &CallerName,
+        connection: &Arc<ConnectionState>,
+        memory: Option<ConnectionMemory>,
+    ) {
+        let grace = if memory.is_some() { CLOSE_GRACE } else { Duration::ZERO };
+        if let Some(memory) = memory {
+            self.closing.insert((payer.clone(), connection.id), (connection.clone(), memory));
+        }
+        close(connection, grace, "too much memory");
+    }
+
+    /// Ends the caller's oldest closing connection that has answered all its requests, and takes its
+    /// memory. Watchers that keep retrying would otherwise leave none for a land's connection.
+    fn displace_closing(&mut self, payer: &CallerName) -> Option<ConnectionMemory> {
+        let mut own = self.closing.range((payer.clone(), 0)..=(payer.clone(), u64::MAX));
+        let key = own.find(|(_, (it, _))| it.is_only_sending() || it.is_idle())?.0.clone();
+        let (connection, memory) = self.closing.remove(&key)?;
+        connection.end_grace();
+        Some(memory)
+    }
 }
 
 /// What a connection holds for its grown buffers: a part of the node's pool, and of its caller's total.
@@ -230,12 +256,11 @@ impl ConnectionTable {
         entries.queued.remove(&connection.id);
         entries.anonymous.remove(connection.id);
         entries.attributed.remove(&connection.id);
-        entries.closing.remove(&connection.id);
-        if let Some(payer) = entries.payers.remove(&connection.id)
-            && let Some(connections) = entries.by_payer.get_mut(&payer)
-        {
+        let Some(payer) = entries.payers.remove(&connection.id) else { return };
+        if let Some(connections) = entries.by_payer.get_mut(&payer) {
             connections.remove(connection);
         }
+        entries.closing.remove(&(payer, connection.id));
     }
 
     /// Notes that a connection has shown a valid token.
@@ -285,7 +310,9 @@ impl ConnectionTable {
                 if memory.try_grow(CONNECTION_BYTES) {
                     entries.by_payer.entry(payer).or_default().insert(connection.clone(), memory);
                 } else {
-                    self.close_for_memory(&mut entries, &payer, connection);
+                    let memory =
+                        self.closing_memory(&payer).or_else(|| entries.displace_closing(&payer));
+                    entries.close_for_memory(&payer, connection, memory);
                 }
             }
         }
@@ -294,17 +321,9 @@ impl ConnectionTable {
         }
     }
 
-    /// Lets a connection finish its requests only if its caller has the memory for that.
-    fn close_for_memory(
-        &self,
-        entries: &mut Entries,
-        payer: &CallerName,
-        connection: &ConnectionState,
-    ) {
+    fn closing_memory(&self, payer: &CallerName) -> Option<ConnectionMemory> {
         let mut memory = self.admission.connection_memory(payer, ConnectionPhase::Closing);
-        let grace = if memory.try_grow(CONNECTION_BYTES) { CLOSE_GRACE } else { Duration::ZERO };
-        entries.closing.insert(connection.id, memory);
-        close(connection, grace, "too much memory");
+        memory.try_grow(CONNECTION_BYTES).then_some(memory)
     }
 
     fn close_idle(
@@ -316,7 +335,7 @@ impl ConnectionTable {
     ) {
         let Some(connections) = entries.by_payer.get_mut(payer) else { return };
         for connection in connections.take_excess(free_bytes, steps_max) {
-            self.close_for_memory(entries, payer, &connection);
+            entries.close_for_memory(payer, &connection, self.closing_memory(payer));
         }
     }
 

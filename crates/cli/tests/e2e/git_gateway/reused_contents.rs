@@ -86,6 +86,8 @@ fn a_waiting_submit_of_a_lost_content_is_cancelled_with_advice() {
 #[test]
 fn a_rename_is_submitted_through_the_http_api_while_the_blob_store_is_down() {
     let cluster = with_stored_files(for_git(Cluster::with("--caches 1")));
+    // Together the copies pass the limit of 16 MiB, but their content is sent only once.
+    cluster.shell("cd work; for n in 1 2 3 4 5 6; do cp app/large other/copy$n; done").ok();
     cluster.shell("cd work; mv other/c other/d; trunkline draft save -m Rename").ok();
     cluster.shell("mv cluster/blobs away").ok();
     let admin = Person::admin(&cluster);

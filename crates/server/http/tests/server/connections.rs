@@ -315,3 +315,20 @@ async fn busy_connections_and_their_requests_share_their_tokens_total() {
     assert!((1..=85).contains(&served_count), "{served_count}");
     assert_eq!(http1(&node, "/v1/head", &token("modest")).await.0, 200);
 }
+
+#[tokio::test]
+async fn watches_that_do_not_fit_leave_room_for_their_tokens_land() {
+    let node = start_with(Limits { total_memory_bytes: 6 << 20, ..Limits::default() }).await;
+    let watch = request(END_HEADERS | END_STREAM, 1, "GET", "/v1/watch?from=51", Some("ada"));
+    let mut watches = Vec::new();
+    for _ in 0..200 {
+        let mut socket = http2(&node, &watch).await;
+        is_answered(&mut socket, 1).await;
+        watches.push(socket);
+    }
+    let mut land = http2(&node, &request(END_HEADERS, 1, "POST", "/v1/land", Some("ada"))).await;
+    // The body is late, so that a connection without any grace cannot answer.
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    land.write_all(&frame(DATA, END_STREAM, 1, b"{}")).await.unwrap();
+    assert!(is_answered(&mut land, 1).await);
+}

@@ -312,8 +312,9 @@ async fn a_request_that_makes_progress_is_repeated_past_its_deadline() {
     assert_eq!(nodes[0].script.lock().lands.len(), 5);
 }
 
-/// A link with a wrong MTU. After the first large packet, nothing more arrives on that connection.
-async fn link_that_loses_large_packets(node: &Node) -> String {
+/// A link that pauses after each packet from the node. After a packet of over `packet_bytes_max`,
+/// nothing more arrives on that connection.
+async fn poor_link(node: &Node, packet_bytes_max: usize, pause: Duration) -> String {
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (url, server) =
         (format!("http://{}", link.local_addr().unwrap()), node.server_address.clone());
@@ -325,8 +326,11 @@ async fn link_that_loses_large_packets(node: &Node) -> String {
             tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_node).await });
             tokio::spawn(async move {
                 let mut packet = [0; 1501];
-                while let Ok(length @ 1..=1500) = from_node.read(&mut packet).await {
+                while let Ok(length @ 1..) = from_node.read(&mut packet).await
+                    && length <= packet_bytes_max
+                {
                     to_client.write_all(&packet[..length]).await.ok();
+                    tokio::time::sleep(pause).await;
                 }
                 std::future::pending::<()>().await;
             });
@@ -340,11 +344,36 @@ async fn a_node_that_answers_probes_but_loses_large_packets_counts_as_slow() {
     let [node] = start().await;
     let object = PackedObject { id: ObjectId([1; 32]), packed: vec![0; 9000].into() };
     node.script.lock().objects.insert(object.id, object.clone());
-    let url = link_that_loses_large_packets(&node).await;
+    let url = poor_link(&node, 1500, Duration::ZERO).await;
     let client = client(&[node]).only(&url).unwrap();
     let mut fetch = client.objects(vec![object.id], ObjectRequester::Peer);
     tokio::select! {
         outcome = fetch.next() => panic!("the fetch ended first: {outcome:?}"),
         () = crate::rig::eventually("the node counts as slow", async || client.is_slow()) => {}
     }
+}
+
+#[tokio::test]
+async fn a_node_that_keeps_delivering_over_a_slow_link_is_neither_avoided_nor_given_up() {
+    let [node] = start().await;
+    // It takes over 10 s to arrive, which is more than the first two stall timeouts.
+    let object = PackedObject { id: ObjectId([1; 32]), packed: vec![0; 300_000].into() };
+    node.script.lock().objects.insert(object.id, object.clone());
+    let url = poor_link(&node, usize::MAX, Duration::from_millis(50)).await;
+    let config = trunkline_client::Config::new(&url, &crate::rig::token("ada"));
+    let client = trunkline_client::Client::new(config).unwrap();
+    let mut fetch = client.objects(vec![object.id], ObjectRequester::Peer);
+    // On a busy machine the node may itself report that it is slow.
+    let mut starvation = trunkline_admission::starvation().clone();
+    let was_starved = *starvation.borrow_and_update();
+    let until_slow = async {
+        while !client.is_slow() || was_starved || starvation.has_changed().unwrap_or(false) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        batch = fetch.next() => assert_eq!(batch.unwrap().unwrap().len(), 1),
+        () = until_slow => panic!("the node counts as slow"),
+    }
+    assert!(node.script.lock().asked_for.len() <= 2);
 }

@@ -115,6 +115,7 @@ async fn a_running_node_takes_only_a_whole_new_pair_that_its_callers_accept() {
     let foreign = other.issue("foreign", NodeKind::Cache, &hosts).unwrap();
     let neighbours =
         own.issue("neighbour", NodeKind::Cache, &["neighbour.invalid".into()]).unwrap();
+    let replicas = own.issue("replica", NodeKind::Replica, &hosts[..1]).unwrap();
     let config = ListenConfig { listen: "127.0.0.1:0".parse().unwrap(), tls: Some(old.clone()) };
     let server = Server::bind(&config).unwrap();
     let (port, [node]) = (server.address().port(), start().await);
@@ -126,7 +127,9 @@ async fn a_running_node_takes_only_a_whole_new_pair_that_its_callers_accept() {
         Client::new(config).unwrap().is_healthy(&url).await
     };
 
-    for (certificate, key) in [(&new, &old), (&foreign, &foreign), (&neighbours, &neighbours)] {
+    for (certificate, key) in
+        [(&new, &old), (&foreign, &foreign), (&neighbours, &neighbours), (&replicas, &replicas)]
+    {
         std::fs::copy(&certificate.certificate, &old.certificate).unwrap();
         std::fs::write(&old.key, std::fs::read(&key.key).unwrap()).unwrap();
         // Long enough for the node to have read the pair.
