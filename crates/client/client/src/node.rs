@@ -261,9 +261,10 @@ impl Node {
         let answer =
             self.within_round_trips(BULK_PROBE_TIMEOUT, self.send_probe(ConnectionKind::Bulk));
         // A node that answers on no connection is down, and is used again as soon as it returns.
+        // If the other connection is late too, the link is congested and loses packets of any size.
         if answer.await.is_none()
             && !self.is_delivering()
-            && self.probe(PROBE_AFTER).await != Health::Down
+            && self.probe_promptly().await.is_some_and(|health| health != Health::Down)
         {
             self.mark_slow_for(BLOCKED_FOR);
         }
