@@ -364,16 +364,38 @@ impl ConnectionTable {
     /// Waits until the caller may have this much more memory for a connection's input.
     pub(crate) fn charge_input(
         &self,
+        connection: &ConnectionState,
         caller: &CallerName,
         bytes: usize,
     ) -> BoxFuture<'static, InputCharge> {
         let permit = self.input_memory.acquire(caller, bytes);
+        if let Some(memory) = self.closing_input_memory(connection, caller, bytes) {
+            return Box::pin(async move { (permit.await, memory) });
+        }
         let mut memory = self.admission.connection_memory(caller, ConnectionPhase::Open);
         Box::pin(async move {
             let permit = permit.await;
             memory.grow(bytes).await;
             (permit, memory)
         })
+    }
+
+    /// A connection that did not fit finds no room for its buffers either, except beside itself.
+    fn closing_input_memory(
+        &self,
+        connection: &ConnectionState,
+        caller: &CallerName,
+        bytes: usize,
+    ) -> Option<ConnectionMemory> {
+        let mut entries = self.entries.lock();
+        let mut memory = self.admission.connection_memory(caller, ConnectionPhase::Closing);
+        while entries.closing.contains_key(&(caller.clone(), connection.id)) {
+            if memory.try_grow(bytes) {
+                return Some(memory);
+            }
+            entries.displace_closing(caller)?;
+        }
+        None
     }
 
     /// Notes that a caller has paid for the buffers of its connection.

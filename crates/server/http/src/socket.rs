@@ -68,7 +68,8 @@ impl<S> MonitoredSocket<S> {
             let Some(caller) = (unpaid_bytes > 0).then(|| self.state.account()).flatten() else {
                 return Poll::Ready(paid_bytes);
             };
-            self.memory_wait = Some(self.app.connections.charge_input(&caller, unpaid_bytes));
+            self.memory_wait =
+                Some(self.app.connections.charge_input(&self.state, &caller, unpaid_bytes));
         }
     }
 

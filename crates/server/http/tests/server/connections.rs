@@ -329,6 +329,7 @@ async fn watches_that_do_not_fit_leave_room_for_their_tokens_land() {
     let mut land = http2(&node, &request(END_HEADERS, 1, "POST", "/v1/land", Some("ada"))).await;
     // The body is late, so that a connection without any grace cannot answer.
     tokio::time::sleep(Duration::from_millis(50)).await;
-    land.write_all(&frame(DATA, END_STREAM, 1, b"{}")).await.unwrap();
+    // A frame of this size also needs a larger buffer.
+    land.write_all(&frame(DATA, END_STREAM, 1, &[b' '; 16_000])).await.unwrap();
     assert!(is_answered(&mut land, 1).await);
 }
