@@ -6,6 +6,13 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A submit of copies waited for the blob store](draft-submit-of-copies-waits-for-the-blob-store.md)
+- [A backport and a job's own commit were taken for fetched drafts](git-backport-of-two-landed-drafts-is-refused.md)
+- [An upper draft took in a lower draft's edit of a large file](git-draft-takes-in-a-lower-drafts-edit-of-a-large-file.md)
+- [A checkout failed on a slow link that kept delivering](job-checkout-fails-on-a-slow-link-that-keeps-delivering.md)
+- [Congested caches each read everything from the blob store](job-congested-caches-each-read-everything-from-the-blob-store.md)
+- [A token's own watches stopped its lands](log-own-watches-stop-a-tokens-lands.md)
+- [A node ignored its own certificate after a wrong one](ops-node-ignores-its-own-certificate-after-a-wrong-one.md)
 - [A rebase across a land of many new files times out (open)](draft-rebase-across-a-vendored-library-times-out.md)
 - [A rebase sent an edit to a file that an amendment had moved over its own](draft-rebase-sends-an-edit-to-a-file-that-an-amendment-moved-over-it.md)
 - [A holder that led for a moment voided the ticket of a clean stop](deposed-holder-voids-a-ticket.md)
