@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A checkout waited 90 s on a very busy machine (open)](job-checkout-waits-for-a-busy-disk.md)
 - [A submit of copies waited for the blob store](draft-submit-of-copies-waits-for-the-blob-store.md)
 - [A backport and a job's own commit were taken for fetched drafts](git-backport-of-two-landed-drafts-is-refused.md)
 - [An upper draft took in a lower draft's edit of a large file](git-draft-takes-in-a-lower-drafts-edit-of-a-large-file.md)
