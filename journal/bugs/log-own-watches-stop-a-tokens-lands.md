@@ -13,3 +13,5 @@ Tier 3. Cases: `log-own-watches-stop-a-tokens-lands`.
 **Cost.** A long response on a connection that does not fit may be cut before its 2 s are over.
 
 **Test.** `watches_that_do_not_fit_leave_room_for_their_tokens_land`.
+
+**What is left.** With a total of 96 MiB, a land of 2 MB beside such watches was still refused for lack of memory: `log-own-watches-stop-a-tokens-large-land`.
