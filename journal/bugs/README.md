@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A landed file lost a chunk that had returned after a purge](log-release-drops-a-chunk-that-returned-after-a-purge.md)
 - [A checkout waited 90 s on a very busy machine (open)](job-checkout-waits-for-a-busy-disk.md)
 - [A submit of copies waited for the blob store](draft-submit-of-copies-waits-for-the-blob-store.md)
 - [A backport and a job's own commit were taken for fetched drafts](git-backport-of-two-landed-drafts-is-refused.md)

@@ -53,9 +53,13 @@ pub fn backlog_object(tables: &dyn Tables, id: ObjectId) -> io::Result<Option<In
     Ok(tables.get(Table::Contents, &content_key(id))?.map(|packed| InlineObject { id, packed }))
 }
 
-pub(crate) fn queue(state: &mut Transaction<'_>, token: TokenId, objects: Vec<InlineObject>) {
+pub(crate) fn queue(
+    state: &mut Transaction<'_>,
+    token: TokenId,
+    objects: Vec<InlineObject>,
+) -> io::Result<()> {
     if objects.is_empty() {
-        return;
+        return Ok(());
     }
     let batch = BacklogBatch {
         objects: objects.iter().map(|object| object.id).collect(),
@@ -69,8 +73,9 @@ pub(crate) fn queue(state: &mut Transaction<'_>, token: TokenId, objects: Vec<In
     state.queued_batches.push(QueuedBatch { account, number: backlog.last, bytes: batch.bytes });
     state.put(Table::Pending, &batch_key(state.info.backlog.last), &batch);
     for object in objects {
-        state.set(Table::Contents, &content_key(object.id), Some(object.packed));
+        retained::put_content(state, &content_key(object.id), object.packed)?;
     }
+    Ok(())
 }
 
 pub(crate) fn mark_stored(state: &mut Transaction<'_>, stored: BatchNumber) -> io::Result<()> {

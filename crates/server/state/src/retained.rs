@@ -64,6 +64,30 @@ pub(crate) fn has_marker(tables: &dyn Tables, content_key: &[u8]) -> io::Result<
     Ok(tables.get(Table::Pending, &marker_key(content_key))?.is_some())
 }
 
+/// A purge drops a retained row, and a waiver can bring the same object back for a batch that is not
+/// stored yet. From this level on, the earlier batch's release spares that row.
+const RETURNED_ROWS_FEATURE_LEVEL: u32 = 6;
+
+fn spares_returned_rows(state: &Transaction<'_>) -> bool {
+    state.info.purges.is_some() && state.info.feature_level >= RETURNED_ROWS_FEATURE_LEVEL
+}
+
+/// Writes the row of a content that the blob store may lack.
+pub(crate) fn put_content(
+    state: &mut Transaction<'_>,
+    key: &[u8],
+    packed: Bytes,
+) -> io::Result<()> {
+    if spares_returned_rows(state)
+        && has_marker(state, key)?
+        && state.get(Table::Contents, key)?.is_none()
+    {
+        state.set(Table::Pending, &marker_key(key), None);
+    }
+    state.set(Table::Contents, key, Some(packed));
+    Ok(())
+}
+
 /// Takes over a batch that the blob store has acknowledged.
 pub(crate) fn retain(state: &mut Transaction<'_>, batch: RetainedBatch) {
     if state.info.feature_level < RETENTION_FEATURE_LEVEL {
@@ -89,6 +113,9 @@ pub(crate) fn release(
         let batch = RetainedBatch::read(state, number)?;
         let batch = batch.ok_or_else(|| damaged(format!("retained batch {number} is lost")))?;
         for key in batch.content_keys() {
+            if spares_returned_rows(state) && !has_marker(state, &key)? {
+                continue;
+            }
             state.set(Table::Contents, &key, None);
             state.set(Table::Pending, &marker_key(&key), None);
         }

@@ -149,14 +149,14 @@ pub(crate) fn hold(
     state: &mut Transaction<'_>,
     objects: Vec<UploadedObject>,
     uploader: Option<u64>,
-) -> UploadNumber {
+) -> io::Result<UploadNumber> {
     let number = list(state, &objects, uploader, None);
     for UploadedObject { id, packed, blob_size } in objects {
         let receipt = UploadReceipt { upload: Some(number), blob_size };
         state.put(Table::Pending, &object_key(RECEIPT, id), &receipt);
-        state.set(Table::Contents, &content_key(id), Some(packed));
+        retained::put_content(state, &content_key(id), packed)?;
     }
-    number
+    Ok(number)
 }
 
 /// Drops an object's copy and its receipt.
