@@ -9,7 +9,9 @@ Write-behind takes a missing row for a stored object. The run's logs fit this or
 
 **Fix.** A row that returns loses the marker of its earlier batch, and a release deletes only rows with a marker. This holds from feature level 6 on.
 
-**What is left.** The release of a draft's staged contents has the same race within one week. No fix of that was tried.
+**What is left.** The release of a draft's staged contents has the same race within one week.
+An independent reading found two more orders. A delayed mark of a second upload from before the purge sets the marker again. And if the new upload is marked just before the old release, it is never read back.
+No fix of these was tried. A release that names the objects which it could not read back, and spares them, should end all three.
 
 **Cost.** After the first purge, one more lookup for each content that enters or leaves the replicas.
 
