@@ -23,3 +23,19 @@ Each run was `trunkline-bench run … --files 20000 --seed 7` with three workloa
 | Whole run, s | 149, 145, 150 | **156, 158, 151** |
 
 The rate of lands varies too much to show a gain. The whole run took 4.7% longer, for an unknown reason.
+
+## Commit a7ce6f0d
+
+These runs had two workloads, with their data in memory: `burst --scale 0.1 --bursts 1 --regions 3 --seed 7`, which has 1,040 jobs, and `lands --seconds 10 --files 20000 --seed 7`. No job was wrong or failed.
+
+| Measurement, ms | 0.2.0 | a7ce6f0d |
+|---|---|---|
+| Job p50 | 15,053, 1,415, 1,798 | 1,785, 1,551, 1,228 |
+| Job p99 | 21,368, 4,411, 5,410 | 4,633, 4,938, 4,302 |
+| Worst job | 23,035, 5,298, 5,722 | 5,709, **6,376, 6,051** |
+| CPU time for a job | 724, 342, 358 | 355, 357, 344 |
+| Land p99 during the burst | 14,879, 1,014, 1,399 | **1,538, 1,763**, 1,242 |
+| Land p50 | 4.4, 5.0, 4.7 | 4.4, 4.6, 4.8 |
+| Land p99 | 17.4, 18.2, 15.5 | 16.5, 17.7, **19.1** |
+
+The first run of 0.2.0 is an outlier with no known cause. The full-size burst needs more open files than that machine's limit of 20,000, and a burst at scale 0.2 timed out.

@@ -261,9 +261,10 @@ fn read_step(
     last: RetainedNumber,
 ) -> io::Result<(IdsByArea, RetainedNumber)> {
     let (mut ids, mut count, mut bytes) = (IdsByArea::new(), 0, 0);
+    let info = StateInfo::read(live)?;
     while through < last && count < STEP_OBJECTS && bytes < STEP_BYTES {
         through += 1;
-        let Some(batch) = RetainedBatch::read(live, through)? else {
+        let Some(batch) = RetainedBatch::read(live, &info, through)? else {
             match StateInfo::read(live)?.retained() {
                 // An earlier leader's release has come in meanwhile.
                 totals if through <= totals.released_through => continue,

@@ -201,7 +201,7 @@ fn execute(
             }
         }
         Command::NamedUpload(objects) => {
-            let number = uploads::hold(state, objects, header.uploader)?;
+            let number = uploads::hold(state, objects, header.uploader);
             uploads::mark_named(state, &[number])?;
             return Ok(Ok(Outcome::Uploaded(number)));
         }
@@ -209,7 +209,7 @@ fn execute(
             return Ok(Ok(Outcome::Uploaded(uploads::stage(state, objects, header.uploader)?)));
         }
         Command::Upload(objects) => {
-            return Ok(Ok(Outcome::Uploaded(uploads::hold(state, objects, header.uploader)?)));
+            return Ok(Ok(Outcome::Uploaded(uploads::hold(state, objects, header.uploader))));
         }
         Command::UploadsStored(numbers) => uploads::mark_stored(state, &numbers)?,
         Command::ExpireUploads(through) => uploads::expire(state, through)?,

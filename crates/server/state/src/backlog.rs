@@ -8,6 +8,7 @@ use std::io;
 use minicbor::{Decode, Encode};
 use trunkline_model::ObjectId;
 
+use crate::returned_chunks::{ListNumber, without_struck};
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
 use crate::{Backlog, BatchNumber, InlineObject, RetainedBatch, Table, Tables, TokenId, retained};
@@ -53,13 +54,9 @@ pub fn backlog_object(tables: &dyn Tables, id: ObjectId) -> io::Result<Option<In
     Ok(tables.get(Table::Contents, &content_key(id))?.map(|packed| InlineObject { id, packed }))
 }
 
-pub(crate) fn queue(
-    state: &mut Transaction<'_>,
-    token: TokenId,
-    objects: Vec<InlineObject>,
-) -> io::Result<()> {
+pub(crate) fn queue(state: &mut Transaction<'_>, token: TokenId, objects: Vec<InlineObject>) {
     if objects.is_empty() {
-        return Ok(());
+        return;
     }
     let batch = BacklogBatch {
         objects: objects.iter().map(|object| object.id).collect(),
@@ -73,9 +70,8 @@ pub(crate) fn queue(
     state.queued_batches.push(QueuedBatch { account, number: backlog.last, bytes: batch.bytes });
     state.put(Table::Pending, &batch_key(state.info.backlog.last), &batch);
     for object in objects {
-        retained::put_content(state, &content_key(object.id), object.packed)?;
+        state.set(Table::Contents, &content_key(object.id), Some(object.packed));
     }
-    Ok(())
 }
 
 pub(crate) fn mark_stored(state: &mut Transaction<'_>, stored: BatchNumber) -> io::Result<()> {
@@ -85,6 +81,7 @@ pub(crate) fn mark_stored(state: &mut Transaction<'_>, stored: BatchNumber) -> i
         let batch = batch.ok_or_else(|| damaged(format!("backlog batch {number} is lost")))?;
         let BacklogBatch { objects, bytes } = batch;
         let object_count = objects.len() as u64;
+        let objects = without_struck(state, &state.info, ListNumber::Backlog(number), objects)?;
         retained::retain(
             state,
             RetainedBatch { objects, bytes, is_upload: false, staged_in: None },

@@ -64,6 +64,7 @@ mod replay;
 mod reply;
 mod restore;
 mod retained;
+mod returned_chunks;
 mod rule;
 mod sign_ins;
 mod staged_contents;

@@ -20,7 +20,7 @@ use crate::tables::{decode, read};
 use crate::transaction::Transaction;
 use crate::{
     Command, KeyRange, Outcome, Refusal, Reply, StateInfo, Table, Tables, TokenId, audit, backlog,
-    staged_contents, tokens, uploads, written_files,
+    returned_chunks, staged_contents, tokens, uploads, written_files,
 };
 
 /// From this level on, the state may hold tombstones.
@@ -143,6 +143,9 @@ pub(crate) fn add(state: &mut Transaction<'_>, tombstone: &Tombstone) -> io::Res
     state.put(Table::Metadata, &key, tombstone);
     state.info.revocations_version += 1;
     for id in tombstone.objects() {
+        if !all.covers(id) && is_purged(state, id)? {
+            returned_chunks::strike(state, id);
+        }
         state.set(Table::Metadata, &object_key(id), all.covers(id).then(Bytes::new));
         if all.covers(id) {
             drop_object(state, id);

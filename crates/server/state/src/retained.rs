@@ -11,9 +11,10 @@ use minicbor::{Decode, Encode};
 use trunkline_model::ObjectId;
 
 use crate::feature_levels::RETENTION_FEATURE_LEVEL;
+use crate::returned_chunks::{ListNumber, without_struck};
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
-use crate::{RetainedNumber, Table, Tables, Week, backlog, staged_contents, uploads};
+use crate::{RetainedNumber, StateInfo, Table, Tables, Week, backlog, staged_contents, uploads};
 
 /// The objects of one backlog batch or one upload.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
@@ -43,8 +44,15 @@ fn marker_key(content_key: &[u8]) -> Vec<u8> {
 
 impl RetainedBatch {
     /// Reads a batch. The result is `None` once it has been released.
-    pub fn read(tables: &dyn Tables, number: RetainedNumber) -> io::Result<Option<RetainedBatch>> {
-        read(tables, Table::Pending, &batch_key(number))
+    pub fn read(
+        tables: &dyn Tables,
+        info: &StateInfo,
+        number: RetainedNumber,
+    ) -> io::Result<Option<RetainedBatch>> {
+        let batch = read::<RetainedBatch>(tables, Table::Pending, &batch_key(number))?;
+        let Some(batch) = batch else { return Ok(None) };
+        let objects = without_struck(tables, info, ListNumber::Retained(number), batch.objects)?;
+        Ok(Some(RetainedBatch { objects, ..batch }))
     }
 
     /// The keys of those contents that are stored for good.
@@ -64,28 +72,10 @@ pub(crate) fn has_marker(tables: &dyn Tables, content_key: &[u8]) -> io::Result<
     Ok(tables.get(Table::Pending, &marker_key(content_key))?.is_some())
 }
 
-/// A purge drops a retained row, and a waiver can bring the same object back for a batch that is not
-/// stored yet. From this level on, the earlier batch's release spares that row.
-const RETURNED_ROWS_FEATURE_LEVEL: u32 = 6;
-
-fn spares_returned_rows(state: &Transaction<'_>) -> bool {
-    state.info.purges.is_some() && state.info.feature_level >= RETURNED_ROWS_FEATURE_LEVEL
-}
-
-/// Writes the row of a content that the blob store may lack.
-pub(crate) fn put_content(
-    state: &mut Transaction<'_>,
-    key: &[u8],
-    packed: Bytes,
-) -> io::Result<()> {
-    if spares_returned_rows(state)
-        && has_marker(state, key)?
-        && state.get(Table::Contents, key)?.is_none()
-    {
-        state.set(Table::Pending, &marker_key(key), None);
+pub(crate) fn drop_markers(state: &mut Transaction<'_>, id: ObjectId) {
+    for key in [backlog::content_key(id), uploads::content_key(id)] {
+        state.set(Table::Pending, &marker_key(&key), None);
     }
-    state.set(Table::Contents, key, Some(packed));
-    Ok(())
 }
 
 /// Takes over a batch that the blob store has acknowledged.
@@ -110,12 +100,9 @@ pub(crate) fn release(
 ) -> io::Result<()> {
     let Some(mut totals) = state.info.retained else { return Ok(()) };
     for number in totals.released_through + 1..=through.min(totals.last) {
-        let batch = RetainedBatch::read(state, number)?;
+        let batch = RetainedBatch::read(state, &state.info, number)?;
         let batch = batch.ok_or_else(|| damaged(format!("retained batch {number} is lost")))?;
         for key in batch.content_keys() {
-            if spares_returned_rows(state) && !has_marker(state, &key)? {
-                continue;
-            }
             state.set(Table::Contents, &key, None);
             state.set(Table::Pending, &marker_key(&key), None);
         }

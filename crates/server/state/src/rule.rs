@@ -113,7 +113,7 @@ pub(crate) fn land(
     }
     drafts.into_iter().try_for_each(|draft| drafts::mark_landed(state, draft))?;
     assert_eq!(tip.head.0 - head.0, changesets, "each changeset takes the next number");
-    backlog::queue(state, land.token, objects)?;
+    backlog::queue(state, land.token, objects);
     uploads::mark_named(state, &land.uploads)?;
     Ok(Ok(Outcome::Landed(tip.head)))
 }

@@ -19,6 +19,7 @@ use minicbor::{Decode, Encode};
 use trunkline_model::{Chunk, ObjectId};
 
 use crate::limits::{EXPIRE_OBJECTS_MAX, LASTING_RECEIPT_BYTES_MIN};
+use crate::returned_chunks::{ListNumber, without_struck};
 use crate::tables::{damaged, read};
 use crate::transaction::Transaction;
 use crate::{
@@ -149,14 +150,14 @@ pub(crate) fn hold(
     state: &mut Transaction<'_>,
     objects: Vec<UploadedObject>,
     uploader: Option<u64>,
-) -> io::Result<UploadNumber> {
+) -> UploadNumber {
     let number = list(state, &objects, uploader, None);
     for UploadedObject { id, packed, blob_size } in objects {
         let receipt = UploadReceipt { upload: Some(number), blob_size };
         state.put(Table::Pending, &object_key(RECEIPT, id), &receipt);
-        retained::put_content(state, &content_key(id), packed)?;
+        state.set(Table::Contents, &content_key(id), Some(packed));
     }
-    Ok(number)
+    number
 }
 
 /// Drops an object's copy and its receipt.
@@ -255,6 +256,7 @@ pub(crate) fn mark_stored(state: &mut Transaction<'_>, numbers: &[UploadNumber])
         let stored = Upload { status: UploadStatus::Stored, ..upload };
         state.put(Table::Pending, &upload_key(UPLOAD, number), &stored);
         let objects = existing_objects(state, number)?;
+        let objects = without_struck(state, &state.info, ListNumber::Upload(number), objects)?;
         retained::retain(
             state,
             RetainedBatch {

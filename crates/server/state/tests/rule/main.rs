@@ -9,6 +9,7 @@ mod log_entries;
 mod naive;
 mod purges;
 mod releases;
+mod returned_chunks;
 mod scans;
 mod support;
 mod uploads;

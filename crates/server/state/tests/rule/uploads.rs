@@ -1,12 +1,12 @@
 //! Uploads are kept for as long as a land needs them, and no longer.
 
-use trunkline_model::{Mode, Object, Tombstone, pack_content};
+use trunkline_model::{Mode, Object, pack_content};
 use trunkline_state::{
     Command, KeyRange, Outcome, Refusal, Table, Tables, Upload, UploadNumber, UploadReceipt,
     UploadTotals, unstored_object,
 };
 
-use crate::support::{Trunk, file, path, proposal};
+use crate::support::{Trunk, proposal};
 
 fn object(text: &str) -> Object {
     pack_content(text.as_bytes(), Mode::File).1.remove(0)
@@ -104,24 +104,4 @@ fn a_stored_upload_takes_no_room_and_outlasts_every_expiry_until_it_is_released(
         trunk.assert_nothing_is_left();
         assert_eq!(trunk.info().retained().bytes, 0);
     }
-}
-
-#[test]
-fn the_release_of_an_upload_from_before_a_purge_spares_a_chunk_that_has_returned() {
-    let (mut trunk, chunks) = (Trunk::default(), vec![object("chunk").id()]);
-    trunk.command(Command::RaiseFeatureLevel(trunkline_state::FEATURE_LEVEL)).unwrap();
-    let old = trunk.upload(&["chunk"]);
-    trunk.command(Command::UploadsStored(vec![old])).unwrap();
-    let purge =
-        Tombstone { chunks: chunks.clone(), ..Tombstone::new(file(9).content, path("key")) };
-    for record in [purge.clone(), purge.rekeying_waiver(chunks)] {
-        trunk.command(Command::RestoreTombstone(Box::new(record))).unwrap();
-    }
-    let new = trunk.upload(&["chunk"]);
-    trunk.command(Command::Release(1)).unwrap();
-    assert!(trunk.holds("chunk"));
-
-    trunk.command(Command::UploadsStored(vec![new])).unwrap();
-    trunk.command(Command::Release(2)).unwrap();
-    assert!(!trunk.holds("chunk"));
 }
