@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use trunkline_client::Client;
 use trunkline_model::{ContentId, codec};
-use trunkline_protocol::{AuditEvent, Error, HookList};
+use trunkline_protocol::{AuditEvent, Error, HookList, NameSummary};
 use trunkline_state::AdminRecord;
 use trunkline_store::BlobStore;
 
@@ -80,6 +80,14 @@ impl AdminPart {
         }
         self.hooks = version.map(|_| HooksCopy::of(&hooks));
         Ok(())
+    }
+
+    /// What a restore learns from the summary beyond this part.
+    pub(crate) fn record_of_names(&self, summary: NameSummary) -> Option<AdminRecord> {
+        let NameSummary { explained_by, renames } = summary;
+        let are_explained = explained_by.is_some_and(|count| count <= self.last_audit_event());
+        (are_explained || !renames.is_empty())
+            .then_some(AdminRecord::Names { renames, are_explained })
     }
 
     /// All records, in the order in which a restore repeats them.

@@ -110,6 +110,9 @@ pub(crate) fn event_identity(event: &DraftEvent) -> ContentId {
 pub(crate) fn is_copy_of(stored: &DraftEvent, current: &DraftEvent) -> bool {
     let [stored, mut current] = [stored, current].map(with_renewal_as_save);
     current.is_by_administrator = stored.is_by_administrator.and(current.is_by_administrator);
+    if stored.credential.is_none() || current.credential.is_none() {
+        current.credential.clone_from(&stored.credential);
+    }
     match (&stored.kind, &mut current.kind) {
         (DraftEventKind::Checked(old), DraftEventKind::Checked(new)) if old.guard.is_none() => {
             new.guard = None
@@ -235,6 +238,7 @@ mod tests {
                 time: Timestamp(7),
                 kind: DraftEventKind::Checked(result),
                 is_by_administrator,
+                credential: None,
             }
         };
         let current = event(true, Some(Guard::from_iter([])));

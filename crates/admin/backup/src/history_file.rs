@@ -236,6 +236,7 @@ mod tests {
                 time: Timestamp(7),
                 kind: DraftEventKind::Abandoned,
                 is_by_administrator: None,
+                credential: None,
             },
             version: None,
             changes: Vec::new(),

@@ -13,6 +13,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use trunkline_model::{ContentId, EventNumber, Seq, TrunkId};
+use trunkline_protocol::NameSummary;
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
@@ -59,6 +60,8 @@ pub(crate) struct Index {
     pub(crate) last_revocation: Option<(TrunkId, u64)>,
     /// The sorted serials of all revocations that those lists reflect, if they are known.
     pub(crate) revocation_serials: Option<Vec<u64>>,
+    /// The names at the last run, if its cluster could tell.
+    pub(crate) names: Option<NameSummary>,
     /// The trunks whose runs have saved an index. Release 0.2.0 leaves them out.
     pub(crate) saved_by: BTreeSet<TrunkId>,
 }
@@ -85,6 +88,8 @@ struct IndexFields {
     voided_lists: BTreeSet<String>,
     last_revocation: Option<(TrunkId, u64)>,
     revocation_serials: Option<Vec<u64>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    names: Option<NameSummary>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     saved_by: BTreeSet<TrunkId>,
 }
@@ -170,6 +175,7 @@ impl IndexCopy {
             voided_lists,
             last_revocation,
             revocation_serials,
+            names,
             saved_by,
         } = IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
@@ -190,6 +196,7 @@ impl IndexCopy {
             voided_lists,
             last_revocation,
             revocation_serials,
+            names,
             saved_by,
         };
         Ok(IndexCopy { index, checksum })
@@ -229,6 +236,7 @@ impl Index {
             voided_lists: BTreeSet::new(),
             last_revocation: None,
             revocation_serials: None,
+            names: None,
             saved_by: BTreeSet::new(),
         }
     }
@@ -317,6 +325,7 @@ impl Index {
             voided_lists: self.voided_lists.clone(),
             last_revocation: self.last_revocation,
             revocation_serials: self.revocation_serials.clone(),
+            names: self.names.clone(),
             saved_by: self.saved_by.clone(),
         };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");

@@ -7,7 +7,9 @@
 use std::time::{Duration, Instant};
 
 use trunkline_client::Client;
-use trunkline_protocol::{Error, ErrorCode, FeedPosition, HookList, LogPosition, ReleaseQuery};
+use trunkline_protocol::{
+    Error, ErrorCode, FeedPosition, HookList, LogPosition, NameSummary, ReleaseQuery,
+};
 use trunkline_store::BlobStore;
 
 use crate::drafts::DraftsEnd;
@@ -25,6 +27,7 @@ pub(crate) struct Moment {
     pub(crate) voided_list: voided::VoidedList,
     /// See [`trunkline_protocol::VoidedEvents::revocation_serials`].
     pub(crate) revocation_serials: Option<Vec<u64>>,
+    pub(crate) names: Option<NameSummary>,
     /// `None` if the token may read neither the hooks nor the audit stream.
     pub(crate) hooks: Option<HookList>,
 }
@@ -76,8 +79,14 @@ impl Moment {
                 && hooks.as_ref().is_none_or(|list| list.version == position.hooks_version)
         };
         let position = position.filter(is_unchanged);
-        let revocation_serials = page.revocation_serials;
-        Ok(position.map(|position| Moment { position, voided_list, revocation_serials, hooks }))
+        let (revocation_serials, names) = (page.revocation_serials, page.names);
+        Ok(position.map(|position| Moment {
+            position,
+            voided_list,
+            revocation_serials,
+            names,
+            hooks,
+        }))
     }
 }
 

@@ -77,7 +77,7 @@ impl Backup {
     ) -> Result<Updated, BackupError> {
         let mut standings = Standings::after(self.draft_event_count());
         let audit_events = self.index.admin.last_audit_event();
-        let Moment { position, voided_list, revocation_serials, hooks } =
+        let Moment { position, voided_list, revocation_serials, names, hooks } =
             Moment::read(client, &self.store, audit_events, &mut standings).await?;
         let (head, start) = (Seq(position.feeds.trunk), self.index.tip());
         if start.seq > head || ChainEnd::of_cluster(client, start.seq).await? != start {
@@ -97,6 +97,7 @@ impl Backup {
         self.index.last_revocation =
             position.last_revocation.map(|serial| (client.trunk(), serial));
         self.index.revocation_serials = revocation_serials;
+        self.index.names = names;
         if self.index.saved_by.is_empty() {
             self.index.saved_by = self.writers().await?.into_iter().collect();
         }

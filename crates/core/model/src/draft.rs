@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::{
-    Candidate, Change, ChangeId, ChangesDigest, EjectionCause, EntryState, FileEntry, Guard,
-    RefName, RepoPath, Revision, Seq, Timestamp, VersionNumber, encode_as,
+    AccountId, Candidate, Change, ChangeId, ChangesDigest, EjectionCause, EntryState, FileEntry,
+    Guard, RefName, RepoPath, Revision, Seq, Timestamp, VersionNumber, encode_as,
 };
 
 /// The events of all drafts are numbered from 1, with no gaps.
@@ -373,6 +373,24 @@ pub struct DraftEvent {
     #[n(6)]
     #[serde(skip)]
     pub is_by_administrator: Option<bool>,
+    /// Who was behind the actor's name. Saves, votes and results have it from feature level 6.
+    #[n(7)]
+    #[serde(skip)]
+    pub credential: Option<Box<Credential>>,
+}
+
+/// Tells the holders of one name apart.
+#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Credential {
+    /// The serial by which `token revoke --serial` knows the token.
+    #[n(0)]
+    pub serial: u64,
+    /// The account that had the name at that time.
+    #[n(1)]
+    pub account: Option<AccountId>,
+    /// The account that had lost the name last, if none had it at that time.
+    #[n(2)]
+    pub former_account: Option<AccountId>,
 }
 
 impl DraftEvent {

@@ -151,6 +151,10 @@ binary_id!(
     /// The hash of a list of file changes. It distinguishes a retried land from a reused change id.
     ChangesDigest, 32
 );
+binary_id!(
+    /// The hash of an account at the identity provider. Unlike a name, it never passes to another person.
+    AccountId, 32
+);
 
 impl ChangesetId {
     /// The parent of the first changeset.

@@ -52,13 +52,14 @@ pub use content::{
 pub use cost::{LandCost, LandTooLarge};
 pub use deceptive::is_deceptive;
 pub use draft::{
-    Actor, ChangeSinceReview, CheckReport, CheckResult, CheckRun, Comment, DraftChange, DraftEvent,
-    DraftEventKind, DraftState, DraftVersion, EventNumber, RetryId, Review, Vote,
+    Actor, ChangeSinceReview, CheckReport, CheckResult, CheckRun, Comment, Credential, DraftChange,
+    DraftEvent, DraftEventKind, DraftState, DraftVersion, EventNumber, RetryId, Review, Vote,
 };
 pub use former_name::{FolderSources, former_name};
 pub use git_rules::{CheckedByGit, GIT_COMMIT_ID_BYTES, is_git_commit_id};
 pub use id::{
-    ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, TreeId, TrunkId,
+    AccountId, ChangeId, ChangesDigest, ChangesetId, ContentId, InvalidId, ObjectId, TreeId,
+    TrunkId,
 };
 pub use identity::{FileHistory, FileLife, NewNames, PathVersion, follow_file, new_names};
 pub use literal_path::NotLiteral;

@@ -1,8 +1,8 @@
 //! The audit stream: who changed access or the rules, and when.
 
 use minicbor::{Decode, Encode};
-use serde::Serialize;
-use trunkline_model::Timestamp;
+use serde::{Deserialize, Serialize};
+use trunkline_model::{AccountId, ContentId, Timestamp};
 
 use crate::Role;
 
@@ -43,6 +43,32 @@ pub struct Identity {
     /// The claim `sub`.
     #[n(1)]
     pub subject: String,
+}
+
+/// What a restore must know of names, even if its backup lacks a part of the audit stream.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct NameSummary {
+    /// How many audit events tell all that the cluster knows of names. It is `None` while an earlier
+    /// restore has left a name in doubt.
+    #[n(0)]
+    pub explained_by: Option<u64>,
+    /// Each former name of each account.
+    #[n(1)]
+    pub renames: Vec<Rename>,
+}
+
+/// A name that an account has had before its newest one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Rename {
+    /// The account.
+    #[n(0)]
+    pub account: AccountId,
+    /// The hash of the former name.
+    #[n(1)]
+    pub former: ContentId,
+    /// The newest name.
+    #[n(2)]
+    pub newest: String,
 }
 
 /// What an event records. No kind may hold a token or any other secret.

@@ -572,6 +572,9 @@ pub struct VoidedEvents {
     /// the log in the order of their serials. Release 0.2.0 leaves it out.
     #[n(4)]
     pub revocation_serials: Option<Vec<u64>>,
+    /// The names at that position, from feature level 6.
+    #[n(8)]
+    pub names: Option<crate::NameSummary>,
 }
 
 /// The counters of the replicated state after one entry of the log. A backup ends at such a position.

@@ -8,6 +8,7 @@
 //! current, so its answer covers every record that was acknowledged before, on any node.
 
 mod base_tree;
+mod blocks;
 mod cancel;
 mod conditions;
 mod contents;

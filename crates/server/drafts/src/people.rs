@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use trunkline_model::{Actor, DraftEventKind, EventNumber, Review, Timestamp, Vote};
+use trunkline_model::Vote;
 use trunkline_policy::{NameOrigin, People, Person};
 use trunkline_protocol::Result;
-use trunkline_state::{
-    DraftRecord, NameHistory, Tables, disk_error, name_of_person, read_draft_event,
-};
+use trunkline_state::{DraftRecord, NameHistory, Tables, accounts_of_name, disk_error};
 
 use crate::records::read_existing_version;
 
@@ -15,83 +13,25 @@ pub(crate) fn read_people(tables: &dyn Tables, record: &DraftRecord) -> Result<P
     let approvals = record.reviews.iter().filter(|review| review.vote == Vote::Approve);
     let mut people = People::default();
     for name in approvals.flat_map(|review| review.actor.names()).chain(&record.authors) {
-        let Some(history) = NameHistory::read(tables, name).map_err(disk_error)? else {
-            if NameHistory::may_be_lost(tables, name).map_err(disk_error)? {
-                people.by_name.insert(
-                    name.clone(),
-                    Person { origin: NameOrigin::Lost, accounts: Vec::new() },
-                );
+        let origin = match NameHistory::read(tables, name).map_err(disk_error)? {
+            Some(history) if history.is_self_chosen(tables).map_err(disk_error)? => {
+                NameOrigin::SelfChosen
             }
-            continue;
+            Some(_) => NameOrigin::Assigned,
+            None if NameHistory::may_be_lost(tables, name).map_err(disk_error)? => NameOrigin::Lost,
+            None => NameOrigin::Token,
         };
-        let origin = match history.is_self_chosen(tables).map_err(disk_error)? {
-            true => NameOrigin::SelfChosen,
-            false => NameOrigin::Assigned,
-        };
-        people.by_name.insert(name.clone(), Person { origin, accounts: history.accounts() });
+        let accounts = Vec::from_iter(accounts_of_name(tables, name).map_err(disk_error)?);
+        people.by_name.insert(name.clone(), Person { origin, accounts });
     }
     // An agent's person is an author too, and agents matter only beside a self-chosen or a lost name.
     let mut origins = people.by_name.values().map(|person| person.origin);
-    if record.authors.len() > 1 && origins.any(|origin| origin != NameOrigin::Assigned) {
+    if record.authors.len() > 1
+        && origins.any(|origin| matches!(origin, NameOrigin::SelfChosen | NameOrigin::Lost))
+    {
         people.agents = agents(tables, record)?;
     }
     Ok(people)
-}
-
-/// Lets the block of a renamed person hold under their present name too, until they vote under that name.
-pub(crate) fn follow_renamed_blockers(
-    tables: &dyn Tables,
-    DraftRecord { reviews, events, .. }: &mut DraftRecord,
-) -> Result<()> {
-    // The votes are in the order in which they came.
-    for at in (0..reviews.len()).rev() {
-        let Review { actor, vote: vote @ Vote::Block, version } = &reviews[at] else { continue };
-        let (former, vote, version) = (actor.name.clone(), *vote, *version);
-        let history = NameHistory::read(tables, &former).map_err(disk_error)?.unwrap_or_default();
-        let (mut present, mut has_last_holder) = (BTreeSet::new(), false);
-        for account in history.accounts() {
-            let Some(name) = name_of_person(tables, &account).map_err(disk_error)? else {
-                continue;
-            };
-            match history.succeeded_at(&account) {
-                Some(end) if last_vote_time(tables, events, &former)? > Some(end) => continue,
-                Some(_) => {}
-                None => has_last_holder = true,
-            }
-            present.insert(name);
-        }
-        if present.is_empty() {
-            continue;
-        }
-        present.retain(|name| {
-            reviews[at + 1..].iter().all(|later| later.actor.name != *name || later.vote == vote)
-        });
-        // Clocks may differ, so only the name's last holder can lift what stands under that name.
-        if present.is_empty() && has_last_holder {
-            reviews.remove(at);
-        }
-        let blocks = present.into_iter().filter(|name| *name != former);
-        reviews.extend(blocks.map(|name| Review {
-            actor: Actor { name, acts_for: None },
-            vote,
-            version,
-        }));
-    }
-    Ok(())
-}
-
-fn last_vote_time(
-    tables: &dyn Tables,
-    events: &[EventNumber],
-    name: &str,
-) -> Result<Option<Timestamp>> {
-    for number in events.iter().rev() {
-        let event = read_draft_event(tables, *number).map_err(disk_error)?;
-        if event.actor.name == name && matches!(event.kind, DraftEventKind::Voted { .. }) {
-            return Ok(Some(event.time));
-        }
-    }
-    Ok(None)
 }
 
 fn agents(tables: &dyn Tables, record: &DraftRecord) -> Result<BTreeSet<String>> {

@@ -28,9 +28,9 @@ use trunkline_state::{
     refusal_error,
 };
 
+use crate::blocks::follow_renamed_blockers;
 use crate::conditions::validate_conditions;
 use crate::contents::read_blobs;
-use crate::people::follow_renamed_blockers;
 use crate::policy_mistakes;
 use crate::queue::terms::Terms;
 use crate::reviewed::{ReviewedVersion, touched_file};

@@ -16,9 +16,10 @@ use trunkline_state::{
     DraftRecord, PathConflict, StateInfo, Tables, disk_error, files_beneath, touched_since,
 };
 
+use crate::blocks::follow_renamed_blockers;
 use crate::evidence::{approvable_files, drop_lapsed_results, merged_edits};
 use crate::lineage::is_clean_rebase;
-use crate::people::{follow_renamed_blockers, read_people};
+use crate::people::read_people;
 use crate::records::{
     ancestry, has_lost_contents, read_changes, read_existing_version, read_record, state_of,
 };

@@ -4,7 +4,7 @@
 use trunkline_model::{ChangeId, codec};
 use trunkline_protocol::{LogPosition, Result, VoidedEvents};
 use trunkline_repo::RequestContext;
-use trunkline_state::{StateInfo, Tables, disk_error, records_after, revocations};
+use trunkline_state::{StateInfo, Tables, disk_error, name_summary, records_after, revocations};
 
 use crate::Host;
 
@@ -23,12 +23,10 @@ pub async fn voided_events(
     let (info, budget) = (host.info(), context.budget.clone());
     let revocations_version = info.revocations_version;
     let mut page = VoidedEvents { revocations_version, ..Default::default() };
-    if revocations_version == 0 && info.was_restored.is_none() {
-        return Ok(VoidedEvents { position: Some(position_of(&info, 0)), ..page });
-    }
+    let may_be_void = revocations_version > 0 || info.was_restored.is_some();
     let read = move |_: &dyn Host, live: &dyn Tables| {
         let mut read_bytes = 0;
-        for record in records_after(live, after.as_ref()) {
+        for record in records_after(live, after.as_ref()).take_while(|_| may_be_void) {
             let mut record = record.map_err(disk_error)?;
             record.void_by_name(live).map_err(disk_error)?;
             read_bytes += RECORD_BYTES;
@@ -49,8 +47,9 @@ pub async fn voided_events(
         serials.sort_unstable();
         let last_revocation = serials.last().copied().unwrap_or(0);
         page.revocation_serials = Some(serials);
-        page.position =
-            Some(position_of(&StateInfo::read(live).map_err(disk_error)?, last_revocation));
+        let info = StateInfo::read(live).map_err(disk_error)?;
+        page.position = Some(position_of(&info, last_revocation));
+        page.names = name_summary(live, &info).map_err(disk_error)?;
         Ok(page)
     };
     host.compute(&context.budget, read).await

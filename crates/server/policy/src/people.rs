@@ -6,8 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::Actor;
-use trunkline_protocol::Identity;
+use trunkline_model::{AccountId, Actor};
 
 /// How a name came to its holder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,7 +27,7 @@ pub struct Person {
     /// How they got the name.
     pub origin: NameOrigin,
     /// The accounts at the provider that have had the name.
-    pub accounts: Vec<Identity>,
+    pub accounts: Vec<AccountId>,
 }
 
 /// The people behind the names on one draft.

@@ -178,6 +178,10 @@ fn execute(
             names::follow(state, &entry)?;
             audit::append(state, *entry);
         }
+        Command::RestoreNames { renames, explained } => {
+            explained.iter().try_for_each(|name| names::hold(state, name))?;
+            renames.into_iter().try_for_each(|it| crate::name_history::add_rename(state, it))?
+        }
         Command::HoldNames(used) => {
             used.iter().try_for_each(|name| crate::name_history::add_restored(state, name))?
         }

@@ -1,16 +1,26 @@
 //! Which accounts have had each name, and who chose it. A review tells people apart by these rows.
 //!
 //! The rows of people follow from the audit stream alone. Each replica records its trust rules' names.
+//! A restore adds the renames that its backup's audit stream may lack.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::Timestamp;
-use trunkline_protocol::{AuditEntry, AuditKind, Identity};
+use trunkline_model::{AccountId, ContentId, Credential, Timestamp};
+use trunkline_protocol::{AuditEntry, AuditKind, Identity, NameSummary, Rename};
 
-use crate::tables::{encode, read};
+use crate::names::account_id;
+use crate::tables::{damaged, decode, read};
 use crate::transaction::Transaction;
-use crate::{AUTHORITY_FEATURE_LEVEL, Table, Tables, audit_events_after, names};
+use crate::{
+    AUTHORITY_FEATURE_LEVEL, KeyRange, StateInfo, Table, Tables, TokenId, audit_events_after, names,
+};
+
+const HISTORY_PREFIX: &[u8] = b"name-history/";
+const LOST_PREFIX: &[u8] = b"lost-history/";
+/// For a name, the accounts that have had it according to the renames in a backup.
+const RESTORED_PREFIX: &[u8] = b"restored-holders/";
 
 /// The history of a name that a person or a trust rule has had.
 #[derive(Default, Encode, Decode)]
@@ -27,19 +37,32 @@ pub struct NameHistory {
     succeeded: Option<Vec<(Identity, Timestamp)>>,
 }
 
+fn hash_of(name: &str) -> ContentId {
+    ContentId(blake3::hash(name.as_bytes()).into())
+}
+
 fn history_key(name: &str) -> Vec<u8> {
-    [&b"name-history/"[..], blake3::hash(name.as_bytes()).as_bytes()].concat()
+    [HISTORY_PREFIX, &hash_of(name).0].concat()
+}
+
+fn restored_key(name: ContentId) -> Vec<u8> {
+    [RESTORED_PREFIX, &name.0].concat()
+}
+
+/// The row holds the name of a binding that a restore has lost, until an administrator names the account again.
+fn lost_binding_key(account: AccountId) -> Vec<u8> {
+    [&b"lost-binding/"[..], &account.0].concat()
 }
 
 /// The row exists from an account's first sign-in until an administrator binds a name to it.
 fn self_named_key(account: &Identity) -> Vec<u8> {
-    [&b"self-named/"[..], blake3::hash(&encode(account)).as_bytes()].concat()
+    [&b"self-named/"[..], &account_id(account).0].concat()
 }
 
 /// The row is `true` from a restore until a token gets the name. It is `false` if the restored audit
 /// stream explains the name although nobody holds it.
 fn lost_key(name: &str) -> Vec<u8> {
-    [&b"lost-history/"[..], blake3::hash(name.as_bytes()).as_bytes()].concat()
+    [LOST_PREFIX, &hash_of(name).0].concat()
 }
 
 impl NameHistory {
@@ -62,7 +85,7 @@ impl NameHistory {
     }
 
     /// When a token or another account got the name, after this account had lost it.
-    pub fn succeeded_at(&self, account: &Identity) -> Option<Timestamp> {
+    fn succeeded_at(&self, account: &Identity) -> Option<Timestamp> {
         self.succeeded.iter().flatten().find(|(former, _)| former == account).map(|(_, time)| *time)
     }
 
@@ -71,6 +94,80 @@ impl NameHistory {
         let unused = self.last_holder.iter().filter(|holder| !self.users.contains(holder));
         self.users.iter().chain(unused).cloned().collect()
     }
+
+    /// The account that had the name at this time, or else the next one that got it. `former` is known to have lost it before.
+    pub fn account_at(&self, time: Timestamp, former: Option<AccountId>) -> Option<AccountId> {
+        let has_name = |it: &&Identity| self.succeeded_at(it).is_none_or(|end| time <= end);
+        self.accounts().iter().filter(has_name).map(account_id).find(|it| Some(*it) != former)
+    }
+}
+
+/// The accounts whose holders may have acted under a name, here or before a restore.
+pub fn accounts_of_name(tables: &dyn Tables, name: &str) -> io::Result<BTreeSet<AccountId>> {
+    let mut accounts = restored_holders(tables, hash_of(name))?;
+    accounts.extend(
+        NameHistory::read(tables, name)?.unwrap_or_default().accounts().iter().map(account_id),
+    );
+    Ok(accounts)
+}
+
+fn restored_holders(tables: &dyn Tables, name: ContentId) -> io::Result<BTreeSet<AccountId>> {
+    Ok(read(tables, Table::Metadata, &restored_key(name))?.unwrap_or_default())
+}
+
+/// The names by which a policy may mean an account: the one that it has, and one that a restore has taken from it.
+pub fn present_names(tables: &dyn Tables, account: AccountId) -> io::Result<Vec<String>> {
+    let lost: Option<String> = read(tables, Table::Metadata, &lost_binding_key(account))?;
+    Ok(names::name_of_account(tables, account)?.into_iter().chain(lost).collect())
+}
+
+/// Who is behind a token's name just now.
+pub(crate) fn credential(tables: &dyn Tables, token: &TokenId) -> io::Result<Credential> {
+    let (name, serial) = (token.actor_name(), token.random_serial.unwrap_or(token.serial));
+    let mut credential = Credential { serial, account: None, former_account: None };
+    if let Some(holder) = NameHistory::read(tables, &name)?.and_then(|it| it.last_holder) {
+        // A sign-in stays valid for a moment after its person's rename.
+        match token.random_serial.is_some() || names::name_of_person(tables, &holder)? == Some(name)
+        {
+            true => credential.account = Some(account_id(&holder)),
+            false => credential.former_account = Some(account_id(&holder)),
+        }
+    }
+    Ok(credential)
+}
+
+/// What a backup keeps of the names, whatever its token may read.
+pub fn name_summary(tables: &dyn Tables, info: &StateInfo) -> io::Result<Option<NameSummary>> {
+    if info.feature_level < AUTHORITY_FEATURE_LEVEL {
+        return Ok(None);
+    }
+    let rows = |prefix| tables.scan(Table::Metadata, &KeyRange::prefix(prefix));
+    let mut holdings = BTreeSet::new();
+    for row in rows(HISTORY_PREFIX).chain(rows(RESTORED_PREFIX)) {
+        let (key, value) = row?;
+        let name =
+            ContentId(*key.last_chunk().ok_or_else(|| damaged("a name's key is cut short"))?);
+        let accounts: Vec<AccountId> = match key.starts_with(HISTORY_PREFIX) {
+            true => decode::<NameHistory>(&value)?.accounts().iter().map(account_id).collect(),
+            false => decode(&value)?,
+        };
+        holdings.extend(accounts.into_iter().map(|account| (account, name)));
+    }
+    let mut renames = Vec::new();
+    for (account, former) in holdings {
+        let lost: Option<String> = read(tables, Table::Metadata, &lost_binding_key(account))?;
+        let newest = lost.or(names::last_name_of_account(tables, account)?);
+        let newest = newest.filter(|newest| hash_of(newest) != former);
+        renames.extend(newest.map(|newest| Rename { account, former, newest }));
+    }
+    let mut explained_by = info.last_audit_event;
+    for row in rows(LOST_PREFIX) {
+        if decode(&row?.1)? {
+            explained_by = None;
+            break;
+        }
+    }
+    Ok(Some(NameSummary { explained_by, renames }))
 }
 
 /// Records what an event adds to the history of a name.
@@ -90,6 +187,10 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
         history.last_holder = Some(identity.clone());
         put_with_new_holder(state, name, history, entry.time)?;
         state.set(Table::Metadata, &self_named_key(identity), None);
+        let lost_binding = lost_binding_key(account_id(identity));
+        if state.get(Table::Metadata, &lost_binding)?.is_some() {
+            state.set(Table::Metadata, &lost_binding, None);
+        }
     } else if let AuditKind::SignedIn { identity, .. } = &entry.kind {
         let mut history = NameHistory::read(state, &entry.by)?.unwrap_or_default();
         if history.last_holder.is_none() {
@@ -145,6 +246,20 @@ pub(crate) fn add_workload(state: &mut Transaction<'_>, name: &str) -> io::Resul
         state.put(Table::Metadata, &history_key(name), &NameHistory::default());
     }
     names::hold(state, name)
+}
+
+/// Records a rename from a backup, after that backup's audit stream.
+pub(crate) fn add_rename(state: &mut Transaction<'_>, rename: Rename) -> io::Result<()> {
+    let Rename { account, former, newest } = rename;
+    for name in [former, hash_of(&newest)] {
+        let mut holders = restored_holders(state, name)?;
+        holders.insert(account);
+        state.put(Table::Metadata, &restored_key(name), &holders);
+    }
+    if names::last_name_of_account(state, account)?.as_ref() != Some(&newest) {
+        state.put(Table::Metadata, &lost_binding_key(account), &newest);
+    }
+    Ok(())
 }
 
 /// Holds a name of a restored history. Unless the restored audit stream tells, nobody knows who had it.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::stable_lowercase;
+use trunkline_model::{AccountId, stable_lowercase};
 use trunkline_protocol::{AuditEntry, AuditKind, Identity};
 
 use crate::tables::{decode, encode, read};
@@ -30,19 +30,37 @@ fn name_key(name: &str) -> Vec<u8> {
     [&b"name/"[..], blake3::hash(stable_lowercase(name).as_bytes()).as_bytes()].concat()
 }
 
-fn person_key(identity: &Identity) -> Vec<u8> {
-    [PERSON_PREFIX, blake3::hash(&encode(identity)).as_bytes()].concat()
+pub(crate) fn account_id(identity: &Identity) -> AccountId {
+    AccountId(blake3::hash(&encode(identity)).into())
+}
+
+fn person_key(account: AccountId) -> Vec<u8> {
+    [PERSON_PREFIX, &account.0].concat()
 }
 
 /// The name that a person was last given. An administrator may have given it to somebody else since.
 pub fn name_last_given(tables: &dyn Tables, identity: &Identity) -> io::Result<Option<String>> {
-    Ok(read(tables, Table::Metadata, &person_key(identity))?.map(|PersonRow(name)| name))
+    last_name_of_account(tables, account_id(identity))
+}
+
+pub(crate) fn last_name_of_account(
+    tables: &dyn Tables,
+    account: AccountId,
+) -> io::Result<Option<String>> {
+    Ok(read(tables, Table::Metadata, &person_key(account))?.map(|PersonRow(name)| name))
 }
 
 /// The name that is bound to a person.
 pub fn name_of_person(tables: &dyn Tables, identity: &Identity) -> io::Result<Option<String>> {
-    let Some(name) = name_last_given(tables, identity)? else { return Ok(None) };
-    Ok((holder_of(tables, &name)?.as_ref() == Some(identity)).then_some(name))
+    name_of_account(tables, account_id(identity))
+}
+
+pub(crate) fn name_of_account(
+    tables: &dyn Tables,
+    account: AccountId,
+) -> io::Result<Option<String>> {
+    let Some(name) = last_name_of_account(tables, account)? else { return Ok(None) };
+    Ok((holder_of(tables, &name)?.as_ref().map(account_id) == Some(account)).then_some(name))
 }
 
 fn holder_of(tables: &dyn Tables, name: &str) -> io::Result<Option<Identity>> {
@@ -124,6 +142,6 @@ fn bind(state: &mut Transaction<'_>, name: &str, identity: &Identity) -> io::Res
     }
     // The name's former holder keeps their row, so that they cannot choose a new name themselves.
     state.put(Table::Metadata, &name_key(name), &Holder(Some(identity.clone())));
-    state.put(Table::Metadata, &person_key(identity), &PersonRow(name.to_owned()));
+    state.put(Table::Metadata, &person_key(account_id(identity)), &PersonRow(name.to_owned()));
     Ok(())
 }

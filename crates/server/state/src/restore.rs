@@ -32,7 +32,7 @@ pub enum HistoryItem {
     Week(Week),
     /// The next event of any draft.
     Draft(Box<DraftHistoryEntry>),
-    /// The next of the records that only an administrator's backup has.
+    /// The next record of what administrators have done.
     Admin(Box<AdminRecord>),
     /// A purged content. Tombstones follow the lands and the drafts.
     Tombstone(Box<trunkline_model::Tombstone>),
@@ -40,7 +40,7 @@ pub enum HistoryItem {
     EmptyBackup,
 }
 
-/// A record that a token with the role `read` may not see.
+/// A record of what administrators have done. A token with the role `read` sees only the last kind.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub enum AdminRecord {
     /// The next event of the audit stream.
@@ -49,6 +49,16 @@ pub enum AdminRecord {
     /// All hooks, with their secrets.
     #[n(1)]
     Hooks(#[n(0)] Vec<trunkline_protocol::Hook>),
+    /// What the last run has learnt of names. It follows the audit stream.
+    #[n(2)]
+    Names {
+        /// The former names of accounts.
+        #[n(0)]
+        renames: Vec<trunkline_protocol::Rename>,
+        /// Whether the backup's audit stream tells all that the cluster knew of names.
+        #[n(1)]
+        are_explained: bool,
+    },
 }
 
 /// An event of a draft, with everything that is needed to repeat it.

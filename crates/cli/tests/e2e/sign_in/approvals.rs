@@ -97,14 +97,15 @@ fn a_name_whose_history_a_backup_lacks_counts_as_no_other_person_until_it_is_giv
     let king = signed_in(&cluster, "1", "ada");
     king.vote("own", &own, "approve");
     king.vote("other", &other, "approve");
-    let (reader, _) = cluster.created_token("--name backup --role read");
-    cluster.shell(&format!("TRUNKLINE_TOKEN={reader} trunkline backup safe")).ok();
+    back_up_as_a_reader(&cluster);
 
     let cluster = restore(cluster);
     let admin = Person::admin(&cluster);
-    crate::harness::wait_until("the approval is in doubt", || admin.own_needs("own") != NONE);
+    crate::harness::wait_until("the approval is in doubt", || admin.own_needs("other") != NONE);
     cluster.run("token bind king --subject 1").ok();
     let bot = Person::named(&cluster, "bot");
+    bot.submit("own").refused(409, "policy");
+    bot.vote("own", &own, "approve");
     expect_text(
         bot.submit("own").refused(409, "policy"),
         "who had the name ada before the restore",
@@ -173,4 +174,132 @@ fn a_full_restore_knows_the_person_of_an_agent_who_never_had_a_token() {
     let cluster = restore(cluster);
     cluster.wait_for_newest_feature_level();
     assert_eq!(Person::named(&cluster, "olga").vote("fix", &version, "approve"), NONE);
+}
+
+fn back_up_as_a_reader(cluster: &Cluster) {
+    let (reader, _) = cluster.created_token("--name backup --role read");
+    cluster.shell(&format!("TRUNKLINE_TOKEN={reader} trunkline backup safe")).ok();
+}
+
+fn revoke_first_sign_in_after_a_restore(cluster: Cluster) -> Cluster {
+    let first = cluster.audit_events("").into_iter().find(|event| event["kind"] == "signed_in");
+    back_up_as_a_reader(&cluster);
+    let cluster = restore(cluster);
+    cluster.run(&format!("token revoke --serial {}", first.unwrap()["serial"])).ok();
+    cluster
+}
+
+fn list_owner(cluster: &Cluster, owner: &str) {
+    cluster.land(owner, &[("POLICY", &format!("owners = ['{owner}']\napprovals = 0"))]);
+}
+
+#[test]
+fn a_binding_by_mistake_does_not_let_its_person_lift_the_block_of_a_token() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let [security, pat] = ["security", "pat"].map(|name| Person::named(&cluster, name));
+    list_owner(&cluster, "security");
+    let block = |id| security.vote(id, &pat.save(id, &[("a", id)]), "block");
+    block("before");
+    cluster.run("token bind security --subject 1").ok();
+    block("during");
+    cluster.run("token bind sam --subject 1").ok();
+    block("after");
+    let sam = signed_in(&cluster, "1", "sam");
+    for id in ["before", "during", "after"] {
+        sam.vote(id, &pat.newest(id), "withdraw");
+        assert_eq!(pat.submit(id).needs(), ["unblock of a from security"]);
+        assert_eq!(security.vote(id, &pat.newest(id), "withdraw"), NONE);
+    }
+    // Nor does the token's block become that person's.
+    block("last");
+    list_owner(&cluster, "sam");
+    for id in ["before", "during", "after", "last"] {
+        assert_eq!(pat.own_needs(id), NONE);
+    }
+}
+
+#[test]
+fn the_next_holder_of_a_name_cannot_lift_the_block_of_its_former_holder() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let (first, pat) = (signed_in(&cluster, "1", "sam"), Person::named(&cluster, "pat"));
+    let votes = ["block", "withdraw", "approve"];
+    votes.iter().for_each(|id| drop(first.vote(id, &pat.save(id, &[("a", id)]), "block")));
+    cluster.run("token bind sam.old --subject 1").ok();
+    cluster.run("token bind sam --subject 2").ok();
+    list_owner(&cluster, "sam.old");
+    let second = signed_in(&cluster, "2", "sam");
+    votes.iter().for_each(|id| drop(second.vote(id, &pat.newest(id), id)));
+    cluster.run("token revoke sam").ok();
+    let expect_blocks = |pat: &Person| {
+        for id in votes {
+            assert_eq!(pat.submit(id).needs(), ["unblock of a from sam.old"]);
+            assert_eq!(pat.land(id, &[("a", id)]).needs(), ["unblock of a from sam.old"]);
+        }
+    };
+    expect_blocks(&pat);
+
+    back_up_as_a_reader(&cluster);
+    let cluster = restore(cluster);
+    cluster.wait_for_newest_feature_level();
+    expect_blocks(&Person::named(&cluster, "pat"));
+    cluster.run("token bind sam.old --subject 1").ok();
+    let first = signed_in(&cluster, "1", "sam");
+    votes.iter().for_each(|id| assert_eq!(first.vote(id, &first.newest(id), "withdraw"), NONE));
+}
+
+#[test]
+fn a_rename_after_the_last_audit_event_of_a_backup_outlasts_two_restores() {
+    let Some((mut cluster, _provider)) = start_with_lifetime("12h") else { return };
+    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+    cluster.run("token bind king --subject mistyped").ok();
+    let version = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
+    cluster.shell("trunkline backup safe; trunkline token bind king --subject 1").ok();
+    signed_in(&cluster, "1", "ada").vote("own", &version, "approve");
+    back_up_as_a_reader(&cluster);
+    for _ in 0..2 {
+        cluster = restore(cluster);
+        Person::admin(&cluster).submit("own").refused(409, "policy");
+        cluster.run("backup safe").ok();
+    }
+}
+
+#[test]
+fn a_revocation_by_serial_voids_exactly_its_sign_in_after_a_restore_without_the_audit_stream() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    for id in ["stolen", "own"] {
+        let version = Person::admin(&cluster).save(id, &[(id, "a")]);
+        signed_in(&cluster, "1", "ada").vote(id, &version, "approve");
+    }
+    let cluster = revoke_first_sign_in_after_a_restore(cluster);
+    assert_eq!(Person::admin(&cluster).draft("stolen")["reviews"], json!([]));
+    assert_eq!(Person::admin(&cluster).draft("own")["reviews"][0]["by"], "ada");
+}
+
+#[test]
+fn a_full_restore_knows_the_person_of_a_trust_rule() {
+    let settings = "[sign_in]\nissuer = ISSUER\nclient_id = 'trunkline'\nrole = 'land'
+        name_claim = 'sub'
+        workloads = [{ issuer = ISSUER, audience = 'ci', subject = '*', name = 'job', role = 'land', for = 'ada' }]";
+    let Some((cluster, _provider)) = start(settings, "--replicas 1 --caches 1") else { return };
+    let answer = exchange(&cluster, &identity_token(&cluster, "agent", "ci:RS256:600"));
+    cluster.land("Rules", &[("POLICY", "owners = ['olga']")]);
+    let version =
+        Person { cluster: &cluster, token: token_in(&answer).into() }.save("fix", &[("a", "a")]);
+    cluster.shell("trunkline token bind olga --subject 2; trunkline backup safe").ok();
+    let cluster = restore(cluster);
+    assert_eq!(Person::named(&cluster, "olga").vote("fix", &version, "approve"), NONE);
+}
+
+#[test]
+fn the_serial_of_an_unknown_sign_in_voids_the_restored_approvals_of_an_earlier_release() {
+    let Some((sandbox, _provider)) = super::sandbox_with_provider(&super::people::settings("12h"))
+    else {
+        return;
+    };
+    let Some(old) = crate::upgrades::version::Version::oldest() else { return };
+    let cluster = old.start_cluster_in(sandbox, "--sign-in sign-in.toml --replicas 1 --caches 1");
+    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
+    signed_in(&cluster, "1", "ada").vote("fix", &version, "approve");
+    let cluster = revoke_first_sign_in_after_a_restore(cluster);
+    assert_eq!(Person::admin(&cluster).draft("fix")["reviews"], json!([]));
 }

@@ -326,6 +326,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
     ];
     let events = kinds.map(|kind| DraftEvent {
         is_by_administrator: None,
+        credential: None,
         number: 1,
         draft: id(),
         version: number,
@@ -644,6 +645,7 @@ fn queue_samples() -> Vec<Sample> {
     ];
     let event = |kind| DraftEvent {
         is_by_administrator: None,
+        credential: None,
         number: 8,
         draft: id(),
         version,

@@ -24,7 +24,7 @@ impl State {
             let advice = "it already holds a trunk; create the new cluster in an empty folder";
             return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
         }
-        let mut used_names = BTreeSet::new();
+        let (mut used_names, mut summary) = (BTreeSet::new(), None);
         let note_names = |item: &io::Result<HistoryItem>| {
             used_names.extend(item.iter().flat_map(names_in).flatten().cloned());
         };
@@ -42,7 +42,17 @@ impl State {
                 HistoryItem::Draft(entry) => {
                     self.restore_command(Command::RestoreDraftEvent(entry))?
                 }
-                HistoryItem::Admin(record) => self.restore_admin_record(*record)?,
+                HistoryItem::Admin(record) => match *record {
+                    AdminRecord::Audit(entry) => {
+                        self.restore_admin_command(Command::RestoreAuditEvent(entry.into()))?
+                    }
+                    AdminRecord::Hooks(hooks) => {
+                        self.restore_admin_command(Command::RestoreHooks(hooks))?
+                    }
+                    AdminRecord::Names { renames, are_explained } => {
+                        summary = Some((renames, are_explained))
+                    }
+                },
                 HistoryItem::Tombstone(tombstone) => {
                     self.restore_command(Command::RaiseFeatureLevel(PURGE_FEATURE_LEVEL))?;
                     self.restore_command(Command::RestoreTombstone(tombstone))?
@@ -51,6 +61,10 @@ impl State {
             }
         }
         drop(history);
+        if let Some((renames, are_explained)) = summary {
+            let explained = used_names.iter().filter(|_| are_explained).cloned().collect();
+            self.restore_admin_command(Command::RestoreNames { renames, explained })?;
+        }
         if !is_new_trunk {
             self.restore_command(Command::RaiseFeatureLevel(crate::feature_level::BASE_LEVEL))?;
             // The backup's audit stream, which says whose these names are, may be missing or behind.
@@ -83,14 +97,11 @@ impl State {
         }
     }
 
-    fn restore_admin_record(&self, record: AdminRecord) -> io::Result<()> {
+    fn restore_admin_command(&self, command: Command) -> io::Result<()> {
         if self.info().feature_level < AUDIT_FEATURE_LEVEL {
             self.restore_command(Command::RaiseFeatureLevel(AUDIT_FEATURE_LEVEL))?;
         }
-        self.restore_command(match record {
-            AdminRecord::Audit(entry) => Command::RestoreAuditEvent(entry.into()),
-            AdminRecord::Hooks(hooks) => Command::RestoreHooks(hooks),
-        })
+        self.restore_command(command)
     }
 
     fn restore_command(&self, command: Command) -> io::Result<()> {

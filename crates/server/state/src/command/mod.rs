@@ -240,6 +240,16 @@ pub enum Command {
     /// Records that people can sign in to the cluster.
     #[n(135)]
     RecordProvider,
+    /// Repeats what a backup knows of names beyond its audit stream. It is applied directly, and never enters the log.
+    #[n(136)]
+    RestoreNames {
+        /// The former names of accounts.
+        #[n(0)]
+        renames: Vec<trunkline_protocol::Rename>,
+        /// The names that [`Self::HoldNames`] must not put in doubt.
+        #[n(1)]
+        explained: Vec<String>,
+    },
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -610,7 +620,9 @@ impl Command {
             | Command::RecordWorkloadName(_)
             | Command::RecordSignIn(_)
             | Command::RecordProvider => crate::AUTHORITY_FEATURE_LEVEL,
-            Command::Audited { .. } | Command::RestoreAuditEvent(_) => crate::AUDIT_FEATURE_LEVEL,
+            Command::Audited { .. }
+            | Command::RestoreAuditEvent(_)
+            | Command::RestoreNames { .. } => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
             Command::OfferGitHead { .. }

@@ -3,8 +3,8 @@
 use std::io;
 
 use trunkline_model::{
-    Actor, ChangeId, ChangesDigest, CheckReport, DraftEvent, DraftEventKind, DraftState,
-    EjectionCause, Extensions, Review, Revision, Timestamp, VersionNumber, Vote, codec,
+    Actor, ChangeId, ChangesDigest, CheckReport, Credential, DraftEvent, DraftEventKind,
+    DraftState, EjectionCause, Extensions, Review, Revision, Timestamp, VersionNumber, Vote, codec,
 };
 
 use super::DraftRecord;
@@ -89,6 +89,11 @@ pub(crate) fn apply(state: &mut Transaction<'_>, command: DraftCommand) -> io::R
         }
     }
     let mut edit = Edit::begin(state, existing.unwrap_or_else(|| new_record(id)), actor, time);
+    if let Some(token) = &token
+        && edit.state.info.feature_level >= crate::AUTHORITY_FEATURE_LEVEL
+    {
+        edit.credential = Some(crate::name_history::credential(edit.state, token)?.into());
+    }
     edit.token = token;
     let is_save_or_vote =
         matches!(operation, DraftOperation::Save(_) | DraftOperation::Review { vote: Some(_), .. });
@@ -129,6 +134,7 @@ pub(super) fn new_record(id: ChangeId) -> DraftRecord {
         administrators: None,
         last_save: None,
         is_rebased_for_submit: None,
+        former_blockers: None,
     }
 }
 
@@ -207,6 +213,8 @@ pub(super) struct Edit<'a, 'b> {
     pub(super) actor: Actor,
     /// The actor's token, unless the server acts by itself.
     pub(super) token: Option<TokenId>,
+    /// Who is behind the actor's name, if events record that.
+    pub(super) credential: Option<Box<Credential>>,
     /// Whether the record keeps the tokens behind approvals and passed checks.
     pub(super) notes_tokens: bool,
     /// Whether the events of the queue and of renewals take none of the draft's room.
@@ -235,6 +243,7 @@ impl<'a, 'b> Edit<'a, 'b> {
             record,
             actor,
             token: None,
+            credential: None,
             notes_tokens,
             has_free_upkeep,
             time,
@@ -259,7 +268,11 @@ impl<'a, 'b> Edit<'a, 'b> {
                 }
                 // Comments leave the revision alone, so that they cannot make a submit start over.
                 let Some(vote) = vote else { return Ok(()) };
-                self.record.reviews.retain(|review| review.actor.name != self.actor.name);
+                let name = &self.actor.name;
+                if self.credential.is_some() && self.record.blockers().any(|it| it == name) {
+                    self.record.former_blockers.get_or_insert_default().insert(name.clone());
+                }
+                self.record.reviews.retain(|review| review.actor.name != *name);
                 self.record.reviews.push(Review { actor: self.actor.clone(), vote, version });
                 if let Some(requested) = &mut self.record.requested_reviewers {
                     requested.remove(&self.actor.name);
@@ -470,6 +483,10 @@ impl<'a, 'b> Edit<'a, 'b> {
             (totals.last_event, self.record.id.clone(), self.actor.clone());
         let mut administrators = self.record.administrators.iter().flatten();
         let is_by_administrator = administrators.any(|name| *name == actor.name).then_some(true);
+        let has_weight = matches!(
+            kind,
+            DraftEventKind::Saved | DraftEventKind::Voted { .. } | DraftEventKind::Checked(_)
+        );
         let event = DraftEvent {
             number,
             draft,
@@ -478,6 +495,7 @@ impl<'a, 'b> Edit<'a, 'b> {
             time: self.time,
             kind,
             is_by_administrator,
+            credential: self.credential.clone().filter(|_| has_weight),
         };
         self.record.events.push(number);
         if !(is_upkeep && self.has_free_upkeep) {
@@ -569,7 +587,8 @@ pub(crate) fn blocks_were_judged(
     for changeset in &land.stack {
         records.extend(DraftRecord::read(state, &changeset.header.change_id)?);
     }
-    let is_blocked = records.iter().any(|it| it.landed_as.is_none() && it.has_block());
+    let is_blocked =
+        records.iter().any(|it| it.landed_as.is_none() && it.blockers().next().is_some());
     Ok(!is_blocked || judged == Some(DraftRecord::joint_revision(&records)))
 }
 

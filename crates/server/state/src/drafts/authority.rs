@@ -3,7 +3,7 @@
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{Actor, Vote};
+use trunkline_model::{Actor, DraftEvent, Vote};
 use trunkline_protocol::{Caller, Revocations};
 
 use super::rows::{DraftRecord, read_version};
@@ -39,6 +39,14 @@ impl TokenId {
         });
         named(&actor.name, issued)
     }
+
+    /// Stands for the token behind an event in a backup. Its random serial is `None` if the event does not tell.
+    pub(super) fn behind(event: &DraftEvent) -> TokenId {
+        // A restored cluster gives out the other serials anew, so they are replaced by one that no token has.
+        let lasting = |serial| if Caller::RANDOM_SERIALS.contains(&serial) { serial } else { 0 };
+        let random_serial = event.credential.as_ref().map(|it| lasting(it.serial));
+        TokenId { random_serial, ..TokenId::standing_for(&event.actor) }
+    }
 }
 
 /// Whether any token that the actor may have used has been revoked.
@@ -50,14 +58,16 @@ fn may_be_revoked(tables: &dyn Tables, actor: &Actor) -> io::Result<bool> {
         || tokens::revocations(tables)?.keys().any(is_own_serial))
 }
 
-/// Whether `token` stands for one that a restore has forgotten, and a sign-in of its name has been revoked.
+/// Whether `token` stands for one that a restore has forgotten, and a sign-in has been revoked that has its
+/// name, or whose name is not known.
 fn may_be_revoked_sign_in(tables: &dyn Tables, token: &TokenId) -> io::Result<bool> {
     let is_own_sign_in = |revoked: &String| {
         Revocations::serial_in(revoked).is_some_and(|(serial, holder)| {
-            Caller::RANDOM_SERIALS.contains(&serial) && holder == token.name
+            Caller::RANDOM_SERIALS.contains(&serial) && (holder == token.name || holder.is_empty())
         })
     };
-    Ok(token.serial == 0 && tokens::revocations(tables)?.keys().any(is_own_sign_in))
+    Ok((token.serial, token.random_serial) == (0, None)
+        && tokens::revocations(tables)?.keys().any(is_own_sign_in))
 }
 
 impl DraftRecord {
@@ -93,7 +103,7 @@ impl DraftRecord {
     }
 
     /// Voids the approvals, passed checks and saves that an earlier feature level stored without their
-    /// tokens, if any token of their name has been revoked. Restored ones end with any sign-in of their name.
+    /// tokens, if any token of their name has been revoked. Restored ones end with any sign-in that may be theirs.
     ///
     /// Older replicas do not do this, so it must never run while the log is applied. It leaves the
     /// revision as the log knows it.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use trunkline_model::{DraftEvent, DraftEventKind, Revision};
+use trunkline_model::{DraftEvent, DraftEventKind, Revision, Vote};
 
 use super::apply::{Edit, mark_landed, new_record};
 use super::rows::{DraftRecord, read_draft_event};
@@ -38,7 +38,7 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
     // A revocation changes this without an event, so it cannot be worked out from the earlier events.
     record.note_administrator(&actor, event.is_by_administrator == Some(true));
     let traces = standing.as_ref().map(|standing| {
-        let token = is_void.is_none().then(|| TokenId::standing_for(&actor));
+        let token = is_void.is_none().then(|| TokenId::behind(&event));
         standing.traces_after(
             &event,
             token,
@@ -55,9 +55,10 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         set_traces(&mut record);
         mark_landed(state, record)?;
     } else {
-        let token = Some(TokenId::standing_for(&actor));
+        let token = Some(TokenId::behind(&event));
         let mut edit = Edit::begin(state, record, actor, time);
         (edit.token, edit.notes_tokens) = (token, true);
+        edit.credential.clone_from(&event.credential);
         edit.has_free_upkeep = true;
         let is_known = edit.record.versions.contains(&version);
         match (kind, new_version) {
@@ -70,7 +71,7 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
                     return Err(wrong());
                 }
                 if new.base.is_on_branch() && new.rebase_of.is_none() {
-                    edit.record.note_save(&new.actor, TokenId::standing_for(&new.actor));
+                    edit.record.note_save(&new.actor, TokenId::behind(&event));
                 }
                 edit.save(NewVersion::new(None, new, &changes, Vec::new()), version);
             }
@@ -120,6 +121,8 @@ pub(crate) fn restore(state: &mut Transaction<'_>, entry: DraftHistoryEntry) -> 
         }
         match (&event.kind, is_void) {
             (DraftEventKind::Saved, Some(true)) => edit.record.void_save(),
+            // A backup calls a block void if a later approval under its name is, which another holder may have given.
+            (DraftEventKind::Voted { vote: Vote::Block }, _) => {}
             (DraftEventKind::Voted { .. }, Some(true)) => edit.record.void(&event.actor.name, None),
             (DraftEventKind::Checked(result), Some(true)) if result.at.version().is_some() => {
                 edit.record.void(&event.actor.name, Some(&result.name));

@@ -190,6 +190,9 @@ pub struct DraftRecord {
     /// Set if the server has made the newest version, for the waiting submit of this draft or of one above it.
     #[n(83)]
     pub is_rebased_for_submit: Option<bool>,
+    /// The names whose block a later vote has replaced in `reviews`. Another holder of the name may have cast that vote.
+    #[n(88)]
+    pub(super) former_blockers: Option<BTreeSet<String>>,
 }
 
 impl DraftRecord {
@@ -290,9 +293,10 @@ impl DraftRecord {
         is_full_admin || self.has_author(actor) || self.waiting.as_ref().is_none_or(is_submitter)
     }
 
-    /// Whether any reviewer's vote is a block. Only the policy can tell whether that block counts.
-    pub fn has_block(&self) -> bool {
-        self.reviews.iter().any(|review| review.vote == Vote::Block)
+    /// The names under which a block may still stand. Only the policy can tell whether that block counts.
+    pub fn blockers(&self) -> impl Iterator<Item = &String> {
+        let blocks = self.reviews.iter().filter(|review| review.vote == Vote::Block);
+        blocks.map(|review| &review.actor.name).chain(self.former_blockers.iter().flatten())
     }
 
     /// A number that rises whenever one of the drafts is created or gets a new revision.

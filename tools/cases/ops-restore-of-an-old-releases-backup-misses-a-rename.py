@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""A backup's audit stream knows the names `ada` and `king`. Ada then gets the name `king`, and only a read token backs up again.
+"""The backup of a cluster of release 0.2.0 knows the names `ada` and `king`.
+Ada then gets the name `king`, and only a read token backs up again.
 After a restore, her approval of her own draft must not count. With CONTROL=1 an administrator takes the last backup."""
 
 from access_lib import *
+from servers_lib import old_cluster
 
 
 def main(tmp):
     provider = Provider(tmp)
-    cluster = small(tmp, "cluster", *provider.describe())
+    cluster = old_cluster(tmp, replicas=1, caches=1, flags=(*ALONE, *provider.describe()))
     cluster.land({"POLICY": "approvals = 1\n"})
     cluster.cli("token", "bind", "king", "--subject", "mistyped")
     laptop, reader = Laptop(cluster), cluster.new_token("backup", "read")
@@ -18,9 +20,9 @@ def main(tmp):
     cluster.cli("token", "bind", "king", "--subject", provider.subject)
     laptop.login()
     laptop.person().do("own", "review", version=version, vote="approve")
-    same(Person(cluster).post("own", "submit")[0], 409, "the submit before the restore")
     cluster.cli("backup", tmp / "backup", TRUNKLINE_TOKEN=cluster.token if CONTROL else reader)
     cluster.cli("down", "--dir", cluster.dir)
+    cluster.program = binary()
     cluster.cli("restore", tmp / "backup", "--dir", tmp / "restored")
     restored = small(tmp, "restored", *provider.describe())
     time.sleep(5)  # The replicas record their provider a moment after their first start.
