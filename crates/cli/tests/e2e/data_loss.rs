@@ -156,6 +156,25 @@ fn a_lost_record_is_rewritten_without_a_new_trunk() {
 }
 
 #[test]
+fn a_single_replica_that_nothing_can_check_needs_the_operators_word() {
+    let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+    for (seq, loss) in (1..).zip([": > newest-commit", ": > newest-record", "rm newest-*", "rm *"])
+    {
+        cluster
+            .shell(&format!("trunkline down --dir cluster; cd cluster/blobs/positions/* && {loss}"))
+            .ok();
+        let _only = cluster.start_alone("replica-1");
+        wait_until("the replica reports the loss", || {
+            cluster.run("cluster status").to_string().contains("rewrite-record")
+        });
+        expect_refusal(&cluster, "cluster rewrite-record", "reuse their numbers");
+        cluster.run("cluster rewrite-record --disk-is-current").ok();
+        wait_until("there is a leader", || cluster.run("head").code() == 0);
+        assert_eq!(cluster.land("Next", &[("a", loss)]), seq);
+    }
+}
+
+#[test]
 fn a_running_replica_that_the_folder_has_forgotten_is_not_passed_over() {
     let cluster = stopped_with_replica_3_behind();
     let [best, _lagging] = ["replica-1", "replica-3"].map(|name| cluster.start_alone(name));

@@ -376,6 +376,9 @@ pub enum AdminRequest {
     /// Replaces a damaged or missing record of the log in the blob store. Every voter must answer.
     #[n(7)]
     RewriteRecord,
+    /// Like [`Self::RewriteRecord`], with the operator's word that a sole voter's disk is current.
+    #[n(185)]
+    RewriteRecordOfCurrentDisk,
     /// Lists a page of the tokens that have not expired, those that expire soonest first.
     #[n(10)]
     ListTokens {

@@ -253,9 +253,9 @@ impl Consensus {
     }
 
     /// Replaces the witness's record if it is damaged or missing. Every voter must answer, so nothing
-    /// is lost.
-    pub async fn rewrite_record(&self) -> Result<(), Error> {
-        guard::rewrite_record(&self.node).await
+    /// that one of them holds is lost.
+    pub async fn rewrite_record(&self, disk_age: guard::DiskAge) -> Result<(), Error> {
+        guard::rewrite_record(&self.node, disk_age).await
     }
 
     /// Stops the replica, and returns once it has let go of its log and machine.

@@ -141,6 +141,7 @@ pub(crate) async fn take_over(node: &Node) -> io::Result<Option<Disk>> {
     let is_half_done = meta.is_some_and(|meta| first.is_meta(&meta));
     if earlier.is_none() && !is_half_done
         || from_witness(node, || Record::newest_position(node)).await.is_some()
+        || from_witness(node, || Record::may_have_lost_positions(node)).await
     {
         return Ok(None);
     }

@@ -22,6 +22,19 @@ impl Position {
     pub const CLOSED: Self = Position { term: u64::MAX, index: u64::MAX };
 }
 
+/// What a witness knows of the end of the log.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NewestRecord {
+    /// The highest position of any record or commit.
+    pub position: Position,
+    /// `None` if there are only commits.
+    pub record: Option<Bytes>,
+    /// Set if commits after `position` may have been lost.
+    pub may_lack_commits: bool,
+    /// Set if some part of the witness lacks the record, or would not notice its loss.
+    pub is_unprotected: bool,
+}
+
 /// Storage that all replicas share, and that does not go back when a replica's disk does.
 ///
 /// Only the commands of a sole voter wait for it. A replica needs it to
@@ -36,12 +49,16 @@ pub trait Witness: Send + Sync + 'static {
     /// record has a higher position.
     async fn add_commit(&self, position: Position) -> io::Result<()>;
 
-    /// The highest position of any record or commit, and the newest record if there is one. The
-    /// error's kind is `InvalidData` if that record is known to be lost.
-    async fn newest(&self) -> io::Result<Option<(Position, Option<Bytes>)>>;
+    /// The error's kind is `InvalidData` if the newest record is lost, or may be.
+    async fn newest(&self) -> io::Result<Option<NewestRecord>>;
 
     /// The highest position, even if its record cannot be read.
     async fn newest_position(&self) -> io::Result<Option<Position>>;
+
+    /// Whether a loss may have lowered [`Self::newest_position`].
+    async fn may_have_lost_positions(&self) -> io::Result<bool> {
+        Ok(false)
+    }
 
     /// Whether some records may have gone only to storage that this witness no longer includes.
     async fn is_partial(&self) -> io::Result<bool> {
@@ -88,9 +105,14 @@ impl Witness for MemoryWitness {
         Ok(())
     }
 
-    async fn newest(&self) -> io::Result<Option<(Position, Option<Bytes>)>> {
+    async fn newest(&self) -> io::Result<Option<NewestRecord>> {
         let record = self.record.lock().clone().map(|(_, record)| record);
-        Ok(self.highest.lock().map(|position| (position, record)))
+        Ok(self.highest.lock().map(|position| NewestRecord {
+            position,
+            record,
+            may_lack_commits: false,
+            is_unprotected: false,
+        }))
     }
 
     async fn newest_position(&self) -> io::Result<Option<Position>> {

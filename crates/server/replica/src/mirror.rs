@@ -29,6 +29,7 @@ use trunkline_state::{
 use trunkline_store::{self as store, Area, BlobStore, FOUNDERS, Section};
 
 use crate::service::{Replica, erasing, stored_revocations, will_be_stored};
+use crate::witness::POINTERS;
 use crate::{read_back, seals};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -237,7 +238,8 @@ async fn copy_records(replica: &Replica, pair: &Pair) -> Result<()> {
         let (first, second) =
             try_join(pair[0].list_named(&folder), pair[1].list_named(&folder)).await?;
         for (source, target, names) in differences(pair, [first, second]) {
-            for name in names {
+            // An older pointer in the place of a lost one would hide the loss.
+            for name in names.into_iter().filter(|name| !POINTERS.contains(&name.as_str())) {
                 let name = format!("{folder}/{name}");
                 if let Some(record) = source.get_named(&name).await? {
                     target.put_named(&name, record).await?;

@@ -6,8 +6,11 @@
 //!
 //! A listing cannot show that its newest entry is missing. So two *pointers* with fixed names repeat the
 //! positions of the newest record and of the newest commit. A late put can set a pointer back, so a
-//! pointer only ever adds to the listing. Release 0.2.0 writes no pointers, so a third object says that both
-//! exist. A pointer that is missing beside it may have vanished together with the newest position.
+//! pointer only ever adds to the listing.
+//!
+//! A pointer that is damaged or missing may have vanished together with newer positions of its kind. The other
+//! of two stores cannot make up for that, because it may have been down when they were written. A new store
+//! has no pointers yet, and release 0.2.0 writes none, so the note `witnessed/TRUNK` says that a store had both.
 
 use std::io;
 
@@ -17,7 +20,7 @@ use futures::future::{join_all, try_join, try_join_all, try_join3};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
-use trunkline_consensus::{Position, Witness};
+use trunkline_consensus::{NewestRecord, Position, Witness};
 use trunkline_model::TrunkId;
 use trunkline_store::BlobStore;
 
@@ -26,9 +29,7 @@ const RECORDS_KEPT: usize = 3;
 const COMMIT_SUFFIX: &str = ".commit";
 const RECORD_POINTER: &str = "newest-record";
 const COMMIT_POINTER: &str = "newest-commit";
-const POINTERS: [&str; 2] = [RECORD_POINTER, COMMIT_POINTER];
-/// It sorts after the pointers, so a copy of the folder gets it last.
-const POINTERS_NOTE: &str = "newest-required";
+pub(crate) const POINTERS: [&str; 2] = [RECORD_POINTER, COMMIT_POINTER];
 const VOID_SUFFIX: &str = ".void";
 /// Commits are added one at a time, so this many deletions at once keep up with them.
 const DELETIONS_AT_ONCE: usize = 8;
@@ -40,6 +41,8 @@ pub struct StoreWitness {
     trunk: TrunkId,
     folder: String,
     tickets_folder: String,
+    /// It lies outside `folder`, so that it outlives the loss of all that is there.
+    pointers_note: String,
     runtime: Handle,
 }
 
@@ -47,9 +50,9 @@ pub struct StoreWitness {
 struct Listing {
     records: Vec<Position>,
     commits: Vec<Position>,
-    names: Vec<String>,
-    /// Set if a pointer was read, and gave no position.
-    may_lack_pointer: bool,
+    /// What each store's pointers give, if they were read.
+    record_pointers: Vec<Option<Position>>,
+    commit_pointers: Vec<Option<Position>>,
 }
 
 impl Listing {
@@ -66,6 +69,7 @@ impl StoreWitness {
             trunk,
             folder: format!("positions/{trunk}"),
             tickets_folder: format!("tickets/{trunk}"),
+            pointers_note: format!("witnessed/{trunk}"),
             runtime: Handle::current(),
         }
     }
@@ -92,8 +96,8 @@ impl StoreWitness {
         Ok(Listing {
             records: with_suffix(""),
             commits: with_suffix(COMMIT_SUFFIX),
-            names,
-            may_lack_pointer: false,
+            record_pointers: Vec::new(),
+            commit_pointers: Vec::new(),
         })
     }
 
@@ -106,7 +110,8 @@ impl StoreWitness {
         let pointers = try_join_all(Vec::from_iter(pointers));
         let (pointers, mut listing) = try_join(pointers, self.list()).await?;
         for (record, commit) in pointers {
-            listing.may_lack_pointer |= record.is_none() || commit.is_none();
+            listing.record_pointers.push(record);
+            listing.commit_pointers.push(commit);
             for (pointer, listed) in
                 [(record, &mut listing.records), (commit, &mut listing.commits)]
             {
@@ -121,11 +126,31 @@ impl StoreWitness {
     /// Like [`Self::list_with_pointers`], but fails if a store has lost a pointer.
     async fn list_whole(&self) -> io::Result<Listing> {
         let listing = self.list_with_pointers().await?;
-        if listing.may_lack_pointer {
-            let each = self.each();
-            try_join_all(Vec::from_iter(each.iter().map(Self::expect_pointers))).await?;
+        if self.has_lost_pointer(&listing).await? {
+            return Err(damaged("a pointer is lost"));
         }
         Ok(listing)
+    }
+
+    async fn has_lost_pointer(&self, listing: &Listing) -> io::Result<bool> {
+        Ok(self.is_lost(RECORD_POINTER, &listing.record_pointers).await?
+            || self.is_lost(COMMIT_POINTER, &listing.commit_pointers).await?)
+    }
+
+    /// Whether a store has lost this pointer. Only those in which it gave no position are asked again.
+    async fn is_lost(&self, pointer: &str, given: &[Option<Position>]) -> io::Result<bool> {
+        let name = format!("{}/{pointer}", self.folder);
+        for (store, position) in self.store.each().into_iter().zip(given) {
+            if position.is_none() {
+                // The note is read first, because it is written last.
+                let note = store.get_named(&self.pointers_note).await.map_err(io::Error::other)?;
+                let bytes = store.get_named(&name).await.map_err(io::Error::other)?;
+                if bytes.map_or(note.is_some(), |bytes| parse_pointer(&bytes).is_none()) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// A pointer holds its position twice, so that damage cannot turn it into another position.
@@ -140,12 +165,8 @@ impl StoreWitness {
 
     async fn read_pointer(&self, pointer: &str) -> io::Result<Option<Position>> {
         let name = format!("{}/{pointer}", self.folder);
-        let bytes =
-            self.store.get_named(&name).await.map_err(io::Error::other)?.unwrap_or_default();
-        Ok(match Vec::from_iter(String::from_utf8_lossy(&bytes).lines())[..] {
-            [first, second] if first == second => parse_position(first),
-            _ => None,
-        })
+        let bytes = self.store.get_named(&name).await.map_err(io::Error::other)?;
+        Ok(bytes.and_then(|bytes| parse_pointer(&bytes)))
     }
 
     async fn put_commit(self, position: Position) -> io::Result<()> {
@@ -169,30 +190,27 @@ impl StoreWitness {
         self.delete_before(listing, position).await;
     }
 
+    /// A store that has missed the record stays as it is, and gets the next one.
     async fn require_pointers(&self, listing: &Listing, position: Position) -> io::Result<()> {
-        let is_missing = |name: &&str| !listing.names.iter().any(|it| it == name);
-        for pointer in POINTERS.into_iter().filter(is_missing) {
-            self.write_pointer(pointer, position).await?;
+        let note = self.store.get_named(&self.pointers_note).map_err(io::Error::other);
+        let (record, commit, note) =
+            try_join3(self.read_pointer(RECORD_POINTER), self.read_pointer(COMMIT_POINTER), note)
+                .await?;
+        if record < Some(position) {
+            return Ok(());
         }
-        if is_missing(&POINTERS_NOTE) {
-            let name = format!("{}/{POINTERS_NOTE}", self.folder);
-            self.store.put_named(&name, Bytes::new()).await.map_err(io::Error::other)?;
+        if commit.is_none() {
+            self.write_pointer(
+                COMMIT_POINTER,
+                listing.highest().map_or(position, |it| it.max(position)),
+            )
+            .await?;
         }
-        Ok(())
-    }
-
-    /// Checks one store. The note is read first, because it is written last.
-    async fn expect_pointers(&self) -> io::Result<()> {
-        let exists = |name: &str| {
-            let name = format!("{}/{name}", self.folder);
-            async move {
-                self.store.get_named(&name).await.map(|it| it.is_some()).map_err(io::Error::other)
-            }
-        };
-        if exists(POINTERS_NOTE).await?
-            && try_join_all(POINTERS.map(exists)).await?.contains(&false)
-        {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a pointer is missing"));
+        if note.is_none() {
+            self.store
+                .put_named(&self.pointers_note, Bytes::new())
+                .await
+                .map_err(io::Error::other)?;
         }
         Ok(())
     }
@@ -265,19 +283,40 @@ impl StoreWitness {
         verdict
     }
 
-    async fn get_newest(self) -> io::Result<Option<(Position, Option<Bytes>)>> {
-        let listing = self.list_whole().await?;
-        let Some(highest) = listing.highest() else { return Ok(None) };
-        let Some(&position) = listing.records.first() else { return Ok(Some((highest, None))) };
-        let record = self.store.get_named(&self.name(position)).await.map_err(io::Error::other)?;
-        match record {
-            Some(record) => Ok(Some((highest, Some(record)))),
+    async fn get_newest(self) -> io::Result<Option<NewestRecord>> {
+        let listing = self.list_with_pointers().await?;
+        if self.is_lost(RECORD_POINTER, &listing.record_pointers).await? {
+            return Err(damaged("the pointer to the newest record is lost"));
+        }
+        let Some(position) = listing.highest() else { return Ok(None) };
+        let may_lack_commits = self.is_lost(COMMIT_POINTER, &listing.commit_pointers).await?;
+        let newest = listing.records.first().copied();
+        let is_unprotected = listing.record_pointers.iter().any(|pointer| *pointer < newest);
+        let record = match newest {
+            Some(newest) => Some(self.get_record(newest).await?),
+            None => None,
+        };
+        Ok(Some(NewestRecord { position, record, may_lack_commits, is_unprotected }))
+    }
+
+    async fn get_record(&self, position: Position) -> io::Result<Bytes> {
+        match self.store.get_named(&self.name(position)).await.map_err(io::Error::other)? {
+            Some(record) => Ok(record),
             None if self.list_with_pointers().await?.records.first() == Some(&position) => {
-                Err(io::Error::new(io::ErrorKind::InvalidData, "the newest record is missing"))
+                Err(damaged("the newest record is missing"))
             }
             None => Err(io::Error::other("a newer record has just come")),
         }
     }
+}
+
+fn damaged(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+fn parse_pointer(bytes: &[u8]) -> Option<Position> {
+    let (first, second) = str::from_utf8(bytes).ok()?.strip_suffix('\n')?.split_once('\n')?;
+    parse_position(first).filter(|_| first == second)
 }
 
 fn parse_position(text: &str) -> Option<Position> {
@@ -295,7 +334,7 @@ impl Witness for StoreWitness {
         AbortOnDropHandle::new(self.runtime.spawn(self.clone().put_commit(position))).await?
     }
 
-    async fn newest(&self) -> io::Result<Option<(Position, Option<Bytes>)>> {
+    async fn newest(&self) -> io::Result<Option<NewestRecord>> {
         AbortOnDropHandle::new(self.runtime.spawn(self.clone().get_newest())).await?
     }
 
@@ -303,6 +342,12 @@ impl Witness for StoreWitness {
         let this = self.clone();
         let list = async move { Ok(this.list_with_pointers().await?.highest()) };
         AbortOnDropHandle::new(self.runtime.spawn(list)).await?
+    }
+
+    async fn may_have_lost_positions(&self) -> io::Result<bool> {
+        let this = self.clone();
+        let check = async move { this.has_lost_pointer(&this.list_with_pointers().await?).await };
+        AbortOnDropHandle::new(self.runtime.spawn(check)).await?
     }
 
     async fn is_partial(&self) -> io::Result<bool> {
@@ -338,7 +383,9 @@ impl Witness for StoreWitness {
 
 #[cfg(test)]
 mod tests {
-    use trunkline_store::Config;
+    use std::fs;
+
+    use trunkline_store::{Config, FOUNDERS};
 
     use super::*;
 
@@ -363,38 +410,80 @@ mod tests {
         assert_eq!(witness.newest_position().await.unwrap(), Some(commit));
     }
 
-    #[tokio::test]
-    async fn the_loss_of_a_position_together_with_its_pointer_is_noticed_until_the_next_record() {
-        let folder = tempfile::tempdir().unwrap();
-        let (witness, at) = (witness_in(&folder), |index| Position { term: 1, index });
-        let lose = async |name: String, pointer: &str| {
-            witness.store.delete_named(&name).await.unwrap();
-            witness.store.delete_named(&format!("{}/{pointer}", witness.folder)).await.unwrap();
-            assert_eq!(witness.newest().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
-        };
-        // Release 0.2.0 writes no pointers.
-        witness.store.put_named(&witness.name(at(1)), "old".into()).await.unwrap();
-        assert_eq!(witness.newest().await.unwrap(), Some((at(1), Some("old".into()))));
-        witness.add(at(2), "lost".into()).await.unwrap();
-        lose(witness.name(at(2)), RECORD_POINTER).await;
+    fn at(index: u64) -> Position {
+        Position { term: 1, index }
+    }
 
-        witness.add(at(3), "kept".into()).await.unwrap();
-        witness.add_commit(at(4)).await.unwrap();
-        lose(witness.name(at(4)) + COMMIT_SUFFIX, COMMIT_POINTER).await;
+    /// The newest position and record, unless the witness reports a loss.
+    async fn sound_newest(witness: &StoreWitness) -> Option<(Position, Bytes)> {
+        match witness.newest().await.map(Option::unwrap) {
+            Ok(it) => (!it.may_lack_commits).then(|| (it.position, it.record.unwrap())),
+            Err(error) => {
+                assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+                None
+            }
+        }
+    }
 
-        witness.add(at(5), "new".into()).await.unwrap();
-        assert_eq!(witness.newest().await.unwrap(), Some((at(5), Some("new".into()))));
+    async fn set_pointer(witness: &StoreWitness, pointer: &str, text: Option<&'static str>) {
+        let name = format!("{}/{pointer}", witness.folder);
+        match text {
+            Some(text) => witness.store.put_named(&name, text.into()).await.unwrap(),
+            None => witness.store.delete_named(&name).await.unwrap(),
+        }
     }
 
     #[tokio::test]
-    async fn a_pointer_that_is_late_or_damaged_changes_nothing() {
-        let folder = tempfile::tempdir().unwrap();
-        let (witness, position) = (witness_in(&folder), Position { term: 1, index: 2 });
-        witness.add(position, "record".into()).await.unwrap();
-        for text in ["1-1\n1-1\n", "9-2\n1-2\n", ""] {
-            let name = format!("{}/{RECORD_POINTER}", witness.folder);
-            witness.store.put_named(&name, text.into()).await.unwrap();
-            assert_eq!(witness.newest().await.unwrap(), Some((position, Some("record".into()))));
+    async fn the_loss_of_a_position_together_with_its_pointer_is_noticed_until_the_next_record() {
+        for rest in [None, Some(""), Some("1-2\n1-"), Some("9-2\n1-2\n")] {
+            let folder = tempfile::tempdir().unwrap();
+            let witness = witness_in(&folder);
+            let lose = async |name: String, pointer: &str| {
+                witness.store.delete_named(&name).await.unwrap();
+                set_pointer(&witness, pointer, rest).await;
+                assert_eq!(sound_newest(&witness).await, None, "{pointer} holds {rest:?}");
+                assert!(witness.may_have_lost_positions().await.unwrap());
+            };
+            // Release 0.2.0 writes no pointers.
+            witness.store.put_named(&witness.name(at(1)), "old".into()).await.unwrap();
+            assert_eq!(sound_newest(&witness).await, Some((at(1), "old".into())));
+            witness.add(at(2), "lost".into()).await.unwrap();
+            lose(witness.name(at(2)), RECORD_POINTER).await;
+
+            witness.add(at(3), "kept".into()).await.unwrap();
+            witness.add_commit(at(4)).await.unwrap();
+            lose(witness.name(at(4)) + COMMIT_SUFFIX, COMMIT_POINTER).await;
+
+            witness.add(at(5), "new".into()).await.unwrap();
+            assert_eq!(sound_newest(&witness).await, Some((at(5), "new".into())));
+            assert!(!witness.may_have_lost_positions().await.unwrap());
         }
+    }
+
+    #[tokio::test]
+    async fn a_late_pointer_hides_nothing_and_asks_for_another_record() {
+        let folder = tempfile::tempdir().unwrap();
+        let witness = witness_in(&folder);
+        witness.add(at(2), "record".into()).await.unwrap();
+        assert!(!witness.newest().await.unwrap().unwrap().is_unprotected);
+        set_pointer(&witness, RECORD_POINTER, Some("1-1\n1-1\n")).await;
+        assert_eq!(sound_newest(&witness).await, Some((at(2), "record".into())));
+        assert!(witness.newest().await.unwrap().unwrap().is_unprotected);
+    }
+
+    #[tokio::test]
+    async fn a_store_that_was_down_does_not_vouch_for_one_that_has_lost_its_folder() {
+        let root = tempfile::tempdir().unwrap();
+        let [first, second] = ["first", "second"].map(|name| {
+            fs::create_dir_all(root.path().join(name).join(FOUNDERS)).unwrap();
+            Config::Folder(root.path().join(name))
+        });
+        let stores = BlobStore::open_for_node(&first, Some(&second)).unwrap();
+        let witness = StoreWitness::new(stores, TrunkId([0; 16]));
+        witness.add(at(1), "both".into()).await.unwrap();
+        witness.each()[0].add(at(2), "first".into()).await.unwrap();
+        assert!(witness.newest().await.unwrap().unwrap().is_unprotected);
+        fs::remove_dir_all(root.path().join("first/positions")).unwrap();
+        assert_eq!(sound_newest(&witness).await, None);
     }
 }

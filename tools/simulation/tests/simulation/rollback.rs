@@ -1,7 +1,7 @@
 //! The schedules that the rollback guard exists for. Each is also run without the guard, to show
 //! that it does lose a land.
 
-use trunkline_consensus::{Config, Error};
+use trunkline_consensus::{Config, DiskAge, Error};
 use trunkline_model::TrunkId;
 use trunkline_simulation::{Image, Options, StoreHealth, Violation, World};
 
@@ -347,7 +347,7 @@ fn two_disks_from_before_the_cluster_grew_do_not_form_the_old_cluster() -> Outco
 }
 
 fn rewrite_record(world: &mut World, host: usize) -> Result<(), Error> {
-    world.call(host, |replica| async move { replica.rewrite_record().await })
+    world.call(host, |replica| async move { replica.rewrite_record(DiskAge::Unknown).await })
 }
 
 fn wait_with(world: &World, hosts: &[usize], advice: &str) -> bool {
@@ -437,6 +437,7 @@ fn an_older_disk_does_not_lead_alone_when_the_records_have_vanished() -> Outcome
     world.start(first);
     assert_no_lands(&mut world);
     assert!(wait_with(&world, &[first], "damaged or missing"));
+    assert!(matches!(rewrite_record(&mut world, first), Err(Error::Refused(_))));
     world.finish()
 }
 
@@ -454,6 +455,18 @@ fn records_that_have_vanished_are_rewritten_once_every_voter_answers() -> Outcom
     assert!(wait_with(&world, &hosts, "rewrite-record"));
     rewrite_record(&mut world, 0).unwrap();
     assert_lands(&mut world);
+    hosts.into_iter().for_each(|host| world.kill(host));
+    hosts.into_iter().for_each(|host| world.start(host));
+    world.finish()
+}
+
+#[test]
+fn several_voters_need_no_pointer_to_the_newest_commit() -> Outcome {
+    let (mut world, hosts) = cluster::<3>()?;
+    let loss = world.send(0, |_, _, store| async move {
+        store.delete_named(&format!("positions/{}/newest-commit", TrunkId([0; 16]))).await.unwrap();
+    });
+    world.wait_for(loss);
     hosts.into_iter().for_each(|host| world.kill(host));
     hosts.into_iter().for_each(|host| world.start(host));
     world.finish()

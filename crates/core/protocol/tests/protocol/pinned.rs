@@ -144,6 +144,10 @@ pub fn samples() -> Vec<Sample> {
         ),
         message("AdminRequest::RewriteRecord", AdminRequest::RewriteRecord),
         message(
+            "AdminRequest::RewriteRecordOfCurrentDisk",
+            AdminRequest::RewriteRecordOfCurrentDisk,
+        ),
+        message(
             "AdminReply::Disk",
             AdminReply::Disk(DiskInfo {
                 has_leader: false,

@@ -44,6 +44,7 @@ use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
 pub(crate) use record::Record;
+pub use repair::DiskAge;
 pub(crate) use repair::rewrite_record;
 pub(crate) use survey::{SurveyBasis, floor_from_repeated_survey, note_introduction, report};
 pub(crate) use ticket::{confirm_ticket, hold_ticket, leave_ticket};
@@ -176,8 +177,8 @@ pub(crate) async fn look_for_members(node: Arc<Node>) {
 }
 
 async fn read_recorded_addresses(node: &Node) {
-    if let Ok(Some((_, record))) = Record::newest(node, false).await {
-        *node.recorded_addresses.lock() = record.addresses;
+    if let Ok(Some(newest)) = Record::newest(node, false).await {
+        *node.recorded_addresses.lock() = newest.record.addresses;
     }
 }
 

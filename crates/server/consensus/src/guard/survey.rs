@@ -37,12 +37,12 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::record::WITNESS_TIMEOUT;
+use super::record::{WITNESS_TIMEOUT, Witnessed};
 use super::{Record, report_wait, retry_step};
 use crate::disk::Disk;
 use crate::node::{Node, Stage};
 use crate::peer::{Floor, Lane, Report, Request, Response, unexpected};
-use crate::types::{LogId, Membership, ReplicaId, is_voter, position_of};
+use crate::types::{LogId, Membership, ReplicaId, has_sole_voter, is_voter, position_of};
 use crate::{Error, Member, Position};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -91,7 +91,7 @@ fn report_on(node: &Node, disk: &Disk) -> Report {
 #[derive(Clone)]
 pub(crate) struct SurveyBasis {
     disk: ReplicaId,
-    record: Option<(LogId, Record)>,
+    record: Option<Witnessed>,
     /// As the best log named it.
     membership: Membership,
 }
@@ -143,7 +143,7 @@ async fn ask_all_voters(
         // Even if this survey fails, a later outage must not hide what the witness has shown.
         basis.record = record.clone();
     }
-    if let Some((marker, record)) = record.clone() {
+    if let Some(Witnessed { marker, record, may_lack_commits }) = record.clone() {
         if position_of(marker) == Position::CLOSED {
             return Err(NEW_FOLDER.into());
         }
@@ -155,6 +155,10 @@ async fn ask_all_voters(
                  reach holds; bring that disk back, or run `trunkline cluster accept-data-loss`",
                 marker.index
             ));
+        }
+        // Only a sole voter notes its commits.
+        if may_lack_commits && has_sole_voter(&round.best.membership) {
+            return Err(INTACT_RECORD.into());
         }
     }
     let floor = Floor { term: round.term(), log: round.best.log };
@@ -172,7 +176,7 @@ pub(super) async fn require_whole_witness(node: &Node) -> Result<(), String> {
     }
 }
 
-async fn read_record(node: &Node, must_exist: bool) -> Result<Option<(LogId, Record)>, String> {
+async fn read_record(node: &Node, must_exist: bool) -> Result<Option<Witnessed>, String> {
     let mut newest = pin!(retry_step(node, WORKING_STORE, || Record::newest(node, must_exist)));
     let newest = match timeout(ANSWER_TIMEOUT, &mut newest).await {
         Ok(newest) => newest,

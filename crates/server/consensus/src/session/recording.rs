@@ -82,8 +82,9 @@ impl Session {
         let Some((marker, record)) = self.recorded.lock().clone() else { return };
         if record.is_lost(node, marker).await {
             tracing::warn!(
-                "the newest record under `positions/` in the blob store is missing or altered, and \
-                 will be stored again; let nothing else delete or change that folder"
+                "the newest record under `positions/` in a blob store is missing or altered, and \
+                 will be stored again; unless that store is new or was down, find out what else \
+                 deletes or changes that folder"
             );
             *self.recorded.lock() = None;
         }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use counter::{Counter, LARGE_COMMAND};
 use futures::future::join_all;
 use harness::Cluster;
-use trunkline_consensus::{DiskLog, Duties, Error, Machine, create_cluster};
+use trunkline_consensus::{DiskAge, DiskLog, Duties, Error, Machine, create_cluster};
 
 fn command(size_bytes: usize) -> Bytes {
     vec![7; size_bytes].into()
@@ -146,7 +146,7 @@ async fn mistakes_are_refused() {
         let consensus = replica.consensus();
         assert!(matches!(consensus.propose(command(5 << 20)).await, Err(Error::Refused(_))));
         assert!(matches!(consensus.remove_member("r0").await, Err(Error::Refused(_))));
-        assert!(matches!(consensus.rewrite_record().await, Err(Error::Refused(_))));
+        assert!(matches!(consensus.rewrite_record(DiskAge::Current).await, Err(Error::Refused(_))));
         let outcomes = join_all((0..5).map(|_| consensus.propose(command(1)))).await;
         assert_eq!(outcomes[4], Err(Error::Overloaded));
         replica.stop().await;

@@ -226,7 +226,8 @@ async fn a_garbled_record_is_rewritten_and_nothing_is_lost() {
     let node = cluster.only(0);
     let awaited = async || node.status().await.ok()?.waiting_for;
     until(async || awaited().await.filter(|it| it.contains("is damaged"))).await;
-    settled(async || node.admin(AdminRequest::RewriteRecord).await).await.unwrap();
+    assert!(node.admin(AdminRequest::RewriteRecord).await.is_err());
+    settled(async || node.admin(AdminRequest::RewriteRecordOfCurrentDisk).await).await.unwrap();
     cluster.start_all().await;
     assert_eq!(cluster.client.quorum_head().await, Ok(Seq(1)));
 }

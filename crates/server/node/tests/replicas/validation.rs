@@ -269,6 +269,7 @@ async fn an_admin_token_with_paths_gives_away_no_more_than_it_has() {
         AdminRequest::AddReplica { name: name(), address: "localhost:1".into() },
         AdminRequest::RemoveReplica { name: name() },
         AdminRequest::RewriteRecord,
+        AdminRequest::RewriteRecordOfCurrentDisk,
     ] {
         assert_eq!(team.admin(request).await.err().map(|refusal| refusal.code), Some(Forbidden));
     }

@@ -1,7 +1,7 @@
 //! Administrators' requests.
 
 use trunkline_auth::TokenTerms;
-use trunkline_consensus::{Member, MemberStatus};
+use trunkline_consensus::{DiskAge, Member, MemberStatus};
 use trunkline_drafts::{is_one_line, refuse_patterns};
 use trunkline_model::RetryId;
 use trunkline_protocol::{
@@ -37,6 +37,7 @@ pub(super) async fn admin(
             | AdminRequest::DescribeDisk
             | AdminRequest::GetStoreSeal
             | AdminRequest::RewriteRecord
+            | AdminRequest::RewriteRecordOfCurrentDisk
     ) {
         replica.confirm().await?;
         context.token.check_standing(&*replica.known_revocations()?)?;
@@ -114,7 +115,10 @@ pub(super) async fn admin(
         AdminRequest::CheckStores => {
             Ok(AdminReply::StoreProblem(super::disk_info::check_stores(replica).await))
         }
-        AdminRequest::RewriteRecord => done(replica.log.rewrite_record().await),
+        AdminRequest::RewriteRecord => done(replica.log.rewrite_record(DiskAge::Unknown).await),
+        AdminRequest::RewriteRecordOfCurrentDisk => {
+            done(replica.log.rewrite_record(DiskAge::Current).await)
+        }
     }
 }
 
