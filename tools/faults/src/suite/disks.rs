@@ -135,7 +135,11 @@ impl Attack<'_> {
         for (path, bytes) in originals {
             // In place: ext4 syncs a file that is emptied and written again.
             let file = fs::File::options().write(true).open(&path);
-            unless_deleted(&path, file.and_then(|mut file| file.write_all(&bytes)))?;
+            // A pointer under `positions/` may have grown meanwhile.
+            let restore = |mut file: fs::File| {
+                file.write_all(&bytes).and_then(|()| file.set_len(bytes.len() as u64))
+            };
+            unless_deleted(&path, file.and_then(restore))?;
         }
         Ok(())
     }
