@@ -1,11 +1,11 @@
 //! Follows files and folders from one land to another, by the rule of [`follow_file`].
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use trunkline_model::{
-    Change, ChangedFiles, ContentId, FileEntry, FileHistory, FileLife, FileLines, FileTexts,
-    PathVersion, RepoPath, Selection, Seq, follow_file, shared_last_names,
+    Change, ChangedFiles, ContentId, CrossedLands, FileEntry, FileHistory, FileLife, FileLines,
+    FileTexts, PathVersion, RepoPath, Selection, Seq, follow_file, shared_last_names,
 };
 use trunkline_protocol::ErrorCode;
 
@@ -29,7 +29,7 @@ const SAMPLED_FILES_MAX: usize = 16;
 pub(crate) struct Lineage<'a> {
     host: &'a dyn WorkingCopyHost,
     contents: &'a ContentStore<'a>,
-    lands: HashMap<Seq, ChangedFiles>,
+    lands: CrossedLands,
     /// Stands in for the history of paths while the replicas derive that: a number, and the changes of
     /// each land after it.
     listed: Option<(Seq, Vec<Vec<Change>>)>,
@@ -60,17 +60,15 @@ impl FileHistory for Lineage<'_> {
         Ok(versions.into_iter().rev().take(limit as usize).collect())
     }
 
-    async fn changed_files(&mut self, land: Seq) -> Result<&ChangedFiles> {
-        Ok(match self.lands.entry(land) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unread) => {
-                let changes = self.host.changes(land)?;
-                let paths = changes.iter().map(|change| change.path.clone()).collect();
-                let before = files_at(self.host, Seq(land.0 - 1), &paths)?;
-                let replaced = Vec::from_iter(changes.iter().map(|it| before.get(&it.path)));
-                unread.insert(ChangedFiles::new(changes.into_iter().zip(replaced)))
-            }
-        })
+    async fn changed_files(&mut self, land: Seq) -> Result<Arc<ChangedFiles>> {
+        if let Some(known) = self.lands.get(land) {
+            return Ok(known);
+        }
+        let changes = self.host.changes(land)?;
+        let paths = changes.iter().map(|change| change.path.clone()).collect();
+        let before = files_at(self.host, Seq(land.0 - 1), &paths)?;
+        let replaced = Vec::from_iter(changes.iter().map(|it| before.get(&it.path)));
+        Ok(self.lands.insert(land, ChangedFiles::new(changes.into_iter().zip(replaced))))
     }
 }
 
@@ -84,7 +82,7 @@ fn files_at(host: &dyn WorkingCopyHost, at: Seq, paths: &Selection) -> Result<Fi
 
 impl<'a> Lineage<'a> {
     pub(crate) fn new(contents: &'a ContentStore<'a>) -> Self {
-        Lineage { host: contents.host, contents, lands: HashMap::new(), listed: None }
+        Lineage { host: contents.host, contents, lands: CrossedLands::default(), listed: None }
     }
 
     /// The file that `path` has after the lands of `range`, and then the local commits of `stack`.
@@ -107,8 +105,7 @@ impl<'a> Lineage<'a> {
 
     /// The name that a local commit gives the file at `path`, if that is beyond doubt.
     fn name_after(&self, commit: &ChangedFiles, path: &RepoPath) -> Result<Option<RepoPath>> {
-        let is_in_doubt =
-            commit.edit_of(path).map_or(Ok(false), |edit| is_mixed_up(self.contents, &edit))?;
+        let is_in_doubt = is_mixed_up(self.contents, commit, path)?;
         Ok(commit.name_after(path).filter(|_| !is_in_doubt))
     }
 
@@ -138,6 +135,7 @@ impl<'a> Lineage<'a> {
     ) -> Result<Departures> {
         let mut departures = Departures::new();
         let paths = Vec::from_iter(BTreeSet::from_iter(paths.filter(|_| from != to)));
+        self.lands.expect(paths.iter().copied());
         for path in self.maybe_touched(&paths, 0, (from.min(to), from.max(to)))? {
             let name = self.name_at(path, range)?;
             departures.extend((name.as_ref() != Some(path)).then(|| (path.clone(), name)));
@@ -208,6 +206,9 @@ impl<'a> Lineage<'a> {
         let local = Vec::from_iter(stack.iter().map(|commit| changed_files(&commit.edits)));
         let (mut names, mut departed) =
             (Departures::new(), self.departures(paths.clone(), (since, at.max(since)))?);
+        let mut expected =
+            paths.clone().cloned().chain(departed.values().flatten().cloned()).collect();
+        local.iter().for_each(|commit| commit.expect_and_rename(&mut expected));
         for path in paths {
             let landed = departed.remove(path).unwrap_or(Some(path.clone()));
             let mut name = landed.clone().or(Some(path.clone()));

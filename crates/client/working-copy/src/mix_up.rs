@@ -1,14 +1,13 @@
-//! Applies the rule of [`may_be_mixed_up`] to a working copy's contents and layers.
+//! Applies the rule of [`ChangedFiles::may_be_mixed_up`] to a working copy's contents and layers.
 
 use std::collections::HashMap;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use trunkline_model::{ContentId, FileEntry, FileLines, FileTexts, may_be_mixed_up};
+use trunkline_model::{ChangedFiles, ContentId, FileEntry, FileLines, FileTexts, RepoPath};
 
 use crate::contents::ContentStore;
 use crate::error::{Error, Result, unless_purged};
-use crate::work::EditAmongOthers;
 
 impl FileTexts for &ContentStore<'_> {
     type Error = Error;
@@ -46,9 +45,10 @@ impl FileTexts for LocalTexts<'_> {
 
 pub(crate) fn is_mixed_up(
     mut texts: impl FileTexts<Error = Error>,
-    edit: &EditAmongOthers,
+    changed: &ChangedFiles,
+    path: &RepoPath,
 ) -> Result<bool> {
-    run_blocking(may_be_mixed_up(&mut texts, edit))
+    run_blocking(changed.may_be_mixed_up(&mut texts, path))
 }
 
 /// Runs a rule that is `async` only for the server's sake.

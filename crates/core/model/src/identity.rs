@@ -1,13 +1,14 @@
 //! The rule by which working copies and the server tell whether two paths, at two lands, are one file.
 //!
 //! A file keeps its identity through edits and recorded renames. A deletion ends it, and so does a change
-//! that [may have mixed it up](may_be_mixed_up) with another file, unless the same content comes back
+//! that [may have mixed it up](ChangedFiles::may_be_mixed_up) with another file, unless the same content comes back
 //! under that name, as in a backout. Any other file that gets the name is another file, however similar
 //! it is, and no edit of the first may be merged into it.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
-use crate::mix_up::{ChangedFiles, FileTexts, may_be_mixed_up};
+use crate::mix_up::{ChangedFiles, FileTexts};
 use crate::renames::FolderMoves;
 use crate::{Change, ContentId, FileEntry, Mode, RepoPath, Seq};
 
@@ -41,7 +42,7 @@ pub trait FileHistory: FileTexts {
     fn changed_files(
         &mut self,
         land: Seq,
-    ) -> impl Future<Output = Result<&ChangedFiles, Self::Error>> + Send;
+    ) -> impl Future<Output = Result<Arc<ChangedFiles>, Self::Error>> + Send;
 }
 
 /// What becomes of the files that these changes delete.
@@ -149,9 +150,8 @@ async fn name_after<History: FileHistory>(
         return Ok(version.file.map(|_| path.clone()));
     }
     let changed = history.changed_files(version.land).await?;
-    let name = changed.name_after(path);
-    let Some(edit) = changed.edit_of(path) else { return Ok(name) };
-    Ok(if may_be_mixed_up(history, &edit).await? { None } else { name })
+    let is_in_doubt = changed.may_be_mixed_up(history, path).await?;
+    Ok(changed.name_after(path).filter(|_| !is_in_doubt))
 }
 
 /// The versions of `path` up to `at`, oldest first, from the one that `since` has or an older one.

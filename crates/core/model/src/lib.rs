@@ -64,7 +64,7 @@ pub use id::{
 pub use identity::{FileHistory, FileLife, NewNames, PathVersion, follow_file, new_names};
 pub use literal_path::NotLiteral;
 pub use lowercase::stable_lowercase;
-pub use mix_up::{ChangedFiles, EditAmongOthers, FileTexts, may_be_mixed_up};
+pub use mix_up::{ChangedFiles, CrossedLands, FileTexts};
 pub use object::{
     BLOB_BYTES_MAX, Compression, DamagedObject, OBJECT_BYTES_MAX, Object, ObjectKind,
     PACKED_HEADER_BYTES, UnpackedObject,

@@ -3,17 +3,17 @@
 //! A changeset records a rename only from a path that it deletes to a path that it adds. If it uses the
 //! old name again, swaps two files, or moves one over another, it seems to edit them. Only the contents
 //! show that, and they cannot tell it from a copy and an edit. So the outcome is a conflict.
+//!
+//! A file is compared with every other file of its changeset. All files that a merge asks about are
+//! compared in one pass, which reads the others in batches and keeps none of them.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::{
-    Change, ContentId, FileEntry, FileLines, Mode, NewNames, RepoPath, new_names, shared_last_names,
-};
+use crate::{Change, ContentId, FileEntry, FileLines, Mode, NewNames, RepoPath, Seq, new_names};
 
-/// Of a changeset's edited files, this many are compared with a file for each of three kinds of nearness.
-/// Otherwise each merge across a sweeping edit would fetch two versions of the whole tree.
-const NEAREST_EDITS: usize = 32;
+/// One pass keeps the lines of files of about this size in memory. Further files need another pass.
+const PASS_BYTES: u64 = 64 << 20;
 
 /// Contents are read and compared in batches of about this size.
 const BATCH_BYTES: u64 = 4 << 20;
@@ -21,7 +21,12 @@ const BATCH_BYTES: u64 = 4 << 20;
 /// What a changeset finds under a name, and what it makes of that file.
 type Versions = [Option<FileEntry>; 2];
 
-/// A source of the contents that [`may_be_mixed_up`] compares.
+/// An old and a new version of a file.
+type Edit = [FileEntry; 2];
+
+type Lines = HashMap<ContentId, FileLines>;
+
+/// A source of the contents that [`ChangedFiles::may_be_mixed_up`] compares.
 pub trait FileTexts {
     /// A failure to read.
     type Error;
@@ -38,12 +43,42 @@ pub struct ChangedFiles {
     new_names: NewNames,
     /// Each file, by the name that it had before, if it had one.
     files: BTreeMap<RepoPath, Versions>,
+    questions: Mutex<Questions>,
 }
 
-/// The old and the new version of a file, and of those with which its changeset could have mixed it up.
-pub struct EditAmongOthers {
-    own: [FileEntry; 2],
-    others: Vec<Versions>,
+#[derive(Default)]
+struct Questions {
+    /// The edited files that the next pass judges too.
+    expected: BTreeSet<RepoPath>,
+    /// Whether each file that has been judged may be mixed up.
+    answers: HashMap<RepoPath, bool>,
+}
+
+/// The lands that one merge has read, and the files that it follows through them.
+#[derive(Default)]
+pub struct CrossedLands {
+    lands: BTreeMap<Seq, Arc<ChangedFiles>>,
+    /// Every name that those files are known to have had.
+    names: HashSet<RepoPath>,
+}
+
+impl CrossedLands {
+    /// Announces files that will be followed, so that a land is read once for all of them.
+    pub fn expect<'a>(&mut self, paths: impl IntoIterator<Item = &'a RepoPath>) {
+        self.names.extend(paths.into_iter().cloned());
+        self.lands.values().for_each(|changed| changed.expect_and_rename(&mut self.names));
+    }
+
+    /// The changes of a land that has been read.
+    pub fn get(&self, land: Seq) -> Option<Arc<ChangedFiles>> {
+        self.lands.get(&land).cloned()
+    }
+
+    /// Keeps the changes of a land.
+    pub fn insert(&mut self, land: Seq, changed: ChangedFiles) -> Arc<ChangedFiles> {
+        changed.expect_and_rename(&mut self.names);
+        self.lands.entry(land).or_insert(Arc::new(changed)).clone()
+    }
 }
 
 impl ChangedFiles {
@@ -60,7 +95,7 @@ impl ChangedFiles {
             files.entry(from.clone()).or_default()[1] = moved;
         }
         new_names.extend(overwritten);
-        ChangedFiles { new_names, files }
+        ChangedFiles { new_names, files, questions: Mutex::default() }
     }
 
     /// The name that the changeset records for the file that it found at `path`, unless it deletes it.
@@ -68,43 +103,182 @@ impl ChangedFiles {
         self.new_names.get(path).cloned().unwrap_or_else(|| Some(path.clone()))
     }
 
+    /// Announces files that [`Self::may_be_mixed_up`] will be asked about. This changes no answer.
+    pub fn expect<'a>(&self, paths: impl IntoIterator<Item = &'a RepoPath>) {
+        let Questions { expected, answers } = &mut *self.questions();
+        let is_open =
+            |path: &&RepoPath| self.edit_of(path).is_some() && !answers.contains_key(*path);
+        expected.extend(paths.into_iter().filter(is_open).cloned());
+    }
+
+    /// Like [`Self::expect`], and adds the files' new names to `names`, for the changesets after this one.
+    pub fn expect_and_rename(&self, names: &mut HashSet<RepoPath>) {
+        self.expect(&*names);
+        let renamed = Vec::from_iter(names.iter().filter_map(|it| self.new_names.get(it)?.clone()));
+        names.extend(renamed);
+    }
+
+    /// Whether the new version of the file at `path` may be another file than its old one.
+    ///
+    /// That is so if another file's new version is as close to the old one, or its old version is as close
+    /// to the new one, unless that file's own two versions are as close to each other.
+    pub async fn may_be_mixed_up<Texts: FileTexts>(
+        &self,
+        texts: &mut Texts,
+        path: &RepoPath,
+    ) -> Result<bool, Texts::Error> {
+        let paths = self.next_pass(path);
+        if !paths.is_empty() {
+            let edits = Vec::from_iter(paths.iter().filter_map(|path| self.edit_of(path)));
+            let mixed_up = self.mixed_up_among(texts, &edits).await?;
+            let answers = paths.into_iter().zip(edits.iter().map(|it| mixed_up.contains(it)));
+            self.questions().answers.extend(answers);
+        }
+        Ok(self.questions().answers.get(path) == Some(&true))
+    }
+
+    fn questions(&self) -> MutexGuard<'_, Questions> {
+        self.questions.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Gives `None` unless the changeset finds a file at `path`, and gives it another content.
-    pub fn edit_of(&self, path: &RepoPath) -> Option<EditAmongOthers> {
+    fn edit_of(&self, path: &RepoPath) -> Option<Edit> {
         let [old, new] = *self.files.get(path)?;
-        let own = old.zip(new).filter(|(old, new)| old.content != new.content)?.into();
-        let (mut others, mut edited) = (Vec::new(), Vec::new());
-        for (name, other) in self.files.iter().filter(|(name, _)| *name != path) {
-            let gaps = crossings(own, *other).map(|[from, to]| from.size.abs_diff(to.size));
-            let Some(size_gap) = gaps.min() else { continue };
-            let is_copy = crossings(own, *other).any(|[from, to]| from.content == to.content);
-            match is_copy || other.contains(&None) {
-                true => others.push(*other),
-                false => edited.push((nearness(path, name), size_gap, *other)),
+        Some(old.zip(new).filter(|(old, new)| old.content != new.content)?.into())
+    }
+
+    /// The edited files to judge along with `path`, if that one needs judging.
+    fn next_pass(&self, path: &RepoPath) -> Vec<RepoPath> {
+        self.expect([path]);
+        let expected = &mut self.questions().expected;
+        let (mut paths, mut bytes) = (Vec::from_iter(expected.take(path)), 0);
+        while !paths.is_empty()
+            && bytes < PASS_BYTES
+            && let Some(next) = expected.pop_first()
+        {
+            bytes += text_bytes(&self.files[&next]);
+            paths.push(next);
+        }
+        paths
+    }
+
+    async fn mixed_up_among<Texts: FileTexts>(
+        &self,
+        texts: &mut Texts,
+        edits: &[Edit],
+    ) -> Result<HashSet<Edit>, Texts::Error> {
+        let edits = Vec::from_iter(HashSet::<_>::from_iter(edits.iter().copied()));
+        let sizes = [0, 1].map(|side| BTreeSet::from_iter(edits.iter().map(|it| it[side].size)));
+        let may_cross = |side: usize, file: Option<FileEntry>| {
+            file.is_some_and(|it| sizes[side].range(it.size / 3..=it.size * 3).next().is_some())
+        };
+        let (mut others, mut seen) = (Vec::from_iter(self.files.values().copied()), HashSet::new());
+        others.retain(|other @ &[before, after]| {
+            let is_only_own = matches!(edits[..], [own] if own.map(Some) == *other);
+            (may_cross(0, after) || may_cross(1, before)) && !is_only_own && seen.insert(*other)
+        });
+        let (mut lines, mut mixed_up) = (Lines::new(), HashSet::new());
+        if others.is_empty() {
+            return Ok(mixed_up);
+        }
+        for batch in batches(&Vec::from_iter(edits.iter().map(|it| it.map(Some)))) {
+            lines.extend(texts.lines(&unread(batch, &lines)).await?);
+        }
+        let index = EditIndex::new(&edits, &lines);
+        for batch in batches(&others) {
+            let unread = unread(batch, &lines);
+            lines.extend(texts.lines(&unread).await?);
+            for other @ &[before, after] in batch {
+                let other_distance = before.zip(after).and_then(|it| distance(&lines, it.into()));
+                for at in index.edits_near(*other, &lines) {
+                    let is_closer = |across: usize| {
+                        index.distances[at].is_none_or(|own| across <= own)
+                            && other_distance.is_none_or(|other| across < other)
+                    };
+                    let steps = crossings(edits[at], *other);
+                    if steps.filter_map(|step| distance(&lines, step)).any(is_closer) {
+                        mixed_up.insert(edits[at]);
+                    }
+                }
+            }
+            for file in unread {
+                lines.remove(&file.content);
             }
         }
-        for kind in 0..3 {
-            if edited.len() > NEAREST_EDITS {
-                edited.select_nth_unstable_by_key(NEAREST_EDITS, |(nearness, size_gap, _)| {
-                    (Reverse(nearness.get(kind).copied()), *size_gap)
-                });
-            }
-            others.extend(edited.drain(..NEAREST_EDITS.min(edited.len())).map(|(.., it)| it));
-        }
-        Some(EditAmongOthers { own, others })
+        Ok(mixed_up)
     }
 }
 
-/// How many first names, and how many last names, two paths share. The third kind of nearness is size.
-fn nearness(one: &RepoPath, other: &RepoPath) -> [usize; 2] {
-    let first = one.elements().zip(other.elements()).take_while(|(one, other)| one == other);
-    [first.count(), shared_last_names(one, other)]
+/// Finds the edits that another file could explain, so that it need not be compared with all of them.
+struct EditIndex {
+    /// How far apart the two versions of each edit are.
+    distances: Vec<Option<usize>>,
+    by_content: HashMap<ContentId, Vec<usize>>,
+    /// A text that is at most `n` lines from a version has one of any `n + 1` lines of that version. So
+    /// each edit is listed under that many of the rarest lines of its old version, and of its new one.
+    by_line: [HashMap<u64, Vec<usize>>; 2],
+}
+
+impl EditIndex {
+    fn new(edits: &[Edit], lines: &Lines) -> Self {
+        let mut counts = HashMap::<u64, usize>::new();
+        for line in lines.values().flat_map(FileLines::hashes) {
+            *counts.entry(*line).or_default() += 1;
+        }
+        let distances = Vec::from_iter(edits.iter().map(|edit| distance(lines, *edit)));
+        let mut index =
+            EditIndex { distances, by_content: HashMap::new(), by_line: Default::default() };
+        for (at, edit) in edits.iter().enumerate() {
+            for (file, by_line) in edit.iter().zip(&mut index.by_line) {
+                index.by_content.entry(file.content).or_default().push(at);
+                let Some(text) = lines.get(&file.content) else { continue };
+                let mut rarest = text.hashes().to_vec();
+                rarest.sort_by_cached_key(|line| counts[line]);
+                // Texts that are alike share at least half of their lines.
+                rarest
+                    .truncate(index.distances[at].unwrap_or(usize::MAX).min(rarest.len() / 2 + 1));
+                rarest.into_iter().for_each(|line| by_line.entry(line).or_default().push(at));
+            }
+        }
+        index
+    }
+
+    fn edits_near(&self, [before, after]: Versions, lines: &Lines) -> Vec<usize> {
+        let mut found = Vec::new();
+        for (file, by_line) in [after, before].into_iter().zip(&self.by_line) {
+            let Some(FileEntry { content, .. }) = file else { continue };
+            let hashes = lines.get(&content).into_iter().flat_map(FileLines::hashes);
+            let lists =
+                hashes.filter_map(|it| by_line.get(it)).chain(self.by_content.get(&content));
+            found.extend(lists.flatten());
+        }
+        found.sort();
+        found.dedup();
+        found
+    }
+}
+
+fn text_bytes(versions: &Versions) -> u64 {
+    versions.iter().flatten().filter(|it| may_be_text(it)).map(|it| it.size).sum()
+}
+
+fn batches(files: &[Versions]) -> Vec<&[Versions]> {
+    let mut bytes = 0;
+    let fills_a_batch = |versions: &Versions| {
+        bytes = bytes % BATCH_BYTES + text_bytes(versions);
+        bytes >= BATCH_BYTES
+    };
+    files.split_inclusive(fills_a_batch).collect()
+}
+
+fn unread(batch: &[Versions], lines: &Lines) -> Vec<FileEntry> {
+    let mut seen = HashSet::new();
+    let texts = batch.iter().flatten().flatten().copied().filter(may_be_text);
+    texts.filter(|it| !lines.contains_key(&it.content) && seen.insert(it.content)).collect()
 }
 
 /// The steps by which `old` could have become the other file, or the other file could have become `new`.
-fn crossings(
-    [old, new]: [FileEntry; 2],
-    [before, after]: Versions,
-) -> impl Iterator<Item = [FileEntry; 2]> {
+fn crossings([old, new]: Edit, [before, after]: Versions) -> impl Iterator<Item = Edit> {
     // A copy of the file's own version offers no other account of the change.
     let left = after.filter(|it| it.content != new.content).map(|after| [old, after]);
     let came = before.filter(|it| it.content != old.content).map(|before| [before, new]);
@@ -118,59 +292,10 @@ fn may_be_text(file: &FileEntry) -> bool {
     file.size > 0 && !file.is_chunked() && file.mode != Mode::Gitlink
 }
 
-/// Whether the edit's new version may be another file than its old one.
-///
-/// That is so if another file's new version is as close to the old one, or its old version is as close
-/// to the new one, unless that file's own two versions are as close to each other.
-pub async fn may_be_mixed_up<Texts: FileTexts>(
-    texts: &mut Texts,
-    EditAmongOthers { own, others }: &EditAmongOthers,
-) -> Result<bool, Texts::Error> {
-    let mut others = others.iter().peekable();
-    while others.peek().is_some() {
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        let mut files = HashSet::<_>::from_iter(own.iter().copied().filter(may_be_text));
-        while let Some(other) = others.next_if(|_| bytes < BATCH_BYTES) {
-            for file in other.iter().flatten().filter(|it| may_be_text(it) && files.insert(**it)) {
-                bytes += file.size;
-            }
-            batch.push(*other);
-        }
-        let lines = texts.lines(&Vec::from_iter(files)).await?;
-        if batch.into_iter().any(|other| offers_another_account(&lines, *own, other)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-fn offers_another_account(
-    lines: &HashMap<ContentId, FileLines>,
-    own: [FileEntry; 2],
-    other @ [before, after]: Versions,
-) -> bool {
-    let texts =
-        |[from, to]: [FileEntry; 2]| Some([lines.get(&from.content)?, lines.get(&to.content)?]);
-    let distance = |step @ [from, to]: [FileEntry; 2]| match from.content == to.content {
+/// Gives 0 for equal contents, and one more than the number of differing lines for texts that are alike.
+fn distance(lines: &Lines, [from, to]: Edit) -> Option<usize> {
+    match from.content == to.content {
         true => Some(0),
-        false => texts(step).and_then(|[from, to]| Some(1 + from.distance(to)?)),
-    };
-    let other_edit = before.zip(after).map(Into::into);
-    let (own_distance, other_distance) = (distance(own), other_edit.and_then(distance));
-    let is_closer = |across: &usize| {
-        own_distance.is_none_or(|own| *across <= own)
-            && other_distance.is_none_or(|other| *across < other)
-    };
-    // Lines also pass one way between files that stay, as a version does from staging to production.
-    let both_stay = || {
-        let both = texts(own).zip(other_edit.and_then(texts));
-        own_distance.and(other_distance).and(both).is_some_and(|(own, other)| {
-            FileLines::keeps_own_line(own, other) || FileLines::keeps_own_line(other, own)
-        })
-    };
-    match Vec::from_iter(crossings(own, other).filter_map(distance).filter(is_closer))[..] {
-        [] => false,
-        [across] => across == 0 || !both_stay(),
-        _ => true,
+        false => Some(1 + lines.get(&from.content)?.distance(lines.get(&to.content)?)?),
     }
 }

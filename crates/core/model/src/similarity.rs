@@ -17,7 +17,7 @@ const BODY_LINES_MIN: usize = 3;
 pub struct FileLines {
     /// Each line at its first place.
     in_order: Vec<u64>,
-    distinct: HashSet<u64>,
+    sorted: Vec<u64>,
 }
 
 impl FileLines {
@@ -32,7 +32,24 @@ impl FileLines {
                 in_order.extend(Some(hasher.finish()).filter(|hash| distinct.insert(*hash)));
             }
         }
-        FileLines { in_order, distinct }
+        let mut sorted = in_order.clone();
+        sorted.sort_unstable();
+        FileLines { in_order, sorted }
+    }
+
+    /// The hash of each distinct line.
+    pub(crate) fn hashes(&self) -> &[u64] {
+        &self.sorted
+    }
+
+    fn shared_count(&self, other: &FileLines) -> usize {
+        let (mut own_at, mut other_at, mut count) = (0, 0, 0);
+        while let (Some(own), Some(other)) = (self.sorted.get(own_at), other.sorted.get(other_at)) {
+            own_at += usize::from(own <= other);
+            other_at += usize::from(other <= own);
+            count += usize::from(own == other);
+        }
+        count
     }
 
     /// Whether the file has no line by which it could be recognized.
@@ -42,7 +59,7 @@ impl FileLines {
 
     /// How many lines two files share, if that is at least half of each, and more than a header.
     pub(crate) fn likeness(&self, other: &FileLines) -> Option<usize> {
-        let shared = self.distinct.intersection(&other.distinct).count();
+        let shared = self.shared_count(other);
         let counts = [self.in_order.len(), other.in_order.len()];
         let leading = self.in_order.iter().zip(&other.in_order).take_while(|(a, b)| a == b).count();
         // A long file of which only the last few lines have changed is still the same file.
@@ -55,12 +72,6 @@ impl FileLines {
     /// How many lines only one of two files has, if the files are [alike](Self::likeness).
     pub(crate) fn distance(&self, other: &FileLines) -> Option<usize> {
         Some(self.in_order.len() + other.in_order.len() - 2 * self.likeness(other)?)
-    }
-
-    /// Whether both versions of one file have a line that neither version of another has.
-    pub(crate) fn keeps_own_line([old, new]: [&FileLines; 2], other: [&FileLines; 2]) -> bool {
-        let mut kept = old.distinct.intersection(&new.distinct);
-        kept.any(|line| other.iter().all(|version| !version.distinct.contains(line)))
     }
 }
 

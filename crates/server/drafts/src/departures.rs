@@ -3,12 +3,12 @@
 //! The server merges by path. Without this check, an edit would go into another file that has taken
 //! the name, a deletion would miss a file that has moved, and a rename would bring back a deleted file.
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 use trunkline_model::{
-    Change, ChangedFiles, ContentId, DraftChange, FileEntry, FileHistory, FileLines, FileTexts,
-    PathVersion, RepoPath, Seq, TreeSource, follow_file, may_be_mixed_up,
+    Change, ChangedFiles, ContentId, CrossedLands, DraftChange, FileEntry, FileHistory, FileLines,
+    FileTexts, PathVersion, RepoPath, Seq, TreeSource, follow_file,
 };
 use trunkline_protocol::{Error, ErrorCode, LogRequest, PackedObject, Result};
 use trunkline_repo::RequestContext;
@@ -30,7 +30,7 @@ pub(crate) struct Departures<'a> {
     head: Seq,
     /// The contents that this merge has made, which are not stored yet.
     merged_objects: Vec<PackedObject>,
-    lands: HashMap<Seq, ChangedFiles>,
+    lands: CrossedLands,
 }
 
 impl FileTexts for Departures<'_> {
@@ -66,7 +66,10 @@ impl FileHistory for Departures<'_> {
         Ok(revisions.iter().map(PathVersion::from).collect())
     }
 
-    async fn changed_files(&mut self, land: Seq) -> Result<&ChangedFiles> {
+    async fn changed_files(&mut self, land: Seq) -> Result<Arc<ChangedFiles>> {
+        if let Some(known) = self.lands.get(land) {
+            return Ok(known);
+        }
         let budget = self.context.budget.clone();
         let read = move |_: &dyn Host, live: &dyn Tables| {
             let mut changes = Vec::new();
@@ -78,23 +81,24 @@ impl FileHistory for Departures<'_> {
             }
             Ok(changes)
         };
-        Ok(match self.lands.entry(land) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unread) => {
-                let budget = &self.context.budget;
-                let changes: Vec<Change> = self.host.compute(budget, read).await?;
-                let before = self.host.trunk_view(budget, Seq(land.0 - 1)).await?;
-                let find = |trees: &dyn TreeSource, it: &Change| before.file(trees, &it.path);
-                let replaced = find_all(self.host, budget, &changes, find).await?;
-                unread.insert(ChangedFiles::new(changes.into_iter().zip(replaced)))
-            }
-        })
+        let budget = &self.context.budget;
+        let changes: Vec<Change> = self.host.compute(budget, read).await?;
+        let before = self.host.trunk_view(budget, Seq(land.0 - 1)).await?;
+        let find = |trees: &dyn TreeSource, it: &Change| before.file(trees, &it.path);
+        let replaced = find_all(self.host, budget, &changes, find).await?;
+        Ok(self.lands.insert(land, ChangedFiles::new(changes.into_iter().zip(replaced))))
     }
 }
 
 impl<'a> Departures<'a> {
     pub(crate) fn up_to(host: &'a dyn Host, context: &'a RequestContext, head: Seq) -> Self {
-        Departures { host, context, head, merged_objects: Vec::new(), lands: HashMap::new() }
+        Departures {
+            host,
+            context,
+            head,
+            merged_objects: Vec::new(),
+            lands: CrossedLands::default(),
+        }
     }
 
     /// The paths whose files have left, unless the draft does the same to them. It is merged onto the
@@ -108,6 +112,9 @@ impl<'a> Departures<'a> {
     ) -> Result<BTreeSet<RepoPath>> {
         self.merged_objects = merged_objects.to_vec();
         let (starts, mut departed) = (self.starts(draft).await?, Vec::new());
+        self.lands.expect(starts.keys());
+        let differing = draft.changes.iter().zip(present).filter(|(edit, it)| edit.before != **it);
+        let differing = Vec::from_iter(differing.map(|(edit, _)| &edit.change.path));
         let (mut files_beneath, mut amendment) = (HashMap::new(), None);
         for (edit, present) in draft.changes.iter().zip(present) {
             let path = &edit.change.path;
@@ -120,9 +127,13 @@ impl<'a> Departures<'a> {
                         files_beneath.entry(at).or_insert_with(|| changed_files(&beneath[at]));
                     let amendment = match &mut amendment {
                         Some(known) => known,
-                        unread => unread.insert(self.amendment(draft, beneath).await?),
+                        unread => {
+                            let amendment = unread.insert(self.amendment(draft, beneath).await?);
+                            amendment.expect(differing.iter().copied());
+                            amendment
+                        }
                     };
-                    let is_in_doubt = self.is_mixed_up(amendment, path).await?;
+                    let is_in_doubt = amendment.may_be_mixed_up(self, path).await?;
                     lower.name_after(path).filter(|_| !is_in_doubt)
                 }
                 (None, Some(since)) => follow_file(self, path, (*since, self.head)).await?,
@@ -145,18 +156,13 @@ impl<'a> Departures<'a> {
         let mut conflicts =
             BTreeSet::from_iter(departed.into_iter().map(|(path, ..)| path.clone()));
         // The other side's edit must not reach a file that the draft has put in the place of theirs.
+        own.expect(contested.iter().copied());
         for path in contested {
-            if self.is_mixed_up(&own, path).await? {
+            if own.may_be_mixed_up(self, path).await? {
                 conflicts.insert(path.clone());
             }
         }
         Ok(conflicts)
-    }
-
-    /// Whether these changes may have put another file in the place of the one at `path`.
-    async fn is_mixed_up(&mut self, changed: &ChangedFiles, path: &RepoPath) -> Result<bool> {
-        let Some(edit) = changed.edit_of(path) else { return Ok(false) };
-        may_be_mixed_up(self, &edit).await
     }
 
     /// The step from the unlanded versions on which `draft` was written to the drafts now `beneath` it.

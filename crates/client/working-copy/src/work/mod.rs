@@ -20,8 +20,6 @@ use trunkline_protocol::{Authorship, NewChangeset};
 use crate::error::Result;
 use crate::files::{FileEdit, FileList};
 
-pub(crate) use trunkline_model::EditAmongOthers;
-
 pub(crate) use self::replay::{
     Departures, FileMerge, NamedFile, Renames, TrunkMoves, rename_sources, renames_among,
 };
@@ -198,7 +196,7 @@ fn as_change((path, edit): (&RepoPath, &Edit)) -> Change {
     Change { path: path.clone(), file: edit.new, copied_from: edit.copied_from.clone() }
 }
 
-/// What a layer does to each file, arranged for [`trunkline_model::may_be_mixed_up`].
+/// What a layer does to each file, arranged for [`ChangedFiles::may_be_mixed_up`].
 pub(crate) fn changed_files(layer: &Layer) -> ChangedFiles {
     ChangedFiles::new(layer.iter().map(|(path, edit)| (as_change((path, edit)), edit.old)))
 }

@@ -6,12 +6,10 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{FileEntry, RepoPath};
+use trunkline_model::{ChangedFiles, FileEntry, RepoPath};
 
 use super::taken_back::TakenBack;
-use super::{
-    Conflict, ConflictCause, Edit, EditAmongOthers, FailedMerge, Layer, Tree, Work, changed_files,
-};
+use super::{Conflict, ConflictCause, Edit, FailedMerge, Layer, Tree, Work, changed_files};
 use crate::error::Result;
 use crate::files::{FileList, aside_name};
 use crate::merge::{Merged, Versions};
@@ -52,7 +50,7 @@ pub(crate) trait FileMerge {
     fn is_renamed(&self, old: NamedFile<'_>, new: NamedFile<'_>) -> bool;
 
     /// Whether the contents suggest that the edit has put another file in the place of the old one.
-    fn is_mixed_up(&self, edit: &EditAmongOthers) -> Result<bool>;
+    fn is_mixed_up(&self, changed: &ChangedFiles, path: &RepoPath) -> Result<bool>;
 }
 
 struct Replay<'a> {
@@ -175,15 +173,18 @@ impl Replay<'_> {
         sources.retain(|to, _| left.contains_key(to));
 
         // The other side's edit or rename must not reach a file that we have put in the place of theirs.
-        let mut mixed_up = BTreeSet::new();
+        let (mut contested, mut mixed_up) = (Vec::new(), BTreeSet::new());
         for (path, edit) in left.iter().filter(|(_, edit)| edit.conflict.is_none()) {
             let name = written_names.get(path).unwrap_or(path);
             let is_contested =
                 |theirs| Some(theirs) != edit.old || self.renamed_by_trunk.contains_key(name);
-            if self.tree.get(path).is_some_and(is_contested)
-                && let Some(edit) = files.edit_of(name)
-                && self.merger.is_mixed_up(&edit)?
-            {
+            if self.tree.get(path).is_some_and(is_contested) {
+                files.expect([name]);
+                contested.push((path, name));
+            }
+        }
+        for (path, name) in contested {
+            if self.merger.is_mixed_up(&files, name)? {
                 mixed_up.insert(path.clone());
             }
         }

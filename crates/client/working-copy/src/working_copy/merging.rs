@@ -1,7 +1,7 @@
 //! How a replay merges the files of one working copy: by their attributes, with labelled markers.
 
 use trunkline_git_format::attributes::MergeDriver;
-use trunkline_model::{FileChange, FileEntry, RepoPath, Seq};
+use trunkline_model::{ChangedFiles, FileChange, FileEntry, RepoPath, Seq};
 use trunkline_protocol::PathRevision;
 
 use super::WorkingCopy;
@@ -11,7 +11,7 @@ use crate::error::{Error, LaterChange, Result};
 use crate::files::FileEdit;
 use crate::merge::{Labels, Merged, Versions};
 use crate::mix_up::{LocalTexts, is_mixed_up};
-use crate::work::{EditAmongOthers, FileMerge, NamedFile, Renames, subject};
+use crate::work::{FileMerge, NamedFile, Renames, subject};
 
 /// A marker names at most this many lands.
 const LABEL_LANDS_MAX: usize = 4;
@@ -65,12 +65,12 @@ impl FileMerge for WorkMerger<'_> {
         crate::renames::resembles(old, new, &self.working_copy.contents)
     }
 
-    fn is_mixed_up(&self, edit: &EditAmongOthers) -> Result<bool> {
+    fn is_mixed_up(&self, changed: &ChangedFiles, path: &RepoPath) -> Result<bool> {
         let contents = &self.working_copy.contents;
-        match is_mixed_up(contents, edit) {
+        match is_mixed_up(contents, changed, path) {
             // A command that stays on its base works offline too.
             Err(Error::Trunk(_)) if self.old_base == self.new_base => {
-                is_mixed_up(LocalTexts(contents), edit)
+                is_mixed_up(LocalTexts(contents), changed, path)
             }
             other => other,
         }

@@ -5,12 +5,12 @@
 //! --into` can move an edit to older files. A part that takes back a later change then does nothing, and
 //! would be missing when that change returns. So such an edit must survive a merge there and back.
 
-use trunkline_model::RepoPath;
+use trunkline_model::{ChangedFiles, RepoPath};
 
 use super::merging::WorkMerger;
 use crate::error::{Error, LaterChange, Result};
 use crate::merge::{Merged, Merger, Versions};
-use crate::work::{EditAmongOthers, FileMerge, NamedFile};
+use crate::work::{FileMerge, NamedFile};
 
 /// Merges only to find out whether each edit survives, and fails for the first that does not.
 ///
@@ -52,8 +52,8 @@ impl FileMerge for RoundTrip<'_> {
         self.work.is_renamed(old, new)
     }
 
-    fn is_mixed_up(&self, edit: &EditAmongOthers) -> Result<bool> {
-        self.work.is_mixed_up(edit)
+    fn is_mixed_up(&self, changed: &ChangedFiles, path: &RepoPath) -> Result<bool> {
+        self.work.is_mixed_up(changed, path)
     }
 
     fn oppose(&self, _: &RepoPath, _: Versions, _: &str) -> Result<Merged> {

@@ -476,9 +476,13 @@ fn a_recorded_move_over_a_file_gets_none_of_its_edits() {
 }
 
 #[test]
-fn files_that_keep_their_own_lines_may_pass_others_on_but_not_swap_them() {
-    let text = |name: &str, tag: u32| format!("tag {tag}\ndigest {tag}\n{}", settings_of(name));
-    for (next_tag, conflict_count) in [(3, 0), (1, 2)] {
+fn similar_files_pass_lines_on_only_if_they_keep_as_many_of_their_own() {
+    // With one line of its own, `live` may as well be `test`, moved there and given that line.
+    for (own_count, next_tag, conflict_count) in [(2, 3, 0), (1, 3, 2), (1, 1, 2)] {
+        let text = |name: &str, tag: u32| {
+            let host = if own_count == 2 { name } else { "any" };
+            format!("tag {tag}\ndigest {tag}\nhost {host}\n{}", settings_of(name))
+        };
         let sandbox = Sandbox::new(&[("live", &text("live", 1)), ("test", &text("test", 2))]);
         let tags = [("live", 2), ("test", next_tag)].into_iter();
         land_files(&sandbox, tags.map(|(name, tag)| (name.to_owned(), Some(text(name, tag)))));
@@ -486,6 +490,22 @@ fn files_that_keep_their_own_lines_may_pass_others_on_but_not_swap_them() {
         sandbox.replace("test", "9", "edit");
         assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), conflict_count);
     }
+}
+
+#[test]
+fn an_edited_swap_of_distant_files_is_noticed_in_a_sweeping_land() {
+    let [billing, search] = ["billing", "search"].map(settings_of);
+    let others = |letter: &str| {
+        let text = letter.repeat(billing.len());
+        (0..200).map(move |number| (format!("app/{number}"), Some(text.clone())))
+    };
+    let sandbox = Sandbox::new(&[("app/first", &billing), ("far/second", &search)]);
+    land_files(&sandbox, others("x"));
+    let swapped = [("app/first", &search), ("far/second", &billing)];
+    let swapped = swapped.map(|(path, text)| (path.to_owned(), Some(format!("more\n{text}"))));
+    land_files(&sandbox, others("y").chain(swapped));
+    sandbox.replace("app/first", "9", "edit");
+    assert_eq!(sandbox.open().pull().unwrap().unresolved.len(), 1);
 }
 
 #[test]
