@@ -1,5 +1,7 @@
 # Which files of a change are compared
 
+[Entry 394](394-one-pass-over-a-change.md) has replaced this choice.
+
 To tell whether [a change has mixed files up](330-a-change-that-mixes-files-up.md), a file is compared with every added and deleted file of a similar size, and with every exact copy. Of the other edited files it is compared with 96: the 32 nearest by folder, by name and by size.
 
 ## The problem

@@ -1,11 +1,13 @@
-# A rebase across a land of many new files times out (open)
+# A rebase across a land of many new files timed out
 
 Tier 3, and new since 0.2.0. An independent test of the fixes of renames found it.
 
 **How it showed.** One land added 10,000 files and edited 300 that a draft also edits. `draft rebase` exited with code 75 each time.
 
-**Cause.** `may_be_mixed_up` reads and compares all added files again for each contested file.
+**Cause.** `may_be_mixed_up` read and compared all added files again for each contested file.
 
-**Why it stays.** Comparing fewer files [sent edits into the wrong file](../373-which-files-are-compared.md), which is worse. The fix that is left to try reads each batch once for all contested files.
+**Fix.** [One pass judges all contested files](../394-one-pass-over-a-change.md). The rebase takes 1.7 s in a debug build.
 
-**Test.** The case of the same name in `tools/cases`.
+**Cost.** The pass keeps the hashes of the contested files' lines in memory, for up to 64 MiB of text.
+
+**Test.** `each_text_is_read_once_for_all_expected_files` in `crates/core/model/src/mix_up.rs`.

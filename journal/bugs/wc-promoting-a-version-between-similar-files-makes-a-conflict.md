@@ -1,5 +1,7 @@
 # Promoting a version between similar files made a conflict
 
+This fix was taken back, because it [sent an edit into the wrong file](wc-file-moved-over-a-similar-one-and-given-its-line-gets-its-edits.md).
+
 **Who found it.** An independent test of working copies.
 
 **How it showed.** One land moved `staging` from version 2 to 3, and `production` from 1 to 2. An edit of a distant line of `production` conflicted.
@@ -10,4 +12,4 @@
 
 **Cost.** See [the choice of files to compare](../373-which-files-are-compared.md).
 
-**Test.** `files_that_keep_their_own_lines_may_pass_others_on_but_not_swap_them` in `crates/client/working-copy/tests/working_copy/identity.rs`.
+**Test.** `similar_files_pass_lines_on_only_if_they_keep_as_many_of_their_own` in `crates/client/working-copy/tests/working_copy/identity.rs`.

@@ -25,6 +25,11 @@ pub(crate) fn is_long_refusal(error: &Error) -> bool {
     error.retry_after_s.is_some_and(|seconds| u64::from(seconds) > PAUSE_MAX.as_secs())
 }
 
+/// Whether sending the same bytes again is of no use. A land that has missed its window needs a new one.
+fn is_for_the_sender(error: &Error) -> bool {
+    is_long_refusal(error) || error.clock_s.is_some()
+}
+
 /// Whether a refusal speaks only for the node or the proxy that has sent it, although another attempt
 /// has failed without a verdict or is still running.
 fn leaves_outcome_open(refusal: &Error, has_other_failed: bool, is_other_running: bool) -> bool {
@@ -77,7 +82,7 @@ impl Backoff {
             return matches!(self.retry_policy, RetryPolicy::For(_)).then(Instant::now);
         }
         self.failures += 1;
-        if is_long_refusal(error) {
+        if is_for_the_sender(error) {
             return None;
         }
         // During an upgrade, another node may support the request.
@@ -167,14 +172,20 @@ impl Client {
     }
 
     pub(crate) async fn call_encoded<Reply: Wire>(&self, encoded: &EncodedCall) -> Result<Reply> {
-        self.with_retries(encoded, |node| async move {
-            let answer = self.exchange(node, encoded).await?;
-            Wire::decode(answer).map_err(|cause| match cause.code {
-                ErrorCode::Unsupported => cause,
-                _ => bad_response(node, cause),
-            })
+        self.with_retries(encoded, |node| self.ask(node, encoded)).await
+    }
+
+    /// Makes one attempt.
+    pub(crate) async fn ask<Reply: Wire>(
+        &self,
+        node: &Arc<Node>,
+        encoded: &EncodedCall,
+    ) -> Result<Reply> {
+        let answer = self.exchange(node, encoded).await?;
+        Wire::decode(answer).map_err(|cause| match cause.code {
+            ErrorCode::Unsupported => cause,
+            _ => bad_response(node, cause),
         })
-        .await
     }
 
     /// Makes attempts until one succeeds or fails for good. If the newest attempt's node becomes
@@ -272,7 +283,7 @@ impl Client {
                         best_error.map_or("another node is unresponsive".into(), |it| it.message);
                     return Err(Error::unavailable(format!("{error}; also, {other}")));
                 }
-                None if error.made_progress == Some(true) || is_long_refusal(&error) => {
+                None if error.made_progress == Some(true) || is_for_the_sender(&error) => {
                     return Err(error);
                 }
                 // The deadline only ends new attempts. One that a live node is working on may still succeed,

@@ -5,6 +5,7 @@
 //! second may be a secret. Either could also be a coincidence of names, so this module only finds
 //! the doubtful cases, and the user decides.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -13,6 +14,7 @@ use trunkline_model::{BLOB_BYTES_MAX, Mode, RepoPath, shared_last_names};
 use crate::disk::{Disk, DiskEntry, Stat, folders_above};
 use crate::error::{DoubtfulMove, Result};
 use crate::files::{FileEdit, Rename};
+use crate::host::WorkingCopyHost;
 use crate::ignores::Ignores;
 use crate::limits::COMPARED_FILES_MAX;
 
@@ -21,6 +23,12 @@ const LISTED_FILES_PER_READ: usize = 50;
 
 /// The time stamps that one move sets are at most this far apart.
 const MOVE_NS_MAX: u128 = 2_000_000;
+
+/// An installer sets a file's mode and times within this long of creating it.
+const INSTALL_NS_MAX: i128 = 1_000_000_000;
+
+/// A checkout's files may have a time that is this much older than its state.
+const CHECKOUT_NS_MAX: i128 = 3_600_000_000_000;
 
 /// The result of a scan, in which to look for moves.
 pub(crate) struct MoveSearch<'a> {
@@ -31,6 +39,8 @@ pub(crate) struct MoveSearch<'a> {
     pub(crate) ignored: &'a [RepoPath],
     /// The search enters no more ignored folders once it has found this many files.
     pub(crate) ignored_files_max: usize,
+    /// The mount that serves the files, if one does.
+    pub(crate) mount: Option<&'a dyn WorkingCopyHost>,
     /// Finds the renames among some edits.
     pub(crate) find_renames: &'a dyn Fn(&[FileEdit]) -> Vec<Rename>,
 }
@@ -138,11 +148,16 @@ impl MoveSearch<'_> {
                 }));
             }
         }
-        let mut moves = Vec::new();
+        let (mut moves, restamped) = (Vec::new(), LazyCell::new(|| self.stamped_later(&empty)));
         deleted.retain(|edit| {
             let equal = match edit.old.filter(|file| file.size > 0) {
                 Some(file) => by_content.get(&file.content),
-                None => likeliest_empty_file(&edit.path, self.left_at_ns(&edit.path), &empty),
+                None => likeliest_empty_file(
+                    &edit.path,
+                    self.left_at_ns(&edit.path),
+                    &empty,
+                    &restamped,
+                ),
             };
             moves.extend(equal.map(|to| (edit.path.clone(), to.clone())));
             equal.is_none()
@@ -156,6 +171,37 @@ impl MoveSearch<'_> {
             }
         }
         moves
+    }
+
+    /// Those of the `files` whose last change was neither a write nor a part of their creation.
+    ///
+    /// A tracked file is older than the state that tracks it, and is moved only after that was saved.
+    fn stamped_later<'f>(&self, files: &'f [(RepoPath, Stat)]) -> Vec<&'f (RepoPath, Stat)> {
+        let saves = self.disk.state_times_ns();
+        let began = saves.first().map_or(0, |first| first - CHECKOUT_NS_MAX);
+        let is_stamped_later = |(path, stat): &&(RepoPath, Stat)| {
+            // Each new link stamps a file, and installers link the files of their caches.
+            let Some((1, birth_ns)) = self.disk.links_and_birth_ns(path) else { return false };
+            // An overlay creates the file anew when it is moved, but keeps its mtime. An mtime
+            // from before the checkout comes from an archive.
+            let written = Some(stat.mtime_ns).filter(|time| *time >= began);
+            birth_ns.into_iter().chain(written).any(|created| {
+                let age_ns = stat.ctime_ns - created;
+                // A save may fall in the tick in which a checkout wrote the file.
+                let is_between = |save: &i128| created < *save || written.is_some();
+                age_ns > INSTALL_NS_MAX
+                    || age_ns > 0 && saves.range(created..=stat.ctime_ns).any(is_between)
+            })
+        };
+        let stamped =
+            files.iter().filter(|(_, stat)| may_have_moved(stat)).filter(is_stamped_later);
+        // A mount moves a landed file without a stamp, but knows that file.
+        let paths = Vec::from_iter(files.iter().map(|(path, _)| path.clone()));
+        let landed =
+            self.mount.and_then(|mount| mount.landed_files(paths).ok()).unwrap_or_default();
+        stamped
+            .chain(files.iter().zip(landed).filter_map(|(file, it)| it.and(Some(file))))
+            .collect()
     }
 
     /// When the nearest remaining folder above `path` last gained or lost an entry.
@@ -244,6 +290,7 @@ fn likeliest_empty_file<'a>(
     path: &RepoPath,
     left_at_ns: Option<i128>,
     empty: &'a [(RepoPath, Stat)],
+    restamped: &[&'a (RepoPath, Stat)],
 ) -> Option<&'a RepoPath> {
     let (name, folder) = (path.name(), path.parent());
     let namesakes = Vec::from_iter(empty.iter().filter(|(other, _)| other.name() == name));
@@ -256,7 +303,11 @@ fn likeliest_empty_file<'a>(
         let is_at_once = |left: i128| left.abs_diff(stat.ctime_ns) <= MOVE_NS_MAX;
         other.parent() == folder || may_have_moved(stat) && left_at_ns.is_some_and(is_at_once)
     };
-    namesakes.into_iter().chain(empty).find(has_a_sign).map(|(other, _)| other)
+    // The old folder may have changed again since.
+    let not_later =
+        restamped.iter().filter(|(_, it)| left_at_ns.is_none_or(|left| it.ctime_ns <= left));
+    let newest = || not_later.copied().max_by_key(|(_, stat)| stat.ctime_ns);
+    namesakes.into_iter().chain(empty).find(has_a_sign).or_else(newest).map(|(other, _)| other)
 }
 
 fn group_by<Key: Eq + std::hash::Hash>(

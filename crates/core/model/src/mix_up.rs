@@ -299,3 +299,50 @@ fn distance(lines: &Lines, [from, to]: Edit) -> Option<usize> {
         false => Some(1 + lines.get(&from.content)?.distance(lines.get(&to.content)?)?),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+
+    use super::*;
+    use crate::pack_content;
+
+    /// Gives each text only once.
+    struct Texts(HashMap<ContentId, String>);
+
+    impl FileTexts for Texts {
+        type Error = &'static str;
+
+        async fn lines(&mut self, files: &[FileEntry]) -> Result<Lines, Self::Error> {
+            let take = |file: &FileEntry| {
+                let text = self.0.remove(&file.content).ok_or("a text is read twice")?;
+                Ok((file.content, FileLines::new(text.as_bytes())))
+            };
+            files.iter().map(take).collect()
+        }
+    }
+
+    #[test]
+    fn each_text_is_read_once_for_all_expected_files() {
+        let mut texts = Texts(HashMap::new());
+        let mut file = |number: u32, ending: &str| {
+            let text = format!("a {number}\nb {number}\n{ending}\n");
+            let file = pack_content(text.as_bytes(), Mode::File).0;
+            texts.0.insert(file.content, text);
+            file
+        };
+        let path = |number: u32| number.to_string().parse::<RepoPath>().unwrap();
+        // Files 0 and 1 trade places, and those from 50 on are new.
+        let changed = ChangedFiles::new((0..100).map(|number| {
+            let new = file(if number < 2 { 1 - number } else { number }, "new");
+            (Change::write(path(number), new), (number < 50).then(|| file(number, "old")))
+        }));
+        changed.expect(&Vec::from_iter((1..20).map(path)));
+        for (number, path) in (1..20).map(|number| (number, path(number))) {
+            let answer = pin!(changed.may_be_mixed_up(&mut texts, &path))
+                .poll(&mut Context::from_waker(Waker::noop()));
+            assert_eq!(answer, Poll::Ready(Ok(number == 1)));
+        }
+    }
+}

@@ -164,6 +164,9 @@ pub struct Error {
     /// Set if a land can go on without the blob store once it sends all the contents that it names.
     #[n(11)]
     pub needs_contents: Option<bool>,
+    /// Of a land that has arrived outside its window: the replica's time, since the Unix epoch.
+    #[n(12)]
+    pub clock_s: Option<std::num::NonZeroU32>,
 }
 
 /// All that keeps a change from landing.
@@ -182,6 +185,7 @@ impl Error {
             needs: None,
             made_progress: None,
             needs_contents: None,
+            clock_s: None,
             retry_after_s: None,
         }
     }

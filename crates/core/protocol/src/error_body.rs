@@ -36,6 +36,9 @@ pub struct ErrorBody {
     /// Of `unavailable`: the blob store cannot confirm contents that the change names without sending them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub needs_contents: Option<bool>,
+    /// Of `unavailable`, for a working copy's land that was held up: the replica's time since the Unix epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_s: Option<u32>,
     /// Of a used upload quota: the seconds until it has refilled enough for the request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_s: Option<u32>,
@@ -60,6 +63,7 @@ impl From<&Error> for ErrorBody {
             needs: error.needs.as_ref().map(|needs| needs.0.clone()),
             made_progress: error.made_progress,
             needs_contents: error.needs_contents,
+            clock_s: error.clock_s.map(u32::from),
             retry_after_s: error.retry_after_s,
         }
     }
@@ -72,6 +76,7 @@ impl From<ErrorBody> for Error {
         Error {
             made_progress: body.made_progress,
             needs_contents: body.needs_contents,
+            clock_s: body.clock_s.and_then(std::num::NonZeroU32::new),
             retry_after_s: body.retry_after_s,
             code: body.error.as_received(body.retryable),
             message: body.message,

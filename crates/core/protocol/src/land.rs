@@ -1,5 +1,7 @@
 //! What a writer sends to land.
 
+use std::num::NonZeroU32;
+
 use minicbor::{Decode, Encode};
 use trunkline_model::{
     ChangeId, Changes, ChangesetId, FileEntry, LandCost, Mode, RepoPath, RetryId, Seq, Timestamp,
@@ -28,6 +30,9 @@ pub struct LandRequest {
     /// For each change of the first changeset, whether it keeps the mode of the file that it replaces.
     /// Empty if none does.
     pub keeps_mode: Vec<bool>,
+    /// The earliest and the latest time at which a replica may take up this copy of the request, since
+    /// the Unix epoch. A copy that is held up then cannot land after its sender has changed their mind.
+    pub arrival_window_ms: Option<[u64; 2]>,
 }
 
 impl LandRequest {
@@ -39,6 +44,24 @@ impl LandRequest {
     /// needs a [secret](RetryId::is_secret) id and feature level 6. Otherwise the answer is `invalid`.
     pub fn withdrawn_attempt(&self) -> Option<RetryId> {
         self.retry_id.filter(|_| self.stack.is_empty())
+    }
+
+    /// This machine's time, as a [window](Self::arrival_window_ms) counts it.
+    pub fn clock_ms() -> u64 {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    /// Refuses a copy that arrives outside its [window](Self::arrival_window_ms).
+    pub fn check_arrival(&self) -> Result<()> {
+        let now_ms = Self::clock_ms();
+        if self.arrival_window_ms.is_none_or(|[first, last]| (first..=last).contains(&now_ms)) {
+            return Ok(());
+        }
+        let message = "the land was held up on its way, or the clocks differ; send it again";
+        Err(Error {
+            clock_s: NonZeroU32::new((now_ms / 1000) as u32),
+            ..Error::unavailable(message)
+        })
     }
 
     /// About how much memory its lists take, beside the texts and contents that they hold.

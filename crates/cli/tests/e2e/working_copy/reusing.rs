@@ -92,3 +92,16 @@ fn reuse_is_refused_while_a_process_of_the_last_job_uses_the_folder() {
         assert!(said.starts_with("Checked out"), "{said}");
     }
 }
+
+#[test]
+fn reuse_is_refused_while_a_process_of_the_last_job_has_the_folder_as_an_argument() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let mut command = Command::new("sh");
+    command.args(["-c", "read line"]).arg(cluster.path("work/output"));
+    let mut leftover = command.stdin(Stdio::piped()).spawn().unwrap();
+    let run = cluster.run("checkout work --reuse");
+    leftover.wait().unwrap();
+    assert!(run.to_string().contains(&format!("{} (sh)", leftover.id())), "{run}");
+    let pipeline = "trunkline checkout work --reuse 2>&1 | sh -c 'cat; true' $PWD/work";
+    assert!(cluster.shell(pipeline).ok().starts_with("Checked out"));
+}

@@ -1,5 +1,10 @@
 //! Nothing lands that the user has taken back, or has never seen.
 
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::thread;
+
 use super::interrupted::{killer, was_killed};
 use super::landed::commit_count;
 use super::{Kind, printed};
@@ -253,4 +258,65 @@ fn going_back_to_an_unsent_version_does_not_revert_the_version_that_has_landed()
         assert_eq!(printed(&cluster, &script), "feature\nmore\nfix\n", "{begin}");
         assert_eq!(commit_count(&cluster), 0);
     }
+}
+
+#[test]
+fn an_empty_file_that_has_moved_into_an_ignored_folder_does_not_land_as_a_deletion() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster("echo build > .gitignore; mkdir app; touch app/marker");
+        let script = "set -e; mkdir build; quietly status; mv app/marker build/stamp
+            quietly status; echo new > app/other; code land -m Move; cat ../said";
+        let said = printed(&cluster, script);
+        assert!(said.contains("build/stamp"), "{said}");
+    }
+}
+
+/// A relay that keeps the bytes of a land from `node`, and hands them over with their connection.
+fn relay_that_holds_a_land(node: String) -> (String, mpsc::Receiver<(TcpStream, Vec<u8>)>) {
+    let (listener, (hold, held)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let (mut far, hold) = (TcpStream::connect(&node).unwrap(), hold.clone());
+            let [mut from, mut to] = [&far, &near].map(|it| it.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                let mut buffer = [0; 1 << 16];
+                while let Ok(count @ 1..) = near.read(&mut buffer) {
+                    if buffer[..count].windows(7).any(|it| it == b"Delayed") {
+                        return hold.send((far, buffer[..count].to_vec())).unwrap();
+                    }
+                    let _ = far.write_all(&buffer[..count]);
+                }
+            });
+        }
+    });
+    (url, held)
+}
+
+#[test]
+fn a_delayed_request_does_not_land_what_was_amended_out_offline() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let node = cluster.node("replica-1").url.replace("http://", "");
+    let (url, held) = relay_that_holds_a_land(node);
+    let start = format!(
+        "echo new > a; echo key > secret; quietly commit -m Delayed
+        trunkline land --url {url} > /dev/null 2>&1 & echo $!"
+    );
+    let land = printed(&cluster, &start);
+    let (mut link, request) = held.recv().unwrap();
+    let refusing = tokio::net::TcpSocket::new_v4().unwrap();
+    refusing.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let offline = refusing.local_addr().unwrap();
+    let amend = format!("rm secret; quietly commit --amend --url http://{offline}");
+    printed(&cluster, &format!("kill -9 {}; {amend}", land.trim()));
+    let verdicts = || {
+        let metrics = String::from_utf8(cluster.get("replica-1", "/metrics").body).unwrap();
+        String::from_iter(metrics.lines().filter(|it| it.starts_with("trunkline_lands_total")))
+    };
+    link.write_all(&request).unwrap();
+    wait_until("the land is judged", || {
+        verdicts().contains("unavailable") || cluster.run("ls").ok().contains("secret")
+    });
+    assert_eq!(cluster.run("ls").ok(), "a\nb\n");
 }

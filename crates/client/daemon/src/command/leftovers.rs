@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -67,6 +68,12 @@ fn find(root: &Path, checked_out: Option<Duration>) -> Vec<String> {
     // A shell of this job that is in the folder hands that on to its children.
     let shells = own[1..].iter().filter(|it| leads_into(&proc_path(it, "cwd"), root));
     let shells = HashSet::<_>::from_iter(shells.map(|it| it.pid).filter(|id| *id != 1));
+    // This job's own processes name the folder too, such as the other commands of a pipeline.
+    let is_of_this_job = |process: &Stat| {
+        let is_shared =
+            |it: &Stat| is_newer(it) != Some(false) && own.iter().any(|own| own.pid == it.pid);
+        process.starttime > own[0].starttime || lineage(process.pid).any(is_shared)
+    };
     let is_leftover = |process: &&Stat| {
         // Other commands and the node cache take the working copy's lock.
         process.comm != own[0].comm
@@ -74,7 +81,7 @@ fn find(root: &Path, checked_out: Option<Duration>) -> Vec<String> {
             && is_newer(process) != Some(false)
             && own.iter().all(|it| it.pid != process.pid)
             && !lineage(process.pid).any(|it| shells.contains(&it.pid))
-            && uses(process, root)
+            && (uses(process, root) || !is_of_this_job(process) && names(process, root))
     };
     let name = |process: &Stat| format!("{} ({})", process.pid, process.comm.escape_debug());
     all.values().filter(is_leftover).take(NAMED_PROCESSES_MAX).map(name).collect()
@@ -88,6 +95,13 @@ fn proc_path(process: &Stat, name: &str) -> PathBuf {
 fn uses(process: &Stat, root: &Path) -> bool {
     let mut open = fs::read_dir(proc_path(process, "fd")).into_iter().flatten().flatten();
     leads_into(&proc_path(process, "cwd"), root) || open.any(|it| leads_into(&it.path(), root))
+}
+
+/// Whether one of the process's arguments is a path in `root`.
+fn names(process: &Stat, root: &Path) -> bool {
+    let arguments = fs::read(proc_path(process, "cmdline")).unwrap_or_default();
+    let mut words = arguments.split(|byte| [0, b'='].contains(byte));
+    words.any(|word| Path::new(std::ffi::OsStr::from_bytes(word)).starts_with(root))
 }
 
 fn leads_into(link: &Path, root: &Path) -> bool {

@@ -99,6 +99,23 @@ impl Disk {
         format!("{DESCRIPTORS}/{}/{}", self.root.as_raw_fd(), crate::STATE_FOLDER).into()
     }
 
+    /// When each file of the state folder was last changed, by the file system's clock.
+    pub(crate) fn state_times_ns(&self) -> BTreeSet<i128> {
+        let entries = std::fs::read_dir(self.state_folder()).into_iter().flatten().flatten();
+        let stat = |path| fs::statx(fs::CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::CTIME);
+        entries.filter_map(|it| Some(ns(stat(it.path()).ok()?.stx_ctime))).collect()
+    }
+
+    /// How many names a file has, and when it was created, if the file system records that.
+    pub(crate) fn links_and_birth_ns(&self, path: &RepoPath) -> Option<(u32, Option<i128>)> {
+        let (folder, name) = self.open_parent(path).ok()??;
+        let wanted = StatxFlags::NLINK | StatxFlags::BTIME;
+        let stat =
+            fs::statx(&folder.fd, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW, wanted).ok()?;
+        let has_birth = stat.stx_mask & StatxFlags::BTIME.bits() != 0 && stat.stx_btime.tv_sec > 0;
+        Some((stat.stx_nlink, has_birth.then(|| ns(stat.stx_btime))))
+    }
+
     /// Whether the root is a FUSE mount whose server still answers.
     pub(crate) fn is_live_fuse_mount(&self) -> bool {
         self.is_of_kind(FUSE_MAGIC)
@@ -565,6 +582,10 @@ impl Disk {
     }
 }
 
+fn ns(time: fs::StatxTimestamp) -> i128 {
+    i128::from(time.tv_sec) * 1_000_000_000 + i128::from(time.tv_nsec)
+}
+
 impl Folder<'_> {
     pub(crate) fn stat(&self, name: &Name) -> Result<Option<DiskEntry>> {
         let flags = AtFlags::SYMLINK_NOFOLLOW;
@@ -579,9 +600,6 @@ impl Folder<'_> {
             FileType::RegularFile if stat.stx_mode & 0o100 != 0 => Mode::Exec,
             FileType::RegularFile => Mode::File,
             _ => return Ok(Some(DiskEntry::Special)),
-        };
-        let ns = |time: fs::StatxTimestamp| {
-            i128::from(time.tv_sec) * 1_000_000_000 + i128::from(time.tv_nsec)
         };
         Ok(Some(DiskEntry::File(Stat {
             mode,

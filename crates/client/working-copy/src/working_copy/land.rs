@@ -291,7 +291,7 @@ impl WorkingCopy<'_> {
             unchanged,
             override_reason,
             retry_id,
-            keeps_mode: Vec::new(),
+            ..LandRequest::default()
         };
         let answer = match self.host.land(request.clone()) {
             Err(Error::Trunk(refusal)) if refusal.needs_contents == Some(true) => {

@@ -183,7 +183,9 @@ impl WorkingCopy<'_> {
         head: Seq,
     ) -> Result<BTreeMap<RepoPath, Seq>> {
         let (mut lineage, mut departed) = (Lineage::new(&self.contents), BTreeMap::new());
-        for (path, old) in edits.filter_map(|(path, edit)| Some((path, edit.old?))) {
+        let replaced = Vec::from_iter(edits.filter_map(|(path, edit)| Some((path, edit.old?))));
+        lineage.expect(replaced.iter().map(|(path, _)| *path));
+        for (path, old) in replaced {
             let land = lineage.last_land_before_departure(path, old, head)?;
             departed.extend(land.map(|land| (path.clone(), land)));
         }

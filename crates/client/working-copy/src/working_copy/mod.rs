@@ -303,6 +303,7 @@ impl<'a> WorkingCopy<'a> {
             edits: &found.edits,
             ignored: &found.ignored,
             ignored_files_max,
+            mount: (self.origin().layout == Layout::Mount).then_some(self.host),
             // A move that is only likely may uncover an ignored file too.
             find_renames: &|edits| {
                 renames::as_pairs(self.search_renames_without_waiting(edits).guess())

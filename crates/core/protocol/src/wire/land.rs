@@ -32,6 +32,8 @@ struct LandFields<Stack, Paths> {
     retry_id: Option<RetryId>,
     #[n(6)]
     keeps_mode: Option<Vec<bool>>,
+    #[n(7)]
+    arrival_window_ms: Option<[u64; 2]>,
 }
 
 /// A [`SaveRequest`] without its objects.
@@ -75,6 +77,7 @@ impl Wire for LandRequest {
             override_reason: self.override_reason.clone(),
             retry_id: self.retry_id,
             keeps_mode: Some(self.keeps_mode.clone()).filter(|flags| !flags.is_empty()),
+            arrival_window_ms: self.arrival_window_ms,
         });
         put_objects(&mut out, &self.objects);
         out.into()
@@ -92,6 +95,7 @@ impl Wire for LandRequest {
                 override_reason,
                 retry_id,
                 keeps_mode,
+                arrival_window_ms,
             } = reader.fields()?;
             let (unchanged, objects) = (Option::unwrap_or_default(unchanged), reader.objects()?);
             let keeps_mode = keeps_mode.unwrap_or_default();
@@ -104,6 +108,7 @@ impl Wire for LandRequest {
                 override_reason,
                 retry_id,
                 keeps_mode,
+                arrival_window_ms,
             })
         })
     }

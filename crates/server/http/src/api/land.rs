@@ -182,6 +182,7 @@ pub fn parse_json_land(body: &[u8]) -> Result<(LandRequest, Option<String>)> {
         override_reason,
         retry_id,
         keeps_mode,
+        arrival_window_ms: None,
     };
     Ok((request, land.branch))
 }

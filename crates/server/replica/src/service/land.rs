@@ -139,6 +139,7 @@ async fn decide(
     drafts: Vec<Arc<ReviewedVersion>>,
 ) -> Result<Seq> {
     replica.check_ready()?;
+    request.check_arrival()?;
     let budget = &context.budget;
     let cost = request.stack.iter().map(NewChangeset::cost).sum();
     // A submit has paid for its changes already, when it read them.
