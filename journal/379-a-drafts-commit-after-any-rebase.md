@@ -1,5 +1,7 @@
 # Knowing a draft's commit after any rebase
 
+[A mark](397-a-mark-in-a-drafts-commit.md) has since replaced this search, except for versions from release 0.2.0.
+
 A commit stands for a version if it has that version's author's *name*, date and subject. There are two exceptions, and each rests on a stored fact.
 
 ## The problem

@@ -102,12 +102,9 @@ impl<'a> GitCommit<'a> {
         Some((name_of_person(in_utc), time_of_person(line)?))
     }
 
-    /// Whether the author has an address, and is also the committer.
-    pub fn is_committed_by_author(&self) -> bool {
-        let mut people = self.people;
-        let mut next = |role| take_line(&mut people, role)?.split(|byte| *byte == b'>').next();
-        let author = next(b"author ");
-        author == next(b"committer ") && author.is_some_and(|it| !it.ends_with(b"<"))
+    /// What stands between the brackets of the `author` line.
+    pub fn author_address(&self) -> &'a [u8] {
+        self.author_line().split(|byte| matches!(byte, b'<' | b'>')).nth(1).unwrap_or_default()
     }
 
     /// The value of a single-line header, such as Jujutsu's `change-id`.

@@ -100,6 +100,11 @@ pub struct DraftVersion {
     #[n(13)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub omits_landed_parents: Option<bool>,
+    /// Set if the version's Git commit names the version in its author's address. It is not set for a
+    /// version that was saved while a node ran release 0.2.0, whose commit must keep its id.
+    #[n(14)]
+    #[serde(skip)]
+    pub marks_git_commit: Option<bool>,
 }
 
 impl DraftVersion {

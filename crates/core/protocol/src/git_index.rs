@@ -101,7 +101,7 @@ pub enum LayerRole {
     /// A tree or a blob that such a commit brings, and that a partial clone may ask for later.
     #[n(1)]
     TreeOrBlob = 1,
-    /// The commit that was pushed for review, or the same hash of it.
+    /// The commit that was pushed for review.
     #[n(2)]
     PushedCommit = 2,
 }
@@ -142,7 +142,7 @@ pub enum GitIndexRequest {
     SetKnownBoundaries(#[n(0)] String, #[n(1)] u64),
 }
 
-/// What the commit of a draft's version tells about that version, even after a rebase.
+/// What the commit of a version from release 0.2.0 tells about that version, even after a rebase.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub struct VersionSearch {
     /// The name in its commit's `Name <address>`. Jujutsu fills in an empty address when it rebases.

@@ -221,6 +221,7 @@ mod tests {
             week: 0,
             merged_authors: None,
             omits_landed_parents: None,
+            marks_git_commit: None,
         };
         let new = NewVersion::new(rebase_of, version, &changes, Vec::new());
         entry("ada", DraftOperation::Save(Box::new(new)))

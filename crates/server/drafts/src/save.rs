@@ -20,7 +20,7 @@ use crate::cancel::refuse_to_end_submits;
 use crate::evidence::{carry_approvals, drop_lapsed_results};
 use crate::policy_gate::read_edits;
 use crate::queue::refuse_save_of_queued_draft;
-use crate::queue::trees::can_omit_landed_parents;
+use crate::queue::trees::are_new_fields_known;
 use crate::records::{
     ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, ancestry, begin_write, expired,
     has_lost_contents, keeps_changing, read_changes, read_existing_version, record,
@@ -506,11 +506,13 @@ impl Unsaved<'_> {
             week: self.week,
             merged_authors,
             omits_landed_parents: None,
+            marks_git_commit: None,
         };
         let tombstone_count = self.tombstone_count;
         let prepare = move |host: &dyn Host, live: &dyn Tables| {
-            if version.parent.is_some() && can_omit_landed_parents(host, live)? {
-                version.omits_landed_parents = Some(true);
+            if are_new_fields_known(host, live)? {
+                version.omits_landed_parents = version.parent.map(|_| true);
+                version.marks_git_commit = Some(true);
             }
             let (_, policies) = host.policies();
             let files = Vec::from_iter(changes.iter().map(|it| touched_file(&it.change)));

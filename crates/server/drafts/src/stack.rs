@@ -410,6 +410,7 @@ mod tests {
             week: 0,
             merged_authors: None,
             omits_landed_parents: None,
+            marks_git_commit: None,
         };
         let change = DraftChange::new(changes(name)[0].clone(), None);
         let operation =

@@ -15,6 +15,7 @@ use trunkline_protocol::{
 };
 
 use crate::heads::answer_about_record;
+use crate::layers::marked_version;
 use crate::repository::Repository;
 use crate::{GitGateway, Payer};
 
@@ -51,6 +52,7 @@ impl GitGateway {
                 if matches!(layer, Layer::Draft(_))
                     && repository.parent(&commit)?.is_some_and(|parent| parent.time == commit.time)
                     && let Ok(parsed) = GitCommit::parse(&commit.bytes)
+                    && marked_version(&parsed).is_none()
                 {
                     objects.extend(id_across_rebases(&parsed).map(served));
                 }

@@ -12,8 +12,10 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use quick_cache::sync::Cache;
 use tokio::time::sleep;
 use trunkline_git_format::GitId;
+use trunkline_git_format::commit::{GitCommit, name_of_person, person};
 use trunkline_model::{
     Change, ChangeId, ChangesetId, Header, Layer, RepoPath, Revision, RevisionName, Seq, Timestamp,
+    VersionNumber,
 };
 use trunkline_protocol::{
     DraftQuery, Error, ErrorCode, LayerObject, LayerRole, QueueQuery, Result, Summary,
@@ -39,6 +41,14 @@ pub(crate) const LAYER_COMMITS_MAX: usize = 16_384;
 pub(crate) const CANDIDATE_AUTHOR: &str = "merge queue";
 /// The first word of that commit's message, which can never change either.
 pub(crate) const CANDIDATE_TITLE: &str = "Candidate";
+/// The address of a draft's author is the version's number and this. A rebase, a cherry-pick and an
+/// amend all keep that address, so it marks the commit for a later push. It can never change either.
+const DRAFT_ADDRESS_SUFFIX: &str = "@draft.trunkline.invalid";
+
+/// The version that a commit's address names.
+pub(crate) fn marked_version(commit: &GitCommit<'_>) -> Option<VersionNumber> {
+    str::from_utf8(commit.author_address()).ok()?.strip_suffix(DRAFT_ADDRESS_SUFFIX)?.parse().ok()
+}
 
 /// The commits that have been derived lately.
 pub(crate) type LayerCommits = Cache<(RepositoryKey, Layer), GitId>;
@@ -217,20 +227,25 @@ async fn open_drafts(payer: &Payer, folder: RepoPath) -> Vec<Layer> {
 
 /// Describes a layer as if it were a land. Every gateway comes to the same commit from this.
 async fn summary(payer: &Payer, layer: Layer, base: Seq) -> Result<Summary> {
-    let (author, time, message) = match layer {
+    let (author, landed_by, time, message) = match layer {
         Layer::Candidate(_) => (
+            CANDIDATE_AUTHOR.into(),
             CANDIDATE_AUTHOR.into(),
             Timestamp(0),
             format!("{CANDIDATE_TITLE} {layer} on trunk {base}"),
         ),
         Layer::Draft(number) => {
             let version = payer.client.draft_version(number).await?;
-            (version.actor.name, version.time, version.message)
+            let mut author = person(&version.actor.name);
+            if version.marks_git_commit.is_some() {
+                author = format!("{} <{number}{DRAFT_ADDRESS_SUFFIX}>", name_of_person(&author));
+            }
+            (author, version.actor.name, version.time, version.message)
         }
     };
     let header = Header {
         change_id: ChangeId::new(layer.to_string())?,
-        landed_by: author.clone(),
+        landed_by,
         author,
         time,
         message,

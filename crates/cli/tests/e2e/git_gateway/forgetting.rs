@@ -79,6 +79,47 @@ fn every_gateway_knows_a_draft_that_one_of_them_has_served() {
     assert_eq!(cluster.shell(shallow).ok(), "2\n");
 }
 
+/// Replaces the cluster by its backup, and gives the new URL of `app`.
+fn restore(cluster: Cluster) -> (Cluster, String) {
+    let restore =
+        "trunkline down --dir cluster; rm -r cluster; trunkline restore backup --dir cluster";
+    cluster.shell(restore).ok();
+    let cluster = super::for_git(cluster.start_again("--replicas 1 --caches 1"));
+    let url = cluster.run("git-url app --with-token").ok().trim().to_owned();
+    (cluster, url)
+}
+
+#[test]
+fn a_draft_that_a_restore_has_lost_lands_only_as_the_pushers_own() {
+    let cluster = super::small_cluster();
+    cluster.clone_app();
+    cluster.run("backup backup").ok();
+    let on_draft = "save a draft; git push -q origin HEAD:refs/for/main
+        git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD; save b fixed";
+    cluster.in_app(on_draft).ok();
+    let (cluster, url) = restore(cluster);
+    let push = |what: &str| cluster.in_app(&format!("git push {url} {what}"));
+    expect_refusal(push("HEAD:main"), "of a draft");
+    expect_refusal(push("HEAD^:refs/heads/main"), "which this cluster does not have");
+    push("HEAD^:refs/for/main").ok();
+    cluster.in_app("git rebase -q HEAD~2 -x 'git commit -q --amend --no-edit --reset-author'").ok();
+    push("HEAD:main").ok();
+}
+
+#[test]
+fn a_draft_with_a_future_date_is_known_after_a_restore_and_a_later_land() {
+    let cluster = super::small_cluster();
+    cluster.clone_app();
+    let on_draft = "GIT_COMMITTER_DATE=2090-01-01T00:00:00 save first 1; git push -q
+        save a draft; git push -q origin HEAD:refs/for/main; git reset -q --hard HEAD^
+        git pull -q --ff-only origin refs/drafts/d1; save b fixed; trunkline backup ../backup";
+    cluster.in_app(on_draft).ok();
+    let (cluster, url) = restore(cluster);
+    cluster.land("Later", &[("app/later", "1")]);
+    let push = format!("git pull -q --rebase {url} main; git push {url} HEAD:main");
+    expect_refusal(cluster.in_app(&push), "of a draft");
+}
+
 #[test]
 fn a_drafts_commit_is_known_after_a_restore_and_after_a_rebase() {
     for date in ["", "GIT_COMMITTER_DATE=2090-01-01T00:00:00"] {
@@ -89,14 +130,10 @@ fn a_drafts_commit_is_known_after_a_restore_and_after_a_rebase() {
              git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD; save b fixed"
         );
         cluster.in_app(&on_draft).ok();
-        let restore = "trunkline backup backup; trunkline down --dir cluster; rm -r cluster
-            trunkline restore backup --dir cluster";
-        cluster.shell(restore).ok();
-        let cluster = super::for_git(cluster.start_again("--replicas 1 --caches 1"));
-        let url = cluster.run("git-url app --with-token").ok();
-        let push = |before: &str, to: &str| {
-            cluster.in_app(&format!("{before}; git push {} HEAD:{to}", url.trim()))
-        };
+        cluster.run("backup backup").ok();
+        let (cluster, url) = restore(cluster);
+        let push =
+            |before: &str, to: &str| cluster.in_app(&format!("{before}; git push {url} HEAD:{to}"));
         for before in ["true", "git rebase -qf HEAD~2"] {
             expect_refusal(push(before, "main"), "of a draft");
             expect_refusal(push(before, "refs/for/main"), "of a draft");

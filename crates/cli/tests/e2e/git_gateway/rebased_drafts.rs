@@ -19,10 +19,11 @@ fn url_for(cluster: &Cluster, name: &str) -> String {
 fn the_address_of_the_drafts_author_does_not_matter() {
     let cluster = small_cluster();
     cluster.clone_app();
+    // When Jujutsu rewrites a commit, it fills in an empty address.
     let like_jujutsu = |name| {
         format!(
-            "git reset -q --hard HEAD^
-            git commit -q --amend --no-edit --author '{name} <ada@example.com>'; save mine 1"
+            r#"git reset -q --hard HEAD^; address=$(git log -1 --format=%ae)
+            git commit -q --amend --no-edit --author "{name} <${{address:-ada@example.com}}>"; save mine 1"#
         )
     };
     for (version, name, rewrite) in [
@@ -149,4 +150,44 @@ fn a_job_lands_its_own_commits_under_another_committer() {
     );
     cluster.in_app(&script).ok();
     cluster.in_app("git push").ok();
+}
+
+#[test]
+fn another_token_lands_the_commits_of_a_job_with_the_name_of_its_token() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = format!(
+        "export GIT_AUTHOR_NAME=bot GIT_{{AUTHOR,COMMITTER}}_DATE=2090-01-01T00:00:00Z
+        save a 1; git push -q; save a 2; git push -q {} HEAD:refs/for/main; save b 1",
+        url_for(&cluster, "bot")
+    );
+    cluster.in_app(&script).ok();
+    cluster.in_app("git push").ok();
+}
+
+#[test]
+fn a_draft_is_known_after_a_conflict_has_removed_its_subject() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let save = "echo draft > a; git commit -qa -m '#12 Try it' -m Why; git push -q origin HEAD:refs/for/main";
+    cluster.in_app(save).ok();
+    build_on(&cluster, "d1");
+    cluster.land("Later", &[("app/a", "later")]);
+    let resolve = "git pull -q --rebase > /dev/null || echo both > a; git add a
+        GIT_EDITOR=true git rebase --continue > /dev/null; git log -1 --format=%s HEAD^";
+    assert_eq!(cluster.in_app(resolve).ok(), "Why\n");
+    expect_refusal(cluster.in_app("git push"), "of a draft");
+}
+
+#[test]
+fn an_upper_draft_edits_the_large_file_of_its_amended_and_landed_lower_draft() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = "trunkline git-hook; seq -f 'package %g' 500000 > lock; save a start; git push -q
+        sed -i '2a lower' lock; git commit -qam Lower; echo upper >> lock; git commit -qam Upper
+        git push -q origin HEAD:refs/for/main; git switch -q --detach HEAD^
+        sed -i '10a nit' lock; git commit -qa --amend --no-edit; git push -q origin HEAD:refs/for/main
+        trunkline submit d3; git fetch -q; git rebase -q --onto origin/main main^ main";
+    cluster.in_app(script).ok();
+    cluster.in_app("git push origin HEAD:refs/for/main").ok();
 }

@@ -19,11 +19,13 @@ fn a_push_does_not_land_a_draft_that_was_fetched_before_the_upgrade() {
     cluster.clone_app();
     let save = "export TRUNKLINE_TOKEN=$(trunkline token create --role land --name bob)
         trunkline checkout work; cd work; echo 'not ready' > app/a
-        trunkline draft save -m Experiment; trunkline daemon stop";
+        trunkline draft save -m Experiment; cd ..; trunkline checkout more; cd more; echo 1 > app/c
+        trunkline draft save -m '#12 Try it'; trunkline daemon stop";
     old.shell(&cluster, save);
     cluster
         .in_app("git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD; save b fixed")
         .ok();
+    cluster.in_app("git fetch -q origin refs/drafts/d2:second").ok();
 
     old.shell(&cluster, "trunkline down --dir cluster");
     Version::newest().start_node(&cluster, "git-1");
@@ -31,4 +33,12 @@ fn a_push_does_not_land_a_draft_that_was_fetched_before_the_upgrade() {
     wait_until("the gateway serves", || cluster.in_app("git fetch").code() == 0);
     expect_refusal(cluster.in_app("git push"), "of a draft");
     assert_eq!(cluster.run("cat app/a").ok(), "a\n");
+
+    let same_id = "git fetch -q origin refs/drafts/d2; git rev-list second...FETCH_HEAD";
+    assert_eq!(cluster.in_app(same_id).ok(), "");
+    // A conflict removes such a subject, and Jujutsu fills in an empty address.
+    let without_subject =
+        "git switch -q second; git commit -q --amend -m Why --author 'bob <ada@example.com>'
+        save b 1; git push origin HEAD:main";
+    expect_refusal(cluster.in_app(without_subject), "of a draft");
 }

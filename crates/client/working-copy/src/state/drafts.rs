@@ -194,6 +194,7 @@ mod tests {
             week: 0,
             merged_authors: None,
             omits_landed_parents: None,
+            marks_git_commit: None,
         };
         Draft {
             branch: None,

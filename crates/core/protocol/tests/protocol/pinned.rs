@@ -288,6 +288,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         week: 4,
         merged_authors: None,
         omits_landed_parents: None,
+        marks_git_commit: None,
     };
     let comment = || Comment {
         text: "how".into(),

@@ -18,8 +18,8 @@ use crate::records::{ancestry, read_changes, read_existing_version, read_record}
 
 const LANDED_PARENTS_FEATURE_LEVEL: u32 = 6;
 
-/// Whether all replicas and regional caches would leave out the landed parents of a new version.
-pub(crate) fn can_omit_landed_parents(host: &dyn Host, live: &dyn Tables) -> Result<bool> {
+/// Whether all replicas and regional caches know the fields that release 0.3.0 has added to a version.
+pub(crate) fn are_new_fields_known(host: &dyn Host, live: &dyn Tables) -> Result<bool> {
     let caches = cache_levels(live).map_err(disk_error)?;
     Ok(host.info().feature_level >= LANDED_PARENTS_FEATURE_LEVEL
         && caches.values().all(|level| *level >= Some(LANDED_PARENTS_FEATURE_LEVEL)))

@@ -15,13 +15,13 @@ use trunkline_git_format::tree::{Entry, EntryKind, GitTree};
 use trunkline_git_format::{GitId, GitKind, Malformed};
 use trunkline_model::{
     Change, ChangeId, Changes, ContentId, FileEntry, LandCost, Mode, Name, Object, RepoPath,
-    pack_content,
+    VersionNumber, pack_content,
 };
 use trunkline_protocol::{Error, NewChangeset, Result};
 
 use super::foreign_commits::{builds_on_layer, builds_on_other_branch};
 use super::renames::{self, Unpaired};
-use crate::layer_objects::id_across_rebases;
+use crate::layers::marked_version;
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
@@ -63,9 +63,9 @@ impl PushedCommit {
         GitCommit::parse(&self.raw).expect("the commit was parsed when it was found")
     }
 
-    /// The ids under which the replicas may have [a record](crate::layer_objects) of this commit.
-    pub(super) fn recorded_ids(&self) -> Vec<GitId> {
-        id_across_rebases(&self.parsed()).into_iter().chain([self.id]).collect()
+    /// The version from whose commit this one was made, if that commit had a mark.
+    pub(super) fn marked_version(&self) -> Option<VersionNumber> {
+        marked_version(&self.parsed())
     }
 
     /// Whether the author is written as in a commit that the gateway derives for this token's name.

@@ -115,9 +115,10 @@ impl PushInProgress<'_> {
             );
         }
         let _ = writeln!(text, "Once it is approved, land it with `trunkline submit {top}`.");
-        let saved = commits.iter().zip(&versions).flat_map(|(commit, version)| {
-            let (role, layer) = (LayerRole::PushedCommit, Layer::Draft(*version));
-            commit.recorded_ids().into_iter().map(move |id| LayerObject { id: id.0, role, layer })
+        let saved = commits.iter().zip(&versions).map(|(commit, version)| LayerObject {
+            id: commit.id.0,
+            role: LayerRole::PushedCommit,
+            layer: Layer::Draft(*version),
         });
         Ok((saved.collect(), text))
     }

@@ -2,20 +2,21 @@
 //!
 //! The pushed commit itself may come from anywhere, because the user has named it. No verdict may depend
 //! on what earlier requests have left in this gateway, so every branch is derived before the commits
-//! are read, and the replicas are asked about drafts.
+//! are read. The commit of a draft [names its version](crate::layers::marked_version).
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use trunkline_client::Client;
 use trunkline_git_format::GitId;
-use trunkline_model::{DraftState, DraftVersion, Layer, Timestamp, VersionNumber};
+use trunkline_model::{DraftState, DraftVersion, Layer, VersionNumber};
 use trunkline_protocol::{
     Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
 };
 
 use super::commits::PushedCommit;
 use super::land::PushInProgress;
+use crate::layer_objects::id_across_rebases;
 use crate::layers::{CANDIDATE_AUTHOR, CANDIDATE_TITLE};
 use crate::limits::FILE_LISTS_AT_ONCE;
 use crate::trunk::summary;
@@ -28,6 +29,7 @@ impl PushInProgress<'_> {
         is_for_review: bool,
     ) -> Result<()> {
         if let Some(pushed) = self.chain.commits.last().filter(|_| !is_for_review) {
+            self.check_version_is_known(pushed).await?;
             self.check_hides_no_draft(pushed).await?;
         }
         let Some((_, beneath @ [_, ..])) = self.chain.commits.split_last() else { return Ok(()) };
@@ -59,19 +61,54 @@ impl PushInProgress<'_> {
         stream::iter(0..beneath.len()).map(check).buffered(FILE_LISTS_AT_ONCE).try_collect().await
     }
 
+    /// The commit of a version that a restore has lost may hold any drafts beneath it.
+    async fn check_version_is_known(&self, commit: &PushedCommit) -> Result<()> {
+        if let Some(number) = commit.marked_version()
+            && find_version(&self.payer.client, number).await?.is_none()
+            && self.find(commit.id).await?.is_none()
+        {
+            return Err(Error::invalid(format!(
+                "commit {} comes from version {number} of a draft, which this cluster does not have; \
+                 push it for review, or make it your own with `git commit --amend --reset-author`",
+                commit.id
+            )));
+        }
+        Ok(())
+    }
+
     /// Whether the commit's own text shows that a gateway made it for a draft or a candidate, or that
     /// it is a rebased copy of such a commit. This needs no record of a fetch.
     async fn stands_for_layer(&self, commit: &PushedCommit) -> Result<bool> {
+        if let Some(number) = commit.marked_version() {
+            let version = find_version(&self.payer.client, number).await?;
+            let Some(version) = version else { return Ok(true) };
+            return Ok(!self.is_copy_of_land(commit, &version).await?);
+        }
         Ok(commit.has_author(CANDIDATE_AUTHOR) && commit.message.starts_with(CANDIDATE_TITLE)
             || !self.fetched_versions(commit).await?.is_empty())
     }
 
-    /// The versions of drafts whose commit this is, even after a rebase. They have its author's name,
-    /// its author's date and its subject.
+    /// The versions of drafts whose commit this is, even after a rebase.
     pub(super) async fn fetched_versions(
         &self,
         commit: &PushedCommit,
     ) -> Result<Vec<DraftVersion>> {
+        let found = match commit.marked_version() {
+            Some(number) => Vec::from_iter(find_version(&self.payer.client, number).await?),
+            None => self.unmarked_versions(commit).await?,
+        };
+        let mut versions = Vec::new();
+        for version in found {
+            if !self.is_copy_of_land(commit, &version).await? {
+                versions.push(version);
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Release 0.2.0 marked no commit. Its versions are found by the author's name, the author's date
+    /// and the subject.
+    async fn unmarked_versions(&self, commit: &PushedCommit) -> Result<Vec<DraftVersion>> {
         let (client, parsed) = (&self.payer.client, commit.parsed());
         let Some((author, time)) = parsed.author_in_utc() else { return Ok(Vec::new()) };
         // A version's commit takes the date of its parent if that is later, as a pushed commit's can be.
@@ -83,48 +120,37 @@ impl PushInProgress<'_> {
         };
         let subject = VersionSearch::subject_of(&commit.message).to_owned();
         let search = VersionSearch { author: author.to_owned(), subject, earliest, latest: time };
-        let ids = commit.recorded_ids();
+        let hash = id_across_rebases(&parsed);
         let (found, records) = try_join!(
             self.payer.ask_git_index(GitIndexRequest::FindVersions(search)),
-            self.payer.find_layer_objects(&ids)
+            self.payer.find_layer_objects(hash.as_slice())
         )?;
-        let served =
-            BTreeSet::from_iter(records.iter().filter_map(|it| match (it.role, it.layer) {
-                (LayerRole::ServedCommit, Layer::Draft(number)) => Some(number),
-                _ => None,
-            }));
-        // A job whose name in Git is that of its token can save a commit within the second of its date.
-        let may_be_original = parsed.is_committed_by_author()
-            && records.iter().any(|it| it.role == LayerRole::PushedCommit);
+        let mut numbers = BTreeSet::from_iter(found.versions.unwrap_or_default());
+        numbers.extend(records.iter().filter_map(|it| match (it.role, it.layer) {
+            (LayerRole::ServedCommit, Layer::Draft(number)) => Some(number),
+            _ => None,
+        }));
+        // A gateway is upgraded last, and until then it serves newer versions without a mark too.
+        let may_lack_mark =
+            |it: &DraftVersion| it.marks_git_commit.is_none() || parsed.author_address().is_empty();
         let mut versions = Vec::new();
-        for number in &served | &BTreeSet::from_iter(found.versions.unwrap_or_default()) {
-            let Some(version) = find_version(client, number).await? else { continue };
-            let source = (commit.id.0, LayerRole::PushedCommit, Layer::Draft(number));
-            let is_source = !commit.has_author(&version.actor.name)
-                && records.iter().any(|it| (it.id, it.role, it.layer) == source);
-            // Somebody else's unchanged push of a fetched draft leaves the same record.
-            let is_original =
-                (is_source || may_be_original) && version.actor == self.caller.actor();
-            if !is_original && !self.is_copy_of_land(commit, time, &version).await? {
-                versions.push(version);
-            }
+        for number in numbers {
+            versions.extend(find_version(client, number).await?.filter(may_lack_mark));
         }
         Ok(versions)
     }
 
-    /// A version that lands within the second of its commit's date shares that date with the land's
-    /// commit, which anybody may cherry-pick. For another branch, either commit is a backport.
-    async fn is_copy_of_land(
-        &self,
-        commit: &PushedCommit,
-        time: Timestamp,
-        version: &DraftVersion,
-    ) -> Result<bool> {
-        let draft = self.payer.client.draft(version.draft.clone()).await?;
+    /// The commit of a version that has landed on another branch is a backport. Without a mark, a
+    /// version that landed within the second of its date looks like its land, which anybody may cherry-pick.
+    async fn is_copy_of_land(&self, commit: &PushedCommit, version: &DraftVersion) -> Result<bool> {
+        let client = &self.payer.client;
+        let draft = client.draft(version.draft.clone()).await?;
         let Some(seq) = draft.seq else { return Ok(false) };
+        let time = commit.parsed().author_in_utc().map(|(_, time)| time);
         Ok(version.number >= draft.newest().saved_as()
             && (seq.branch() != self.branch_number()
-                || summary(&self.payer.client, seq).await?.header.time <= time)
+                || commit.marked_version().is_none()
+                    && Some(summary(client, seq).await?.header.time) <= time)
             && self.hidden_version(commit, version).await?.is_none())
     }
 
@@ -155,7 +181,7 @@ fn builds_on_abandoned_draft(id: GitId, destination: &str) -> Error {
 pub(super) fn builds_on_layer(id: GitId) -> Error {
     Error::invalid(format!(
         "this push builds on commit {id} of a draft or a candidate; amend that commit \
-         instead, or `git cherry-pick` your own commits onto the branch"
+         instead, or `git cherry-pick` your own commits onto the branch, or first push that commit alone"
     ))
 }
 

@@ -4,10 +4,11 @@
 //! includes the drafts beneath it. Saving that commit must neither drop the first nor take in the second.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::num::Wrapping;
 use std::ops::Range;
 
-use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::StreamExt;
 use trunkline_client::Client;
 use trunkline_model::{
     Change, ChangeId, DraftState, DraftVersion, FileEntry, RepoPath, Seq, VersionNumber,
@@ -17,7 +18,7 @@ use trunkline_protocol::{Draft, Error, ErrorCode, Result, VersionSearch};
 use super::commits::PushedCommit;
 use super::foreign_commits::find_version;
 use super::land::PushInProgress;
-use crate::limits::STACK_COMPARED_BYTES_MAX;
+use crate::limits::{COMPARED_LINES_MAX, COMPARISON_BYTES, STACK_COMPARED_BYTES_MAX};
 
 /// What each changed path holds afterwards.
 type Files = HashMap<RepoPath, Option<FileEntry>>;
@@ -40,7 +41,8 @@ impl PushInProgress<'_> {
         saved: &[&ChangeId],
     ) -> Result<()> {
         let (client, folder) = (&self.payer.client, self.repository.name.folder());
-        let is_fetched = draft.versions.iter().any(|it| commit.has_author(&it.actor.name));
+        let is_fetched = commit.marked_version().is_some()
+            || draft.versions.iter().any(|it| commit.has_author(&it.actor.name));
         let (newest, replaced) = (draft.newest(), draft.newest().number);
         let own = files_of(client, replaced).await?;
         let beneath = lower_versions(client, newest, saved).await?;
@@ -166,8 +168,7 @@ impl PushInProgress<'_> {
         if edited == pushed || bytes > STACK_COMPARED_BYTES_MAX {
             return Ok(true);
         }
-        // The table of lines is larger than the texts.
-        let _memory = self.payer.budget.reserve(16 * bytes as usize).await?;
+        let _memory = self.payer.budget.reserve(bytes as usize + COMPARISON_BYTES).await?;
         let mut texts = [const { Vec::new() }; 4];
         for (text, file) in texts.iter_mut().zip(files) {
             let Some(file) = file else { continue };
@@ -175,34 +176,39 @@ impl PushInProgress<'_> {
                 *text = pushed.to_vec();
                 continue;
             }
-            match client.read_file(file).try_collect::<Vec<Bytes>>().await {
-                Err(error) if !error.is_retryable() => return Ok(true),
-                pieces => *text = pieces?.concat(),
+            let mut pieces = client.read_file(file);
+            text.reserve_exact(file.size as usize);
+            while let Some(piece) = pieces.next().await {
+                match piece {
+                    Err(error) if !error.is_retryable() => return Ok(true),
+                    piece => text.extend_from_slice(&piece?),
+                }
             }
         }
-        self.payer.compute(move || Ok(repeats_edit(&texts))).await
+        self.payer.compute(move || Ok(repeats_edit(&texts).unwrap_or(true))).await
     }
 }
 
 /// The texts are a file before and after an edit, and before and after a commit. Tells whether the commit
-/// adds or removes over half of the edit's lines that its parent lacks.
-fn repeats_edit(texts: &[Vec<u8>; 4]) -> bool {
+/// adds or removes over half of the edit's lines that its parent lacks. The result is `None` if the
+/// edit has too many lines.
+fn repeats_edit(texts: &[Vec<u8>; 4]) -> Option<bool> {
     let is_lacking = |[base, edited, parent, _]: &&[u32; 4]| edited.cmp(base) == edited.cmp(parent);
     let is_repeated =
         |[_, edited, parent, pushed]: &&[u32; 4]| edited.cmp(parent) == pushed.cmp(parent);
-    let mut lines = count_edited(texts, |_, line| line);
+    let mut lines = count_edited(texts, |_, line| line)?;
     // Unrelated edits share blank lines and brackets.
     lines.retain(|line, _| {
         !line.iter().all(|byte| byte.is_ascii_whitespace() || byte.is_ascii_punctuation())
     });
     if !lines.is_empty() {
         let lacking = lines.values().filter(is_lacking);
-        return 2 * lacking.clone().filter(is_repeated).count() > lacking.count();
+        return Some(2 * lacking.clone().filter(is_repeated).count() > lacking.count());
     }
     drop(lines);
     // An edit of only such lines, or of the order of lines, shows in which lines are neighbours.
-    let pairs = count_edited(texts, |previous, line| previous.start..line.end);
-    pairs.is_empty() || pairs.values().any(|counts| is_lacking(&counts) && is_repeated(&counts))
+    let pairs = count_edited(texts, |previous, line| previous.start..line.end)?;
+    Some(pairs.is_empty() || pairs.values().any(|it| is_lacking(&it) && is_repeated(&it)))
 }
 
 /// How often each text has the pieces whose number differs between the first two texts.
@@ -210,18 +216,32 @@ fn repeats_edit(texts: &[Vec<u8>; 4]) -> bool {
 fn count_edited(
     texts: &[Vec<u8>; 4],
     piece: fn(Range<usize>, Range<usize>) -> Range<usize>,
-) -> HashMap<&[u8], [u32; 4]> {
+) -> Option<HashMap<&[u8], [u32; 4]>> {
+    let pieces = |side: usize| {
+        let (text, mut place) = (&texts[side], 0..0);
+        text.split_inclusive(|byte| *byte == b'\n').map(move |line| {
+            let previous = place.clone();
+            place = previous.end..previous.end + line.len();
+            &text[piece(previous, place.clone())]
+        })
+    };
+    // A table of all pieces would be many times larger than the texts. In these sums, the hashes of
+    // the pieces that the edit leaves alone cancel out.
+    let (hasher, mut sums) = (RandomState::new(), vec![Wrapping(0u64); COMPARED_LINES_MAX]);
+    let slot = |hash: u64| hash as usize % COMPARED_LINES_MAX;
+    pieces(0).map(|it| hasher.hash_one(it)).for_each(|hash| sums[slot(hash)] += hash);
+    pieces(1).map(|it| hasher.hash_one(it)).for_each(|hash| sums[slot(hash)] -= hash);
     let mut counts = HashMap::<&[u8], [u32; 4]>::new();
-    for (side, text) in texts.iter().enumerate() {
-        let mut previous = 0..0;
-        for line in text.split_inclusive(|byte| *byte == b'\n') {
-            let place = previous.end..previous.end + line.len();
-            counts.entry(&text[piece(previous, place.clone())]).or_default()[side] += 1;
-            previous = place;
+    for side in 0..texts.len() {
+        for piece in pieces(side).filter(|it| sums[slot(hasher.hash_one(it))].0 != 0) {
+            counts.entry(piece).or_default()[side] += 1;
+            if counts.len() > COMPARED_LINES_MAX {
+                return None;
+            }
         }
     }
     counts.retain(|_, [base, edited, ..]| base != edited);
-    counts
+    Some(counts)
 }
 
 /// How many lines of a message are this subject, even behind a bullet.

@@ -140,8 +140,10 @@ fn find_versions(
         {
             break;
         }
+        let subject = VersionSearch::subject_of(&version.message);
         if (search.earliest..=search.latest).contains(&version.time)
-            && VersionSearch::subject_of(&version.message) == search.subject
+            // After a conflict, Git removes such a line as a comment.
+            && (subject == search.subject || subject.starts_with('#'))
             && name_of_person(&person(&version.actor.name)) == search.author
         {
             found.push(version.number);

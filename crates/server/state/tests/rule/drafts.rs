@@ -151,6 +151,7 @@ fn save(previous: Option<u64>) -> DraftOperation {
         week: 0,
         merged_authors: None,
         omits_landed_parents: None,
+        marks_git_commit: None,
     };
     let changes = [DraftChange::new(list[0].clone(), None)];
     DraftOperation::Save(Box::new(NewVersion::new(

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""Ada fetches Bob's open draft, and commits on top of it. The cluster is restored from a backup from before the draft, and she pushes to `main`.
-A gateway must refuse that, because it would land the draft too. CONTROL=1 restarts the cluster instead of restoring it."""
+"""Ada fetches Bob's open draft from release 0.2.0, and commits on top of it. The new program restores a backup from before
+the draft, and she pushes to `main`. That must not land the draft. CONTROL=1 upgrades the cluster instead of restoring it."""
 
 from links_lib import *
+from servers_lib import old_cluster
 
 
 def main(tmp):
-    cluster = small_cluster(tmp)
+    cluster = old_cluster(tmp, replicas=1, caches=1)
     is_raised = lambda node: node.get("feature_level") == node.get("supported_feature_level")
     until(
         lambda: all(map(is_raised, cluster.json("cluster", "status", "--dir", cluster.dir)["nodes"])),
@@ -22,6 +23,7 @@ def main(tmp):
     commit(repo, {"b": "fixed\n"})
 
     cluster.cli("down", "--dir", cluster.dir)
+    cluster.program = binary()
     if not CONTROL:
         shutil.rmtree(cluster.dir)
         cluster.cli("restore", tmp / "backup", "--dir", cluster.dir)
