@@ -1,6 +1,6 @@
 # A mark in a draft's commit
 
-The author's address in the Git commit of a draft names its version: `bob <d7@draft.trunkline.invalid>`. A push refuses such a commit beneath the pushed one, unless the draft has landed on another branch.
+The author's address in the Git commit of a draft names its version: `bob <d7@draft.trunkline.invalid>`. A push refuses such a commit beneath the pushed one, unless it backports a draft that has landed on the trunk.
 
 ## The problem
 

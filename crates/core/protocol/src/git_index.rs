@@ -101,7 +101,7 @@ pub enum LayerRole {
     /// A tree or a blob that such a commit brings, and that a partial clone may ask for later.
     #[n(1)]
     TreeOrBlob = 1,
-    /// The commit that was pushed for review.
+    /// The commit that was pushed for review, or a hash of it that survives a rebase.
     #[n(2)]
     PushedCommit = 2,
 }

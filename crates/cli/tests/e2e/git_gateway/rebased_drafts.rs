@@ -191,3 +191,53 @@ fn an_upper_draft_edits_the_large_file_of_its_amended_and_landed_lower_draft() {
     cluster.in_app(script).ok();
     cluster.in_app("git push origin HEAD:refs/for/main").ok();
 }
+
+#[test]
+fn a_draft_leaves_a_lower_draft_that_only_changes_a_mode() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let stack = "trunkline git-hook; chmod +x a; git commit -qam Lower; save a upper
+        git push -q origin HEAD:refs/for/main; git rebase -q --onto origin/main HEAD^";
+    cluster.in_app(stack).ok();
+    let push = |mode| {
+        cluster.in_app(&format!(
+            "chmod {mode} a; git commit -qa --amend --no-edit; git push origin HEAD:refs/for/main"
+        ))
+    };
+    expect_refusal(push("+x"), "changes of version d1");
+    push("-x").ok();
+}
+
+#[test]
+fn a_draft_that_has_landed_on_a_release_branch_stays_off_the_trunk() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let bump = "git push -q origin HEAD:refs/heads/rel; save version 1; git push -q origin HEAD:refs/for/rel";
+    cluster.in_app(bump).ok();
+    build_on(&cluster, "d1");
+    cluster.land("Later", &[("app/later", "1")]);
+    expect_refusal(
+        cluster.in_app("trunkline submit d1; git pull -q --rebase; git push"),
+        "of a draft",
+    );
+}
+
+#[test]
+fn what_a_reviewer_took_out_of_a_landed_draft_does_not_land_after_a_pull() {
+    for hook in ["true", "trunkline git-hook"] {
+        let cluster = small_cluster();
+        cluster.clone_app();
+        let script = format!(
+            "{hook}; echo secret > stray; save a 1; git push -q origin HEAD:refs/for/main
+            git fetch -q origin refs/drafts/d1; git switch -q --detach FETCH_HEAD; git rm -q stray
+            git commit -q --amend --no-edit; git push -q {} HEAD:refs/for/main -o replace=d1
+            trunkline submit d2; git switch -q main; git pull -q --rebase; test -f stray",
+            url_for(&cluster, "bob")
+        );
+        cluster.in_app(&script).ok();
+        for push in ["git push", "save b 1; git push", "git push origin HEAD:refs/for/main"] {
+            expect_refusal(cluster.in_app(push), "has landed with other changes");
+        }
+        cluster.in_app("git rebase -q --onto origin/main HEAD^; git push").ok();
+    }
+}

@@ -115,10 +115,9 @@ impl PushInProgress<'_> {
             );
         }
         let _ = writeln!(text, "Once it is approved, land it with `trunkline submit {top}`.");
-        let saved = commits.iter().zip(&versions).map(|(commit, version)| LayerObject {
-            id: commit.id.0,
-            role: LayerRole::PushedCommit,
-            layer: Layer::Draft(*version),
+        let saved = commits.iter().zip(&versions).flat_map(|(commit, version)| {
+            let (role, layer) = (LayerRole::PushedCommit, Layer::Draft(*version));
+            [commit.id, commit.lasting_id()].map(|id| LayerObject { id: id.0, role, layer })
         });
         Ok((saved.collect(), text))
     }

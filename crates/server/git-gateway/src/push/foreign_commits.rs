@@ -4,7 +4,7 @@
 //! on what earlier requests have left in this gateway, so every branch is derived before the commits
 //! are read. The commit of a draft [names its version](crate::layers::marked_version).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use trunkline_client::Client;
@@ -32,6 +32,9 @@ impl PushInProgress<'_> {
             self.check_version_is_known(pushed).await?;
             self.check_hides_no_draft(pushed).await?;
         }
+        // A push for review may name such a commit, which then starts a new draft.
+        let count = self.chain.commits.len().saturating_sub(is_for_review.into());
+        self.check_no_leftovers(&self.chain.commits[..count]).await?;
         let Some((_, beneath @ [_, ..])) = self.chain.commits.split_last() else { return Ok(()) };
         let ids = Vec::from_iter(beneath.iter().map(|commit| commit.id));
         let (records, base) = (&self.payer.find_layer_objects(&ids).await?, self.base().await?.0);
@@ -59,6 +62,33 @@ impl PushInProgress<'_> {
             self.find(commit.id).await?.map(drop).ok_or(refusal)
         };
         stream::iter(0..beneath.len()).map(check).buffered(FILE_LISTS_AT_ONCE).try_collect().await
+    }
+
+    /// If a draft was amended elsewhere before it landed, `git pull --rebase` keeps its first commit,
+    /// with all that was taken out of the draft.
+    async fn check_no_leftovers(&self, commits: &[PushedCommit]) -> Result<()> {
+        let client = &self.payer.client;
+        let by_id: HashMap<_, _> = commits.iter().map(|it| (it.lasting_id(), it.id)).collect();
+        let records = self.payer.find_layer_objects(&Vec::from_iter(by_id.keys().copied())).await?;
+        for LayerObject { id, layer, .. } in records {
+            let (Layer::Draft(number), Some(&commit)) = (layer, by_id.get(&GitId(id))) else {
+                continue;
+            };
+            let Some(pushed) = find_version(client, number).await? else { continue };
+            let draft = client.draft(pushed.draft).await?;
+            let landed = draft.versions.iter().find(|it| it.number == draft.newest().saved_as());
+            if draft.seq.is_some_and(|seq| seq.branch() == self.branch_number())
+                && let Some(landed) = landed.filter(|it| it.digest != pushed.digest)
+                && self.find(commit).await?.is_none()
+            {
+                return Err(Error::invalid(format!(
+                    "the draft of commit {commit} has landed with other changes, as version {}; drop that \
+                     commit with `git rebase -i`, or make it a new change with `git commit --amend --reset-author`",
+                    landed.number
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The commit of a version that a restore has lost may hold any drafts beneath it.
@@ -140,7 +170,7 @@ impl PushInProgress<'_> {
         Ok(versions)
     }
 
-    /// The commit of a version that has landed on another branch is a backport. Without a mark, a
+    /// On a release branch, the commit of a version that has landed on the trunk is a backport. Without a mark, a
     /// version that landed within the second of its date looks like its land, which anybody may cherry-pick.
     async fn is_copy_of_land(&self, commit: &PushedCommit, version: &DraftVersion) -> Result<bool> {
         let client = &self.payer.client;
@@ -148,7 +178,7 @@ impl PushInProgress<'_> {
         let Some(seq) = draft.seq else { return Ok(false) };
         let time = commit.parsed().author_in_utc().map(|(_, time)| time);
         Ok(version.number >= draft.newest().saved_as()
-            && (seq.branch() != self.branch_number()
+            && (!seq.is_on_branch() && self.branch.is_some()
                 || commit.marked_version().is_none()
                     && Some(summary(client, seq).await?.header.time) <= time)
             && self.hidden_version(commit, version).await?.is_none())

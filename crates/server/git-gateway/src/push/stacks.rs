@@ -165,6 +165,9 @@ impl PushInProgress<'_> {
         if parent == Some(edited) {
             return Ok(false);
         }
+        if original.is_some_and(|original| original.content == edited.content) {
+            return Ok(pushed.mode == edited.mode && parent.is_none_or(|it| it.mode != edited.mode));
+        }
         if edited == pushed || bytes > STACK_COMPARED_BYTES_MAX {
             return Ok(true);
         }
