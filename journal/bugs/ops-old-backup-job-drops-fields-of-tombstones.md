@@ -5,4 +5,4 @@
 - **Cause:** A job or a cache of 0.2.0 drops the fields `repeats` and `kept_chunks`, and no later run rewrote a stored tombstone.
 - **Fix:** Each run completes the stored tombstones. A restore also completes them from a reused blob store, and works `repeats` out from the record's hash. If only 0.2.0 has ever written the backup and the store is new, `kept_chunks` is gone. The purge then counts as one that 0.2.0 has made: a repetition says so, and needs `--local`.
 - **Cost:** None that shows.
-- **Test:** `a_backup_by_an_old_job_keeps_a_repeated_purge_and_a_new_job_adds_the_kept_chunks`.
+- **Test:** An upgraded cluster [now refuses such a backup](mix-old-commands-backup-changes-a-version-over-a-number.md), and that entry names the test.

@@ -22,14 +22,32 @@ impl VersionRange {
     /// This program's range. Release 0.2.0 has version 6, and release 0.3.0 has version 7.
     pub const SUPPORTED: VersionRange = VersionRange { oldest: 6, newest: 7 };
 
+    /// Reads a [`VERSION_HEADER`](crate::wire::VERSION_HEADER).
+    pub fn parse(header: &str) -> Result<Self> {
+        let (oldest, newest) = header.split_once('-').unwrap_or((header, header));
+        match (oldest.parse(), newest.parse()) {
+            (Ok(oldest), Ok(newest)) => Ok(VersionRange { oldest, newest }),
+            _ => Err(Error::invalid("the protocol version is malformed")),
+        }
+    }
+
+    /// Fails if a program with this range may not back up a cluster of this feature level.
+    ///
+    /// A backup decodes each record and encodes it again, which drops the fields that it does not know.
+    pub fn check_can_back_up(self, feature_level: u32) -> Result<()> {
+        if feature_level < 6 || self.newest >= 7 {
+            return Ok(());
+        }
+        Err(Error::unsupported(
+            "this cluster has records that release 0.2.0 would leave out of a backup; upgrade \
+             trunkline on the machine that runs `backup`, and on the regional caches that it uses",
+        ))
+    }
+
     /// Refuses a caller whose [`VERSION_HEADER`](crate::wire::VERSION_HEADER) does not overlap this
     /// range, and says which side to upgrade.
     pub fn check_caller(self, header: &str) -> Result<()> {
-        let parse = || {
-            let (oldest, newest) = header.split_once('-').unwrap_or((header, header));
-            Some(VersionRange { oldest: oldest.parse().ok()?, newest: newest.parse().ok()? })
-        };
-        let caller = parse().ok_or_else(|| Error::invalid("the protocol version is malformed"))?;
+        let caller = Self::parse(header)?;
         if caller.newest < self.oldest {
             return Err(Error::unsupported(format!(
                 "this client is too old for the server: it has protocol version {}, and the server \

@@ -73,8 +73,9 @@ fn client_works_with(client: &Version, server: &Version) {
         cd ../other; echo mine >> a; trunkline land -m Conflicting >&2 || echo exit $?; cd ..
         TRUNKLINE_TOKEN=$(trunkline token create --name ci --role read) trunkline head
         trunkline token revoke ci >&2; trunkline cluster status >&2
-        trunkline backup safe >&2; trunkline verify >&2";
+        trunkline verify >&2";
     assert_eq!(client.shell(&cluster, script), "two\ntheirs\n400000\none\n3\nexit 3\n3\n");
+    Version::newest().shell(&cluster, "trunkline backup safe");
     server.shell(&cluster, "trunkline restore safe --dir restored");
 }
 
@@ -216,23 +217,32 @@ fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones(
 }
 
 #[test]
-fn a_backup_by_an_old_job_keeps_a_repeated_purge_and_a_new_job_adds_the_kept_chunks() {
+fn an_old_job_is_refused_by_an_upgraded_cluster_and_a_new_job_continues_its_backup() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let mut cluster = new.start_cluster("--replicas 1 --caches 1");
-    crate::review::evidence::wait_for_strict_rules(&cluster);
+    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
     let leak = "trunkline checkout work --method plain; cd work; (seq 900000; echo secret) > large
-        trunkline land -m Leak; seq 900000 > large; trunkline land -m Clean";
-    new.shell(&cluster, leak);
+        trunkline land -m Leak; seq 900000 > large; trunkline land -m Clean; cd ..
+        trunkline backup safe; cp -r safe before";
+    old.shell(&cluster, leak);
+    let is_refused = |job: &Version, node: &str| {
+        let url = cluster.node(node).url;
+        let said = job.shell(&cluster, &format!("! trunkline backup safe --url {url} 2>&1"));
+        assert!(said.contains("upgrade trunkline on the machine that runs `backup`"), "{said}");
+    };
+    cluster.stop("replica-1", Signal::TERM);
+    new.start_node(&cluster, "replica-1");
+    crate::review::evidence::wait_for_strict_rules(&cluster);
+    is_refused(&old, "replica-1");
+    is_refused(&new, "cache-1");
+    cluster.stop("cache-1", Signal::TERM);
+    new.start_node(&cluster, "cache-1");
+    is_refused(&old, "cache-1");
+    cluster.shell("diff -r before safe").ok();
+
     let [first, _] = [(); 2].map(|()| cluster.purge("large", 1));
-    old.shell(&cluster, "trunkline backup by-old; cp -r by-old by-both");
-    new.shell(&cluster, "trunkline backup by-both");
-    for place in ["by-old", "by-both"] {
-        cluster = crate::backups::destroy_and_restore(cluster, place);
-        assert_eq!(
-            cluster.run("purge status --json").json()["purges"].as_array().unwrap().len(),
-            1
-        );
-    }
+    new.shell(&cluster, "trunkline backup safe");
+    let cluster = crate::backups::destroy_and_restore(cluster, "safe");
+    assert_eq!(cluster.run("purge status --json").json()["purges"].as_array().unwrap().len(), 1);
     crate::review::evidence::wait_for_strict_rules(&cluster);
     assert_eq!(cluster.purge("large", 1), first);
 }
@@ -240,10 +250,13 @@ fn a_backup_by_an_old_job_keeps_a_repeated_purge_and_a_new_job_adds_the_kept_chu
 #[test]
 fn the_restore_of_an_old_jobs_backup_heeds_a_later_revocation() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = new.start_cluster("--replicas 1 --caches 1");
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    crate::review::evidence::wait_for_strict_rules(&cluster);
     let version = Person::admin(&cluster).save("fix", &[("a", "1")]);
     Person::named(&cluster, "olga").vote("fix", &version, "approve");
-    old.shell(&cluster, "trunkline backup safe; trunkline token revoke olga");
+    old.shell(&cluster, "trunkline backup safe");
+    new.shell(&cluster, "trunkline cluster restart --dir cluster");
+    old.shell(&cluster, "trunkline token revoke olga");
     new.shell(&cluster, "trunkline down --dir cluster; mv cluster/blobs blobs");
     cluster.write("store.toml", "[store]\nfolder = 'blobs'\n");
     let cluster = crate::backups::destroy_and_restore(cluster, "safe --store store.toml");
