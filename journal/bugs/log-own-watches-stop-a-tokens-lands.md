@@ -14,4 +14,4 @@ Tier 3. Cases: `log-own-watches-stop-a-tokens-lands`.
 
 **Test.** `watches_that_do_not_fit_leave_room_for_their_tokens_land`.
 
-**What is left.** With a total of 96 MiB, a land of 2 MB beside such watches was still refused for lack of memory: `log-own-watches-stop-a-tokens-large-land`.
+**What this missed.** [A larger land](log-own-watches-stop-a-tokens-large-land.md) still failed.

@@ -60,6 +60,13 @@ impl CallerMemories {
         (self.total_bytes / TOTAL_PARTS * REQUEST_PARTS).saturating_sub(held)
     }
 
+    /// Does nothing if the readers are within their guaranteed parts, since ending them would free little.
+    pub(crate) fn claim_from_readers(&self, caller: &CallerName) {
+        let account = self.numbered_account(caller, Workload::Land as usize);
+        let mut held = lock(&account.memory.held);
+        held.has_new_claim |= account.do_readers_borrow(&held);
+    }
+
     /// Puts the new claims into force, and returns their callers.
     pub(crate) fn grant_claims(&self) -> Vec<CallerName> {
         let callers = lock(&self.callers);
@@ -200,10 +207,14 @@ impl MemoryAccount {
         let guaranteed = self.guaranteed_bytes();
         if needed_bytes + OPEN_REQUEST_BYTES > guaranteed && !READERS.contains(&self.number) {
             let mut held = lock(&self.memory.held);
-            held.has_new_claim |= READERS.iter().any(|reader| held.bytes[*reader] > guaranteed)
+            held.has_new_claim |= self.do_readers_borrow(&held)
                 || needed_bytes + self.borrowed(&held.bytes, WORKLOADS..ACCOUNTS)
                     > self.request_bytes_max();
         }
+    }
+
+    fn do_readers_borrow(&self, held: &Held) -> bool {
+        READERS.iter().any(|reader| held.bytes[*reader] > self.guaranteed_bytes())
     }
 
     /// Waits until `bytes` fit, and counts them. Nothing is counted if the wait is cancelled.

@@ -115,6 +115,11 @@ impl Admission {
         self.caller_memories.for_connection(caller, phase)
     }
 
+    /// Asks for the memory that a caller's readers hold, because a write's connection found none.
+    pub fn claim_readers_memory(&self, caller: &CallerName) {
+        self.caller_memories.claim_from_readers(caller);
+    }
+
     /// The callers that have just had a large write refused because of the memory that their readers
     /// hold. Those readers get little more for a few seconds. The server must end their responses.
     pub fn grant_memory_claims(&self) -> Vec<CallerName> {

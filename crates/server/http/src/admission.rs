@@ -29,7 +29,7 @@ use crate::access_log;
 use crate::api_error::ApiError;
 use crate::app::App;
 use crate::auth::is_own_client;
-use crate::connection_state::ConnectionState;
+use crate::connection_state::{ConnectionState, RequestConnection};
 use crate::read_pacer::TimeUnread;
 use crate::response_body::guard_body;
 use crate::route_policy::RoutePolicy;
@@ -154,6 +154,11 @@ async fn receive(
     body: &mut Body,
 ) -> Result<(RequestContext, Bytes)> {
     access_log::note_workload(policy.workload);
+    if matches!(policy.workload, Workload::Land | Workload::Upload | Workload::Draft)
+        && let Some(connection) = head.extensions.get::<RequestConnection>()
+    {
+        connection.record_write();
+    }
     let context = match head.extensions.remove::<RequestContext>() {
         Some(context) => context,
         None => {

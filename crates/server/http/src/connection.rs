@@ -34,7 +34,7 @@ use crate::admission::discard_body;
 use crate::api_error::ApiError;
 use crate::app::App;
 use crate::auth::is_own_client;
-use crate::connection_state::{ConnectionState, StreamPlacement};
+use crate::connection_state::{ConnectionState, RequestConnection, StreamPlacement};
 use crate::frame_meter::is_only_preface;
 use crate::load_shedder::LoadShedder;
 use crate::poll_throttle::PollThrottle;
@@ -186,6 +186,7 @@ impl ConnectionHandler {
                 }
                 ready!(timer.poll_unpin(context));
                 if deadline <= timer.deadline() {
+                    self.app.connections.claim_for_lost_write(state);
                     return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
                 }
                 timer.as_mut().reset(deadline);
@@ -250,6 +251,7 @@ impl ConnectionHandler {
             }
             None => {
                 request.extensions_mut().insert(crate::access_log::PeerAddress(state.peer));
+                request.extensions_mut().insert(RequestConnection(state.clone()));
                 if let Some(time) = state.time_unread() {
                     request.extensions_mut().insert(time);
                 }

@@ -35,6 +35,7 @@ pub(crate) struct ConnectionState {
     pub(crate) closing: CancellationToken,
     pub(crate) signatures: SignatureThrottle,
     has_sent_bytes: AtomicBool,
+    has_carried_write: AtomicBool,
     /// Whether the last write or flush had to wait for the client.
     is_output_blocked: AtomicBool,
     progress: Mutex<Progress>,
@@ -155,6 +156,7 @@ impl ConnectionState {
             closing,
             signatures,
             has_sent_bytes: false.into(),
+            has_carried_write: false.into(),
             is_output_blocked: false.into(),
             progress,
             reader: AtomicWaker::new(),
@@ -325,6 +327,12 @@ impl ConnectionState {
         progress.open_requests > 0 && progress.unanswered_requests == 0
     }
 
+    /// Whether a land, an upload or a draft's request may still be waiting for its answer.
+    pub(crate) fn may_be_writing(&self) -> bool {
+        self.has_carried_write.load(Ordering::Relaxed)
+            && self.progress.lock().unanswered_requests > 0
+    }
+
     pub(crate) fn open_requests(&self) -> usize {
         self.progress.lock().open_requests
     }
@@ -408,6 +416,16 @@ impl ConnectionState {
     /// Tells whether writes were being held back. If so, the connection must be polled again.
     pub(crate) fn uncork(&self) -> bool {
         std::mem::take(&mut self.progress.lock().is_corked)
+    }
+}
+
+/// The connection on which a request has arrived.
+#[derive(Clone)]
+pub(crate) struct RequestConnection(pub(crate) Arc<ConnectionState>);
+
+impl RequestConnection {
+    pub(crate) fn record_write(&self) {
+        self.0.has_carried_write.store(true, Ordering::Relaxed);
     }
 }
 

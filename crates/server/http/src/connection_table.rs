@@ -423,6 +423,18 @@ impl ConnectionTable {
         }
     }
 
+    /// Lets a write whose connection is ending for lack of memory claim what its caller's readers hold.
+    pub(crate) fn claim_for_lost_write(&self, connection: &ConnectionState) {
+        let Some(caller) = connection.account().filter(|_| connection.may_be_writing()) else {
+            return;
+        };
+        let did_not_fit =
+            self.entries.lock().closing.contains_key(&(caller.clone(), connection.id));
+        if did_not_fit || connection.is_waiting_for_memory() {
+            self.admission.claim_readers_memory(&caller);
+        }
+    }
+
     /// Ends the watches, unread responses and idle connections of each caller whose large land needs their memory.
     /// A connection that other callers share stays open.
     pub(crate) fn close_for_claims(&self) {

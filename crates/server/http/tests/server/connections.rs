@@ -319,17 +319,31 @@ async fn busy_connections_and_their_requests_share_their_tokens_total() {
 #[tokio::test]
 async fn watches_that_do_not_fit_leave_room_for_their_tokens_land() {
     let node = start_with(Limits { total_memory_bytes: 6 << 20, ..Limits::default() }).await;
-    let watch = request(END_HEADERS | END_STREAM, 1, "GET", "/v1/watch?from=51", Some("ada"));
-    let mut watches = Vec::new();
-    for _ in 0..200 {
-        let mut socket = http2(&node, &watch).await;
-        is_answered(&mut socket, 1).await;
-        watches.push(socket);
-    }
+    let _watches = too_many_watches(&node).await;
     let mut land = http2(&node, &request(END_HEADERS, 1, "POST", "/v1/land", Some("ada"))).await;
     // The body is late, so that a connection without any grace cannot answer.
     tokio::time::sleep(Duration::from_millis(50)).await;
     // A frame of this size also needs a larger buffer.
     land.write_all(&frame(DATA, END_STREAM, 1, &[b' '; 16_000])).await.unwrap();
     assert!(is_answered(&mut land, 1).await);
+}
+
+async fn too_many_watches(node: &Node) -> Vec<TcpStream> {
+    let watch = request(END_HEADERS | END_STREAM, 1, "GET", "/v1/watch?from=51", Some("ada"));
+    let mut watches = Vec::new();
+    for _ in 0..200 {
+        let mut socket = http2(node, &watch).await;
+        is_answered(&mut socket, 1).await;
+        watches.push(socket);
+    }
+    watches
+}
+
+#[tokio::test]
+async fn a_land_that_loses_its_connection_to_its_tokens_watches_ends_them() {
+    let node = start_with(Limits { total_memory_bytes: 6 << 20, ..Limits::default() }).await;
+    let mut watches = too_many_watches(&node).await;
+    expect_closed(http2(&node, &request(END_HEADERS, 1, "POST", "/v1/land", Some("ada"))).await)
+        .await;
+    expect_closed(watches.remove(0)).await;
 }
