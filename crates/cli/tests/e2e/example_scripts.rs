@@ -216,6 +216,26 @@ fn the_draft_runner_passes_no_draft_that_needs_its_check_for_another_project() {
 }
 
 #[test]
+fn odd_names_neither_stop_the_draft_runner_nor_hide_another_project_from_it() {
+    let cluster = Cluster::small();
+    let others = ["billing/POLICY", "-b/POLICY"].map(|path| (path, POLICY_WITH_CHECK.1));
+    cluster
+        .land("Start", &[POLICY_WITH_CHECK, others[0], others[1], ("docs/POLICY/a", "a folder")]);
+    let admin = Person::admin(&cluster);
+    let paths: [&[u8]; 6] =
+        [b"billing/caf\xe9", b"-b/a", b"caf\xe9/a", b"-p/a", b"docs/caf\xe9", b"web/a"];
+    for (number, path) in paths.into_iter().enumerate() {
+        let path = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, path);
+        let changes =
+            json!([{"path": "app/a", "text": "new"}, {"path_base64": path, "text": "new"}]);
+        let body = json!({"base": 1, "message": "Odd", "changes": changes});
+        admin.send("PUT", &format!("/v1/draft/odd-{number}"), &body).ok();
+    }
+    let runner = start_draft_runner(&cluster, "true");
+    assert_eq!([(); 3].map(|()| runner.0.next_line()), ["d4 pass", "d5 pass", "d6 pass"]);
+}
+
+#[test]
 fn the_draft_runner_repeats_a_job_whose_result_it_could_not_report() {
     let cluster = Cluster::small();
     cluster.land("Start", &[POLICY_WITH_CHECK]);
