@@ -62,8 +62,8 @@ pub(crate) struct Index {
     pub(crate) revocation_serials: Option<Vec<u64>>,
     /// The names at the last run, if its cluster could tell.
     pub(crate) names: Option<NameSummary>,
-    /// The trunks whose runs have saved an index. Release 0.2.0 leaves them out.
-    pub(crate) saved_by: BTreeSet<TrunkId>,
+    /// The trunks whose runs have saved an index, in the order of their first runs. Release 0.2.0 leaves them out.
+    pub(crate) saved_by: Vec<TrunkId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,8 +90,8 @@ struct IndexFields {
     revocation_serials: Option<Vec<u64>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     names: Option<NameSummary>,
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    saved_by: BTreeSet<TrunkId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    saved_by: Vec<TrunkId>,
 }
 
 /// How far an index has come. No number of a feed falls while the log grows, so the later of two
@@ -237,7 +237,7 @@ impl Index {
             last_revocation: None,
             revocation_serials: None,
             names: None,
-            saved_by: BTreeSet::new(),
+            saved_by: Vec::new(),
         }
     }
 

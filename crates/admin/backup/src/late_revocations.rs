@@ -112,10 +112,9 @@ async fn late_names(backup: &Backup, stores: &[&BlobStore]) -> Result<Vec<String
             None => *serial > last_known,
         });
         names.extend(late.into_keys());
-        // The other trunks that have finished a run came before that of the last run.
-        others.retain(|it| {
-            *it != trunk && (decided.contains_key(it) || !index.saved_by.contains(it))
-        });
+        // The last run may be by an old trunk that has outlived the first run of its successor.
+        let earlier = Vec::from_iter(index.saved_by.iter().take_while(|it| **it != trunk));
+        others.retain(|it| *it != trunk && (decided.contains_key(it) || !earlier.contains(&it)));
     }
     for trunk in others.into_iter().filter(|trunk| decided.get(trunk) != Some(&false)) {
         let mut late = newest(&copies_of(trunk).await?);

@@ -99,9 +99,12 @@ impl Backup {
         self.index.revocation_serials = revocation_serials;
         self.index.names = names;
         if self.index.saved_by.is_empty() {
-            self.index.saved_by = self.writers().await?.into_iter().collect();
+            self.index.saved_by = self.writers().await?;
+            self.index.saved_by.retain(|trunk| *trunk != client.trunk());
         }
-        self.index.saved_by.insert(client.trunk());
+        if !self.index.saved_by.contains(&client.trunk()) {
+            self.index.saved_by.push(client.trunk());
+        }
         let progress = ProgressCounter::new(head.0 - start.seq.0, on_progress);
         let mut run = Run { client, branches: BranchNames::default(), standings, progress };
         run.branches.follow(&release_events);

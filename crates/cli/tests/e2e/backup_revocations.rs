@@ -43,6 +43,28 @@ fn a_restore_heeds_the_revocations_of_a_successor() {
     assert_eq!(approvers(&destroy_and_restore(successor, RESTORE)), ["pat"]);
 }
 
+#[test]
+fn a_restore_heeds_a_successor_although_the_old_cluster_has_made_the_last_run() {
+    let old = cluster_with_approvals();
+    let back_up = |cluster: &Cluster| {
+        let (reader, _) = cluster.created_token("--name backup --role read");
+        cluster.run(&format!("backup {} --token {reader}", old.path("safe").display())).ok();
+    };
+    let restore = || {
+        let sandbox = Sandbox::new();
+        let [safe, store] = ["safe", "store.toml"].map(|name| old.path(name).display().to_string());
+        sandbox.run(&format!("restore {safe} --store {store} --dir cluster")).ok();
+        Cluster::in_sandbox(sandbox, "--replicas 1 --caches 1")
+    };
+    back_up(&old);
+    let successor = restore();
+    back_up(&successor);
+    back_up(&old);
+    Person::named(&successor, "olga");
+    successor.run("token revoke olga").ok();
+    assert_eq!(approvers(&restore()), ["pat"]);
+}
+
 /// The copy leaves what a run has written before it is interrupted.
 #[test]
 fn only_a_finished_backup_makes_the_revocations_of_a_successor_old() {
