@@ -1,19 +1,21 @@
-# Whoever once saved a draft can cancel its submits
+# Whoever had once saved a draft could cancel its submits
 
-This is open. The case is `tools/cases/draft-whoever-once-saved-a-draft-can-cancel-its-submits.py`.
+**Tier** 2. **Found by** a review of who may end a waiting submit.
 
-**Found by** a review of who may end a waiting submit.
+**How it showed.** Eve saved a version over Ada's draft, unasked. Ada saved her own files again, and submitted them. Eve could cancel that submit, and each later one.
 
-**How it shows.** Any token that may land a draft's files can save a version while no submit waits. Its holder is then an author for good, and may cancel each later submit. The draft's events name them each time.
+**Cause.** Saving is the only way to join a draft, and nothing ever ended an author's rights.
 
-**Cause.** Saving is the only way to join a draft, and needs no invitation. So the server cannot tell a colleague who ran `draft take` from somebody who means harm.
+**Fix.** A save with exactly the files and the message of an earlier version undoes the saves in between. Somebody whose saves are all undone may not cancel or displace a submit, or abandon the draft. Their approval still does not count. The rule reads the versions, so it stores nothing, and covers existing drafts.
 
-**Why no fix is safe.**
+These options were rejected by reasoning:
 
 | Option | Why it fails |
 |---|---|
-| Only authors may save | It ends `draft take`, and the bots that fix a draft, which 0.2.0 documents |
-| Only the first author, the last saver and the submitter may cancel | A colleague whose lines are still in the draft could not withdraw them, so withdrawn work would land. That is the worse fault |
+| Only authors may save | It ends `draft take`, and the bots that fix a draft |
+| Only the first author, the last saver and the submitter may cancel | A colleague whose lines are still in the draft could not withdraw them |
 | An author may cancel only while a file of theirs is in the draft | Once somebody else has edited that file, the server cannot tell whether their lines remain |
 
-None was built. A fix needs a way to invite or remove an author, which is a new feature. Until then, the author can save the change under another id and submit it at once, or an administrator can revoke the token.
+**Cost.** A save that both undoes the stranger's work and changes something else removes nobody. A colleague whose work is undone, and then brought back with further edits, must save again or block to stop the draft. The web view still offers a removed author the buttons, and shows the refusal.
+
+**Test.** `an_author_whose_save_was_undone_cannot_end_a_submit`.

@@ -2,6 +2,8 @@
 //!
 //! A draft lands by its own submit, or by the submit of any draft above it. Both kinds count here.
 
+use std::collections::{BTreeSet, HashMap};
+
 use trunkline_admission::Budget;
 use trunkline_model::{ChangeId, RetryId};
 use trunkline_protocol::{Caller, Error, ErrorCode, Result};
@@ -22,14 +24,15 @@ pub(crate) async fn cancel_submit(
 ) -> Result<()> {
     let (own_id, own_context) = (id.clone(), context.clone());
     let find = move |host: &dyn Host, live: &dyn Tables| {
-        let (draft, caller) = (read_record(live, &own_id)?, own_context.caller());
+        let draft = without_undone_authors(live, read_record(live, &own_id)?)?;
+        let caller = own_context.caller();
         require_open(&draft, &read_existing_version(live, draft.newest())?, &host.info())?;
         let above = waiting_above(live, &own_context.budget, &own_id)?;
         if draft.waiting.is_none() && above.is_empty() {
             return Err(Error::invalid("no submit is waiting for this draft"));
         } else if !may_cancel(caller, &draft) {
             return Err(Error::forbidden(
-                "only the submitter, an author or an administrator may cancel a submit",
+                "only the submitter, an administrator or an author whose work is in the draft may cancel a submit",
             ));
         } else if !is_in_charge(caller, &draft)
             && let Some(upper) = above.iter().find(|upper| !may_cancel(caller, upper))
@@ -61,9 +64,13 @@ pub(crate) async fn cancel_submit(
 }
 
 /// Another submit would replace the draft's waiting submit, which only some callers may cancel.
-pub(crate) fn refuse_to_displace_submit(caller: &Caller, record: &DraftRecord) -> Result<()> {
+pub(crate) fn refuse_to_displace_submit(
+    live: &dyn Tables,
+    caller: &Caller,
+    record: &DraftRecord,
+) -> Result<()> {
     match &record.waiting {
-        Some(waiting) if !may_cancel(caller, record) => {
+        Some(waiting) if !may_cancel(caller, &without_undone_authors(live, record.clone())?) => {
             let message = format!(
                 "a submit by {} waits for the draft {:?}; let it land, or ask an author to cancel it",
                 waiting.actor.name,
@@ -82,18 +89,42 @@ pub(crate) fn refuse_to_end_submits(
     record: &DraftRecord,
 ) -> Result<()> {
     let caller = context.caller();
-    if is_in_charge(caller, record) {
+    if is_in_charge(caller, &without_undone_authors(live, record.clone())?) {
         return Ok(());
     }
     let above = waiting_above(live, &context.budget, &record.id)?;
     [record]
         .into_iter()
         .chain(&above)
-        .try_for_each(|draft| refuse_to_displace_submit(caller, draft))
+        .try_for_each(|draft| refuse_to_displace_submit(live, caller, draft))
+}
+
+/// Leaves out the authors all of whose saves were undone by a later save of an earlier version's files and message.
+///
+/// Anybody can save a version, so that must give no lasting say over the draft. Reviews still count every author.
+pub(crate) fn without_undone_authors(
+    live: &dyn Tables,
+    mut record: DraftRecord,
+) -> Result<DraftRecord> {
+    if record.authors.len() == 1 {
+        return Ok(record);
+    }
+    let (mut authors_of_content, mut present) = (HashMap::new(), BTreeSet::new());
+    for number in &record.versions {
+        let version = read_existing_version(live, *number)?;
+        let savers = version.actor.names().filter(|_| version.rebase_of.is_none());
+        let added = Vec::from_iter(savers.chain(version.merged_authors.iter().flatten()).cloned());
+        present.extend(added.iter().cloned());
+        let content = (version.digest, RetryId::of(&version.message).0);
+        present = authors_of_content.entry(content).or_insert(present).clone();
+        present.extend(added);
+    }
+    record.authors.retain(|name| present.contains(name));
+    Ok(record)
 }
 
 /// Anybody can stack a draft on another's, so that must not take the lower draft from its authors.
-fn is_in_charge(caller: &Caller, record: &DraftRecord) -> bool {
+pub(crate) fn is_in_charge(caller: &Caller, record: &DraftRecord) -> bool {
     caller.grant.is_full_admin() || record.has_author(&caller.actor())
 }
 
@@ -108,7 +139,7 @@ fn waiting_above(live: &dyn Tables, budget: &Budget, id: &ChangeId) -> Result<Ve
         budget.check_cancelled()?;
         let record = read_record(live, upper)?;
         if ancestry(live, Some(record.newest()))?.iter().any(|version| version.draft == *id) {
-            above.push(record);
+            above.push(without_undone_authors(live, record)?);
         }
     }
     Ok(above)

@@ -16,6 +16,7 @@ use trunkline_state::{
 };
 
 use crate::Host;
+use crate::cancel::{is_in_charge, without_undone_authors};
 use crate::conditions::is_one_line;
 use crate::named_paths::widen_doubtful_guard;
 use crate::records::{ancestry, read_record, record, require_open};
@@ -317,9 +318,10 @@ pub(crate) async fn abandon(
     retry_id: RetryId,
 ) -> Result<()> {
     let own_id = id.clone();
-    let draft = host.compute(&context.budget, move |_, live| read_record(live, &own_id)).await?;
-    let caller = context.caller();
-    if !caller.grant.is_full_admin() && !draft.has_author(&caller.actor()) {
+    let read = move |_: &dyn Host, live: &dyn Tables| {
+        without_undone_authors(live, read_record(live, &own_id)?)
+    };
+    if !is_in_charge(context.caller(), &host.compute(&context.budget, read).await?) {
         return Err(Error::forbidden("only an author or an administrator may abandon a draft"));
     }
     record(host, context, id, retry_id, DraftOperation::Abandon)

@@ -458,7 +458,7 @@ fn plan(
     if will_wait && !stack.parent_needs.is_empty() {
         return Err(Error::policy("the draft cannot land as it is", needs));
     } else if will_wait && (terms.is_some() || !needs.is_empty()) {
-        refuse_to_displace_submit(caller, &stack.top().record)?;
+        refuse_to_displace_submit(live, caller, &stack.top().record)?;
     }
     // A stack that must be merged cannot land at once, and its retry must name the conflict again.
     let may_land_now = needs.is_empty() && !stack.needs_rebase();

@@ -226,3 +226,21 @@ fn a_late_copy_of_a_save_or_a_rebase_that_changed_nothing_changes_nothing_later(
     Person::admin(&cluster).land_with("other", &[("b", "1")], json!({"override": "A test"})).ok();
     assert_eq!(send_both()["waiting"]["by"], "ada");
 }
+
+#[test]
+fn an_author_whose_save_was_undone_cannot_end_a_submit() {
+    let cluster = Cluster::small();
+    let [ada, bob, eve] = ["ada", "bob", "eve"].map(|name| Person::named(&cluster, name));
+    cluster.land("Rules", &[("POLICY", "owners = ['olga']")]);
+    for (person, text) in [(&ada, "1"), (&bob, "2"), (&eve, "harm"), (&ada, "2"), (&ada, "3")] {
+        let replaces = if text == "1" { json!({}) } else { json!({"replaces": ada.newest("fix")}) };
+        person.save_with("fix", &[("a", text)], replaces).ok();
+    }
+    start_waiting(&ada, "fix");
+    let version = ada.newest("fix");
+    eve.act("fix", "cancel-submit", json!({})).refused(403, "forbidden");
+    eve.act("fix", "abandon", json!({})).refused(403, "forbidden");
+    eve.act("fix", "submit", json!({"wait": true, "version": version})).refused(409, "stale");
+    eve.save_with("fix", &[("a", "harm")], json!({"replaces": version})).refused(409, "stale");
+    bob.act("fix", "cancel-submit", json!({})).ok();
+}
