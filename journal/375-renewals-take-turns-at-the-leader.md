@@ -2,7 +2,7 @@
 
 ## What holds today
 
-From feature level 6, only the leader sends refresh tokens to the identity provider, and only one of each person's at a time.
+From feature level 6, only the leader sends refresh tokens to the identity provider, and only one of each person's at a time. If it cannot reach the provider, it [sends them through another replica](bugs/use-leader-cut-off-from-the-provider-stops-all-renewals.md).
 
 ## The problem
 

@@ -55,19 +55,23 @@ fn every_replica_tells_administrators_who_did_what() {
         shown += &format!("{event}\n");
     }
     insta::assert_snapshot!(shown, @r#"
-    {"acts_for":null,"by":"admin","event":1,"kind":"token_created","name":"ada","offline":false,"paths":["app"],"role":"admin","serial":1}
-    {"at":"1","by":"ada","event":2,"folders":["app"],"kind":"policy_changed"}
-    {"at":"2","by":"admin","event":3,"kind":"policy_overridden","reason":"outage"}
-    {"at":"2","by":"admin","event":4,"kind":"branch_created","name":"stable"}
-    {"by":"admin","event":5,"kind":"branch_closed","name":"stable"}
-    {"at":"1","by":"admin","event":6,"kind":"tag_created","name":"v1"}
-    {"by":"admin","event":7,"kind":"tag_deleted","name":"v1"}
-    {"by":"admin","event":8,"kind":"serial_revoked","serial":1}
-    {"by":"admin","event":9,"kind":"name_revoked","name":"ada"}
+    {"acts_for":null,"by":"admin","event":1,"kind":"token_created","name":"admin","offline":false,"paths":[],"role":"admin","serial":0}
+    {"acts_for":null,"by":"admin","event":2,"kind":"token_created","name":"cache:cache-1","offline":false,"paths":[],"role":"read","serial":0}
+    {"acts_for":null,"by":"admin","event":3,"kind":"token_created","name":"search:search-1","offline":false,"paths":[],"role":"read","serial":0}
+    {"acts_for":null,"by":"admin","event":4,"kind":"token_created","name":"web","offline":false,"paths":[],"role":"read","serial":0}
+    {"acts_for":null,"by":"admin","event":5,"kind":"token_created","name":"ada","offline":false,"paths":["app"],"role":"admin","serial":1}
+    {"at":"1","by":"ada","event":6,"folders":["app"],"kind":"policy_changed"}
+    {"at":"2","by":"admin","event":7,"kind":"policy_overridden","reason":"outage"}
+    {"at":"2","by":"admin","event":8,"kind":"branch_created","name":"stable"}
+    {"by":"admin","event":9,"kind":"branch_closed","name":"stable"}
+    {"at":"1","by":"admin","event":10,"kind":"tag_created","name":"v1"}
+    {"by":"admin","event":11,"kind":"tag_deleted","name":"v1"}
+    {"by":"admin","event":12,"kind":"serial_revoked","serial":1}
+    {"by":"admin","event":13,"kind":"name_revoked","name":"ada"}
     "#);
 
     cluster.run("cluster remove-replica replica-3 --dir cluster").ok();
-    let removal = cluster.run("audit --from 10").ok();
+    let removal = cluster.run("audit --from 14").ok();
     assert!(removal.contains(r#"admin  replica_removal_requested  name="replica-3""#), "{removal}");
 }
 
@@ -82,18 +86,21 @@ fn only_an_administrators_backup_holds_the_stream_and_a_restored_cluster_continu
         .shell("trunkline backup safe; trunkline tag create v1 --at 1; trunkline backup safe")
         .ok();
     let before = cluster.audit_events("");
-    assert_eq!(before.len(), 3);
+    assert_eq!(before.len(), 8);
 
     cluster
         .shell("trunkline down --dir cluster; rm -r cluster; trunkline restore safe --dir cluster")
         .ok();
     let cluster = cluster.start_again("--replicas 1 --caches 1");
-    assert_eq!(cluster.audit_events(""), before);
-    cluster.shell("trunkline tag delete v1; trunkline backup safe; ls safe/audit/4-*").ok();
+    let after = cluster.audit_events("");
+    assert_eq!(after[..8], before);
+    let founding = Vec::from_iter(after[8..].iter().map(|event| &event["name"]));
+    assert_eq!(founding, ["admin", "cache:cache-1", "git:git-1", "search:search-1", "web"]);
+    cluster.shell("trunkline tag delete v1; trunkline backup safe; ls safe/audit/14-*").ok();
 
-    cluster.shell("rm safe/audit/3-*").ok();
+    cluster.shell("rm safe/audit/8-*").ok();
     let refusal = cluster.run("restore safe --dir other").to_string();
-    assert!(refusal.contains("lacks the file with event 3"), "{refusal}");
+    assert!(refusal.contains("lacks the file with event 8"), "{refusal}");
 }
 
 #[test]

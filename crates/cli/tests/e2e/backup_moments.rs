@@ -137,7 +137,14 @@ fn the_audit_stream_outlives_an_overtaking_reader_and_takes_nothing_from_a_kille
     cluster.shell(&script).ok();
 
     let cluster = destroy_and_restore(cluster, "safe");
-    assert_eq!((&*cluster.run("head").ok(), cluster.run("audit").ok()), ("1\n", saved));
+    assert_eq!(cluster.run("head").ok(), "1\n");
+    // Only the events of the restored cluster's own first tokens follow.
+    let restored = cluster.run("audit").ok();
+    let mut later = restored.strip_prefix(&saved).unwrap().lines();
+    assert!(
+        later.all(|line| line.contains("token_created") && line.ends_with("serial=0")),
+        "{restored}"
+    );
     cluster
         .shell("trunkline tag create v1; trunkline backup safe; trunkline verify --backup safe")
         .ok();

@@ -242,7 +242,7 @@ fn the_audit_stream_shows_added_nodes_and_an_accepted_loss() {
     );
     let mut names = Vec::from_iter(events.iter().map(|event| &event["name"]));
     names.dedup();
-    assert_eq!(names, ["cache:cache", "git:git-gateway", "search:search-node"]);
+    assert_eq!(names, ["admin", "web", "cache:cache", "git:git-gateway", "search:search-node"]);
 }
 
 #[test]

@@ -416,6 +416,16 @@ pub enum AdminRequest {
     /// Like [`Self::RevokeTokenAndWait`], for the one token with this [serial](Caller::own_serial).
     #[n(40)]
     RevokeSerial(#[n(0)] u64, #[n(1)] Option<RetryId>),
+    /// Records a token that was signed before its cluster ran in the audit stream. Each name makes one event.
+    #[n(47)]
+    AuditFoundingToken {
+        /// What it may do.
+        #[n(0)]
+        grant: Grant,
+        /// The last second in which it is good.
+        #[n(1)]
+        expires: Timestamp,
+    },
     /// Like [`Self::CreateToken`], for a read token that caches serve while they are cut off.
     #[n(41)]
     CreateOfflineToken {

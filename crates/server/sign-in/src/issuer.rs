@@ -93,6 +93,7 @@ impl Issuer {
         let http = reqwest::Client::builder()
             .redirect(reqwest::redirect::Policy::none())
             .user_agent("trunkline")
+            .connect_timeout(REQUEST_TIMEOUT)
             .timeout(REQUEST_TIMEOUT);
         let http = if is_on_loopback { http.no_proxy() } else { http }.build();
         Ok(Issuer {
@@ -121,6 +122,11 @@ impl Issuer {
             sleep(REFRESH_PAUSE).await;
             timeout(REFRESH_INTERVAL, self.refresh_wanted.notified()).await.ok();
         }
+    }
+
+    /// Whether the last attempt to fetch the keys has failed.
+    pub(crate) fn seems_down(&self) -> bool {
+        matches!(self.newest.borrow().attempt, Some((_, Err(_))))
     }
 
     /// The last copy. This waits only if there is none yet, or if it is too old to be trusted.
@@ -191,8 +197,13 @@ impl Issuer {
         self.endpoint(&Some(request.uri().to_string()))?;
         let failed = |cause: reqwest::Error| self.failure(describe(&cause));
         let mut request = reqwest::Request::try_from(request).map_err(failed)?;
-        *request.timeout_mut() = (request.method() == http::Method::POST).then_some(POST_TIMEOUT);
-        let response = self.http.execute(request).await.map_err(failed)?;
+        let is_post = request.method() == http::Method::POST;
+        *request.timeout_mut() = is_post.then_some(POST_TIMEOUT);
+        let response = self.http.execute(request).await;
+        if is_post && response.is_err() {
+            self.refresh_wanted.notify_one();
+        }
+        let response = response.map_err(failed)?;
         let (head, body) = http::Response::from(response).into_parts();
         let body = Limited::new(body, RESPONSE_BYTES_MAX).collect().await;
         Ok(HttpResponse::from_parts(

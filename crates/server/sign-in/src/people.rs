@@ -22,7 +22,6 @@ use oauth2::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::sync::Semaphore;
 use trunkline_auth::{TokenCipher, now};
 use trunkline_model::Timestamp;
 use trunkline_protocol::{Error, Result, Role, SignInReply};
@@ -34,8 +33,6 @@ use crate::names::ClaimedName;
 
 /// The time that a person has at the provider's pages.
 const PENDING_LIFETIME_S: i64 = 15 * 60;
-/// Anybody can send a code, and each code costs a request to the provider.
-const REDEMPTIONS_AT_ONCE_MAX: usize = 64;
 const PROFILE_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 
 type Tokens = StandardTokenResponse<IdTokenField, BasicTokenType>;
@@ -108,7 +105,6 @@ pub struct People {
     issuer: Issuer,
     client_secret: Option<ClientSecret>,
     cipher: TokenCipher,
-    redemptions: Semaphore,
 }
 
 impl People {
@@ -120,9 +116,8 @@ impl People {
         let client_secret = settings.client_secret_file.as_deref().map(read_secret).transpose()?;
         let cipher =
             TokenCipher::derive(secret_file).map_err(|cause| Error::invalid(cause.to_string()))?;
-        let (issuer, redemptions) =
-            (Issuer::new(&settings.issuer)?, Semaphore::new(REDEMPTIONS_AT_ONCE_MAX));
-        Ok(People { settings, issuer, client_secret, cipher, redemptions })
+        let issuer = Issuer::new(&settings.issuer)?;
+        Ok(People { settings, issuer, client_secret, cipher })
     }
 
     pub(crate) fn issuer(&self) -> &Issuer {
@@ -183,7 +178,6 @@ impl People {
             let reason = callback.error_description.or(callback.error).unwrap_or_default();
             return Err(failed(format!("the provider said {reason:?}")));
         };
-        let _place = self.redemptions.try_acquire().map_err(|_| self.issuer.too_many_waiting())?;
         let client = self.client().await?.set_redirect_uri(pending.redirect_uri);
         let request = client.exchange_code(code).set_pkce_verifier(pending.verifier);
         let tokens = request
@@ -252,6 +246,16 @@ impl People {
                 Err(failed(format!("the provider gave no `{claim}`, which `name_claim` asks for")))
             }
         }
+    }
+
+    /// Whether this replica's last attempt to reach the provider has failed.
+    pub fn seems_down(&self) -> bool {
+        self.issuer.seems_down()
+    }
+
+    /// Fails unless this replica reaches the provider now.
+    pub async fn probe(&self) -> Result<()> {
+        self.issuer.refreshed().await.map(drop)
     }
 
     /// Asks the provider whether the person may go on. The provider may replace its refresh token.

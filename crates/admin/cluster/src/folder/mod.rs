@@ -31,9 +31,10 @@ pub use nodes::NodeFolder;
 pub(crate) use restored::RestoredHistory;
 use serde::{Deserialize, Serialize};
 use succession::Succession;
+use trunkline_auth::claimed_caller;
 use trunkline_client::Client;
 use trunkline_model::TrunkId;
-use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, Freshness, Grant, Role};
+use trunkline_protocol::{AdminReply, AdminRequest, Caller, ErrorCode, Freshness, Grant, Role};
 
 use self::bootstrap_files::{has_bootstrap_file, remove_bootstrap_files, write_bootstrap_files};
 use crate::description::{ClusterDescription, SearchNodeDescription};
@@ -49,6 +50,8 @@ const KEYS: &str = "keys";
 const NEW_KEYS_MARK: &str = "keys.new";
 const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const UNAUDITED_TOKEN: &str = "token.unaudited";
+/// Exists until the audit stream has the tokens with which the trunk began.
+const UNAUDITED_FOUNDING: &str = "keys/founding.unaudited";
 
 /// A complete cluster folder.
 pub struct ClusterFolder {
@@ -188,12 +191,16 @@ impl ClusterFolder {
         if is_new {
             write_bootstrap_files(&cluster)?;
         }
-        let token = match cluster.admin_token() {
+        let present = cluster.admin_token().ok();
+        let token = match &present {
             _ if is_new => keys.first_admin_token(),
-            Ok(token) if keys.succession.has_outdated(&token) => keys.first_admin_token(),
-            Ok(token) => token,
-            Err(_) => keys.further_admin_token(),
+            Some(token) if keys.succession.has_outdated(token) => keys.first_admin_token(),
+            Some(token) => token.clone(),
+            None => keys.further_admin_token(),
         };
+        if present.as_ref() != Some(&token) {
+            replace_file(&cluster.dir.join(UNAUDITED_FOUNDING), "")?;
+        }
         let settings = AdminSettings {
             url: Some(cluster.description.client_url()),
             token: Some(token),
@@ -253,6 +260,7 @@ impl ClusterFolder {
             return Ok(());
         }
         let Some(cluster) = Self::open(dir)? else { return Ok(()) };
+        cluster.audit_founding_tokens(false).await.ok();
         cluster.audit_added_nodes().await;
         if cluster.nodes().iter().any(has_bootstrap_file)
             && ClusterKeys::open(&dir.join(KEYS), false, false)?.trunk() == trunk
@@ -301,6 +309,30 @@ impl ClusterFolder {
             Self::create_read_token(self.client_from_key()?, name, FIRST_TOKENS_LIFETIME_S).await?;
         replace_file(&node.folder.join("token"), token)?;
         Ok(crate::files::ignore_not_found(fs::remove_file(node.folder.join(UNAUDITED_TOKEN)))?)
+    }
+
+    /// Tells the audit stream of the tokens that were signed before the trunk had a log. If that fails, the next call tries again.
+    pub(crate) async fn audit_founding_tokens(&self, has_web_link: bool) -> Result<()> {
+        let mark = self.dir.join(UNAUDITED_FOUNDING);
+        if !mark.exists() {
+            return Ok(());
+        }
+        let (client, web) =
+            (self.client()?.with_deadline(TOKEN_CHECK_TIMEOUT), self.keys()?.web_token());
+        let first_serial = claimed_caller(&web)?.serial;
+        let of_nodes = self
+            .nodes()
+            .into_iter()
+            .filter_map(|node| fs::read_to_string(node.folder.join("token")).ok());
+        for token in
+            [self.admin_token()?].into_iter().chain(of_nodes).chain(has_web_link.then_some(web))
+        {
+            let Caller { grant, expires, serial, .. } = claimed_caller(token.trim())?;
+            if serial == first_serial {
+                client.admin(AdminRequest::AuditFoundingToken { grant, expires }).await?;
+            }
+        }
+        Ok(ignore_not_found(fs::remove_file(mark))?)
     }
 
     /// Has the cluster issue the tokens of the nodes that were added without it. What fails is left for

@@ -65,6 +65,7 @@ pub async fn start(cluster: &ClusterFolder, on_progress: &dyn Fn(String)) -> Res
             remove_bootstrap_files(cluster)?;
             super::note_restart(cluster, &[])?;
             super::revoke_removed_nodes(cluster).await?;
+            cluster.audit_founding_tokens(true).await.ok();
             cluster.audit_added_nodes().await;
             return Ok(StartedNodes {
                 processes: children.into_iter().flatten().collect(),

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::people::{current_token, restore, sign_in, start_with_lifetime};
+use super::people::{current_token, first_sign_in, restore, sign_in, start_with_lifetime};
 use super::workloads::{exchange, identity_token, token_in};
 use super::{expect_text, start};
 use crate::harness::Cluster;
@@ -182,10 +182,10 @@ fn back_up_as_a_reader(cluster: &Cluster) {
 }
 
 fn revoke_first_sign_in_after_a_restore(cluster: Cluster) -> Cluster {
-    let first = cluster.audit_events("").into_iter().find(|event| event["kind"] == "signed_in");
+    let first = first_sign_in(&cluster);
     back_up_as_a_reader(&cluster);
     let cluster = restore(cluster);
-    cluster.run(&format!("token revoke --serial {}", first.unwrap()["serial"])).ok();
+    cluster.run(&format!("token revoke --serial {}", first["serial"])).ok();
     cluster
 }
 

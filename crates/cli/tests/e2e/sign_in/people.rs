@@ -56,6 +56,10 @@ pub(super) fn restore(cluster: Cluster) -> Cluster {
     cluster.start_again("--sign-in sign-in.toml --replicas 1 --caches 1")
 }
 
+pub(super) fn first_sign_in(cluster: &Cluster) -> Value {
+    cluster.audit_events("").into_iter().find(|event| event["kind"] == "signed_in").unwrap()
+}
+
 pub(super) fn current_token(cluster: &Cluster, subject: &str) -> String {
     run_as(cluster, subject, "trunkline token print").ok().trim().into()
 }
@@ -70,7 +74,7 @@ fn a_person_signs_in_uses_git_while_the_provider_is_down_and_signs_out() {
     cluster.land("First", &[("app/a", "one\n")]);
     let answer = run_as(&cluster, "1", "trunkline login --json").json();
     assert_eq!(answer, json!({"name": "ada", "expires": answer["expires"]}));
-    let event = cluster.audit_events("").remove(0);
+    let event = first_sign_in(&cluster);
     assert_eq!([&event["kind"], &event["by"], &event["subject"]], ["signed_in", "ada", "1"]);
     drop(provider);
 
@@ -226,7 +230,7 @@ fn a_copy_of_a_sign_in_is_not_renewed_after_a_revocation_or_after_signing_out() 
     // The serial in the audit stream is that of the first token, and must end the renewed one too.
     let renewed = current_token(&cluster, "1");
     let serial = trunkline_auth::claimed_caller(&renewed).unwrap().own_serial();
-    assert_eq!(cluster.audit_events("")[0]["serial"], serial);
+    assert_eq!(first_sign_in(&cluster)["serial"], serial);
     cluster.run(&format!("token revoke --serial {serial}")).ok();
     for subject in ["1", "2", "3"] {
         let print = || run_as(&cluster, subject, "trunkline token print").to_string();
@@ -324,4 +328,36 @@ fn a_person_signs_in_to_the_web_view_in_a_real_browser() {
     consent();
     assert_eq!(browser.address(), "/tree/1");
     cluster.expect_no_secret_in_logs(&["eyJ", "client-secret-of-the-test"]);
+}
+
+#[test]
+fn wrong_codes_from_one_address_leave_room_for_a_sign_in_from_another() {
+    let Some((cluster, _provider)) = start(&settings("12h"), "--replicas 1 --caches 1") else {
+        return;
+    };
+    set_names(&cluster, &[("1", "ada")]);
+    let url = format!("{}/sign-in/step", cluster.node("cache-1").url);
+    let step =
+        |body: Value| cluster.shell(&format!("curl -s --noproxy '*' -d '{body}' {url}")).json();
+    let redirect_uri = "http://127.0.0.1/sign-in/callback";
+    let begun = step(json!({"begin": {"redirect_uri": redirect_uri, "wants_renewal": false}}));
+    let page = begun["begun"]["url"].as_str().unwrap();
+    let last_page = run_as(&cluster, "1", &format!("ON_ANOTHER_MACHINE=1 $BROWSER '{page}'")).ok();
+    let query = last_page.trim().split_once('?').unwrap().1;
+    let finish =
+        |query: &str| json!({"finish": {"pending": begun["begun"]["pending"], "query": query}});
+
+    cluster.write("quirks/held-refusals", "");
+    let wrong = finish(&query.replace("code=", "code=wrong")).to_string();
+    let mut curl = cluster.command("curl");
+    curl.args(
+        "-s --noproxy * --interface 127.0.0.2 -Z --parallel-immediate --parallel-max 100"
+            .split(' '),
+    );
+    let _wrong_codes = Running::start(curl.args(["-d", &wrong]).args([&url; 100]));
+    wait_until("wrong codes have reached the provider", || {
+        cluster.read("quirks/held-refusals").len() >= 16
+    });
+    let answer = step(finish(query));
+    assert_eq!(answer["session"]["name"], "ada", "{answer}");
 }

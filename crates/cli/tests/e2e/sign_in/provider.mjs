@@ -5,7 +5,7 @@
 // A file `quirks/NAME` makes it behave as some other provider does.
 
 import { generateKeyPairSync } from "node:crypto";
-import { existsSync, readFileSync, rmSync } from "node:fs";
+import { appendFileSync, existsSync, readFileSync, readdirSync, readlinkSync, rmSync } from "node:fs";
 
 const [packages, port] = process.argv.slice(2);
 const { Provider } = await import(`${packages}/node_modules/oidc-provider/lib/index.js`);
@@ -55,13 +55,30 @@ provider.use((context, next) => {
   context.set("content-security-policy", "default-src 'none'");
   return next();
 });
+// The file `quirks/barred` holds the id of a process that cannot reach the provider.
+function isBarred({ remotePort }) {
+  const local = `:${remotePort.toString(16).toUpperCase().padStart(4, "0")}`;
+  const rows = readFileSync("/proc/net/tcp", "utf8").split("\n").map((line) => line.trim().split(/ +/));
+  const sockets = rows.filter((row) => row[1]?.endsWith(local)).map((row) => `socket:[${row[9]}]`);
+  const folder = `/proc/${readFileSync("quirks/barred")}/fd`;
+  return readdirSync(folder).some((fd) => {
+    try {
+      return sockets.includes(readlinkSync(`${folder}/${fd}`));
+    } catch {
+      return false;
+    }
+  });
+}
 provider.use(async (context, next) => {
   const { path } = context;
+  if (has("barred") && isBarred(context.socket)) return context.socket.destroy();
   if (path == "/me" && (has("userinfo-fails") || hasOnce("userinfo-fails-once"))) return (context.status = 503);
   if (path.startsWith("/token") && has("basic-only") && !context.get("authorization")) return (context.status = 401);
   await next();
   if (path == "/token" && has("odd-numbers")) context.body.expires_in = "3600";
   if (path == "/token" && hasOnce("slow-token")) await new Promise((done) => setTimeout(done, 4000));
+  if (context.status == 400 && has("held-refusals")) appendFileSync("quirks/held-refusals", ".");
+  while (context.status == 400 && has("held-refusals")) await new Promise((done) => setTimeout(done, 100));
   if (path == "/jwks" && has("odd-numbers")) {
     const padded = (n) => n && Buffer.from([0, ...Buffer.from(n, "base64url")]).toString("base64");
     context.body = { keys: context.body.keys.map((key) => ({ ...key, n: padded(key.n), kid: undefined })) };

@@ -127,3 +127,15 @@ fn a_submit_from_before_an_upgrade_later_waits_for_its_persons_next_command() {
     run_as(&cluster, "1", "trunkline head").ok();
     expect_landed(&cluster, "one");
 }
+
+#[test]
+fn a_leader_that_cannot_reach_the_provider_renews_through_another_replica() {
+    let Some((cluster, _provider)) = start_with_lifetime("8s") else { return };
+    let token = leave_submits(&cluster, "", &["one"]);
+    cluster.write("quirks/next", cluster.node(&cluster.leader()).pid.unwrap().to_string());
+    cluster.shell("mv quirks/next quirks/barred").ok();
+    wait_until_expired(&cluster, &token);
+    pass(&cluster, "one");
+    expect_landed(&cluster, "one");
+    run_as(&cluster, "1", "trunkline head").ok();
+}

@@ -525,6 +525,32 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             VoidedEvents { revocation_serials: Some(vec![1, 2]), ..Default::default() },
         ),
         message(
+            "VoidedEvents with names",
+            VoidedEvents {
+                names: Some(NameSummary {
+                    explained_by: Some(1),
+                    renames: vec![trunkline_protocol::Rename {
+                        account: AccountId([2; 32]),
+                        former: ContentId([3; 32]),
+                        newest: "ada".into(),
+                    }],
+                }),
+                ..Default::default()
+            },
+        ),
+        message(
+            "AdminRequest::AuditFoundingToken",
+            AdminRequest::AuditFoundingToken {
+                grant: Grant {
+                    name: "web".into(),
+                    role: Role::Read,
+                    paths: Vec::new(),
+                    acts_for: None,
+                },
+                expires: Timestamp(7),
+            },
+        ),
+        message(
             "VoidedEvents with a position",
             VoidedEvents {
                 position: Some(trunkline_protocol::LogPosition {

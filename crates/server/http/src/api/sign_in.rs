@@ -3,6 +3,7 @@
 //! No token can be charged for these requests. They have a pool of their own, of which each address gets
 //! a share.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +12,13 @@ use axum::extract::State;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
-use trunkline_admission::{FairPool, machine_address};
+use trunkline_admission::{CallerName, FairPool, Permit, machine_address};
 use trunkline_protocol::wire::{Call, Wire};
-use trunkline_protocol::{Error, Result, Session, SignInReply, SignInRequest};
+use trunkline_protocol::{Error, NodeRole, Result, Session, SignInReply, SignInRequest};
 use trunkline_repo::Service;
 use utoipa::ToSchema;
 
@@ -27,24 +29,66 @@ use crate::api_error::ApiResult;
 /// Carries 1,000 exchanges a second from a load balancer to distant replicas, beside all the requests
 /// that the replicas let wait for an issuer.
 const REQUESTS_PER_ADDRESS_MAX: usize = 2048;
+/// Each address can take half of what is left of that pool, so a dozen can empty it. This many further
+/// addresses then get one place each.
+const SPARE_PLACES: usize = 4096;
+/// Anybody can send a code, and each code costs a request to the provider. A replica knows a cache as one
+/// address, so it gives an address more than all the callers of a cache have together.
+const REDEMPTIONS_PER_ADDRESS_MAX: usize = 16;
+const REDEMPTIONS_PER_ADDRESS_AT_REPLICA_MAX: usize = 4 * REDEMPTIONS_PER_ADDRESS_MAX;
 const BODY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A person's sign-in takes a few requests to the provider.
 const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) struct SignInPool {
     service: Arc<dyn Service>,
-    places: Arc<FairPool>,
+    places: Places,
+    redemptions: Arc<FairPool>,
+}
+
+struct Places {
+    shared: Arc<FairPool>,
+    spare_holders: Mutex<HashSet<CallerName>>,
+}
+
+enum Place<'a> {
+    Shared { _permit: Permit },
+    Spare(&'a Places, CallerName),
+}
+
+impl Places {
+    fn new() -> Self {
+        Places { shared: FairPool::new(REQUESTS_PER_ADDRESS_MAX), spare_holders: Mutex::default() }
+    }
+
+    fn try_take(&self, address: &CallerName) -> Option<Place<'_>> {
+        if let Some(_permit) = self.shared.try_acquire(address, 1) {
+            return Some(Place::Shared { _permit });
+        }
+        let mut holders = self.spare_holders.lock();
+        (holders.len() < SPARE_PLACES && holders.insert(address.clone()))
+            .then(|| Place::Spare(self, address.clone()))
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        if let Place::Spare(places, address) = self {
+            places.spare_holders.lock().remove(address);
+        }
+    }
 }
 
 pub(super) fn routes(service: Arc<dyn Service>) -> Router {
+    let redemptions = FairPool::new(match service.status().role {
+        NodeRole::Cache => REDEMPTIONS_PER_ADDRESS_MAX,
+        _ => REDEMPTIONS_PER_ADDRESS_AT_REPLICA_MAX,
+    });
     Router::new()
         .route("/v1/token/exchange", post(exchange))
         .route(SignInRequest::ROUTE, post(binary_step))
         .route("/sign-in/step", post(step_of_web_view))
-        .with_state(Arc::new(SignInPool {
-            service,
-            places: FairPool::new(REQUESTS_PER_ADDRESS_MAX),
-        }))
+        .with_state(Arc::new(SignInPool { service, places: Places::new(), redemptions }))
 }
 
 impl SignInPool {
@@ -57,10 +101,18 @@ impl SignInPool {
     ) -> Result<SignInReply> {
         let busy = || Error::overloaded("too many sign-ins are under way; retry shortly");
         let address = machine_address(peer).to_string().into();
-        let _place = self.places.try_acquire(&address, 1).ok_or_else(busy)?;
+        let _place = self.places.try_take(&address).ok_or_else(busy)?;
         let request = decode(read(body).await?)?;
         let late = |_| Error::unavailable("the sign-in took too long; try again");
-        let reply = timeout(STEP_TIMEOUT, self.service.sign_in(request)).await.map_err(late)??;
+        let step = async {
+            // The waiting address that holds the least is served first.
+            let _redemption = match request {
+                SignInRequest::Finish { .. } => Some(self.redemptions.acquire(&address, 1).await),
+                _ => None,
+            };
+            self.service.sign_in(request).await
+        };
+        let reply = timeout(STEP_TIMEOUT, step).await.map_err(late)??;
         if let SignInReply::Session(session) = &reply {
             crate::access_log::note_session(session);
         }
@@ -120,4 +172,20 @@ async fn read(body: Body) -> Result<Bytes> {
 fn parse_json<T: DeserializeOwned>(body: Bytes, expected: &str) -> Result<T> {
     let malformed = |_| Error::invalid(format!("the body must be {expected}"));
     serde_json::from_slice(&body).map_err(malformed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_gets_a_place_although_a_thousand_others_hold_all_that_they_can() {
+        let (places, mut held) = (Places::new(), Vec::new());
+        for number in 0..1000 {
+            held.extend(std::iter::from_fn(|| places.try_take(&number.to_string().into())));
+        }
+        for _ in 0..2 {
+            assert!(places.try_take(&"newcomer".into()).is_some());
+        }
+    }
 }

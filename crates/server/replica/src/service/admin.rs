@@ -52,6 +52,11 @@ pub(super) async fn admin(
         AdminRequest::CreateOfflineToken { grant, lifetime_s, .. } => {
             create_token(replica, context, grant, lifetime_s, true, retry_id).await
         }
+        AdminRequest::AuditFoundingToken { grant, expires } => {
+            token_list::audit_founding(replica, caller, grant, expires)
+                .await
+                .map(|()| AdminReply::Done)
+        }
         AdminRequest::RevokeSerial(serial, _) => {
             replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
             let holder = match Caller::RANDOM_SERIALS.contains(&serial) {
@@ -297,7 +302,8 @@ fn check_access(caller: &Grant, request: &AdminRequest) -> Result<()> {
 
 fn check_form(request: &AdminRequest) -> Result<()> {
     match request {
-        AdminRequest::CreateToken { grant, .. } => grant.check_form(),
+        AdminRequest::CreateToken { grant, .. }
+        | AdminRequest::AuditFoundingToken { grant, .. } => grant.check_form(),
         AdminRequest::BindName { name, subject, .. } => check_binding(name, subject),
         AdminRequest::CreateOfflineToken { grant, lifetime_s, .. } => {
             grant.check_form().and(grant.check_offline(*lifetime_s))

@@ -23,6 +23,7 @@ mod lost_contents;
 mod member_urls;
 mod objects;
 mod pacing;
+mod provider_relay;
 mod purges;
 mod quota;
 mod releases;

@@ -67,12 +67,20 @@ impl Replica {
     }
 }
 
+pub(super) async fn take_local_turn(replica: &Replica, name: &str) -> Result<Turn> {
+    let turn = replica.renewal_turns.lock_of(name).lock_owned().await;
+    match replica.renewal_turns.is_stopping.load(Ordering::SeqCst) {
+        true => Err(leader_is_changing()),
+        false => Ok(turn),
+    }
+}
+
 /// Afterwards this replica's state has the person's newest refresh tokens.
 pub(super) async fn take_turn(replica: &Replica, name: &str) -> Result<Arc<Turn>> {
-    let turn = replica.renewal_turns.lock_of(name).lock_owned().await;
+    let turn = take_local_turn(replica, name).await?;
     replica.confirm().await?;
     let may_renew = replica.log.status().borrow().role == Role::Leader || !keeps_sign_ins(replica);
-    if !may_renew || replica.renewal_turns.is_stopping.load(Ordering::SeqCst) {
+    if !may_renew {
         return Err(leader_is_changing());
     }
     Ok(Arc::new(turn))

@@ -75,7 +75,7 @@ async fn refresh(replica: &Replica, renewal: Renewal, turn: Arc<Turn>) -> Result
     // The provider may use up the refresh token, so its answer must reach the log even if the caller leaves.
     let ask = tokio::spawn(async move {
         let (_turn, people) = (turn, provider(&replica)?);
-        let next = people.refresh(renewal.clone()).await;
+        let next = super::provider_relay::refresh(&replica, people, &renewal).await;
         if next.as_ref().is_err_and(|error| error.code == ErrorCode::Unauthenticated) {
             replica.renewal_turns.note_refusal(&renewal);
         }

@@ -2,9 +2,11 @@
 
 use trunkline_auth::TokenTerms;
 use trunkline_model::{Actor, Page, RetryId, Timestamp, codec};
-use trunkline_protocol::{AuditKind, Caller, Error, Result, Revocations, TokenCursor, TokenInfo};
+use trunkline_protocol::{
+    AuditKind, Caller, Error, ErrorCode, Grant, Result, Revocations, TokenCursor, TokenInfo,
+};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, Tables, TokenRecord, token_records};
+use trunkline_state::{AUTHORITY_FEATURE_LEVEL, Command, Tables, TokenRecord, token_records};
 
 use super::{Replica, audit, disk_error};
 use crate::feature_level;
@@ -25,17 +27,6 @@ pub(super) async fn record(
         return Ok(terms);
     }
     let TokenTerms { grant, serial, issuer, expires, is_offline, .. } = terms.clone();
-    let Actor { name, acts_for } = grant.actor(issuer.as_ref());
-    let (role, paths) = (grant.role, grant.paths.iter().map(ToString::to_string).collect());
-    let kind = AuditKind::TokenCreated {
-        name,
-        serial,
-        expires,
-        role,
-        paths,
-        acts_for,
-        offline: is_offline,
-    };
     let created = trunkline_auth::now();
     let info = TokenInfo {
         grant,
@@ -48,7 +39,14 @@ pub(super) async fn record(
         is_offline: is_offline.then_some(true),
     };
     let record = TokenRecord { serial, created, expires, description: codec::encode(&info).into() };
-    audit::propose_once(replica, creator, kind, Command::RecordToken(record), retry_id).await?;
+    audit::propose_once(
+        replica,
+        creator,
+        event_for(&terms),
+        Command::RecordToken(record),
+        retry_id,
+    )
+    .await?;
     if retry_id.is_none() {
         return Ok(terms);
     }
@@ -59,6 +57,31 @@ pub(super) async fn record(
         }
         _ => Err(Error::unavailable("this replica cannot find the new token; try again")),
     }
+}
+
+fn event_for(terms: &TokenTerms) -> AuditKind {
+    let &TokenTerms { ref grant, serial, expires, is_offline: offline, .. } = terms;
+    let Actor { name, acts_for } = grant.actor(terms.issuer.as_ref());
+    let (role, paths) = (grant.role, grant.paths.iter().map(ToString::to_string).collect());
+    AuditKind::TokenCreated { name, serial, expires, role, paths, acts_for, offline }
+}
+
+/// Makes the event of a token that the cluster's folder has signed. All such tokens share one serial, so they are not listed.
+pub(super) async fn audit_founding(
+    replica: &Replica,
+    caller: &Caller,
+    grant: Grant,
+    expires: Timestamp,
+) -> Result<()> {
+    if !feature_level::is_enabled(&replica.log, &replica.state, AUTHORITY_FEATURE_LEVEL).await {
+        return Err(Error::new(
+            ErrorCode::Unsupported,
+            "a replica is down or too old; try again later",
+        ));
+    }
+    let retry_id = RetryId::of(&grant.name).step(replica.key.trunk().0);
+    let terms = TokenTerms { expires, ..TokenTerms::new(grant, replica.first_serial, 0) };
+    audit::propose_once(replica, caller, event_for(&terms), Command::Noop, Some(retry_id)).await
 }
 
 /// The name on the listed token with this serial.

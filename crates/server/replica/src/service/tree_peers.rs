@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use trunkline_consensus::Consensus;
 use trunkline_derived::TreePeers;
 
-use super::{Replica, renewal_turns};
+use super::{Replica, provider_relay, renewal_turns};
 
 /// The other members of the log.
 pub(super) struct OtherReplicas {
@@ -41,6 +41,9 @@ pub(super) fn start_answering(replica: &Replica) {
             let replica = replica.ok_or("the replica has stopped")?;
             if let Some(sealed) = question.strip_prefix(renewal_turns::QUESTION_PREFIX) {
                 return Ok(renewal_turns::answer(&replica, sealed).await);
+            }
+            if let Some(sealed) = question.strip_prefix(provider_relay::QUESTION_PREFIX) {
+                return Ok(provider_relay::answer(&replica, sealed).await);
             }
             // Until then, its trees could be of lands that were given up.
             replica.check_ready().map_err(|error| error.message)?;
