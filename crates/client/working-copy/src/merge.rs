@@ -94,6 +94,7 @@ impl Merger<'_> {
         if let Some(id) = changed_side(old_id, our_id, their_id) {
             return Ok(clean(if id == our_id { our_file } else { their_file }));
         }
+        let is_added_twice = ancestor.is_none() && overlaps != text::Conflict::ResolveWithOurs;
         let overlaps = match driver()? {
             MergeDriver::Text => overlaps,
             MergeDriver::Union => text::Conflict::ResolveWithUnion,
@@ -104,6 +105,10 @@ impl Merger<'_> {
         let merge = text::Merge::new(&mut input, &our, &old, &their, Algorithm::Myers);
         let mode = mode.flatten().unwrap_or(our_file.mode);
         if merge.run(&mut merged, Default::default(), overlaps) != Resolution::Conflict {
+            // Two new files would merge if one is empty, although ours may be an ignored secret.
+            if is_added_twice {
+                return self.oppose(ours, theirs, MergeDriver::Text, labels);
+            }
             return self.store(&merged, mode).map(clean);
         }
         let titles = marker_titles(labels());
@@ -174,7 +179,14 @@ fn changed_side<T: PartialEq>(ancestor: T, ours: T, theirs: T) -> Option<T> {
 pub(crate) fn count_markers(text: &[u8]) -> usize {
     let is_marker =
         |line: &&[u8]| line.starts_with(b"<<<<<<< ours") || line.starts_with(b">>>>>>> theirs");
-    text.split(|byte| *byte == b'\n').filter(is_marker).count()
+    // An editor may have saved the file in another encoding, or have indented the markers.
+    if let [0xFF, 0xFE, wide @ ..] | [0xFE, 0xFF, wide @ ..] = text {
+        return count_markers(&Vec::from_iter(
+            wide.iter().copied().filter(|it| (1..128).contains(it)),
+        ));
+    }
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+    text.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii_start).filter(is_marker).count()
 }
 
 /// What follows the opening and the closing marker. [`count_markers`] relies on the first words.

@@ -8,6 +8,7 @@ use trunkline_model::{ChangedFiles, ContentId, FileEntry, FileLines, FileTexts, 
 
 use crate::contents::ContentStore;
 use crate::error::{Error, Result, unless_purged};
+use crate::files::is_text;
 
 impl FileTexts for &ContentStore<'_> {
     type Error = Error;
@@ -16,7 +17,8 @@ impl FileTexts for &ContentStore<'_> {
         unless_gone(self.prefetch(files.iter().copied()))?;
         let mut lines = HashMap::new();
         for file in files {
-            let text = unless_gone(self.read(file))?;
+            let mut text = unless_gone(self.read(file))?;
+            text.iter_mut().filter(|text| file.is_chunked() && !is_text(text)).for_each(Vec::clear);
             lines.extend(text.map(|text| (file.content, FileLines::new(&text))));
         }
         Ok(lines)

@@ -54,40 +54,33 @@ impl MoveSearch<'_> {
                 gone_folders.insert(folder);
             }
         }
-        let mut hidden = self.moved_under_the_same_name(&deleted);
+        let mut hidden = moved_under_the_same_name(
+            self.disk,
+            self.ignored,
+            deleted.iter().map(|edit| &edit.path),
+        );
         hidden.extend(self.folders_renamed_in_place(&deleted, &gone_folders));
-        if deleted.is_empty() || self.ignored.is_empty() && gone_folders.is_empty() {
+        let added = self.edits.iter().filter(|edit| edit.old.is_none());
+        let added = Vec::from_iter(added.map(|edit| edit.path.clone()));
+        if deleted.is_empty() || self.ignored.is_empty() && added.is_empty() {
             return Ok(Vec::new());
         }
-        let renames = (self.find_renames)(self.edits);
+        let mut renames = (self.find_renames)(self.edits);
         let renamed = HashSet::<_>::from_iter(renames.iter().map(|(from, _)| from));
         hidden.retain(|from, _| !renamed.contains(from));
         let is_missing =
             |it: &&FileEdit| !renamed.contains(&it.path) && !hidden.contains_key(&it.path);
         let missing = Vec::from_iter(deleted.into_iter().filter(is_missing).cloned());
+        // A file that was rewritten shows by its name where its folder has gone.
+        let by_name = group_by(&added, RepoPath::name);
+        for FileEdit { path, .. } in &missing {
+            if let Some([to]) = by_name.get(&path.name()).map(Vec::as_slice) {
+                renames.push((path.clone(), (*to).clone()));
+            }
+        }
         hidden.extend(self.moved_with_their_contents(missing));
         let hidden = hidden.into_iter().map(|(from, to)| DoubtfulMove::NowIgnored { from, to });
-        Ok(hidden.chain(self.uncovered_files(&renames, &gone_folders)?).collect())
-    }
-
-    /// The deleted files that exist again in an ignored file or folder with the name of the file, or
-    /// of one of its folders.
-    fn moved_under_the_same_name(&self, deleted: &[&FileEdit]) -> BTreeMap<RepoPath, RepoPath> {
-        let by_name = group_by(self.ignored, RepoPath::name);
-        let mut moves = BTreeMap::new();
-        for FileEdit { path, .. } in deleted {
-            let move_of = |source: RepoPath| {
-                let mut targets = by_name.get(&source.name())?.clone();
-                // Many folders may have an ignored file of this name, and the user will track the
-                // one that is named.
-                targets.sort_by_cached_key(|target| Reverse(shared_last_names(&source, target)));
-                targets.into_iter().find_map(|target| self.file_after_move(path, &source, target))
-            };
-            let found = std::iter::once(path.clone()).chain(path.parents()).filter_map(move_of);
-            let best = found.max_by_key(|to| shared_last_names(path, to));
-            moves.extend(best.map(|to| (path.clone(), to)));
-        }
-        moves
+        Ok(hidden.chain(self.uncovered_files(&renames)?).collect())
     }
 
     /// The files of each folder that is gone, if an ignored folder beside it has them all.
@@ -101,7 +94,7 @@ impl MoveSearch<'_> {
             let rest = &deleted[deleted.partition_point(|edit| edit.path < *source)..];
             for target in by_folder.get(&source.parent()).into_iter().flatten() {
                 let moved = |edit: &&FileEdit| {
-                    let found = self.file_after_move(&edit.path, source, target)?;
+                    let found = file_after_move(self.disk, &edit.path, source, target)?;
                     Some((edit.path.clone(), found))
                 };
                 let files = rest.iter().take_while(|edit| source.covers(&edit.path));
@@ -233,15 +226,11 @@ impl MoveSearch<'_> {
     }
 
     /// The new files in moved folders that a rule hid under their old names.
-    fn uncovered_files(
-        &mut self,
-        renames: &[Rename],
-        gone_folders: &BTreeSet<RepoPath>,
-    ) -> Result<BTreeSet<DoubtfulMove>> {
+    fn uncovered_files(&mut self, renames: &[Rename]) -> Result<BTreeSet<DoubtfulMove>> {
         let mut old_names: HashMap<_, BTreeSet<_>> = HashMap::new();
         for (from, to) in renames {
             let folders = from.parents().zip(to.parents());
-            for (old, new) in folders.take_while(|(old, _)| gone_folders.contains(old)) {
+            for (old, new) in folders.take_while(|(old, new)| old != new) {
                 let has_kept_its_name = old.name() == new.name();
                 old_names.entry(new).or_default().insert(old);
                 if !has_kept_its_name {
@@ -258,7 +247,10 @@ impl MoveSearch<'_> {
             for folder in path.parents() {
                 for old_folder in old_names.get(&folder).into_iter().flatten() {
                     let Ok(from) = path.moved_with(&folder, old_folder) else { continue };
-                    if !was_tracked(&from) && self.ignores.is_ignored(&from, false)? {
+                    if !was_tracked(&from)
+                        && self.ignores.is_ignored(&from, false)?
+                        && self.may_have_left(&from, path)
+                    {
                         moves.insert(DoubtfulMove::NoLongerIgnored { from, to: path.clone() });
                     }
                 }
@@ -267,17 +259,51 @@ impl MoveSearch<'_> {
         Ok(moves)
     }
 
-    /// The name that `path` has if `source` has moved to `target`, if a file has that name.
-    fn file_after_move(
-        &self,
-        path: &RepoPath,
-        source: &RepoPath,
-        target: &RepoPath,
-    ) -> Option<RepoPath> {
-        let moved = path.moved_with(source, target).ok()?;
-        // An ignored folder that cannot be read must not keep the user from committing.
-        matches!(self.disk.stat(&moved), Ok(Some(DiskEntry::File(_)))).then_some(moved)
+    /// A file that is still at `from`, and is the older one, has not moved to `to`.
+    fn may_have_left(&self, from: &RepoPath, to: &RepoPath) -> bool {
+        match [from, to].map(|path| self.disk.stat(path).ok().flatten()) {
+            [Some(DiskEntry::File(old)), Some(DiskEntry::File(new))] => {
+                old.ctime_ns >= new.mtime_ns
+            }
+            _ => true,
+        }
     }
+}
+
+/// The deleted files that exist again in an ignored file or folder with the name of the file, or
+/// of one of its folders.
+pub(crate) fn moved_under_the_same_name<'p>(
+    disk: &Disk,
+    ignored: &[RepoPath],
+    deleted: impl Iterator<Item = &'p RepoPath>,
+) -> BTreeMap<RepoPath, RepoPath> {
+    let by_name = group_by(ignored, RepoPath::name);
+    let mut moves = BTreeMap::new();
+    for path in deleted {
+        let move_of = |source: RepoPath| {
+            let mut targets = by_name.get(&source.name())?.clone();
+            // Many folders may have an ignored file of this name, and the user will track the
+            // one that is named.
+            targets.sort_by_cached_key(|target| Reverse(shared_last_names(&source, target)));
+            targets.into_iter().find_map(|target| file_after_move(disk, path, &source, target))
+        };
+        let found = std::iter::once(path.clone()).chain(path.parents()).filter_map(move_of);
+        let best = found.max_by_key(|to| shared_last_names(path, to));
+        moves.extend(best.map(|to| (path.clone(), to)));
+    }
+    moves
+}
+
+/// The name that `path` has if `source` has moved to `target`, if a file has that name.
+fn file_after_move(
+    disk: &Disk,
+    path: &RepoPath,
+    source: &RepoPath,
+    target: &RepoPath,
+) -> Option<RepoPath> {
+    let moved = path.moved_with(source, target).ok()?;
+    // An ignored folder that cannot be read must not keep the user from committing.
+    matches!(disk.stat(&moved), Ok(Some(DiskEntry::File(_)))).then_some(moved)
 }
 
 /// A write sets both of a file's times, and a move sets only one.

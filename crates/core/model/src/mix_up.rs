@@ -15,6 +15,9 @@ use crate::{Change, ContentId, FileEntry, FileLines, Mode, NewNames, RepoPath, S
 /// One pass keeps the lines of files of about this size in memory. Further files need another pass.
 const PASS_BYTES: u64 = 64 << 20;
 
+/// No file is merged that has more than a third of this size.
+const TEXT_BYTES_MAX: u64 = 48 << 20;
+
 /// Contents are read and compared in batches of about this size.
 const BATCH_BYTES: u64 = 4 << 20;
 
@@ -31,7 +34,8 @@ pub trait FileTexts {
     /// A failure to read.
     type Error;
 
-    /// The lines of these small files. A content that is purged or lost is left out.
+    /// The lines of these files. A content that is purged or lost is left out. So may a chunked one be,
+    /// which then counts as similar to any text of about its size.
     fn lines(
         &mut self,
         files: &[FileEntry],
@@ -168,14 +172,11 @@ impl ChangedFiles {
         edits: &[Edit],
     ) -> Result<HashSet<Edit>, Texts::Error> {
         let edits = Vec::from_iter(HashSet::<_>::from_iter(edits.iter().copied()));
-        let sizes = [0, 1].map(|side| BTreeSet::from_iter(edits.iter().map(|it| it[side].size)));
-        let may_cross = |side: usize, file: Option<FileEntry>| {
-            file.is_some_and(|it| sizes[side].range(it.size / 3..=it.size * 3).next().is_some())
-        };
+        let sizes = sizes_of(edits.iter());
         let (mut others, mut seen) = (Vec::from_iter(self.files.values().copied()), HashSet::new());
-        others.retain(|other @ &[before, after]| {
+        others.retain(|other| {
             let is_only_own = matches!(edits[..], [own] if own.map(Some) == *other);
-            (may_cross(0, after) || may_cross(1, before)) && !is_only_own && seen.insert(*other)
+            may_cross(&sizes, other) && !is_only_own && seen.insert(*other)
         });
         let (mut lines, mut mixed_up) = (Lines::new(), HashSet::new());
         if others.is_empty() {
@@ -184,22 +185,27 @@ impl ChangedFiles {
         for batch in batches(&Vec::from_iter(edits.iter().map(|it| it.map(Some)))) {
             lines.extend(texts.lines(&unread(batch, &lines)).await?);
         }
-        let index = EditIndex::new(&edits, &lines);
+        // A large binary file is recognized only by its id, so no other file is read for its sake.
+        let is_text = |file: &FileEntry| {
+            lines.get(&file.content).is_some_and(|it| !it.views[1].hashes().is_empty())
+        };
+        let sizes = sizes_of(edits.iter().filter(|edit| edit.iter().any(is_text)));
+        let indexes = [0, 1].map(|view| EditIndex::new(&edits, &lines, view));
         for batch in batches(&others) {
-            let unread = unread(batch, &lines);
+            let texts_near =
+                Vec::from_iter(batch.iter().copied().filter(|it| may_cross(&sizes, it)));
+            let unread = unread(&texts_near, &lines);
             lines.extend(texts.lines(&unread).await?);
-            for other @ &[before, after] in batch {
-                let other_distance = before.zip(after).and_then(|it| distance(&lines, it.into()));
-                for at in index.edits_near(*other, &lines) {
-                    let is_closer = |across: usize| {
-                        index.distances[at].is_none_or(|own| across <= own)
-                            && other_distance.is_none_or(|other| across < other)
-                    };
-                    let steps = crossings(edits[at], *other);
-                    if steps.filter_map(|step| distance(&lines, step)).any(is_closer) {
-                        mixed_up.insert(edits[at]);
-                    }
-                }
+            for index in &indexes {
+                mixed_up.extend(batch.iter().flat_map(|other| index.explained_by(*other, &lines)));
+            }
+            let is_unread =
+                |file: &FileEntry| file.is_chunked() && !lines.contains_key(&file.content);
+            for other in texts_near.iter().filter(|it| it.iter().flatten().any(is_unread)) {
+                let is_in_doubt = |edit: &&Edit| {
+                    crossings(**edit, *other).any(|[from, to]| is_unread(&from) != is_unread(&to))
+                };
+                mixed_up.extend(edits.iter().filter(is_in_doubt));
             }
             for file in unread {
                 lines.remove(&file.content);
@@ -210,7 +216,10 @@ impl ChangedFiles {
 }
 
 /// Finds the edits that another file could explain, so that it need not be compared with all of them.
-struct EditIndex {
+struct EditIndex<'a> {
+    edits: &'a [Edit],
+    /// Which of the [views](FileLines::views) of the texts is compared.
+    view: usize,
     /// How far apart the two versions of each edit are.
     distances: Vec<Option<usize>>,
     by_content: HashMap<ContentId, Vec<usize>>,
@@ -219,20 +228,25 @@ struct EditIndex {
     by_line: [HashMap<u64, Vec<usize>>; 2],
 }
 
-impl EditIndex {
-    fn new(edits: &[Edit], lines: &Lines) -> Self {
+impl<'a> EditIndex<'a> {
+    fn new(edits: &'a [Edit], lines: &Lines, view: usize) -> Self {
         let mut counts = HashMap::<u64, usize>::new();
-        for line in lines.values().flat_map(FileLines::hashes) {
+        for line in lines.values().flat_map(|it| it.views[view].hashes()) {
             *counts.entry(*line).or_default() += 1;
         }
-        let distances = Vec::from_iter(edits.iter().map(|edit| distance(lines, *edit)));
-        let mut index =
-            EditIndex { distances, by_content: HashMap::new(), by_line: Default::default() };
+        let distances = Vec::from_iter(edits.iter().map(|edit| distance(lines, view, *edit)));
+        let mut index = EditIndex {
+            edits,
+            view,
+            distances,
+            by_content: HashMap::new(),
+            by_line: Default::default(),
+        };
         for (at, edit) in edits.iter().enumerate() {
             for (file, by_line) in edit.iter().zip(&mut index.by_line) {
                 index.by_content.entry(file.content).or_default().push(at);
                 let Some(text) = lines.get(&file.content) else { continue };
-                let mut rarest = text.hashes().to_vec();
+                let mut rarest = text.views[view].hashes().to_vec();
                 rarest.sort_by_cached_key(|line| counts[line]);
                 // Texts that are alike share at least half of their lines.
                 rarest
@@ -243,11 +257,29 @@ impl EditIndex {
         index
     }
 
+    /// The edits of which `other` offers another account.
+    fn explained_by(&self, other @ [before, after]: Versions, lines: &Lines) -> Vec<Edit> {
+        let distance = |step| distance(lines, self.view, step);
+        let other_distance = before.zip(after).and_then(|it| distance(it.into()));
+        let is_explained = |at: &usize| {
+            crossings(self.edits[*at], other).filter_map(distance).any(|across| {
+                self.distances[*at].is_none_or(|own| across <= own)
+                    && other_distance.is_none_or(|other| across < other)
+            })
+        };
+        self.edits_near(other, lines)
+            .into_iter()
+            .filter(is_explained)
+            .map(|at| self.edits[at])
+            .collect()
+    }
+
     fn edits_near(&self, [before, after]: Versions, lines: &Lines) -> Vec<usize> {
         let mut found = Vec::new();
         for (file, by_line) in [after, before].into_iter().zip(&self.by_line) {
             let Some(FileEntry { content, .. }) = file else { continue };
-            let hashes = lines.get(&content).into_iter().flat_map(FileLines::hashes);
+            let hashes =
+                lines.get(&content).into_iter().flat_map(|it| it.views[self.view].hashes());
             let lists =
                 hashes.filter_map(|it| by_line.get(it)).chain(self.by_content.get(&content));
             found.extend(lists.flatten());
@@ -256,6 +288,18 @@ impl EditIndex {
         found.dedup();
         found
     }
+}
+
+/// The sizes of the edits' old versions, and of their new ones.
+fn sizes_of<'a>(edits: impl Iterator<Item = &'a Edit> + Clone) -> [BTreeSet<u64>; 2] {
+    [0, 1].map(|side| edits.clone().map(|edit| edit[side].size).collect())
+}
+
+/// Whether `other` may have [`crossings`] with an edit of these sizes.
+fn may_cross(sizes: &[BTreeSet<u64>; 2], other: &Versions) -> bool {
+    sizes.iter().zip(other.iter().rev()).any(|(sizes, file)| {
+        file.is_some_and(|it| sizes.range(it.size / 3..=it.size * 3).next().is_some())
+    })
 }
 
 fn text_bytes(versions: &Versions) -> u64 {
@@ -289,14 +333,15 @@ fn crossings([old, new]: Edit, [before, after]: Versions) -> impl Iterator<Item 
 }
 
 fn may_be_text(file: &FileEntry) -> bool {
-    file.size > 0 && !file.is_chunked() && file.mode != Mode::Gitlink
+    (1..=TEXT_BYTES_MAX).contains(&file.size) && file.mode != Mode::Gitlink
 }
 
 /// Gives 0 for equal contents, and one more than the number of differing lines for texts that are alike.
-fn distance(lines: &Lines, [from, to]: Edit) -> Option<usize> {
+fn distance(lines: &Lines, view: usize, [from, to]: Edit) -> Option<usize> {
+    let text = |file: FileEntry| Some(&lines.get(&file.content)?.views[view]);
     match from.content == to.content {
         true => Some(0),
-        false => Some(1 + lines.get(&from.content)?.distance(lines.get(&to.content)?)?),
+        false => Some(1 + text(from)?.distance(text(to)?)?),
     }
 }
 

@@ -38,7 +38,9 @@ impl FileTexts for Departures<'_> {
 
     async fn lines(&mut self, files: &[FileEntry]) -> Result<HashMap<ContentId, FileLines>> {
         let (budget, mut lines) = (&self.context.budget, HashMap::new());
-        let mut batches = vec![files];
+        // The server merges no chunked file.
+        let small = Vec::from_iter(files.iter().copied().filter(|file| !file.is_chunked()));
+        let mut batches = vec![&small[..]];
         while let Some(batch) = batches.pop() {
             let bytes: u64 = batch.iter().map(|file| file.size).sum();
             let _memory = budget.reserve(MEMORY_PER_TEXT_BYTE * bytes as usize).await?;

@@ -4,6 +4,7 @@ mod attributes;
 mod drafts;
 mod git_habits;
 mod habits;
+mod hidden_work;
 mod history;
 mod ignoring;
 mod interrupted;

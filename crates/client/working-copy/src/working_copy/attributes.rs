@@ -25,6 +25,7 @@ use crate::ignores::OuterFiles;
 use crate::parallel;
 use crate::state::Layout;
 use crate::state::file::{encode, read_cache};
+use crate::work::Work;
 
 const TAKEN_FILE: &str = "taken-from-cluster";
 
@@ -61,13 +62,26 @@ pub fn unobeyed_attributes(root: &Path, selection: &Selection) -> BTreeSet<Strin
     texts.flat_map(|text| checkout_conversions(&text)).collect()
 }
 
+/// The uncommitted changes to files of attributes, oldest first.
+pub(super) fn uncommitted_attributes(work: &Work) -> Vec<FileChange> {
+    let edits = work.uncommitted().flatten().filter(|(path, _)| is_attributes_path(path));
+    edits.map(|(path, edit)| FileChange { path: path.clone(), file: edit.new }).collect()
+}
+
 impl WorkingCopy<'_> {
-    /// Fails if Git would convert one of these edits, whose contents are stored.
-    pub(super) fn refuse_unconverted_edits(&self, edits: &[FileEdit]) -> Result<()> {
+    /// Fails if Git would convert one of these edits, whose contents are stored. Git also obeys the
+    /// attributes that the `work` leaves uncommitted.
+    pub(super) fn refuse_unconverted_edits(&self, edits: &[FileEdit], work: &Work) -> Result<()> {
         let own = Vec::from_iter(edits.iter().map(FileEdit::outcome));
-        let checked = self
-            .conversions(&self.state.stack_changes(), &own, OuterAttributes::OnlyCached)
-            .and_then(|conversions| self.refuse_unconverted(&conversions, edits, None));
+        let check = |below: &[FileChange]| {
+            let conversions = self.conversions(below, &own, OuterAttributes::OnlyCached)?;
+            self.refuse_unconverted(&conversions, edits, None)
+        };
+        let (committed, uncommitted) = (self.state.stack_changes(), uncommitted_attributes(work));
+        let mut checked = check(&committed);
+        if !uncommitted.is_empty() {
+            checked = checked.and_then(|()| check(&[committed, uncommitted].concat()));
+        }
         match checked {
             Err(Error::Trunk(cause)) if cause.is_retryable() => Ok(()),
             other => other,
@@ -104,12 +118,19 @@ impl WorkingCopy<'_> {
         &self,
         path: &RepoPath,
         incoming: &[FileChange],
+        uncommitted: &[FileChange],
     ) -> Result<MergeDriver> {
         let committed = self.state.stack_changes();
-        let changes = committed.iter().chain(incoming);
-        let mut attributes =
-            self.attributes([path].into_iter(), changes, OuterAttributes::Fetched)?;
-        Ok(attributes.of(path).merge_driver)
+        let driver_with = |uncommitted: &[FileChange]| {
+            let changes = committed.iter().chain(incoming).chain(uncommitted);
+            let attributes = self.attributes([path].into_iter(), changes, OuterAttributes::Fetched);
+            attributes.map(|mut attributes| attributes.of(path).merge_driver)
+        };
+        // An uncommitted change can forbid a merge, as when it moves a folder with its attributes.
+        match !uncommitted.is_empty() && driver_with(uncommitted)? == MergeDriver::Manual {
+            true => Ok(MergeDriver::Manual),
+            false => driver_with(&[]),
+        }
     }
 
     /// Notes that these contents come from a land or a draft, so that they are in their stored form

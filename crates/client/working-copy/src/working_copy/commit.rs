@@ -132,10 +132,10 @@ impl WorkingCopy<'_> {
 
     /// Takes a snapshot, and takes the selected edits out of it. Fails if they may not be meant, add
     /// conflict markers, or would be converted by Git. Every edit passes through here into a commit.
-    fn begin_committing(&self, selection: &Selection) -> Result<(Transaction, Layer)> {
+    fn begin_committing(&mut self, selection: &Selection) -> Result<(Transaction, Layer)> {
         let found = self.differences(&Selection::everything())?;
         self.refuse_possibly_ignored(&found, selection)?;
-        self.refuse_doubtful_moves(&found, selection)?;
+        let uncovered = self.refuse_doubtful_moves(&found, selection)?;
         let large = stray_large_files(&found.edits, selection);
         let selected =
             Vec::from_iter(found.edits.iter().filter(|edit| selection.covers(&edit.path)).cloned());
@@ -152,7 +152,12 @@ impl WorkingCopy<'_> {
         if !marked.is_empty() {
             return Err(Error::Unresolved(marked, None));
         }
-        self.refuse_unconverted_edits(&edits).map(|()| (transaction, taken))
+        self.refuse_unconverted_edits(&edits, &transaction.after.work)?;
+        // Once the move of their folder is committed, nothing else shows that these files were hidden.
+        if edits.iter().any(|edit| edit.old.is_none() || edit.new.is_none()) {
+            self.state.head.formerly_ignored.extend(uncovered);
+        }
+        Ok((transaction, taken))
     }
 
     /// Takes a snapshot for a command that removes the selected new files, and so must store them all.

@@ -20,6 +20,7 @@ pub(super) struct WorkMerger<'a> {
     working_copy: &'a WorkingCopy<'a>,
     /// The changes of a base that is not saved yet.
     incoming: &'a [FileChange],
+    uncommitted_attributes: Vec<FileChange>,
     /// The trunk's history of a file that we have renamed is under its old name.
     names_in_base: Renames,
     /// The base before the pull for whose conflicts some edits are waiting.
@@ -37,6 +38,9 @@ impl WorkingCopy<'_> {
         WorkMerger {
             working_copy: self,
             incoming: &transaction.base_changes,
+            uncommitted_attributes: super::attributes::uncommitted_attributes(
+                &transaction.after.work,
+            ),
             names_in_base: transaction.after.work.names_in_base(),
             base_before_pull: transaction.before.pull_start.map(|(_, base)| base),
             old_base: transaction.before.origin.base,
@@ -150,7 +154,7 @@ impl WorkMerger<'_> {
     }
 
     fn driver(&self, path: &RepoPath) -> Result<MergeDriver> {
-        match self.working_copy.merge_driver(path, self.incoming) {
+        match self.working_copy.merge_driver(path, self.incoming, &self.uncommitted_attributes) {
             Err(_) if self.is_lenient => Ok(MergeDriver::Manual),
             other => other,
         }

@@ -316,14 +316,20 @@ impl<'a> WorkingCopy<'a> {
     }
 
     /// Fails if a selected change may come from a move across an ignore rule, unless it is selected
-    /// by its own name.
-    fn refuse_doubtful_moves(&self, found: &Differences, selection: &Selection) -> Result<()> {
-        let mut moves = self.doubtful_moves(found, usize::MAX)?;
-        moves.retain(|moved| {
-            let path = moved.changed_path();
-            selection.covers(path) && selection.paths().binary_search(path).is_err()
-        });
-        if moves.is_empty() { Ok(()) } else { Err(Error::DoubtfulMoves(moves)) }
+    /// by its own name. Gives the files that such a move has uncovered, and that are not selected.
+    fn refuse_doubtful_moves(
+        &self,
+        found: &Differences,
+        selection: &Selection,
+    ) -> Result<Vec<RepoPath>> {
+        let (mut moves, mut uncovered) = (self.doubtful_moves(found, usize::MAX)?, Vec::new());
+        for moved in moves.extract_if(.., |moved| !selection.covers(moved.changed_path())) {
+            if let DoubtfulMove::NoLongerIgnored { to, .. } = moved {
+                uncovered.push(to);
+            }
+        }
+        moves.retain(|moved| selection.paths().binary_search(moved.changed_path()).is_err());
+        if moves.is_empty() { Ok(uncovered) } else { Err(Error::DoubtfulMoves(moves)) }
     }
 
     /// Whether there are local commits or changed files.

@@ -4,6 +4,8 @@
 //! changes despite a rule, until they are committed or gone. It also lists new files that a pulled rule
 //! has begun to hide, so that `release` does not remove them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use trunkline_model::{RepoPath, Selection};
 
 use super::WorkingCopy;
@@ -11,6 +13,7 @@ use super::transaction::{Bases, Transaction};
 use crate::disk::DiskEntry;
 use crate::error::Result;
 use crate::files::FileEdit;
+use crate::moves::moved_under_the_same_name;
 use crate::state::Command;
 use crate::work::{Layer, layer_of};
 
@@ -40,10 +43,12 @@ impl WorkingCopy<'_> {
 
     /// Lets the rules hide the selected files again, unless the tip has them, and names them.
     pub fn untrack(&mut self, selection: &Selection) -> Result<Vec<RepoPath>> {
+        let left = self.follow_hidden_files()?;
         let mut paths = self.newly_ignored()?;
         paths.retain(|path| selection.covers(path));
         self.state.head.newly_ignored.retain(|path| !selection.covers(path));
         let mut transaction = self.begin()?;
+        transaction.after.tracked.retain(|path| !left.contains(path));
         // `undo` finds the files that it must protect again in the snapshot.
         let hidden = self.snapshot_of_hidden(&paths)?;
         transaction.before.work.edits.extend(hidden.clone());
@@ -135,11 +140,32 @@ impl WorkingCopy<'_> {
         Ok((ignored, ignores.lacks_rules()))
     }
 
-    /// New files that counted as changes until a pull brought a rule that ignores them. They do not
-    /// land, but `release` keeps them until the user has tracked, untracked or removed them.
+    /// The ignored files that may be tracked or newly ignored ones, by the names that those have left.
+    fn moved_hidden_files(&self) -> Result<BTreeMap<RepoPath, RepoPath>> {
+        let noted = self.state.view.tracked.iter().chain(&self.state.head.newly_ignored);
+        let gone = Vec::from_iter(noted.filter(|path| matches!(self.disk.stat(path), Ok(None))));
+        if gone.is_empty() || self.state.head.pending.is_some() {
+            return Ok(BTreeMap::new());
+        }
+        let ignored = self.differences(&Selection::everything())?.ignored;
+        Ok(moved_under_the_same_name(&self.disk, &ignored, gone.into_iter()))
+    }
+
+    /// Notes such files under their new names, in memory, before the old ones are forgotten. Gives those.
+    pub(super) fn follow_hidden_files(&mut self) -> Result<BTreeSet<RepoPath>> {
+        let (moved, noted) = (self.moved_hidden_files()?, &mut self.state.head.newly_ignored);
+        noted.retain(|path| !moved.contains_key(path));
+        noted.extend(moved.values().cloned());
+        Ok(moved.into_keys().collect())
+    }
+
+    /// New files that counted as changes until a pull brought a rule that ignores them, or until they
+    /// moved. They do not land, but `release` keeps them until the user has tracked,
+    /// untracked or removed them.
     pub fn newly_ignored(&self) -> Result<Vec<RepoPath>> {
         let mut present = Vec::new();
-        for path in self.state.head.newly_ignored.iter().cloned() {
+        let moved = self.moved_hidden_files()?.into_values();
+        for path in BTreeSet::from_iter(moved.chain(self.state.head.newly_ignored.clone())) {
             if let Some(DiskEntry::File(_)) = self.disk.stat(&path)? {
                 present.push(path);
             }

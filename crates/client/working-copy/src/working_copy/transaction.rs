@@ -218,6 +218,9 @@ impl WorkingCopy<'_> {
     pub(super) fn append(&mut self, command: Command, mut transaction: Transaction) -> Result<()> {
         let folder = self.disk.state_folder();
         refuse_link_conflicts(&transaction.after.work)?;
+        if command != Command::Track {
+            self.follow_hidden_files()?;
+        }
         let notices = self.withdraw_what_leaves(command, &transaction)?;
         let bases = self.bases(&transaction, transaction.untracked.keys())?;
         let mut on_disk = transaction.before.work.shown(&bases.old);

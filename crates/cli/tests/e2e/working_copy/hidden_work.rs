@@ -1,0 +1,103 @@
+//! Nothing lands, merges or is lost because a rule or a marker was overlooked.
+
+use super::{Kind, printed};
+
+#[test]
+fn an_ignored_file_conflicts_with_any_placeholder() {
+    for placeholder in ["touch .env", "echo A= > .env; echo '.env merge=union' > .gitattributes"] {
+        let cluster = Kind::Plain.in_new_cluster("echo .env > .gitignore");
+        let script = format!(
+            r#"set -e; echo secret > .env; elsewhere "{placeholder}; trunkline track .env > /dev/null"
+            code pull; code land -m Other"#
+        );
+        assert_eq!(printed(&cluster, &script), "3\n3\n");
+    }
+}
+
+#[test]
+fn release_keeps_a_tracked_new_file_whose_folder_has_moved() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster("echo '*.log' > .gitignore; mkdir old; echo a > old/a");
+        let script = "set -e; echo mine > old/x.log; quietly track old/x.log; mv old new
+            quietly land -m Move; cd ..; code release work; cd work; cat new/x.log
+            quietly track --undo new/x.log; cd ..; code release work";
+        assert_eq!(printed(&cluster, script), "1\nmine\n0\n");
+    }
+}
+
+#[test]
+fn a_secret_does_not_land_however_its_folder_moves() {
+    let cluster =
+        Kind::Plain.in_new_cluster("echo /app/key > .gitignore; mkdir app; seq 9 > app/main");
+    for (number, step) in [
+        "mv app new; mkdir app; echo 1 > app/other",
+        "mkdir new; mv app/* new",
+        "mkdir app/v1; mv app/main app/key app/v1",
+        "mv app new; echo rewritten > new/main",
+        "mv app new; quietly commit -m Move app new/main",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let script = format!(
+            "set -e; cd ..; quietly checkout {number} --method plain; cd {number}; echo secret > app/key
+            {step}; code land -m Move > /dev/null; cd ..; code cat new/key; code cat app/v1/key"
+        );
+        assert_eq!(printed(&cluster, &script), "1\n1\n", "{step}");
+    }
+}
+
+#[test]
+fn a_commit_by_name_obeys_an_uncommitted_filter() {
+    let script = "echo '*.key filter=crypt' > .gitattributes; echo secret > a.key
+        code commit -m Key a.key";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("echo a > a"), script), "1\n");
+}
+
+#[test]
+fn a_file_stays_unmergeable_in_a_folder_whose_move_is_not_committed() {
+    let files = "mkdir app; echo 'lock -merge' > app/.gitattributes; seq 20 > app/lock";
+    let script = "set -e; elsewhere 'sed -i s/^2$/theirs/ app/lock'; mv app src
+        echo ours >> src/lock; code pull";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "3\n");
+}
+
+#[test]
+fn markers_do_not_land_after_an_editor_has_indented_or_encoded_them() {
+    let script = r"set -e; elsewhere 'echo theirs > a'; echo ours > a; quietly commit -m Ours; code pull
+        sed -i 's/^/  /' a; code land; iconv -t UTF-16 a > ../wide; cp ../wide a; code land";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("echo old > a"), script), "3\n3\n3\n");
+}
+
+#[test]
+fn no_guess_at_comments_makes_unrelated_files_one() {
+    for start in [
+        r#"printf 'import db\nQ = """\nquery\n"""\n'"#,
+        r"printf 'import db\n/*\n'",
+        r"printf '\xef\xbb\xbf/*\n'; seq 100 199; echo '*/'",
+        "seq -f 'REM %g' 15",
+    ] {
+        let text = |body| format!("({start}; seq {body}; echo end)");
+        let cluster = Kind::Plain.in_new_cluster("echo a > a");
+        let (old, new) = (text("10 19"), text("20 29"));
+        let script = format!(
+            "set -e; {old} > old; quietly land -m Add; rm old; {new} > new; trunkline status"
+        );
+        let status = printed(&cluster, &script);
+        assert!(status.contains("deleted") && !status.contains("renamed"), "{start}: {status}");
+    }
+}
+
+#[test]
+fn a_large_file_that_is_renamed_leaves_no_edit_to_its_successor() {
+    let script = "set -e; elsewhere 'mv now past; echo end >> past; seq 5 > now'
+        sed -i 2iedit now; code pull";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("seq 300000 > now"), script), "3\n");
+}
+
+#[test]
+fn large_files_that_change_together_still_merge() {
+    let files = "seq 300000 > a; seq 300000 600000 > b";
+    let script = "set -e; elsewhere 'echo end | tee -a a >> b'; sed -i 2iedit a; code pull";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "0\n");
+}
