@@ -1,11 +1,13 @@
-# A killed pull that cannot finish blocks other commands (open)
+# A killed pull that could not finish blocked `commit`
 
-Tier 3. Cases: `wc-obstacle-after-a-killed-pull-blocks-commit`. Found by tests that kill commands.
+Tier 3. A test that kills commands found it.
 
-**How it showed.** It is what [an earlier fix](wc-obstacle-after-a-killed-pull-blocks-every-command.md) leaves. While a folder is read-only, `commit` and `undo` refuse.
-They also wait for the cluster if a later edit in a mount must be merged with a version that is not cached. Nothing is lost, and the error names the cause.
+**How it showed.** While a folder that the pull had yet to change was read-only, `commit` of another file failed.
 
-**Cause.** The state has room for one unfinished move, and that move's slots belong to the newest operation. So no operation can be appended before the move has ended.
+**Cause.** The state has room for one unfinished move, and that move's slots belong to the newest operation.
 
-**Why it stays.** A commit beside the move would snapshot files of which some are from before the pull, and so could undo a colleague's land. A commit that is limited to other paths would have to carry the slots over
-to a new operation, in a way that survives a kill. That is a change of the state's design, and it was not built. The refusal is safe, and ends with the obstacle.
+**Fix.** A commit changes no file, so it saves the unfinished move again, with the number of the operation that has its slots. The next command renames that folder, which is safe to repeat after a kill. The snapshot reads each file as the move will leave it, so it cannot undo a colleague's land.
+
+**Cost.** None. `undo` still refuses, because it needs a move of its own (`wc-obstacle-after-a-killed-pull-blocks-undo`). So does a commit that would depend on the outcome of the move: in a mount, beside conflicts or changed ignore rules, or after a later edit of one of its files.
+
+**Test.** `other_files_can_be_committed_while_an_obstacle_keeps_a_killed_pull_from_finishing` in `crates/cli/tests/e2e/working_copy/plans.rs`.

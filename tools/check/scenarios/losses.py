@@ -204,9 +204,6 @@ def reattach_on_a_lost_base(it):
     for work, messages in zip(copies, before):
         it.do("daemon", "stop")
         code, said = work.attempt("pull", "--reattach")
-        # A mount cannot tell its unlogged new file from one of the lost base, so the user must confirm it.
-        if work.method == "mount" and code == 3 and said["paths"] == [new := f"{it.folder}/mount.new"]:
-            code = work.attempt("resolve", new)[0]
         it.observe("P157", "the uncommitted files after `pull --reattach`", work.changed(), [f"{work.method}.new"])
         found = [
             code,

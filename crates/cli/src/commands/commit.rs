@@ -36,7 +36,7 @@ pub struct Args {
 
 pub fn run(context: &Context, args: Args) -> Result {
     let current = CurrentWorkingCopy::here(context)?;
-    let mut working_copy = current.open_to_change()?;
+    let mut working_copy = current.open_to_commit()?;
     let selection = select(&args.paths)?;
     // Going on would commit less than was asked for, or give the wrong commit a new message.
     if let Some(unknown) = working_copy.unknown_paths(&selection)?.first() {
@@ -57,7 +57,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         if unresolved.is_empty() && edits.len() + set_aside > resolutions.len() {
             drop(working_copy);
             message = Some(ask_for_message(edits.iter().map(|edit| path_text(&edit.path)))?);
-            working_copy = current.open_to_change()?;
+            working_copy = current.open_to_commit()?;
         }
     }
     let commit_count = working_copy.stack().len();

@@ -347,6 +347,11 @@ impl WorkingCopyHost for NodeHost<'_> {
         self.read_draft(&self.client()?.with_deadline(OPTIONAL_FETCH_WAIT), id)
     }
 
+    fn answers_soon(&self) -> bool {
+        let client = self.client().map(|client| client.with_deadline(OPTIONAL_FETCH_WAIT));
+        client.is_ok_and(|client| self.context.block_on(client.head(Freshness::Known)).is_ok())
+    }
+
     fn is_own_draft(&self, draft: &Draft) -> bool {
         let token = self.context.settings().and_then(|settings| settings.token()).ok();
         token.and_then(|token| trunkline_auth::claimed_actor(token).ok()).is_some_and(|user| {

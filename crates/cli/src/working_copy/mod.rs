@@ -184,6 +184,14 @@ impl<'a> CurrentWorkingCopy<'a> {
         Ok(working_copy)
     }
 
+    /// Like [`Self::open_to_change`], for a commit, which can be made beside a plan that cannot be finished.
+    pub fn open_to_commit(&self) -> Result<WorkingCopy<'_>> {
+        let mut working_copy = WorkingCopy::open_to_commit(&self.root, &self.host)?;
+        self.note_recovery(&working_copy);
+        working_copy.promise_snapshot();
+        Ok(working_copy)
+    }
+
     /// Like [`Self::open`], for a command that changes nothing, and so can work beside a plan of file
     /// changes that cannot be finished.
     pub fn open_to_read(&self) -> Result<WorkingCopy<'_>> {
@@ -191,7 +199,7 @@ impl<'a> CurrentWorkingCopy<'a> {
         if let Some(obstacle) = obstacle {
             self.context.ui.note(format_args!(
                 "warning: {}. Until that is put right, some files on the disk are older than this \
-                 command shows them, and no command can change the working copy.",
+                 command shows them, and no command can change the files.",
                 harmless(&obstacle.to_string())
             ));
         }
@@ -295,7 +303,7 @@ impl<'a> CurrentWorkingCopy<'a> {
             }
             Ok(())
         };
-        let title = "warning: a pulled `.gitignore` now hides these new files:";
+        let title = "warning: after a pull or a move, a `.gitignore` now hides these new files:";
         warn(title, working_copy.newly_ignored()?, NEWLY_IGNORED_HINT)?;
         let title = "warning: these files have lost their ignore rule, and stay hidden:";
         warn(title, working_copy.formerly_ignored()?, FORMERLY_IGNORED_HINT)

@@ -66,7 +66,7 @@ pub enum Error {
     #[error("these files have not landed, and only your global ignore file hides them")]
     GloballyIgnored(Vec<RepoPath>),
     /// Releasing would remove new files that the user did not choose to ignore.
-    #[error("these new files have not landed, and a pulled `.gitignore` has begun to hide them")]
+    #[error("these new files have not landed, and a `.gitignore` has begun to hide them")]
     NewlyIgnored(Vec<RepoPath>),
     /// Releasing would remove files that were ignored until a command removed their rule.
     #[error("these files have not landed, and have lost the rule that ignored them")]

@@ -145,6 +145,11 @@ pub trait WorkingCopyHost: Sync {
         self.draft(id)
     }
 
+    /// Whether the cluster answers, for a command that would rather do without it than wait long.
+    fn answers_soon(&self) -> bool {
+        true
+    }
+
     /// Whether the user is an author of the draft, or has made its waiting submit.
     fn is_own_draft(&self, _: &Draft) -> bool {
         true

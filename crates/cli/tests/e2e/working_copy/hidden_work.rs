@@ -101,3 +101,11 @@ fn large_files_that_change_together_still_merge() {
     let script = "set -e; elsewhere 'echo end | tee -a a >> b'; sed -i 2iedit a; code pull";
     assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "0\n");
 }
+
+#[test]
+fn a_land_of_a_folders_rename_leaves_no_new_file_behind() {
+    let script = "set -e; mv old new; quietly commit -m Move; elsewhere 'echo b > old/b'
+        code land; code land --pull; mv old/b new; quietly land; trunkline ls";
+    let cluster = Kind::Plain.in_new_cluster("mkdir old; echo a > old/a");
+    assert_eq!(printed(&cluster, script), "3\n3\nnew/\n");
+}

@@ -705,3 +705,35 @@ fn a_revert_that_is_killed_anywhere_keeps_what_it_takes_away() {
         assert_eq!(at_every_kill(&cluster, script), ["old\nedit\nnew\n"], "{kind:?}");
     }
 }
+
+#[test]
+fn other_files_can_be_committed_while_an_obstacle_keeps_a_killed_pull_from_finishing() {
+    if !needs::root() || !needs::programs(&["unshare", "strace"]) {
+        return;
+    }
+    let cluster = Kind::Plain.in_new_cluster("mkdir locked; seq 9 | tee a locked/gone > locked/b");
+    elsewhere(&cluster, "sed -i s/1/new/ locked/b; rm locked/gone");
+    let script = format!(
+        "cd work; ({} trunkline pull) 2> /dev/null; exec 7>> locked/b; mount --bind -o ro locked locked
+        for text in one two; do echo $text > a; trunkline commit -m $text >&2 || exit; done
+        echo late >&7; exec 7>&-; trunkline commit -m Late || echo refused
+        umount locked; trunkline land; trunkline diff --name-only; grep -r '[a-z]' locked",
+        killer("renameat2", 1)
+    );
+    let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", &script]));
+    assert_eq!(
+        shown.ok(),
+        "refused\nLanded 2 commits as 3 to 4.\nlocked/b\nlocked/b:new\nlocked/b:late\n"
+    );
+}
+
+#[test]
+fn the_first_pull_of_a_small_checkout_does_not_sync_what_other_programs_have_written() {
+    if needs::programs(&["strace"]) {
+        let script = "set -e; elsewhere 'echo new > a'
+            strace -f -qq -y -o ../trace -e trace=syncfs,fsync trunkline pull > /dev/null
+            grep -o 'syncfs\\|unchanged' ../trace";
+        let cluster = Kind::Plain.in_new_cluster("echo old | tee a > unchanged");
+        assert_eq!(printed(&cluster, script), "unchanged\n");
+    }
+}

@@ -178,13 +178,13 @@ fn release_keeps_a_new_file_that_a_pulled_rule_has_begun_to_hide() {
     "#), @r#"
     $ touch built.o mine.txt; echo precious | tee notes.log > other.log
     $ elsewhere 'echo "*.log" >> .gitignore'; trunkline pull
-    warning: a pulled `.gitignore` now hides these new files:
+    warning: after a pull or a move, a `.gitignore` now hides these new files:
       notes.log
       other.log
     `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule
     At trunk 2; 1 file changed.
     $ rm mine.txt; touch later.log; (cd ..; trunkline release work)
-    Error: these new files have not landed, and a pulled `.gitignore` has begun to hide them: notes.log, other.log
+    Error: these new files have not landed, and a `.gitignore` has begun to hide them: notes.log, other.log
     Hint: `trunkline track PATH` makes one count again, and `trunkline track --undo PATH` accepts the rule
     Hint: or pass --force
     [exit 1]

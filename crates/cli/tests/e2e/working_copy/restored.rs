@@ -223,3 +223,14 @@ fn the_move_of_a_file_whose_rename_was_lost_conflicts_in_every_kind() {
         assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3, "{kind:?}");
     }
 }
+
+#[test]
+fn a_reattached_mount_keeps_a_new_file_that_status_has_seen() {
+    if Kind::Mount.is_possible() {
+        let before =
+            "back_up; elsewhere 'touch lost'; quietly pull; echo new > seen; quietly status";
+        let cluster = restored_after(Kind::Mount, before);
+        cluster.run_in("work", "pull --reattach").ok();
+        assert_eq!(printed(&cluster, "trunkline diff --name-only"), "seen\n");
+    }
+}

@@ -75,6 +75,8 @@ const OVERLAYFS_MAGIC: fs::FsWord = 0x794C_7630;
 const EACH_FILE_COUNT_MAX: usize = 512;
 /// Fewer files than this are always synced one by one, which is quick enough.
 const ALL_AT_ONCE_COUNT_MIN: usize = 4;
+/// The same holds for a whole checkout with this many files and folders, counting its state.
+const SMALL_CHECKOUT_COUNT_MAX: usize = 32;
 /// A disk writes about this much in the time that it takes to sync one file and its folders.
 const WORTH_ONE_FILE_BYTES: usize = 256 << 10;
 
@@ -512,7 +514,8 @@ impl Disk {
         // refuses the request that stands in for it.
         let can_sync_all =
             || !self.is_live_fuse_mount() || self.is_mount() && self.sync_all().is_ok();
-        match file_count > EACH_FILE_COUNT_MAX && can_sync_all() {
+        match file_count > EACH_FILE_COUNT_MAX && is_little_unwritten(file_count) && can_sync_all()
+        {
             true => SyncMethod::AllAtOnce,
             false => SyncMethod::EachFile,
         }
@@ -521,13 +524,9 @@ impl Disk {
     /// How to sync this many files that are about to be replaced. Their folders must have been
     /// opened already, so that it is known whether `syncfs` reaches them all.
     pub(crate) fn sync_method_for(&self, file_count: usize) -> SyncMethod {
-        let is_little_to_wait_for = || {
-            file_count >= ALL_AT_ONCE_COUNT_MIN
-                && unwritten_bytes().is_some_and(|bytes| bytes <= file_count * WORTH_ONE_FILE_BYTES)
-        };
         let reaches_all =
             !self.is_live_fuse_mount() && !self.may_span_mounts.load(Ordering::Relaxed);
-        match reaches_all && (file_count > EACH_FILE_COUNT_MAX || is_little_to_wait_for()) {
+        match reaches_all && is_little_unwritten(file_count) {
             true => SyncMethod::AllAtOnce,
             false => SyncMethod::EachFile,
         }
@@ -563,6 +562,23 @@ impl Disk {
             folder.reopen().and_then(fs::fsync).at(self.display_path(path))
         };
         parallel::map(&Vec::from_iter(folders_above(paths)), 8, sync).map(drop)
+    }
+
+    /// Syncs all files of a plain checkout, and its state. If other programs have written more than those
+    /// are worth, it syncs them one by one.
+    pub(crate) fn sync_plain_checkout(&self) -> Result<()> {
+        let count_max = unwritten_bytes().unwrap_or(0) / WORTH_ONE_FILE_BYTES;
+        let root = PathBuf::from(format!("{DESCRIPTORS}/{}/", self.root.as_raw_fd()));
+        let sync = |path: &PathBuf| {
+            let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            fs::open(path, flags, fs::Mode::empty()).and_then(fs::fsync).at(path)
+        };
+        let list = || files_and_folders(&root, count_max.max(SMALL_CHECKOUT_COUNT_MAX));
+        // A file that cannot be opened, or has moved meanwhile, needs the other way.
+        match list().filter(|paths| parallel::map(paths, 8, sync).is_ok()) {
+            Some(synced) if list().as_ref() == Some(&synced) => Ok(()),
+            _ => self.sync_all(),
+        }
     }
 
     pub(crate) fn sync_all(&self) -> Result<()> {
@@ -668,6 +684,28 @@ fn unwritten_bytes() -> Option<usize> {
         value.trim().strip_suffix(" kB")?.parse::<usize>().ok()
     };
     Some((kib("Dirty:")? + kib("Writeback:")?) << 10)
+}
+
+/// The files and folders at and beneath `root`, unless they are too many or cannot be listed.
+fn files_and_folders(root: &Path, count_max: usize) -> Option<Vec<PathBuf>> {
+    let (mut found, mut left) = (vec![root.to_owned()], vec![root.to_owned()]);
+    while let Some(folder) = left.pop() {
+        for entry in std::fs::read_dir(folder).ok()? {
+            let entry = entry.ok().filter(|_| found.len() < count_max)?;
+            let kind = entry.file_type().ok()?;
+            left.extend(kind.is_dir().then(|| entry.path()));
+            found.extend((kind.is_dir() || kind.is_file()).then(|| entry.path()));
+        }
+    }
+    Some(found)
+}
+
+/// Whether writing out all that the machine holds takes no longer than syncing this many files.
+fn is_little_unwritten(file_count: usize) -> bool {
+    file_count >= ALL_AT_ONCE_COUNT_MIN
+        && unwritten_bytes().map_or(file_count > EACH_FILE_COUNT_MAX, |bytes| {
+            bytes <= file_count * WORTH_ONE_FILE_BYTES
+        })
 }
 
 pub(crate) fn folders_above<'a>(paths: impl Iterator<Item = &'a RepoPath>) -> BTreeSet<RepoPath> {

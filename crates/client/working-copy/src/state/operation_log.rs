@@ -229,6 +229,9 @@ pub(crate) struct DiskMove {
     /// Untracked files and folders that return from their second path to their first, after the steps.
     #[n(5)]
     pub(crate) move_back: Vec<Rename>,
+    /// The operation whose staging folder has the slots, if a commit has been made since.
+    #[n(6)]
+    pub(crate) staged_by: Option<u64>,
 }
 
 /// The move of a mount to the state's base. The mount changes its untouched files itself.

@@ -10,8 +10,9 @@ use super::WorkingCopy;
 use super::transaction::Transaction;
 use crate::contents::displaced_folder;
 use crate::disk::{DiskEntry, folders_above};
+use crate::disk::{slot_folder, sync_path};
 use crate::disk_move::{Leftovers, Mover};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, WithPath};
 use crate::files::{FileEdit, FileList, aside_name};
 use crate::ignores::is_rules_path;
 use crate::limits::FILE_ATTEMPTS_MAX;
@@ -25,8 +26,23 @@ impl WorkingCopy<'_> {
         Mover { disk: &self.disk, contents, operation, base: origin.base, is_mount }
     }
 
+    /// Gives the newest operation the slots of a move beside which it was committed.
+    fn take_over_slots(&mut self) -> Result<()> {
+        let (head, folder) = (&mut self.state.head, self.disk.state_folder());
+        let Some(owner) = head.pending.as_mut().and_then(|it| it.staged_by.take()) else {
+            return Ok(());
+        };
+        let (slots, newest) = (slot_folder(&folder, owner), head.newest());
+        if slots.try_exists().at(&slots)? {
+            self.mover(newest).clear_slots(newest);
+            std::fs::rename(&slots, slot_folder(&folder, newest)).at(&slots)?;
+        }
+        sync_path(&folder).and_then(|()| self.save())
+    }
+
     /// Finishes the move of a killed command, if there is one.
     pub(super) fn resume_moving(&mut self) -> Result<()> {
+        self.take_over_slots()?;
         let Some(planned) = &self.state.head.pending else { return Ok(()) };
         let changes = planned.mount_move.iter().flat_map(|moved| &moved.changes);
         let mut paths =

@@ -115,7 +115,8 @@ impl WorkingCopy<'_> {
                 if seen.insert(path.clone()) && !is_known {
                     let earlier =
                         self.state.view.work.edits.get(path).filter(|_| !view.lacks_old_files);
-                    edit.old = earlier.map_or(ancestors.get(path).copied(), |earlier| earlier.old);
+                    edit.old = earlier
+                        .map_or(ancestors.get(path).copied().flatten(), |earlier| earlier.old);
                     if edit.new.is_none() && edit.old.is_none() && earlier.is_none() {
                         *edit = edit.clone().disputed(ConflictCause::Unconfirmed);
                     }
@@ -124,7 +125,8 @@ impl WorkingCopy<'_> {
         }
         view.lacks_old_files = false;
         // The lost base may have had such a file, or a rule that hid it.
-        let doubtful = self.unlogged_edits(&transaction, |edit| edit.old.is_none());
+        let mut doubtful = self.unlogged_edits(&transaction, |edit| edit.old.is_none());
+        doubtful.retain(|path| !ancestors.contains_key(path));
         // A file that has landed from here is no work, although it may have stayed in the upper layer.
         for (path, file) in self.landed_from_here()? {
             let edits = &mut transaction.after.work.edits;

@@ -86,6 +86,8 @@ pub struct WorkingCopy<'a> {
     just_set_aside: Vec<RepoPath>,
     /// What a blocked move has yet to put at each path.
     unmoved: Outcomes,
+    /// What keeps that move from finishing, if a commit may be made beside it.
+    obstacle: Option<Error>,
     /// See [`Self::promise_snapshot`].
     owes_snapshot: bool,
 }
@@ -227,6 +229,7 @@ impl<'a> WorkingCopy<'a> {
             just_left_out: Vec::new(),
             just_set_aside: Vec::new(),
             unmoved: Outcomes::new(),
+            obstacle: None,
             owes_snapshot: false,
         };
         if let Err(error) = working_copy.resume_moving() {
@@ -272,7 +275,7 @@ impl<'a> WorkingCopy<'a> {
     /// What has not been committed among the selected files, and all conflicts.
     pub fn status(&self, selection: &Selection) -> Result<WorkingCopyStatus> {
         let found = self.differences(selection)?;
-        self.note_ancestors(&found.edits);
+        self.note_ancestors(&found, selection);
         let doubtful_moves = self.doubtful_moves(&found, STATUS_IGNORED_FILES_MAX)?;
         let Differences { edits, filled_links, nested, lacks_rules, .. } = found;
         let unresolved = self.open_conflicts()?;

@@ -172,8 +172,10 @@ impl WorkingCopy<'_> {
         let folder = self.disk.state_folder();
         if is_marked_unsynced(&self.disk) {
             mark_as_plain(&self.disk);
+            self.disk.sync_plain_checkout()?;
+        } else {
+            self.disk.sync_all()?;
         }
-        self.disk.sync_all()?;
         fs::remove_file(folder.join(MARK)).at(&folder)?;
         sync_path(&folder)
     }

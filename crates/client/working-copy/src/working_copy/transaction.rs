@@ -210,6 +210,9 @@ impl WorkingCopy<'_> {
     /// Makes the transaction take effect, and brings the working files in line with it.
     pub(super) fn finish(&mut self, command: Command, transaction: Transaction) -> Result<()> {
         self.append(command, transaction)?;
+        if self.obstacle.is_some() {
+            return Ok(());
+        }
         self.finish_moving(false)?;
         self.remove_expired()
     }
@@ -217,6 +220,7 @@ impl WorkingCopy<'_> {
     /// Appends the operation and its move to the log. A failure has changed nothing.
     pub(super) fn append(&mut self, command: Command, mut transaction: Transaction) -> Result<()> {
         let folder = self.disk.state_folder();
+        self.refuse_beside_blocked_move(&transaction)?;
         refuse_link_conflicts(&transaction.after.work)?;
         if command != Command::Track {
             self.follow_hidden_files()?;
@@ -303,7 +307,7 @@ impl WorkingCopy<'_> {
             || !planned.steps.is_empty()
             || !planned.raced.is_empty()
             || planned.mount_move.is_some();
-        self.state.head.pending = is_needed.then_some(planned);
+        self.state.head.pending = self.move_to_save(is_needed.then_some(planned));
         let is_known = (is_on_same_base || !is_mount) && !self.state.head.has_lost_base;
         self.state.head.has_lost_base &= command != Command::Repair;
         let operation = Operation {

@@ -109,7 +109,12 @@ impl WorkingCopy<'_> {
         let range = (undo.before.origin.base, undo.after.origin.base);
         let is_in_both = |path: &&RepoPath| bases.old.get(path).and(bases.new.get(path)).is_some();
         let paths = edited.iter().map(|edit| &edit.path).filter(is_in_both);
-        if let Ok(departures) = Lineage::new(&self.contents).departures(paths.clone(), range) {
+        if range.0 == range.1 || paths.clone().next().is_none() {
+            return Departures::new();
+        }
+        if self.host.answers_soon()
+            && let Ok(departures) = Lineage::new(&self.contents).departures(paths.clone(), range)
+        {
             return departures.into_keys().map(|path| (path, None)).collect();
         }
         let leaving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.old));

@@ -528,3 +528,15 @@ fn a_marker_does_not_call_a_file_deleted_that_is_only_in_doubt() {
     sandbox.open().pull().unwrap();
     assert_eq!(files_with(&sandbox, "a may have been replaced in land 2"), ["ours"]);
 }
+
+#[test]
+fn undo_asks_nothing_of_a_cluster_that_does_not_answer_soon() {
+    let sandbox = Sandbox::new(&[("a", "old")]);
+    sandbox.trunk.land_texts(&[("b", Some("new"), None)]);
+    sandbox.open().pull().unwrap();
+    sandbox.write("a", "edit");
+    sandbox.trunk.history().is_slow = true;
+    sandbox.trunk.history().calls_left = Some(100);
+    sandbox.open().undo().unwrap();
+    assert_eq!(sandbox.trunk.history().calls_left, Some(100));
+}

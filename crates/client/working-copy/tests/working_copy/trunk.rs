@@ -33,6 +33,8 @@ pub struct History {
     pub is_half_upgraded: bool,
     /// Whether the replicas are still deriving the history of paths.
     pub lacks_path_history: bool,
+    /// Whether a short wait for the trunk is in vain.
+    pub is_slow: bool,
 }
 
 impl MemoryTrunk {
@@ -148,6 +150,10 @@ impl History {
 }
 
 impl WorkingCopyHost for MemoryTrunk {
+    fn answers_soon(&self) -> bool {
+        !self.history().is_slow
+    }
+
     fn head(&self, _: Seq, _: Freshness) -> Result<Seq> {
         Ok(self.call()?.head())
     }
