@@ -157,3 +157,18 @@ fn the_lands_of_drafts_can_be_cherry_picked_together_from_a_detached_head() {
     let said = cluster.in_app(topic).to_string();
     cluster.in_app(said.split('`').nth(1).unwrap()).ok();
 }
+
+#[test]
+fn the_rest_of_a_landed_drafts_commit_is_known_after_a_restore() {
+    let cluster = super::small_cluster();
+    cluster.clone_app();
+    let script =
+        "trunkline git-hook; echo secret > stray; save a 1; git push -q origin HEAD:refs/for/main
+        git switch -q --detach; git rm -q stray; git commit -q --amend --no-edit
+        git push -q origin HEAD:refs/for/main; trunkline submit d2
+        git switch -q main; git pull -q --rebase; save b 1; trunkline backup ../backup";
+    cluster.in_app(script).ok();
+    let (cluster, url) = restore(cluster);
+    let push = cluster.in_app(&format!("git push {url} HEAD:main"));
+    expect_refusal(push, "has landed with other changes");
+}

@@ -241,3 +241,18 @@ fn what_a_reviewer_took_out_of_a_landed_draft_does_not_land_after_a_pull() {
         cluster.in_app("git rebase -q --onto origin/main HEAD^; git push").ok();
     }
 }
+
+#[test]
+fn a_draft_that_was_merged_and_backed_out_does_not_land_again_after_a_pull() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let review = r#"save a "$(seq 9)"; git push -q; save a "$(seq 10)"; git push -q origin HEAD:refs/for/main"#;
+    cluster.in_app(review).ok();
+    let nearby = [("app/a", "1\n2\n3\n4\n5\n6\nseven\n8\n9\n")];
+    cluster.land("Nearby", &nearby);
+    cluster.shell("trunkline draft rebase d1; trunkline submit d2").ok();
+    cluster.land("Back out", &nearby);
+    let push = "git pull -q --rebase; save b 1; git push";
+    expect_refusal(cluster.in_app(push), "has landed with other changes");
+    cluster.in_app("git push -q origin HEAD^:refs/heads/main; git push").ok();
+}

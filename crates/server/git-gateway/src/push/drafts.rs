@@ -195,6 +195,18 @@ impl PushInProgress<'_> {
         Ok(self.find_target(commit, base).await?.draft)
     }
 
+    /// The landed version of the first draft with the commit's change id, if that draft's files ever changed.
+    pub(super) async fn amended_land(
+        &self,
+        commit: &PushedCommit,
+    ) -> Result<Option<VersionNumber>> {
+        let Some(change_id) = &commit.change_id else { return Ok(None) };
+        let draft = self.target(self.draft_id(change_id, 1)).await?.draft;
+        let is_amended =
+            |it: &Draft| it.versions.iter().any(|old| old.digest != it.newest().digest);
+        Ok(draft.filter(|it| it.seq.is_some() && is_amended(it)).map(|it| it.newest().number))
+    }
+
     async fn target(&self, id: ChangeId) -> Result<Target> {
         let draft = match self.payer.client.draft(id.clone()).await {
             Err(error) if error.code == ErrorCode::NotFound => None,

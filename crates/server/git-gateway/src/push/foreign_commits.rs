@@ -55,6 +55,11 @@ impl PushInProgress<'_> {
                 && self.is_for_other_branch(*layer).await?
             {
                 builds_on_other_branch(commit.id)
+            } else if state.is_none()
+                // Unlike the record of a push, a change id also outlasts a restore.
+                && let Some(landed) = self.amended_land(commit).await?
+            {
+                is_left_over(commit.id, landed, "first push that commit alone")
             } else {
                 return Ok(());
             };
@@ -76,16 +81,17 @@ impl PushInProgress<'_> {
             };
             let Some(pushed) = find_version(client, number).await? else { continue };
             let draft = client.draft(pushed.draft).await?;
-            let landed = draft.versions.iter().find(|it| it.number == draft.newest().saved_as());
+            // The pull also keeps a commit that the server merged, and that was then backed out.
+            // The user may mean to land that commit again, but must then name it.
+            let is_named = self.chain.commits.last().is_some_and(|last| last.id == commit);
+            let compared = if is_named { draft.newest().saved_as() } else { draft.newest().number };
+            let landed = draft.versions.iter().find(|it| it.number == compared);
             if draft.seq.is_some_and(|seq| seq.branch() == self.branch_number())
                 && let Some(landed) = landed.filter(|it| it.digest != pushed.digest)
                 && self.find(commit).await?.is_none()
             {
-                return Err(Error::invalid(format!(
-                    "the draft of commit {commit} has landed with other changes, as version {}; drop that \
-                     commit with `git rebase -i`, or make it a new change with `git commit --amend --reset-author`",
-                    landed.number
-                )));
+                let advice = "make it a new change with `git commit --amend --reset-author`";
+                return Err(is_left_over(commit, landed.number, advice));
             }
         }
         Ok(())
@@ -205,6 +211,13 @@ fn builds_on_abandoned_draft(id: GitId, destination: &str) -> Error {
     Error::invalid(format!(
         "this push builds on commit {id}, whose draft was abandoned; drop that commit with \
          `git rebase -i`, or first bring it back with `git push origin {id}:{destination}`"
+    ))
+}
+
+fn is_left_over(id: GitId, landed: VersionNumber, other_way: &str) -> Error {
+    Error::invalid(format!(
+        "the draft of commit {id} has landed with other changes, as version {landed}; drop that \
+         commit with `git rebase -i`, or {other_way}"
     ))
 }
 
