@@ -21,3 +21,6 @@ and deleting the file from the trunk ends the outage. The older commits keep the
 
 **Test.** `a_file_that_was_crafted_for_a_collision_stops_fetches_only_until_it_is_replaced` in `crates/server/git-gateway/src/fetch/objects.rs`. It records the hasher's verdict itself, so no real collision has been tried.
 A build that was patched to report one content as crafted was also run with Git. A clone and a pull failed while the file was at the head. After its deletion both worked, and `git fsck --strict` passed.
+
+**Why it is now a limitation.** The two SHAmbles files, which share the SHA-1 hash `8ac60ba7`, were pushed through a gateway and cloned again. They got different blob ids, kept their bytes, and passed `git fsck --strict`.
+Git's header comes before the colliding blocks, so the collision does not carry over to blobs. A case would need a new collision to be computed.

@@ -140,6 +140,7 @@ fn changeset(land: u64, changes: Vec<Change>) -> Result<NewChangeset> {
         authorship: Some(Authorship {
             author: format!("dev{} <d@example.com>", random.below(AUTHORS)),
             time: Timestamp((FIRST_DATE_S + land * LAND_INTERVAL_MS / 1000) as i64),
+            merged_commits: None,
         }),
         changes: Changes::new(changes)?,
         git_commit: None,

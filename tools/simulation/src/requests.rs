@@ -79,7 +79,11 @@ pub(crate) fn request(index: usize, land: &Land, delivery: Delivery) -> LandRequ
         change_id: change_id(index),
         message: "-".repeat(land.message_bytes),
         // Otherwise the replica would read the machine's clock.
-        authorship: Some(Authorship { author: "ada".into(), time: Timestamp(index as i64 / 400) }),
+        authorship: Some(Authorship {
+            author: "ada".into(),
+            time: Timestamp(index as i64 / 400),
+            merged_commits: None,
+        }),
         changes: land.changes.clone(),
         git_commit: None,
     };

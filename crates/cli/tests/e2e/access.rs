@@ -210,7 +210,8 @@ async fn a_writer_cannot_pass_off_false_contents_or_authors() {
     assert_eq!(land(file, Vec::new(), None).await.unwrap_err().code, ErrorCode::Invalid);
     let wrong_size = land(FileEntry { size: 3, ..file }, vec![real.clone()], None);
     assert_eq!(wrong_size.await.unwrap_err().code, ErrorCode::Invalid);
-    let someone = Some(Authorship { author: "grace".into(), time: Timestamp(0) });
+    let someone =
+        Some(Authorship { author: "grace".into(), time: Timestamp(0), merged_commits: None });
     assert_eq!(
         land(file, vec![real.clone()], someone).await.unwrap_err().code,
         ErrorCode::Forbidden

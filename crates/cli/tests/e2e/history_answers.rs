@@ -113,11 +113,28 @@ fn a_range_leaves_out_what_its_start_has_through_imported_merges() {
         on stable vg; merge main lts vh; on lts vi
         trunkline import git . --ref main --branches stable --branches lts --tags"#;
     cluster.shell(history).ok();
-    let tags = ["va", "vc", "vd", "vf", "vg", "vh", "vi"];
+    expect_ranges_as_in_git(&cluster, ["va", "vc", "vd", "vf", "vg", "vh", "vi"]);
+}
+
+#[test]
+fn a_range_leaves_out_what_its_start_has_through_a_branch_that_was_not_imported() {
+    let cluster = Cluster::small();
+    let history = r#"git init -q -b main old; cd old; git config user.name Ada; git config user.email a@b
+        on() { git checkout -q $1; echo $2 > $2; git add -A; git commit -qm $2; }
+        through_topic() { on "--detach $2" topic-$3; git switch -q $1; git merge -q --no-ff -m $3 HEAD@{1}; git tag $3; }
+        git commit -q --allow-empty -m Start; git branch stable
+        on main a; through_topic stable main v1; on main b; git tag v2
+        on stable c; through_topic main stable v3; on stable d; git tag v4
+        trunkline import git . --ref main; trunkline import git . --ref main --branches stable --tags"#;
+    cluster.shell(history).ok();
+    expect_ranges_as_in_git(&cluster, ["v1", "v2", "v3", "v4"]);
+}
+
+fn expect_ranges_as_in_git<const N: usize>(cluster: &Cluster, tags: [&str; N]) {
     for range in tags.iter().flat_map(|start| tags.map(|end| format!("{start}..{end}"))) {
         let wanted =
             cluster.shell(&format!("git -C old log --first-parent --format=%s {range}")).ok();
-        assert_eq!(logged(&cluster, "", &range), Vec::from_iter(wanted.lines()), "{range}");
+        assert_eq!(logged(cluster, "", &range), Vec::from_iter(wanted.lines()), "{range}");
     }
 }
 

@@ -87,7 +87,7 @@ impl Client {
         Ok(newest)
     }
 
-    /// The lands of the commits that the imported merges in a range name as their further parents.
+    /// The lands of the commits that the imported merges in a range bring in.
     async fn merged_lands(&self, mut after: Seq, through: Seq) -> Result<Vec<Seq>> {
         let mut parents = Vec::new();
         while after < through {
@@ -103,6 +103,9 @@ impl Client {
                         has_imports = true;
                         let commit = header.extensions.get(Extensions::GIT_COMMIT);
                         parents.extend(further_parents(commit.unwrap_or_default()));
+                        let merged = header.extensions.text(Extensions::MERGED_COMMITS);
+                        parents
+                            .extend(merged.iter().flat_map(|ids| ids.split(' ')).map(String::from));
                     }
                 }
             }

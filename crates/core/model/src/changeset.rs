@@ -76,6 +76,9 @@ impl Extensions {
     pub const POLICY_EDITS: u32 = 2;
     /// The reason that an administrator gave for overriding the policy.
     pub const POLICY_OVERRIDE: u32 = 3;
+    /// Of an imported merge: for each branch and tag, the newest commit that the merge brings in, unless
+    /// that is one of its parents. The Git ids are separated by spaces.
+    pub const MERGED_COMMITS: u32 = 4;
 
     /// Whether there is no field.
     pub fn is_empty(&self) -> bool {

@@ -161,7 +161,7 @@ impl NewChangeset {
     }
 }
 
-/// Who wrote an imported change, and when.
+/// Who wrote an imported change, when, and whose work it merges.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
 pub struct Authorship {
     /// As the other system has it, such as `Ada <ada@example.com>`.
@@ -170,6 +170,10 @@ pub struct Authorship {
     /// When it was written.
     #[n(1)]
     pub time: Timestamp,
+    /// Of a merge, the value of [`Extensions::MERGED_COMMITS`](trunkline_model::Extensions::MERGED_COMMITS).
+    /// Release 0.2.0 drops it.
+    #[n(2)]
+    pub merged_commits: Option<String>,
 }
 
 impl Authorship {
@@ -178,7 +182,7 @@ impl Authorship {
 
     /// Refuses an author or a time that could not be shown or exported as it is.
     pub fn validate(&self) -> Result<()> {
-        let Authorship { author, time } = self;
+        let Authorship { author, time, .. } = self;
         if !(1..=Self::AUTHOR_BYTES_MAX).contains(&author.len())
             || author.contains(char::is_control)
         {

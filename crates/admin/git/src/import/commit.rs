@@ -1,6 +1,6 @@
 //! One Git commit: who wrote it, and which files it changed against its first parent.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::{self, Read};
 
 use trunkline_git_format::commit::GitCommit;
@@ -51,6 +51,8 @@ impl ChangedFile {
 }
 
 pub(super) struct CommitReader {
+    /// The value of [`Authorship::merged_commits`] for each commit that has one.
+    pub(super) merged_commits: HashMap<GitId, String>,
     repository: Repository,
     replaced: HashSet<GitId>,
     objects: ObjectReader,
@@ -80,6 +82,7 @@ impl CommitReader {
     pub(super) fn new(repository: &Repository, rules: FileRules) -> io::Result<Self> {
         let with_reader = |bytes_max| SizeReader::new(repository).map(|sizes| (bytes_max, sizes));
         Ok(CommitReader {
+            merged_commits: HashMap::new(),
             repository: repository.clone(),
             replaced: repository.replaced_objects()?,
             objects: ObjectReader::new(repository)?,
@@ -98,7 +101,8 @@ impl CommitReader {
 
     /// Reads a commit. Its files have no sources yet.
     pub(super) fn read(&mut self, id: &GitId, parent: Option<&GitId>) -> Result<Commit, GitError> {
-        let (authorship, message, raw) = read_metadata(&mut self.objects, id)?;
+        let (mut authorship, message, raw) = read_metadata(&mut self.objects, id)?;
+        authorship.merged_commits = self.merged_commits.remove(id);
         let is_garbled = fidelity::has_other_encoding(&raw);
         let raw = GitCommit::parse_for_land(&raw, &message).is_ok().then_some(raw);
         let (folders, records): (Vec<_>, Vec<_>) =
@@ -290,7 +294,7 @@ fn parse_commit(raw: &str) -> (Authorship, String) {
     author.truncate(author.floor_char_boundary(Authorship::AUTHOR_BYTES_MAX));
     let seconds = date.split_whitespace().next().and_then(|seconds| seconds.parse().ok());
     let time = Timestamp(seconds.unwrap_or(0)).clamp(Timestamp(0), Timestamp::MAX);
-    (Authorship { author, time }, message.replace('\0', REPLACEMENT))
+    (Authorship { author, time, merged_commits: None }, message.replace('\0', REPLACEMENT))
 }
 
 #[cfg(test)]

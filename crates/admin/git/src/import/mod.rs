@@ -4,6 +4,7 @@ mod batch;
 mod changes;
 pub(crate) mod commit;
 mod fidelity;
+mod merges;
 mod packers;
 mod prefixed;
 mod refs;
@@ -25,6 +26,7 @@ use trunkline_protocol::{
 };
 
 use self::batch::Batcher;
+use self::merges::FirstParentLinks;
 pub use self::refs::{LeftOutRef, RefsReport};
 use self::repository::{GitId, Repository};
 use self::resume::{ChangeIds, Position};
@@ -215,6 +217,7 @@ pub async fn import(
         options,
         repository: &repository,
         ids: &ids,
+        links: &block_in_place(|| FirstParentLinks::read(&repository, tip))?,
         listeners: (on_progress, on_warning),
     };
     if let Some(branch) = block_in_place(|| repository.behind_origin(&options.reference, tip))? {
@@ -236,6 +239,7 @@ struct Run<'a> {
     options: &'a ImportOptions,
     repository: &'a Repository,
     ids: &'a ChangeIds,
+    links: &'a FirstParentLinks,
     listeners: (OnProgress<'a>, OnWarning<'a>),
 }
 
@@ -252,7 +256,7 @@ impl Run<'_> {
         start: Position,
         report: &mut ImportReport,
     ) -> Result<Seq, GitError> {
-        let &Run { client, options, repository, ids, listeners } = self;
+        let &Run { client, options, repository, ids, links, listeners } = self;
         let rules = commit::FileRules {
             skips_invalid_files: options.skip_invalid_files,
             // Otherwise the replicas refuse a large file, and tell the user how to raise the limit.
@@ -263,7 +267,11 @@ impl Run<'_> {
             },
             is_resumed: start.commits > 0,
         };
-        let reader = commit::CommitReader::new(repository, rules)?;
+        let mut reader = commit::CommitReader::new(repository, rules)?;
+        if ids.prefix.is_root() {
+            reader.merged_commits =
+                block_in_place(|| links.merged_commits(repository, history, start.commits))?;
+        }
         let finders = sources::SourceFinders::new(repository, report.copy_search)?;
         let packers = packers::Packers::new(repository)?;
         let (mut base, start) = (start.seq, (ids, start));

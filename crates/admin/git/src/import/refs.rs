@@ -44,13 +44,6 @@ struct SourceTag {
     annotation: Option<Vec<u8>>,
 }
 
-/// The first parents of a commit, back to the trunk.
-struct Chain {
-    /// Oldest first. The first is the trunk's, unless the histories share no commit.
-    commits: Vec<GitId>,
-    starts_on_trunk: bool,
-}
-
 struct RefImporter<'a> {
     run: &'a Run<'a>,
     report: &'a mut ImportReport,
@@ -179,16 +172,25 @@ impl RefImporter<'_> {
         Ok(())
     }
 
-    fn chain(&mut self, tip: &GitId) -> Result<Chain, GitError> {
+    /// The first parents of a commit, oldest first. They begin at the first that `is_start`, or at the root.
+    fn chain(
+        objects: &mut ObjectReader,
+        tip: &GitId,
+        is_start: impl Fn(&GitId) -> bool,
+    ) -> Result<Vec<GitId>, GitError> {
         let (mut commits, mut next) = (Vec::new(), Some(tip.clone()));
         while let Some(commit) = next.take() {
-            if !self.trunk.contains(&commit) {
-                next = header_id(&self.objects.read_whole(&commit)?.1, "parent");
+            if !is_start(&commit) {
+                next = header_id(&objects.read_whole(&commit)?.1, "parent");
             }
             commits.push(commit);
         }
         commits.reverse();
-        Ok(Chain { starts_on_trunk: self.trunk.contains(&commits[0]), commits })
+        Ok(commits)
+    }
+
+    fn chain_from_trunk(&mut self, tip: &GitId) -> Result<Vec<GitId>, GitError> {
+        Self::chain(&mut self.objects, tip, |commit| self.trunk.contains(commit))
     }
 
     /// The number of a commit that has been imported.
@@ -201,17 +203,24 @@ impl RefImporter<'_> {
     /// Creates a branch unless an earlier run has, and lands the commits that it lacks.
     async fn import_branch(&mut self, name: &str, tip: &GitId) -> Result<RefName, GitError> {
         let (client, name) = (self.run.client, name.parse::<RefName>().map_err(refusal)?);
-        let Chain { commits, starts_on_trunk } = block_in_place(|| self.chain(tip))?;
-        let base = if starts_on_trunk { self.number_of(&commits[0]).await? } else { Seq::ZERO };
         let found = match client.releases(ReleaseQuery::Named(name.clone(), None)).await {
             Err(error) if error.code == ErrorCode::NotFound => {
+                let first = block_in_place(|| self.chain_from_trunk(tip))?.swap_remove(0);
+                let is_on_trunk = self.trunk.contains(&first);
+                let base = if is_on_trunk { self.number_of(&first).await? } else { Seq::ZERO };
                 client.update_releases(ReleaseAction::CreateBranch(name, base)).await
             }
             found => found,
         };
-        let (branch, shared) = (found?.into_branch()?, usize::from(starts_on_trunk));
-        let start =
-            self.find_position(&branch, &commits, shared).await?.filter(|_| branch.base == base);
+        // A branch keeps its base, even if a fast-forward has given the trunk some of its later commits.
+        let (branch, ids) = (found?.into_branch()?, self.run.ids);
+        let request = LogRequest { from: branch.base, path: RepoPath::root(), limit: 1 };
+        let base_id = client.log(request).await?.pop().map(|land| land.header.change_id);
+        let is_base = |commit: &GitId| Some(ids.of_commit(commit)) == base_id;
+        let commits = block_in_place(|| Self::chain(&mut self.objects, tip, is_base))?;
+        let shared = usize::from(base_id.is_some());
+        let start = self.find_position(&branch, &commits, shared).await?;
+        let start = start.filter(|_| base_id.is_none() || is_base(&commits[0]));
         let start = start
             .ok_or_else(|| refusal("the cluster has a branch of that name with another history"))?;
         if start.commits < commits.len() {
@@ -225,7 +234,7 @@ impl RefImporter<'_> {
                 },
             )?;
         }
-        for commit in commits.into_iter().skip(shared) {
+        for commit in commits.into_iter().filter(|it| !self.trunk.contains(it)) {
             self.branch_of.entry(commit).or_insert(branch.number);
         }
         Ok(branch.name)
@@ -284,7 +293,7 @@ impl RefImporter<'_> {
         let distance = if self.branch_of.contains_key(&commit) {
             0
         } else {
-            self.chain(&commit)?.commits.len()
+            self.chain_from_trunk(&commit)?.len()
         };
         Ok((distance, SourceTag { name, commit, annotation }))
     }

@@ -1,6 +1,6 @@
 //! Reads a Git repository through Git's own plumbing commands.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -115,6 +115,13 @@ impl Repository {
         let arguments =
             ["rev-parse", "--symbolic-full-name", "--verify", "--end-of-options", reference];
         Ok(self.output(&arguments)?.trim().to_owned())
+    }
+
+    /// The parents of each commit that `git rev-list` lists for these arguments.
+    pub(super) fn parents(&self, arguments: &[&str]) -> io::Result<HashMap<GitId, Vec<GitId>>> {
+        let listing = self.output(&[&["rev-list", "--parents"], arguments, &["--"]].concat())?;
+        let lines = listing.lines().map(|line| line.split(' ').map(|id| GitId(id.into())));
+        Ok(lines.filter_map(|mut ids| Some((ids.next()?, ids.collect()))).collect())
     }
 
     /// Whether `other` is `commit` or one of its ancestors.

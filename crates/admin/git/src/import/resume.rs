@@ -100,7 +100,8 @@ pub(super) async fn find_position(
             return if ids.is_own(change_id) { Err(GitError::Ahead(seq)) } else { Ok(position) };
         };
         let (authorship, ..) = tokio::task::block_in_place(|| read_metadata(&mut objects, commit))?;
-        let is_by_author = authorship == Authorship { author: author.clone(), time: *time };
+        let is_by_author =
+            authorship == Authorship { author: author.clone(), time: *time, merged_commits: None };
         if is_by_author && *change_id == ids.of_commit(commit) {
             position = Position { commits: position.commits + 1, seq };
         } else if !is_by_author || *change_id != ids.of_part(commit, seq.0 - position.seq.0) {

@@ -119,7 +119,11 @@ fn a_commit_that_was_imported_in_parts_keeps_its_id() {
         let changeset = NewChangeset {
             change_id: ChangeId::new(format!("git:{id}{suffix}")).unwrap(),
             message: "Large\n".into(),
-            authorship: Some(Authorship { author: "Ada".into(), time: Timestamp(1) }),
+            authorship: Some(Authorship {
+                author: "Ada".into(),
+                time: Timestamp(1),
+                merged_commits: None,
+            }),
             changes: Changes::new(vec![Change::write(path.parse().unwrap(), file)]).unwrap(),
             git_commit,
         };

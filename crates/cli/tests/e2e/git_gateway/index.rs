@@ -156,7 +156,11 @@ fn a_new_gateway_serves_an_imported_merge_a_commit_of_several_lands_and_a_page_o
         let changeset = NewChangeset {
             change_id: ChangeId::new(id).unwrap(),
             message: "Imported\n".into(),
-            authorship: Some(Authorship { author: "Ada".into(), time: Timestamp(1) }),
+            authorship: Some(Authorship {
+                author: "Ada".into(),
+                time: Timestamp(1),
+                merged_commits: None,
+            }),
             changes: Changes::new(changes.collect()).unwrap(),
             git_commit: None,
         };

@@ -220,3 +220,17 @@ fn git_accepts_the_export_of_a_tag_with_any_time_zone() {
         trunkline export git | git fast-import --quiet; git tag --format='%(taggerdate:format:%z)'";
     assert_eq!(cluster.shell(export).ok(), "+1400\n+0000\n+0000\n");
 }
+
+#[test]
+fn a_repeated_import_follows_branches_after_fast_forwards() {
+    let cluster = small_cluster();
+    let script = r#"git init -q -b main old; cd old
+        on() { git switch -q $1; echo $2 > $2; git add -A; git commit -qm $2; }
+        import() { trunkline import git . --ref main --branches '*' --tags > /dev/null; }
+        git commit -q --allow-empty -m Start; git branch stable; git branch develop; on develop a; import
+        git clone -q --mirror $GIT/trunk.git ../new
+        git fetch -q . develop:main develop:stable; git tag v1; on stable b; on develop c; on main d; import
+        git -C ../new fetch -q; git -C ../new fsck --strict; diff <(git show-ref) <(git -C ../new show-ref)
+        for branch in stable main; do on $branch e; git push -q $GIT/trunk.git $branch; done"#;
+    cluster.shell(script).ok();
+}

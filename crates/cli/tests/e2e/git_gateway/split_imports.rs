@@ -20,7 +20,11 @@ fn import(cluster: &Cluster, id: &str, changes: Vec<Change>) {
     let changeset = NewChangeset {
         change_id: ChangeId::new(id).unwrap(),
         message: id.into(),
-        authorship: Some(Authorship { author: "Ada".into(), time: Timestamp(1) }),
+        authorship: Some(Authorship {
+            author: "Ada".into(),
+            time: Timestamp(1),
+            merged_commits: None,
+        }),
         changes: Changes::new(changes).unwrap(),
         git_commit: None,
     };

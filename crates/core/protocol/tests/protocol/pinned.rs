@@ -67,7 +67,11 @@ pub fn samples() -> Vec<Sample> {
     let changeset = NewChangeset {
         change_id: change_id(),
         message: "why".into(),
-        authorship: Some(Authorship { author: "eve".into(), time: Timestamp(-1) }),
+        authorship: Some(Authorship {
+            author: "eve".into(),
+            time: Timestamp(-1),
+            merged_commits: None,
+        }),
         changes: changes.clone(),
         git_commit: None,
     };

@@ -156,7 +156,7 @@ async fn a_high_land_rate_gives_one_checkpoint_for_each_second() {
     }
     for (number, draft) in stack.stack.iter_mut().enumerate() {
         let time = Timestamp(number as i64 / 900);
-        draft.authorship = Some(Authorship { author: "ada".into(), time });
+        draft.authorship = Some(Authorship { author: "ada".into(), time, merged_commits: None });
     }
     assert_eq!(cluster.client.land(stack).await, Ok(Seq(1100)));
 
@@ -199,7 +199,11 @@ async fn long_history(cluster: &Cluster) -> BTreeMap<u64, Tree> {
                 tree.remove(&gone);
             }
             tree.extend([file]);
-            let authorship = Authorship { author: "ada".into(), time: Timestamp(seq as i64 / 650) };
+            let authorship = Authorship {
+                author: "ada".into(),
+                time: Timestamp(seq as i64 / 650),
+                merged_commits: None,
+            };
             stack.stack.push(NewChangeset { authorship: Some(authorship), ..draft(&id, changes) });
             stack.objects.extend(one.objects.into_iter().filter(|_| seq - base <= 50));
         }
@@ -270,7 +274,11 @@ async fn the_lands_of_some_authors_are_found_before_and_after_the_newest_checkpo
     for base in (0..LANDS).step_by(310) {
         let mut stack = request("none", base, &[("none", "")]);
         let empty_land = |seq| NewChangeset {
-            authorship: Some(Authorship { author: author(seq), time: Timestamp(seq as i64) }),
+            authorship: Some(Authorship {
+                author: author(seq),
+                time: Timestamp(seq as i64),
+                merged_commits: None,
+            }),
             ..draft(&format!("{seq}"), Vec::new())
         };
         (stack.stack, stack.objects) = ((base + 1..=base + 310).map(empty_land).collect(), vec![]);

@@ -108,7 +108,8 @@ async fn a_token_lands_only_where_as_whom_and_while_it_may() {
     let code = async |request| ada.land(request).await.unwrap_err().code;
     assert_eq!(code(request("1", 0, &[("docs2/a", "x")])).await, ErrorCode::Forbidden);
     let mut forged = request("1", 0, &[("docs/a", "x")]);
-    forged.stack[0].authorship = Some(Authorship { author: "eve".into(), time: Timestamp(1) });
+    forged.stack[0].authorship =
+        Some(Authorship { author: "eve".into(), time: Timestamp(1), merged_commits: None });
     assert_eq!(code(forged).await, ErrorCode::Forbidden);
     assert_eq!(ada.land(request("1", 0, &[("docs/a", "x")])).await, Ok(Seq(1)));
 

@@ -48,7 +48,8 @@ fn one_file(name: &str, content: &str, mode: Mode) -> LandRequest {
 }
 
 fn by(author: &str, time: i64, mut land: LandRequest) -> LandRequest {
-    land.stack[0].authorship = Some(Authorship { author: author.into(), time: Timestamp(time) });
+    land.stack[0].authorship =
+        Some(Authorship { author: author.into(), time: Timestamp(time), merged_commits: None });
     land
 }
 

@@ -300,12 +300,19 @@ fn header(Caller { grant, issuer, .. }: &Caller, draft: &mut NewChangeset) -> He
     // An administrator who is limited to some paths can create a token with any name, so
     // `landed_by` records that administrator instead.
     let landed_by = issuer.as_ref().map_or(&grant.name, |issuer| &issuer.name).clone();
-    let own = || Authorship { author: grant.name.clone(), time: trunkline_auth::now() };
-    let Authorship { author, time } = draft.authorship.take().unwrap_or_else(own);
+    let own = || Authorship {
+        author: grant.name.clone(),
+        time: trunkline_auth::now(),
+        merged_commits: None,
+    };
+    let Authorship { author, time, merged_commits } = draft.authorship.take().unwrap_or_else(own);
     let (change_id, message) = (draft.change_id.clone(), std::mem::take(&mut draft.message));
     let mut extensions = Extensions::default();
     if let Some(git_commit) = draft.git_commit.take() {
         extensions.insert(Extensions::GIT_COMMIT, git_commit);
+    }
+    if let Some(ids) = merged_commits {
+        extensions.insert(Extensions::MERGED_COMMITS, ids.into());
     }
     Header { change_id, author, landed_by, time, message, extensions }
 }
