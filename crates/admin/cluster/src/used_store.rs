@@ -17,10 +17,10 @@ use crate::folder::{ClusterFolder, RestoredHistory};
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 
 /// Fails if a replica of the cluster that `file` belongs to would refuse this folder as an older copy.
-/// The result is false if no replica has answered, so that the folder may still be such a copy.
+/// The result is false unless a majority has answered, because the others may not know the newest seal.
 pub async fn check_is_current_store(file: &Path, config: &Config) -> Result<bool> {
     let Config::Folder(folder) = config else { return Ok(true) };
-    let mut has_answer = false;
+    let mut has_majority = false;
     let store = BlobStore::open_for_node(config, None)?;
     let check = async || {
         let outcome = store.check_mounted().await.map_err(|cause| anyhow::anyhow!("{cause}"));
@@ -46,20 +46,22 @@ pub async fn check_is_current_store(file: &Path, config: &Config) -> Result<bool
             let client = client.with_deadline(ANSWER_WAIT);
             let ask =
                 async |url: String| client.only(&url)?.admin(AdminRequest::GetStoreSeal).await;
-            for answer in join_all(cluster.description.replica_urls().into_iter().map(ask)).await {
+            let (urls, mut answers) = (cluster.description.replica_urls(), 0);
+            for answer in join_all(urls.iter().cloned().map(ask)).await {
                 if let Ok(AdminReply::StoreSeal(seal)) = answer {
                     store.require_recorded_seal(client.trunk(), seal);
                     check().await?;
-                    has_answer = true;
+                    answers += 1;
                 }
             }
+            has_majority = 2 * answers > urls.len();
         }
     }
     for data_dir in data_dirs.iter().filter(|data_dir| data_dir.read_dir().is_ok()) {
         store.require_volumes_of(data_dir);
         check().await?;
     }
-    Ok(has_answer)
+    Ok(has_majority)
 }
 
 /// The trunk of the cluster that a `cluster.toml` or a replica's `node.toml` belongs to, if its key is left.

@@ -10,7 +10,7 @@ use trunkline_model::TrunkId;
 
 use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 
 /// A failure that calls for a restore is likeliest to have damaged the contents that were stored last.
 const RECENT_LANDS: u64 = 100_000;
@@ -39,10 +39,13 @@ pub struct Args {
     /// Restore the files that only this trunk has purged, such as in a trial, and ignore its revocations
     #[arg(long, value_name = "ID", requires = "store")]
     ignore_purges_of: Vec<TrunkId>,
+    /// The cluster that `--store` describes is gone for good, so no replica needs to confirm its blob store
+    #[arg(long, requires = "store")]
+    cluster_is_gone: bool,
 }
 
 pub async fn run(context: &Context, args: Args) -> Result {
-    let Args { src, dir, store, keep_purges_of, ignore_purges_of } = args;
+    let Args { src, dir, store, keep_purges_of, ignore_purges_of, cluster_is_gone } = args;
     let cluster_file = store.clone().filter(|file| is_of_a_cluster(file));
     let is_repair = cluster_file.is_some();
     let second_store = store.as_deref().map(read_used_second_store).transpose()?.flatten();
@@ -101,11 +104,6 @@ pub async fn run(context: &Context, args: Args) -> Result {
              later ones, and its cluster refuses it; run `trunkline verify` there.",
             backup.seq()
         ));
-        if !is_current {
-            context.ui.note(
-                "No replica has answered, so nothing shows that this folder is the cluster's current store.",
-            );
-        }
     } else if unread_through.0 > 0 {
         context.ui.note(format_args!(
             "Up to land {unread_through}, the contents that the blob store had were not read; run \
@@ -160,6 +158,16 @@ pub async fn run(context: &Context, args: Args) -> Result {
         if !files.is_empty() {
             result[name] = json!(files);
         }
+    }
+    if !is_current && !cluster_is_gone {
+        let problem = "the folder has the backup's contents, but it may be an older copy of the blob \
+                       store, because no majority of the replicas has confirmed it";
+        let mut hint = format!("start the replicas, delete {dir}, and repeat the repair");
+        if !is_only_a_repair {
+            hint +=
+                &format!("; if that cluster is gone for good, start the restored one from {dir}");
+        }
+        return Err(CommandError::failed(problem).with_details(Vec::new(), result).hint(hint));
     }
     context.ui.result(&result, format_args!("Restored everything up to {seq}. {next_step}"))
 }

@@ -264,11 +264,13 @@ fn a_restore_by_an_old_description_starts_no_cluster_that_undoes_a_purge() {
     cluster.purge("key", 1);
     cluster.shell("trunkline down --dir cluster; cp -a cluster second").ok();
 
-    let repair = cluster.run("restore safe --dir scratch --store first/cluster.toml --json").json();
+    let repair =
+        cluster.run("restore safe --dir scratch --store first/cluster.toml --json").error_json(1);
     assert_eq!(repair["store_unchecked"], true);
     assert_eq!(repair["repair_only"], true);
     assert!(!cluster.path("scratch/restored/history").exists());
-    let cluster = destroy_and_restore(cluster, "safe --store second/cluster.toml");
+    let cluster =
+        destroy_and_restore(cluster, "safe --store second/cluster.toml --cluster-is-gone");
     assert_eq!(cluster.run("cat key --at 1 --json").error_json(1)["error"], "purged");
 }
 
