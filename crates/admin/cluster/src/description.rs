@@ -383,6 +383,16 @@ impl ClusterDescription {
         self.search_nodes.as_deref().unwrap_or_default()
     }
 
+    /// A line with the URL and the name of each node.
+    pub(crate) fn node_names(&self) -> String {
+        let replicas = self.replicas.iter().map(|it| (&it.name, &it.host, it.port));
+        let caches = self.caches.iter().map(|it| (&it.name, &it.host, it.port));
+        let gateways = self.git_gateways.iter().map(|it| (&it.name, &it.host, it.port));
+        let searchers = self.search_nodes().iter().map(|it| (&it.name, &it.host, it.port));
+        let nodes = replicas.chain(caches).chain(gateways).chain(searchers);
+        nodes.map(|(name, host, port)| format!("{} {name}\n", self.url(host, port))).collect()
+    }
+
     /// The URLs of the search nodes. If `region` has any, the others are marked as fallbacks.
     pub(crate) fn search_node_urls(&self, region: Option<&str>) -> Vec<String> {
         let caches = self.upstream_urls(region);

@@ -22,3 +22,4 @@ pub use regional_cache::run_regional_cache;
 pub use replica::{ReplicaConfig, ReplicaError, create_replica, run_replica};
 pub use search_node::run_search_node;
 pub use trunkline_consensus::Member;
+pub use trunkline_web::NODE_NAMES_FILE;

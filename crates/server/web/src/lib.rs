@@ -34,6 +34,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{MethodRouter, get, post};
 pub use highlight::run_highlighter;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+pub use survey::NODE_NAMES_FILE;
 use tokio::sync::Semaphore;
 use trunkline_admission::Workload;
 use trunkline_auth::{KeyError, ListenConfig, TokenCipher};

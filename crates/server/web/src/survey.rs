@@ -13,6 +13,9 @@ use trunkline_http::metrics_text;
 use trunkline_protocol::{Result, Status};
 use trunkline_repo::Repo;
 
+/// The file in a regional cache's folder that names the nodes. Each line has a URL, a space and a name.
+pub const NODE_NAMES_FILE: &str = "node-names";
+
 pub(crate) const WINDOW: Duration = Duration::from_secs(120);
 const INTERVAL: Duration = Duration::from_millis(900);
 const NODE_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -218,6 +218,7 @@ fn write_cache(
     if !cache.reads_store {
         ignore_not_found(fs::remove_file(folder.join(STORE_KEY)))?;
     }
+    replace_file(&folder.join(trunkline_node::NODE_NAMES_FILE), cluster.description.node_names())?;
     let config = trunkline_regional_cache::Config {
         name: name.clone(),
         data_dir: data_dir(&cache.data_dir),

@@ -97,7 +97,7 @@ fn the_cluster_page_tells_of_an_outage_that_began_before_it_was_opened() {
     ["replica-2", "replica-3"].into_iter().for_each(|name| cluster.stop(name, Signal::KILL));
     wait_until("the page tells of the outage", || {
         let page = String::from_utf8(cluster.get("cache-1", "/cluster").body).unwrap();
-        ["lands have stopped", "1 of 3", "<b>a replica</b>", "git-1"]
+        ["lands have stopped", "1 of 3", "<b>replica-2</b>", "git-1"]
             .iter()
             .all(|words| page.contains(words))
     });

@@ -66,7 +66,7 @@ fn the_pages_of_a_branch_name_it_and_the_clusters_page_shows_a_dead_search_node(
         ("/tree/d1", 200, "maintenance at d1"),
         ("/tree/v1", 200, r#"value="maintenance@0" size="15""#),
         ("/change/v1", 200, "History of maintenance"),
-        ("/cluster", 200, "a search node"),
+        ("/cluster", 200, "<b>search-1</b>"),
     ];
     expect_pages(&cluster, &expected);
 }

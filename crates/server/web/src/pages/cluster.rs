@@ -13,7 +13,7 @@ use trunkline_repo::Repo;
 
 use crate::layout::{self, Section};
 use crate::plot::{Series, plot};
-use crate::survey::{Reading, Sample};
+use crate::survey::{NODE_NAMES_FILE, Reading, Sample};
 use crate::{Site, Web, text};
 
 /// A longer time between two samples means that nobody was watching.
@@ -151,13 +151,16 @@ fn outage(samples: &[Arc<Sample>], own: &Status) -> Markup {
 
 fn nodes(samples: &[Arc<Sample>], own: &Status) -> Markup {
     let Some(now) = samples.last() else { return html! {} };
-    // Only a node itself tells its name.
-    let kind = |url| match (own.replicas.contains(url), own.region.contains(url)) {
+    let names = std::fs::read_to_string(NODE_NAMES_FILE).unwrap_or_default();
+    let names = BTreeMap::from_iter(names.lines().filter_map(|line| line.split_once(' ')));
+    let kind = |url: &String| match (own.replicas.contains(url), own.region.contains(url)) {
         (true, _) => "a replica",
         (_, true) => "a regional cache",
         _ if own.search_nodes.iter().flatten().any(|node| node == url) => "a search node",
         _ => "a Git gateway",
     };
+    // The file lacks the nodes that were added since this node's folder was copied.
+    let name = |url: &String| names.get(url.as_str()).copied().unwrap_or(kind(url));
     let titles =
         ["Node", "Role", "Address", "Head", "Lag", "Hits since start", "Unstored", "Memory"];
     html! {
@@ -165,7 +168,7 @@ fn nodes(samples: &[Arc<Sample>], own: &Status) -> Markup {
             tr { @for title in titles { th { (title) } } }
             @for (node, (url, reading)) in now.nodes.iter().enumerate() {
                 tr {
-                    td { b { (last_reading(samples, node).map_or(kind(url), |last| &last.status.name)) } }
+                    td { b { (last_reading(samples, node).map_or(name(url), |last| &last.status.name)) } }
                     @if let Some(Reading { status, hits, misses, backlog, memory_bytes, .. }) = reading {
                         td {
                             span.state.well[status.ready] { (format!("{:?}", status.role).to_lowercase()) }
