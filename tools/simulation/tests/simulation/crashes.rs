@@ -240,3 +240,18 @@ fn no_land_is_lost_when_a_bare_majority_shifts_and_a_disk_goes_back() {
             .unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
     }
 }
+
+/// The follower's ticket is held only by the leader, which drops it when the third replica returns.
+#[test]
+fn a_ticket_that_its_holder_has_dropped_soon_stops_holding_up_elections() -> Outcome {
+    let (mut world, [leader, _, dead]) = crate::cluster()?;
+    world.kill(dead);
+    world.run_for_ms(12_000);
+    world.start(dead);
+    world.run_for_ms(1500);
+    world.set_store(StoreHealth::Silent);
+    world.kill(leader);
+    world.start(leader);
+    assert!(crate::lands_within_ms(&mut world, 5000) > 0 && world.leader().is_some());
+    world.finish()
+}

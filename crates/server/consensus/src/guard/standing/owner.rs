@@ -168,13 +168,14 @@ async fn issue(node: &Node, pledge: &Pledge) -> io::Result<()> {
 async fn keep_renewing(node: &Node, pledge: &Pledge, renewals: &mut u32) -> io::Result<()> {
     let Pledge { owner, number, epoch, .. } = *pledge;
     let mut failures = 0;
-    while failures < FAILED_RENEWALS_MAX {
+    loop {
         let renewal = async {
             let answers = ask_each(node, &pledge.holders, StandingRequest::Renew { owner, number });
-            try_join_all(answers).await.is_ok()
-                && node.witness.is_standing_ticket_valid(number, epoch.term).await.unwrap_or(false)
+            try_join_all(answers).await?;
+            Ok(node.witness.is_standing_ticket_valid(number, epoch.term).await.unwrap_or(false))
         };
-        if timeout(RENEWAL_TIMEOUT, renewal).await == Ok(true) {
+        let outcome = timeout(RENEWAL_TIMEOUT, renewal).await;
+        if outcome == Ok(Ok(true)) {
             if *renewals == 0 {
                 tracing::info!(
                     "the others are no majority without this replica, which can now rejoin them after a crash"
@@ -184,9 +185,12 @@ async fn keep_renewing(node: &Node, pledge: &Pledge, renewals: &mut u32) -> io::
         } else {
             failures += 1;
         }
+        // A holder that has dropped the ticket never confirms it again.
+        if failures == FAILED_RENEWALS_MAX || matches!(outcome, Ok(Err(crate::Error::Refused(_)))) {
+            return Err(io::Error::other("a holder or the blob store does not confirm it"));
+        }
         sleep(CHECK_INTERVAL).await;
     }
-    Err(io::Error::other("a holder or the blob store does not confirm it"))
 }
 
 /// Returns once this replica has no standing ticket, however long that takes.
