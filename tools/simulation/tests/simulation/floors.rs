@@ -1,5 +1,6 @@
 //! Restarted replicas vote for no log below their floor, which may rest on a log that is then lost.
 
+use trunkline_consensus::Member;
 use trunkline_simulation::{Image, Options, StoreHealth, Violation, World};
 use trunkline_state::{Command, FEATURE_LEVEL};
 
@@ -7,11 +8,12 @@ use crate::{Outcome, assert_lands, busy_cluster, cluster, lands_within_ms};
 
 /// All replicas restart and pass the guard. Before they elect a leader, the blob store fails and the
 /// longest log is damaged.
-fn lose_the_longest_log_after_a_restart() -> Result<World, Violation> {
+fn lose_the_longest_log_after_a_restart(
+    append_uncommitted: fn(&mut World, usize),
+) -> Result<World, Violation> {
     let (mut world, hosts @ [leader, first, second]) = cluster()?;
     world.cut(&[leader], &[first, second]);
-    let entry = Command::RaiseFeatureLevel(FEATURE_LEVEL).encode();
-    let _never_committed = world.start_call(leader, |it| async move { it.propose(entry).await });
+    append_uncommitted(&mut world, leader);
     world.run_for_ms(50);
     hosts.iter().for_each(|host| world.cut_power(*host));
     world.heal();
@@ -27,16 +29,22 @@ fn lose_the_longest_log_after_a_restart() -> Result<World, Violation> {
 
 #[test]
 fn lands_go_on_without_the_blob_store_when_the_longest_log_is_lost() -> Outcome {
-    let mut world = lose_the_longest_log_after_a_restart()?;
+    let mut world = lose_the_longest_log_after_a_restart(|world, leader| {
+        let entry = Command::RaiseFeatureLevel(FEATURE_LEVEL).encode();
+        drop(world.start_call(leader, |it| async move { it.propose(entry).await }));
+    })?;
     assert!(lands_within_ms(&mut world, 30_000) > 0, "two intact replicas of three took no land");
     world.finish()
 }
 
-/// The record that a replica read long ago does not show that the cluster has outgrown it since.
-#[test]
-fn without_the_blob_store_no_floor_falls_below_a_change_of_members() -> Outcome {
+/// Three replicas shrink to two, and one of those goes back to a disk from before that. Only the leader
+/// then has the change of members, and the lands after it. Returns that host.
+fn forget_a_removal(is_recorded: bool) -> Result<(World, usize), Violation> {
     let (mut world, [leader, forgetful, behind]) = cluster()?;
     let before = world.copy_disk(forgetful);
+    if !is_recorded {
+        world.refuse_puts(&[leader], |key| key.starts_with("positions/"));
+    }
     world.cut(&[behind], &[leader, forgetful]);
     world.direct_clients_to(&[leader]);
     world.call(leader, |it| async move { it.remove_member(&format!("r{behind}")).await }).unwrap();
@@ -44,15 +52,62 @@ fn without_the_blob_store_no_floor_falls_below_a_change_of_members() -> Outcome 
     world.replace_disk(forgetful, before);
     world.start(forgetful);
     world.run_until("it has a floor", |world| world.has_passed_guard(forgetful))?;
+    Ok((world, leader))
+}
 
-    world.set_store(StoreHealth::Down);
-    world.replace_disk(leader, Image::default());
-    world.reset_connections(leader);
+/// Empties the host's disk, expects no leader, and returns what the disk held.
+fn lose_the_disk_and_elect_nobody(world: &mut World, host: usize) -> Image {
+    world.kill(host);
+    let lost = world.copy_disk(host);
+    world.replace_disk(host, Image::default());
+    world.reset_connections(host);
     world.heal();
-    world.start(leader);
+    world.start(host);
     world.run_for_ms(30_000);
     assert_eq!(world.leader(), None);
-    Ok(())
+    lost
+}
+
+/// The record that a replica read long ago does not show that the cluster has outgrown it since.
+#[test]
+fn without_the_blob_store_no_floor_falls_below_a_change_of_members() -> Outcome {
+    let (mut world, leader) = forget_a_removal(false)?;
+    world.set_store(StoreHealth::Down);
+    let lost = lose_the_disk_and_elect_nobody(&mut world, leader);
+    // Both voters have lost the last lands, so no recovery can do without this disk.
+    world.replace_disk(leader, lost);
+    world.start(leader);
+    world.refuse_puts(&[], |_| false);
+    world.set_store(StoreHealth::Up);
+    finish_without_the_removed_replica(world)
+}
+
+fn finish_without_the_removed_replica(mut world: World) -> Outcome {
+    world.run_until("there is a leader", |world| world.leader().is_some())?;
+    let members = world.members(world.leader().unwrap());
+    let is_removed = |host: &usize| members.iter().all(|it| it.member.name != format!("r{host}"));
+    world.kill((0..3).find(is_removed).expect("the removal is kept"));
+    world.finish()
+}
+
+#[test]
+fn the_blob_store_shows_a_removal_that_every_disk_has_forgotten() -> Outcome {
+    let (mut world, leader) = forget_a_removal(true)?;
+    let lost = lose_the_disk_and_elect_nobody(&mut world, leader);
+    world.replace_disk(leader, lost);
+    world.start(leader);
+    finish_without_the_removed_replica(world)
+}
+
+#[test]
+fn a_lost_change_of_members_that_never_committed_stops_lands_until_the_blob_store_is_back()
+-> Outcome {
+    let mut world = lose_the_longest_log_after_a_restart(|world, leader| {
+        let member = Member { name: "new".into(), address: "9".into() };
+        drop(world.start_call(leader, |it| async move { it.add_member(member).await }));
+    })?;
+    assert_eq!(lands_within_ms(&mut world, 30_000), 0);
+    world.finish()
 }
 
 /// Acknowledged lands are left on one disk, whose replica restarts while the blob store is down.

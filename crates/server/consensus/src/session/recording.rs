@@ -1,8 +1,8 @@
 //! The leader keeps the witness's record current. The module `guard::survey` says what it is for.
 //!
-//! Every leader stores one record, and another whenever the newcomers change. The only voter of a
-//! cluster has no peer to hold its entries, so it also stores a record as its log grows. That record
-//! replaces the commits which the witness holds.
+//! Every leader stores one record, and another whenever the members or the newcomers change. The only
+//! voter of a cluster has no peer to hold its entries, so it also stores a record as its log grows.
+//! That record replaces the commits which the witness holds.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -72,6 +72,7 @@ impl Session {
         let Some((marker, record)) = self.recorded.lock().clone() else { return true };
         term_of(&marker) != self.disk.log.term_and_committed().0
             || record.newcomers != self.newcomers()
+            || record.addresses != self.member_addresses()
             || has_sole_voter(&self.disk.membership())
                 && self.disk.progress.applied() > Some(marker)
                 && recorded_at.elapsed() >= RECORD_INTERVAL
@@ -95,14 +96,17 @@ impl Session {
         let turn = self.membership_change.lock().await;
         *self.recorded.lock() = None;
         let marker = self.write_marker().await.map_err(io::Error::other)?;
-        let addresses = self.disk.membership().nodes().map(|(_, it)| it.address.clone()).collect();
-        let record = Record { newcomers: self.newcomers(), addresses };
+        let record = Record { newcomers: self.newcomers(), addresses: self.member_addresses() };
         drop(turn);
         record.store(node, marker).await?;
         self.disk.log.set_has_recorded().await?;
         *self.recorded.lock() = Some((marker, record));
         node.has_recorded.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    fn member_addresses(&self) -> Vec<String> {
+        self.disk.membership().nodes().map(|(_, member)| member.address.clone()).collect()
     }
 
     /// An applicant that has stopped asking is left out, because a starting replica may have to wait
