@@ -4,14 +4,39 @@ use trunkline_simulation::{Bug, Options, Violation, run, sweep};
 
 use crate::without_guard;
 
-#[test]
-fn the_promises_hold_on_three_hundred_seeds() {
-    let summary = sweep(0..300, 4);
+/// One test for all 300 seeds would come close to the time limit on a busy machine.
+fn assert_the_promises_hold_on_sixty_seeds(first: u64) {
+    let summary = sweep(first..first + 60, 4);
     assert!(summary.violations.is_empty(), "{summary}");
     // A cluster that refused them all would break no other promise.
     for count in [summary.acknowledged, summary.reads, summary.files_read] {
-        assert!(count > 300 * 50, "{summary}");
+        assert!(count > 60 * 50, "{summary}");
     }
+}
+
+#[test]
+fn the_promises_hold_on_seeds_0_to_59() {
+    assert_the_promises_hold_on_sixty_seeds(0);
+}
+
+#[test]
+fn the_promises_hold_on_seeds_60_to_119() {
+    assert_the_promises_hold_on_sixty_seeds(60);
+}
+
+#[test]
+fn the_promises_hold_on_seeds_120_to_179() {
+    assert_the_promises_hold_on_sixty_seeds(120);
+}
+
+#[test]
+fn the_promises_hold_on_seeds_180_to_239() {
+    assert_the_promises_hold_on_sixty_seeds(180);
+}
+
+#[test]
+fn the_promises_hold_on_seeds_240_to_299() {
+    assert_the_promises_hold_on_sixty_seeds(240);
 }
 
 #[test]
