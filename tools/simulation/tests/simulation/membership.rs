@@ -1,6 +1,6 @@
 //! Members come and go under load.
 
-use trunkline_simulation::{Image, StoreHealth, World};
+use trunkline_simulation::{Image, Options, StoreHealth, World};
 
 use crate::{Outcome, assert_lands, cluster};
 
@@ -112,6 +112,22 @@ fn a_replaced_machine_that_returns_does_not_oust_its_successor() -> Outcome {
 fn a_replaced_machine_with_an_empty_or_damaged_disk_does_not_oust_its_successor() -> Outcome {
     successor_stays_after(|world, host| world.replace_disk(host, Image::default()))?;
     successor_stays_after(|world, host| world.damage_log(host, true))
+}
+
+/// Release 0.2.0 gave a successor no later generation.
+#[test]
+fn an_empty_machine_of_the_same_generation_takes_the_vote_and_loses_no_land() -> Outcome {
+    let options = Options { configure: |config| config.generation = 0, ..Options::new(3) };
+    let (mut world, [leader, member, _]) = crate::busy_cluster(1, options)?;
+    let (twin, _) = world.add_host(&format!("r{member}"));
+    world.start(twin);
+    world.run_for_ms(5000);
+    assert_eq!(voters(&world, leader)[member], format!("r{member}@{twin}"));
+    world.kill(leader);
+    assert_lands(&mut world);
+    world.kill(member);
+    world.start(leader);
+    world.finish()
 }
 
 fn successor_stays_after(failure: fn(&mut World, usize)) -> Outcome {
