@@ -71,6 +71,8 @@ pub(crate) struct Contents {
     pub is_full: bool,
     /// No sync ends while this is set.
     pub is_hanging: bool,
+    /// No read of the log ends while this is set.
+    pub are_reads_hanging: bool,
     /// How many of the snapshots that it took carried contents.
     pub backlogs_installed: u64,
     /// The command that the host's state has applied last.
@@ -147,6 +149,9 @@ impl LogStore for Disk {
 
     async fn read(&self, indexes: Range<u64>, _bytes_max: u64) -> io::Result<Vec<Bytes>> {
         tokio::task::yield_now().await;
+        while self.contents().are_reads_hanging {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         // Few at a time, as large entries would be.
         let disk = self.contents();
         let entries = disk.cached.log.entries.range(indexes).take(16);

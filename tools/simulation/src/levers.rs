@@ -108,6 +108,11 @@ impl World {
         self.hosts[host].disk.contents().is_hanging = is_hanging;
     }
 
+    /// Makes the host's reads of old log entries hang, or end.
+    pub fn set_log_reads_hanging(&mut self, host: usize, are_hanging: bool) {
+        self.hosts[host].disk.contents().are_reads_hanging = are_hanging;
+    }
+
     /// Sets how long the host's fsync takes.
     pub fn slow_disk(&mut self, host: usize, sync_time_ms: u64) {
         self.hosts[host].disk.contents().sync_time = Duration::from_millis(sync_time_ms);

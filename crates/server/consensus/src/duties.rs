@@ -40,6 +40,7 @@ pub(crate) enum Ability {
     Disconnected,
     #[n(0)]
     ThreadsHang,
+    /// It cannot store contents, or cannot read the old entries that a follower needs.
     #[n(1)]
     CannotStore,
     #[n(2)]
@@ -51,6 +52,9 @@ impl Node {
         let deadline = Instant::now() + if is_leader { LEADER_TIMEOUT } else { HEIR_TIMEOUT };
         let is_connected = timeout_at(deadline, self.is_connected());
         match join(is_connected, self.test_duties(is_leader, deadline)).await {
+            (Ok(true), ability) if self.disk().is_some_and(|disk| disk.log.has_hanging_read()) => {
+                ability.min(Ability::CannotStore)
+            }
             (Ok(true), ability) => ability,
             _ => Ability::Disconnected,
         }

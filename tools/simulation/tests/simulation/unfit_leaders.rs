@@ -1,5 +1,6 @@
 //! A leader keeps the lead only while it can do its work, or while no other replica could.
 
+use trunkline_consensus::Config;
 use trunkline_repo::ReadService;
 use trunkline_simulation::{Options, StoreHealth, World};
 use trunkline_state::Command;
@@ -40,6 +41,24 @@ fn a_leader_that_nobody_can_call_is_replaced() -> Outcome {
 fn a_leader_whose_disk_hangs_is_replaced() -> Outcome {
     let hang = |world: &mut World, host| world.set_disk_hanging(host, true);
     is_replaced::<3>(hang, 7000).and(is_replaced::<5>(hang, 7000))
+}
+
+#[test]
+fn a_leader_that_cannot_read_what_a_follower_lacks_is_replaced() -> Outcome {
+    let configure =
+        |config: &mut Config| (config.log_keep_count, config.log_cache_bytes) = (1_000_000, 20_000);
+    let (mut world, [leader, behind, other]) =
+        busy_cluster(1, Options { configure, ..Options::new(3) })?;
+    world.kill(behind);
+    world.run_for_ms(3000);
+    world.set_log_reads_hanging(leader, true);
+    world.start(behind);
+    world.run_for_ms(20_000);
+    assert_eq!(world.leader(), Some(other));
+    assert!(is_ready(&world, behind));
+    assert_lands(&mut world);
+    world.set_log_reads_hanging(leader, false);
+    world.finish()
 }
 
 #[test]

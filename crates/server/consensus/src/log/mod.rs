@@ -9,6 +9,7 @@ mod window;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use disk_log::DiskLog;
@@ -19,7 +20,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 pub use store::{LogStore, LogWrite, StoredLog};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use window::{Window, size_of_entry};
 
 use crate::alarm::Alarm;
@@ -29,6 +30,8 @@ use crate::types::{Entry, LogId, ReplicaId, StoredMembership, Types, Vote, damag
 
 /// The most that one read, and so one append to a peer, carries beyond its first entry.
 const READ_BYTES_MAX: u64 = 1 << 20;
+/// A read that takes this long counts as hanging.
+const READ_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Everything but the entries. It is stored with every write.
 #[derive(Clone, Default, Encode, Decode)]
@@ -82,6 +85,8 @@ struct State {
     /// The last term that this replica has won since the log was opened.
     won_term: Option<u64>,
     waiters: Vec<IOFlushed<Types>>,
+    /// Each read that hangs holds a clone.
+    hanging_reads: Arc<()>,
     /// Once set, nothing more is written or acknowledged.
     closed: bool,
 }
@@ -111,6 +116,7 @@ impl Log {
             written: header.floor(),
             won_term: None,
             waiters: Vec::new(),
+            hanging_reads: Arc::default(),
             closed: false,
             header,
         };
@@ -262,6 +268,10 @@ impl Log {
         self.state.lock().won_term == Some(term)
     }
 
+    pub fn has_hanging_read(&self) -> bool {
+        Arc::strong_count(&self.state.lock().hanging_reads) > 1
+    }
+
     /// Ends `write_until_closed` after the write in progress.
     pub fn close(&self) {
         self.state.lock().closed = true;
@@ -334,7 +344,14 @@ impl Log {
     }
 
     async fn read_from_disk(&self, indexes: Range<u64>) -> io::Result<Vec<Entry>> {
-        let encoded = self.store.read(indexes.clone(), READ_BYTES_MAX).await?;
+        let mut read = self.store.read(indexes.clone(), READ_BYTES_MAX);
+        let encoded = match timeout(READ_TIME_MAX, &mut read).await {
+            Ok(encoded) => encoded?,
+            Err(_) => {
+                let _hanging = self.state.lock().hanging_reads.clone();
+                read.await?
+            }
+        };
         let entries = encoded
             .iter()
             .map(|bytes| decode(bytes).map(|Mirrored(entry)| entry))

@@ -136,6 +136,9 @@ impl Session {
                 "no majority can call this one, or large packets are lost; check firewalls and MTUs",
             ),
             Ability::ThreadsHang => (Ability::CannotStore, "this one's threads hang"),
+            Ability::CannotStore if self.disk.log.has_hanging_read() => {
+                (Ability::Full, "this one's disk hangs on reads")
+            }
             Ability::CannotStore => (Ability::Full, "this one cannot use the blob store"),
             Ability::Full => return None,
         };
