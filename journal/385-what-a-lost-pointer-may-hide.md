@@ -26,4 +26,4 @@ These were argued, not built.
 
 If the newest records vanish and their pointers go back, the store is as it once really was. The same holds if the pointers vanish together with the note under `witnessed/`.
 
-Several voters can shrink to one, which notes commits for up to a second before it stores a record. A survey overlooks the loss of those commits and their pointer only if every former voter answers, and each that acknowledged the last change of members has forgotten it.
+Several voters can shrink to one, which may note commits before it has stored the record of that change. A survey overlooks the loss of those commits and their pointer only if every former voter answers, and each that acknowledged the last change of members has forgotten it.
