@@ -193,6 +193,7 @@ fn init_prepares_folders_that_run_wherever_they_are_copied() {
     assert_snapshot!(sandbox.shell("mkdir machines; cp -r admin/[rc] machines; ls machines/*"), @"
     machines/c:
     ca.pem
+    node-names
     node.key
     node.pem
     node.toml

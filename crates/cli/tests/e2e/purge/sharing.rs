@@ -296,7 +296,7 @@ fn a_restore_does_not_undo_the_purge_of_a_successor_that_was_never_backed_up() {
     first.shell("trunkline backup backup; trunkline down --dir cluster").ok();
     let second = restore_beside(&first);
     second.purge("key", 1);
-    first.run("restore backup --dir scratch --store cluster/cluster.toml").ok();
+    first.run("restore backup --dir scratch --store cluster/cluster.toml --cluster-is-gone").ok();
     restore_beside_with(&first, Some(("--keep-purges-of", &second)))
         .expect_purged_everywhere("1/key");
 }
