@@ -56,9 +56,11 @@ fn holds_backup(folder: &Path) -> bool {
         || [Backup::INDEX_FOLDER, "00", "ff"].iter().all(|name| folder.join(name).is_dir())
 }
 
-/// The first replicas of every cluster have left their records in its blob store.
+/// The first replicas of every cluster have left their records in its blob store. A store that was added
+/// after a loss of data has only the records of the log.
 async fn belongs_to_a_cluster(store: &BlobStore) -> Result<bool, BackupError> {
-    Ok(!store.list_named("founders").await?.is_empty())
+    Ok(!store.list_named("founders").await?.is_empty()
+        || !store.list_named("positions").await?.is_empty())
 }
 
 async fn check_is_no_backup(store: &BlobStore) -> Result {

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -93,6 +94,11 @@ async fn cluster(
     // Unless a cache has named all replicas, each silent node may be one.
     let others = nodes.iter().filter(|node| !node.is_replica);
     let are_named = others.flat_map(|node| &node.status).any(|it| !it.replicas.is_empty());
+    let answers = nodes.iter().flat_map(|node| &node.status);
+    let mut unlisted = BTreeSet::from_iter(
+        answers.clone().flat_map(|it| it.unlisted_replicas.clone().unwrap_or_default()),
+    );
+    answers.for_each(|status| _ = unlisted.remove(&status.name));
     for node in nodes.into_iter().filter(|it| it.is_replica || it.status.is_err() && !are_named) {
         let alone = Client::new(Config { urls: vec![node.url.clone()], ..config.clone() })?;
         let name = node.status.map_or(node.url, |status| status.name);
@@ -102,5 +108,9 @@ async fn cluster(
         return Err(CommandError::failed("found no replica").hint("name the replicas with `--url`"));
     }
     let record = args.open_record(format!("trunk {}", client.trunk()))?;
-    verify_cluster(replicas, head, record, on_progress).await.map_err(record_error)
+    let mut report =
+        verify_cluster(replicas, head, record, on_progress).await.map_err(record_error)?;
+    let problem = |name| format!("{name}: this member has not told the other replicas its port");
+    report.unchecked.extend(unlisted.into_iter().map(problem));
+    Ok(report)
 }

@@ -480,6 +480,12 @@ fn a_backup_and_the_blob_store_of_a_cluster_are_never_the_same_place() {
     let refusal = cluster.run("backup cluster/blobs");
     assert!(refusal.to_string().contains("is the blob store of a cluster"), "{refusal}");
     assert_eq!(restored_seq(&cluster, "cluster/blobs"), 1);
+
+    // A bucket that was added after a loss of data has no founders.
+    cluster.shell("trunkline down --dir cluster; cp -r cluster/blobs/positions safe").ok();
+    cluster.restart();
+    let refusal = cluster.run("backup safe");
+    assert!(refusal.to_string().contains("is the blob store of a cluster"), "{refusal}");
 }
 
 #[test]

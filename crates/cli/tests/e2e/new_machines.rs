@@ -119,3 +119,26 @@ fn an_empty_replica_finds_peers_that_have_all_moved() {
     let _empty = cluster.start_alone("replica-1");
     wait_until("it has rejoined", || cluster.get("replica-1", "/v1/file/1/a").body == b"1");
 }
+
+#[test]
+fn a_move_is_in_the_audit_stream() {
+    let cluster = Cluster::with(ONLY_REPLICAS);
+    cluster.run("token create --name ada --role read").ok();
+    administer_from_afar(&cluster);
+    let _new = move_replica(&cluster, "replica-3");
+    let events = cluster.run("audit").ok();
+    let is_move = |line: &str| line.contains("replica_addition") && line.contains("127.0.0.2");
+    assert!(events.lines().any(is_move), "{events}");
+}
+
+#[test]
+fn verify_names_a_member_whose_port_no_replica_knows() {
+    let cluster = Cluster::with(ONLY_REPLICAS);
+    administer_from_afar(&cluster);
+    let port = cluster.port(0);
+    cluster
+        .run(&format!("cluster add-replica added --host 127.0.0.2 --port {port} --dir admin"))
+        .ok();
+    let verdict = cluster.run("verify");
+    assert!(verdict.code() == 75 && verdict.to_string().contains("added"), "{verdict}");
+}

@@ -102,6 +102,9 @@ pub struct Status {
     /// The URLs of the search nodes to which it forwards searches.
     #[n(13)]
     pub search_nodes: Option<Vec<String>>,
+    /// Of a replica: the names of the members that `replicas` lacks, because their ports are unknown.
+    #[n(14)]
+    pub unlisted_replicas: Option<Vec<String>>,
 }
 
 impl Status {

@@ -10,10 +10,10 @@ use futures::stream::FuturesUnordered;
 use minicbor::{Decode, Encode};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Error;
 use crate::node::Node;
 use crate::peer::{Lane, Request, Response};
 use crate::types::{ReplicaId, is_quorum};
+use crate::{Error, Member};
 
 /// The time that a replica gets to show that it could take over the lead.
 const HEIR_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,6 +30,11 @@ pub trait Duties: Send + Sync + 'static {
 
     /// Whether this replica can store contents. A leader is asked every second.
     async fn can_store(&self, is_leader: bool) -> bool;
+
+    /// A command that the log must hold before a member is admitted at a new address.
+    fn command_before_move(&self, _member: &Member) -> Option<Bytes> {
+        None
+    }
 }
 
 /// How much of a leader's work a replica can do. More compares as greater.

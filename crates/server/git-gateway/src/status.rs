@@ -28,6 +28,7 @@ impl RelayingNode for GitGateway {
             git_gateways: None,
             warming: None,
             search_nodes: None,
+            unlisted_replicas: None,
             derived_through: None,
         }
     }

@@ -46,6 +46,7 @@ impl ReadService for RegionalCache {
             feature_levels: None,
             git_gateways: Some(self.git_gateways.clone()),
             search_nodes: None,
+            unlisted_replicas: None,
             derived_through: None,
             name: self.name.clone(),
             role: NodeRole::Cache,

@@ -8,12 +8,15 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use trunkline_consensus::Duties;
-use trunkline_state::BatchNumber;
+use trunkline_consensus::{Duties, Member};
+use trunkline_protocol::{AuditEntry, AuditKind};
+use trunkline_state::{AUDIT_FEATURE_LEVEL, BatchNumber, Command};
 use trunkline_store::BlobStore;
 
 use crate::State;
 
+/// Stands in the audit stream for whoever has started a replica at a new address.
+const MOVER: &str = "cluster replace-replica";
 const PROBE_NAME: &str = "write-probe";
 /// Several packets and blocks, since a broken route or a full volume may still take an empty value.
 static PROBE_VALUE: [u8; 16 << 10] = [0; 16 << 10];
@@ -107,6 +110,14 @@ async fn passes_once<F: Future<Output = bool>>(probe: impl Fn() -> F) -> bool {
 
 #[async_trait]
 impl Duties for LeaderDuties {
+    fn command_before_move(&self, member: &Member) -> Option<Bytes> {
+        let Member { name, address } = member.clone();
+        let kind = AuditKind::ReplicaAdditionRequested { name, address };
+        let entry = AuditEntry { time: trunkline_auth::now(), by: MOVER.into(), kind }.into();
+        let command = Command::Audited { entry, command: Command::Noop.encode(), retry_id: None };
+        (self.state.info().feature_level >= AUDIT_FEATURE_LEVEL).then(|| command.encode())
+    }
+
     async fn probe_threads(&self) {
         let threads = self.state.threads().clone();
         self.runtime.spawn(async move { threads.run(async { Ok(()) }).await }).await.ok();

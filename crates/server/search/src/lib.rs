@@ -170,6 +170,7 @@ impl RelayingNode for SearchNode {
             feature_levels: None,
             git_gateways: None,
             search_nodes: None,
+            unlisted_replicas: None,
             warming: None,
             derived_through: None,
         }

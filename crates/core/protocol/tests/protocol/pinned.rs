@@ -60,6 +60,7 @@ pub fn samples() -> Vec<Sample> {
         git_gateways: None,
         warming: None,
         search_nodes: None,
+        unlisted_replicas: None,
         derived_through: None,
         feature_levels: Some(FeatureLevels { cluster: 1, supported: 2 }),
     };

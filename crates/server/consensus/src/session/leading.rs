@@ -51,7 +51,7 @@ impl Session {
         Ok(self.disk.progress.applied().filter(|_| has_no_peer).unwrap_or(committed))
     }
 
-    async fn propose(&self, node: &Node, command: Bytes) -> Result<Bytes, Error> {
+    pub(super) async fn propose(&self, node: &Node, command: Bytes) -> Result<Bytes, Error> {
         // Proposers give up and come from every replica, so the log itself is what is measured.
         let (count, size_bytes) = self.disk.log.backlog(self.disk.progress.applied());
         let (queued_count, queued_bytes) = self.proposals.backlog();

@@ -72,6 +72,12 @@ impl Session {
             if voters.contains(&id) && !self.announce(id, &member) {
                 return Ok(Response::StillLearning);
             }
+            if membership.nodes().all(|(_, it)| *it != member)
+                && let Some(command) =
+                    node.duties.get().and_then(|it| it.command_before_move(&member))
+            {
+                self.propose(node, command).await?;
+            }
             let added = Change::SetNodes(BTreeMap::from([(id, member.clone())]));
             self.change(Change::Batch(vec![Change::RemoveNodes(&rivals - &voters), added])).await?;
         }

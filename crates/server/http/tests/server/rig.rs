@@ -257,6 +257,7 @@ impl ReadService for Node {
             git_gateways: None,
             warming: None,
             search_nodes: None,
+            unlisted_replicas: None,
             derived_through: None,
         }
     }

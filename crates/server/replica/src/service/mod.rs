@@ -432,6 +432,8 @@ impl ReadService for Replica {
         let consensus::Status { role, waiting_for, .. } = self.log.status().borrow().clone();
         let is_blocked = self.log.cannot_call_leader();
         let connection = || "a connection to the leader; check the firewalls between them".into();
+        let members = self.log.members();
+        let unlisted = members.iter().filter(|it| self.member_urls.of(&it.member).is_none());
         Status {
             name: self.name.clone(),
             role: match role {
@@ -443,17 +445,13 @@ impl ReadService for Replica {
             head: self.state.info().head,
             ready: role.is_ready() && !is_blocked,
             region: Vec::new(),
-            replicas: self
-                .log
-                .members()
-                .iter()
-                .filter_map(|it| self.member_urls.of(&it.member))
-                .collect(),
+            replicas: members.iter().filter_map(|it| self.member_urls.of(&it.member)).collect(),
             waiting_for: is_blocked.then(connection).or(waiting_for),
             version: self.log.software().version.clone(),
             git_gateways: Some(self.git_gateways.clone()),
             warming: None,
             search_nodes: None,
+            unlisted_replicas: Some(unlisted.map(|it| it.member.name.clone()).collect()),
             derived_through: self.derived.current().progress_towards(&self.state.info()),
             feature_levels: Some(FeatureLevels {
                 cluster: self.state.info().feature_level,
