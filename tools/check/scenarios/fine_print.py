@@ -84,7 +84,9 @@ def token_stays_off_plain_http(actor: Actor) -> None:
         return
     with socket.create_server(("127.0.0.1", 0)) as listener:
         event = actor.command(actor.rig.program, "head", "--url", f"http://0.0.0.0:{listener.getsockname()[1]}")[0]
-        found = [event["code"] in (1, 2), bool(select.select([listener], [], [], 0)[0])]
+        connections = select.poll()
+        connections.register(listener, select.POLLIN)
+        found = [event["code"] in (1, 2), bool(connections.poll(0))]
     actor.observe("P423", "whether a command refused plain HTTP, and whether it connected", found, [True, False], event["said"])
 
 
