@@ -55,6 +55,15 @@ section "What holds today", and leave the rest.
 | 376 | [A version keeps the meaning with which it was saved](376-a-version-keeps-its-meaning.md) |
 | 377 | [A backup rewinds the drafts that keep changing](377-a-backup-rewinds-busy-drafts.md) |
 | 379 | [Knowing a draft's commit after any rebase](379-a-drafts-commit-after-any-rebase.md) |
+| 385 | [What a lost pointer may hide](385-what-a-lost-pointer-may-hide.md) |
+| 388 | [388. A vote knows its account](388-a-vote-knows-its-account.md) |
+| 389 | [389. A backup keeps a summary of names](389-a-backup-keeps-a-summary-of-names.md) |
+| 394 | [394. One pass compares a file with all others of its change](394-one-pass-over-a-change.md) |
+| 395 | [395. Each copy of a working copy's land expires](395-a-land-that-expires.md) |
+| 396 | [396. A command syncs the whole disk only if little else is unwritten](396-syncing-beside-other-writers.md) |
+| 397 | [A mark in a draft's commit](397-a-mark-in-a-drafts-commit.md) |
+| 398 | [Recording what an imported merge brings in](398-what-an-imported-merge-brings-in.md) |
+| 399 | [A clone beside a tag that has a purged file](399-a-clone-beside-a-tag-with-a-purged-file.md) |
 
 ## Release 0.2.0
 

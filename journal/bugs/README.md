@@ -6,6 +6,60 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A draft could not leave a lower draft that only changed a mode](git-draft-cannot-leave-a-lower-draft-that-only-changes-a-mode.md)
+- [A push landed a draft that a restore had lost](git-push-lands-a-draft-that-a-restore-has-lost.md)
+- [A push landed a draft whose subject Git had removed](git-push-lands-a-draft-whose-subject-was-removed.md)
+- [After a restore, a push landed a draft with a future date](git-push-lands-a-draft-with-a-future-date-after-a-restore.md)
+- [A push brought a release's landed draft to the trunk](git-push-lands-a-fetched-release-draft-on-main-once-it-has-landed.md)
+- [A push landed a file that a reviewer had taken out](git-push-lands-a-file-that-a-reviewer-took-out-of-a-landed-draft.md)
+- [A job's commits were refused when another token pushed them](git-push-of-a-jobs-commits-by-another-token-is-refused.md)
+- [A repeated import left out a branch after a fast-forward](git-repeated-import-refuses-a-branch-that-only-grew.md)
+- [An upper draft's edit of a large file was refused](git-review-push-of-a-large-file-is-refused-after-the-lower-draft-lands.md)
+- [A process outside the folder wrote into a reused checkout](job-process-outside-the-folder-writes-into-a-reused-checkout.md)
+- [A standing ticket that its holder had dropped held up an election](log-dropped-standing-ticket-holds-up-an-election.md)
+- [An emptied pointer hid the loss of the newest record](log-emptied-pointer-hides-a-lost-record.md)
+- [The blob store did not record the removal of a replica](log-forgotten-removal-is-not-in-the-blob-store.md)
+- [A leader whose disk hung only on reads kept the lead](log-leader-whose-reads-hang-keeps-the-lead.md)
+- [A machine that a command of 0.2.0 replaced can oust its successor (open)](log-machine-replaced-by-an-old-command-ousts-its-successor.md)
+- [A token's own watches stopped its larger lands](log-own-watches-stop-a-tokens-large-land.md)
+- [The loss of a pointer that three replicas never use stopped them](log-pointer-lost-in-one-of-two-stores-needs-an-operator.md)
+- [A backup by release 0.2.0 changed what a version over a number means](mix-old-commands-backup-changes-a-version-over-a-number.md)
+- [A backup went into a blob store that was added after a loss](ops-backup-goes-into-a-store-that-was-added-after-a-loss.md)
+- [A backup that was mounted late became the second store](ops-backup-that-is-away-at-the-start-becomes-the-second-store.md)
+- [A cluster's first tokens made no audit event](ops-founding-tokens-make-no-audit-event.md)
+- [Moving a replica made no audit event](ops-moving-a-replica-makes-no-audit-event.md)
+- [A full restore doubted the person of a trust rule](ops-restore-doubts-the-person-of-a-trust-rule.md)
+- [A restore missed a rename after the backup's last audit event](ops-restore-misses-a-rename-after-the-last-audit-event.md)
+- [A restore missed a successor's revocations if the old cluster had backed up last](ops-restore-misses-the-revocations-of-an-overtaken-successor.md)
+- [Revoking a serial after a restore voided nothing](ops-revoking-a-serial-again-after-a-restore-voids-nothing.md)
+- [`rewrite-record` accepted an old disk after the pointers were lost](ops-rewrite-record-after-lost-pointers-accepts-an-old-disk.md)
+- [`verify` skipped an added replica that was down](ops-verify-skips-an-added-replica-that-is-down.md)
+- [`log A..B` listed commits that A has through a topic branch](read-log-lists-commits-merged-through-a-branch-that-was-not-imported.md)
+- [A name in Latin-1 made the example runner pass another project](use-draft-runner-passes-another-project-beside-a-latin-1-name.md)
+- [A folder named like an option stopped the example runner for good](use-draft-runner-stops-for-good-at-a-folder-with-a-dash.md)
+- [A few addresses could shut all others out of signing in](use-few-addresses-fill-the-pool-of-sign-ins.md)
+- [A binding by mistake let a person lift a token's block](use-former-holder-lifts-the-block-of-an-older-token.md)
+- [A leader that could not reach the provider stopped all renewals](use-leader-cut-off-from-the-provider-stops-all-renewals.md)
+- [A lost answer to a renewal ends a sign-in (open)](use-leader-that-dies-during-a-renewal-ends-the-sign-in.md)
+- [A name's next holder lifted a renamed owner's block](use-next-holder-of-a-name-lifts-a-renamed-owners-block.md)
+- [A commit that was amended offline landed from a delayed request](wc-commit-amended-offline-lands-from-a-delayed-request.md)
+- [A commit by name skipped an uncommitted filter, and landed a secret](wc-commit-by-name-skips-an-uncommitted-filter-and-lands-a-secret.md)
+- [In a sweeping land, a swap of two distant files sent an edit to the other file](wc-edited-swap-of-distant-files-in-a-sweeping-land-sends-an-edit-to-the-other-file.md)
+- [An empty file that was renamed into an ignored folder landed as a deletion](wc-empty-file-renamed-into-an-ignored-folder-lands-as-a-deletion.md)
+- [An empty placeholder made an ignored secret land](wc-empty-placeholder-makes-an-ignored-secret-land.md)
+- [A file that was moved over a similar one, and given its line, got its edits](wc-file-moved-over-a-similar-one-and-given-its-line-gets-its-edits.md)
+- [An ignored secret landed if its moved folder was made again](wc-ignored-secret-lands-if-its-moved-folder-is-made-again.md)
+- [Indented conflict markers landed](wc-indented-conflict-markers-land.md)
+- [The land of a folder's rename left the trunk's new file behind](wc-land-of-a-folders-rename-leaves-the-trunks-new-file-behind.md)
+- [A licence after a byte-order mark sent an edit to an unrelated file](wc-licence-header-after-a-byte-order-mark-sends-an-edit-to-an-unrelated-file.md)
+- [A string of several lines sent an edit to an unrelated file](wc-multi-line-string-sends-an-edit-to-an-unrelated-file.md)
+- [An offline `undo` of a pull waited for 8 s](wc-offline-undo-of-a-pull-waits.md)
+- [`pull` and `release` waited for other programs' writes](wc-pull-and-release-wait-for-other-programs-writes.md)
+- [A pull merged an unmergeable file in a moved folder](wc-pull-merges-an-unmergeable-file-in-a-moved-folder.md)
+- [A reattached mount made a conflict of a new file that `status` had seen](wc-reattached-mount-makes-a-conflict-of-a-seen-new-file.md)
+- [The successor of a large file got its edit](wc-rename-and-reuse-of-a-large-file-sends-an-edit-to-the-new-file.md)
+- [A tracked new file was lost when its folder moved](wc-tracked-new-file-is-lost-when-its-folder-moves.md)
+- [The page `/cluster` did not name a node that had died earlier](web-cluster-page-does-not-name-a-node-that-died-earlier.md)
 - [A landed file lost a chunk that had returned after a purge](log-release-drops-a-chunk-that-returned-after-a-purge.md)
 - [A checkout waited 90 s on a very busy machine (open)](job-checkout-waits-for-a-busy-disk.md)
 - [A submit of copies waited for the blob store](draft-submit-of-copies-waits-for-the-blob-store.md)
