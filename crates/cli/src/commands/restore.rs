@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use serde_json::json;
@@ -50,8 +51,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let is_repair = cluster_file.is_some();
     let second_store = store.as_deref().map(read_used_second_store).transpose()?.flatten();
     let store = store.as_deref().map(read_mounted_store).transpose()?;
-    let used_store = store.clone();
-    let check_store = async || match cluster_file.as_ref().zip(used_store.as_ref()) {
+    let check_store = async || match cluster_file.as_ref().zip(store.as_ref()) {
         Some((file, store)) => check_is_current_store(file, store).await,
         None => Ok(true),
     };
@@ -89,8 +89,12 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let Restored { unread_through, purged_at_heads, revoked_names } = outcome?;
     // The volume may have gone meanwhile.
     let is_current = check_store().await?;
-    if let Some(store) = used_store.as_ref().filter(|_| !is_repair) {
-        for trunk in claimants_of(store).await? {
+    if !is_repair {
+        let mut claimants = BTreeSet::new();
+        for store in store.iter().chain(&second_store) {
+            claimants.extend(claimants_of(store).await?);
+        }
+        for trunk in claimants {
             context.ui.note(format_args!(
                 "The trunk {trunk} has used this blob store. Once that cluster is gone for good, run \
                  `trunkline purge forget-trunk {trunk}` in the new one. Until then, neither deletes \

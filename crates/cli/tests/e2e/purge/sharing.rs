@@ -202,6 +202,20 @@ fn a_blob_store_keeps_what_another_cluster_may_need() {
 }
 
 #[test]
+fn a_restore_names_the_claim_on_a_reused_second_store() {
+    let old = Cluster::small();
+    old.land("Add", &[("a", "one")]);
+    old.run("backup backup").ok();
+    let [first, second] = ["new-blobs", "cluster/blobs"].map(|name| old.path(name));
+    old.write(
+        "stores.toml",
+        format!("[store]\nfolder = {first:?}\n[second_store]\nfolder = {second:?}\n"),
+    );
+    let advice = old.shell("trunkline restore backup --dir new --store stores.toml 2>&1").ok();
+    assert!(advice.contains("purge forget-trunk"), "{advice}");
+}
+
+#[test]
 fn a_restore_that_has_missed_a_purge_must_be_repeated() {
     let (first, second) = (Cluster::small(), Cluster::small());
     first.land("Leak", &[("key", "secret")]);

@@ -80,7 +80,7 @@ impl BlobStore {
         self.note_trunks(&trunks).await
     }
 
-    /// Runs [`Self::delete_staged_before`] on each store that this trunk owns.
+    /// Runs [`Self::delete_staged_before`] on each store that this trunk owns. Fails if any store is left.
     pub async fn collect_garbage(
         &self,
         trunk: TrunkId,
@@ -98,7 +98,8 @@ impl BlobStore {
             store.members[0].store.delete_staged_before(first_kept, confirm).await
         };
         let outcomes = join_all(self.each().into_iter().map(collect)).await;
-        outcomes.into_iter().reduce(Result::or).expect("there is a store")
+        let weeks = outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
+        Ok(BTreeSet::from_iter(weeks).into_iter().collect())
     }
 
     /// Whether any trunk has set out to delete this week of staging.

@@ -77,6 +77,17 @@ async fn only_the_trunk_with_the_last_claim_deletes_what_another_may_need() {
     assert_eq!(staged_count().await, 0);
 }
 
+#[tokio::test]
+async fn a_collection_fails_if_one_of_two_stores_has_another_claim() {
+    let store = BlobStore::pair_behind([(); 2].map(|()| vec![Arc::new(InMemory::new()) as _]));
+    let ([old, new], each) = ([1, 2].map(|byte| TrunkId([byte; 16])), store.each());
+    store.stage_all(1, vec![object(1)]).await.unwrap();
+    each[1].claim(old).await.unwrap();
+    let refusal = store.collect_garbage(new, 9).await.unwrap_err();
+    assert!(refusal.to_string().contains(&format!("forget-trunk {old}")));
+    assert_eq!(each[0].list_objects(Section::Staging(1)).await.unwrap(), []);
+}
+
 /// Release 0.2.0 knows the waiver, but not the new key.
 #[tokio::test]
 async fn a_waived_chunk_under_its_first_key_is_found_and_then_survives_a_late_erasure() {
