@@ -1,9 +1,12 @@
-//! The record by which a blob store's folder is recognised.
+//! The record by which a cluster's blob stores are recognised.
 
 use minicbor::{Decode, Encode};
 use trunkline_model::TrunkId;
 
-/// Names an empty file, by which a blob store's folder is told from an older copy of it.
+/// A hash of the first blob store's address, and one of the second's.
+pub type StoreLocations = (u64, Option<u64>);
+
+/// Names an empty file, by which a blob store is told from any other, and a folder from an older copy of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub struct Seal {
     /// The trunk whose leader wrote the file.
@@ -15,4 +18,7 @@ pub struct Seal {
     /// If one of two folders was down, that store's id and the number of its last seal.
     #[n(2)]
     pub left_out: Option<(u64, u64)>,
+    /// Where the cluster's stores are. It is absent below feature level 6.
+    #[n(3)]
+    pub locations: Option<StoreLocations>,
 }

@@ -9,9 +9,10 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use trunkline_consensus::{Duties, Member};
+use trunkline_model::TrunkId;
 use trunkline_protocol::{AuditEntry, AuditKind};
 use trunkline_state::{AUDIT_FEATURE_LEVEL, BatchNumber, Command};
-use trunkline_store::BlobStore;
+use trunkline_store::{self as store, BlobStore};
 
 use crate::State;
 
@@ -42,6 +43,7 @@ impl FailingPuts {
 }
 
 pub(crate) struct LeaderDuties {
+    trunk: TrunkId,
     state: State,
     store: BlobStore,
     /// Beyond this size, the uploads that no land has named must go to the store too.
@@ -58,12 +60,14 @@ pub(crate) struct LeaderDuties {
 
 impl LeaderDuties {
     pub fn new(
+        trunk: TrunkId,
         state: State,
         store: BlobStore,
         held_bytes_max: u64,
         failing_puts: FailingPuts,
     ) -> Self {
         Self {
+            trunk,
             state,
             store,
             held_bytes_max,
@@ -124,6 +128,11 @@ impl Duties for LeaderDuties {
     }
 
     async fn can_store(&self, is_leader: bool) -> bool {
+        // The probes below judge a store that does not answer.
+        let trust = self.store.check_may_hold_only_copy(self.trunk, self.state.info().seal).await;
+        if let Err(store::Error::Config(_)) = trust {
+            return false;
+        }
         if !is_leader {
             let was_refused =
                 self.refused_at.lock().is_some_and(|at| at.elapsed() < REFUSAL_MEMORY);

@@ -229,10 +229,10 @@ async fn make_partners(replica: &Replica, pair: &Pair) -> Result<()> {
 
 /// Copies the guard's records, the revocations and the notes of the bootstrap. None of them ever changes.
 async fn copy_records(replica: &Replica, pair: &Pair) -> Result<()> {
+    make_partners(replica, pair).await?;
     for store in pair {
         seals::seal_if_new(replica, store).await?;
     }
-    make_partners(replica, pair).await?;
     for kind in ["positions", "revocations", FOUNDERS] {
         let folder = format!("{kind}/{}", replica.trunk_id());
         let (first, second) =

@@ -130,6 +130,7 @@ async fn release(
         // The oldest contents leave early if room is short, so that retention seldom slows a land.
         timeout_at(began + keep, replica.state.reach(is_crowded)).await.ok();
         replica.background.yield_while(|| !is_crowded(&replica.state.info())).await;
+        sealer.establish_stores(replica).await;
         // If both of two stores have a content, an older copy of one gets it from the other.
         if stores.iter().filter(|store| store.failing_since.is_none()).count() < 2 {
             sealer.outdate_copies(replica, began).await;

@@ -1,4 +1,4 @@
-//! Tells the blob store's folder from whatever lies beneath its mount point.
+//! Tells the blob store from any other, and its folder from whatever lies beneath its mount point.
 //!
 //! The leader leaves a numbered *seal* in the folder, and then records the number in the log. Every
 //! replica uses the folder only while it holds that seal or a later one. An older copy of the folder
@@ -9,6 +9,9 @@
 //!
 //! While one of two folders is down, the other is still sealed. The log then also says which store was
 //! left out, and which seal that store must hold when it returns.
+//!
+//! Each new leader seals a bucket too, and the log says where the stores are. A replica whose configuration
+//! names none of them puts no content, and releases none.
 
 use std::time::Duration;
 
@@ -16,7 +19,7 @@ use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use trunkline_protocol::Seal;
-use trunkline_state::{Command, RETENTION_FEATURE_LEVEL, StateInfo};
+use trunkline_state::{Command, RETENTION_FEATURE_LEVEL, STORE_LOCATIONS_FEATURE_LEVEL, StateInfo};
 use trunkline_store::{self as store, BlobStore, FOUNDERS};
 
 use crate::service::Replica;
@@ -78,8 +81,39 @@ pub(crate) struct Sealer {
 }
 
 impl Sealer {
-    /// It seals at once, because a copy is often made while the cluster is stopped.
     pub(crate) async fn keep_sealing(&self, replica: &Replica) {
+        let record_stores = async {
+            replica.state.reach(records_locations).await;
+            until_done("record the blob stores", || self.record_stores(replica)).await;
+        };
+        tokio::join!(self.keep_sealing_folders(replica), record_stores);
+    }
+
+    /// Returns once every later leader must use this replica's store, or one of its two.
+    pub(crate) async fn establish_stores(&self, replica: &Replica) {
+        match replica.store.each().len() {
+            1 => until_done("record the blob store", || self.record_stores(replica)).await,
+            // A new store that is down must not hold up the recorded one.
+            _ => wait_until_trusted(replica).await,
+        }
+    }
+
+    async fn record_stores(&self, replica: &Replica) -> Result<(), store::Error> {
+        loop {
+            wait_until_trusted(replica).await;
+            let (has_sealed, info) = (self.sealed_at.lock().await.is_some(), replica.state.info());
+            let recorded = info.seal.and_then(|seal| seal.locations);
+            if !records_locations(&info)
+                || has_sealed && recorded == Some(replica.store.locations())
+            {
+                return Ok(());
+            }
+            self.seal_after(replica, Instant::now()).await?;
+        }
+    }
+
+    /// It seals at once, because a copy is often made while the cluster is stopped.
+    async fn keep_sealing_folders(&self, replica: &Replica) {
         // Every content counts as retained once it has been put, whichever feature has made it.
         let activity =
             |info: &StateInfo| (info.retained().last, info.head, info.revocations_version);
@@ -109,10 +143,7 @@ impl Sealer {
     async fn seal_after(&self, replica: &Replica, time: Instant) -> Result<(), store::Error> {
         let mut sealed_at = self.sealed_at.lock().await;
         if *sealed_at < Some(time) {
-            // A new leader may not have applied the newest seal yet, and would take an older copy.
-            while replica.confirm().await.is_err() {
-                sleep(RETRY_PAUSE).await;
-            }
+            catch_up(replica).await;
             let began = Instant::now();
             let seal = put_next_seal(replica).await?;
             propose(replica, Command::RecordSeal(seal)).await;
@@ -123,23 +154,63 @@ impl Sealer {
     }
 }
 
-/// Seals every folder, or one of two if that one can name the other.
+fn records_locations(info: &StateInfo) -> bool {
+    info.feature_level >= STORE_LOCATIONS_FEATURE_LEVEL
+}
+
+/// A new leader may not have applied the newest seal yet, and would take an older copy or a retired store.
+async fn catch_up(replica: &Replica) {
+    while replica.confirm().await.is_err() {
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn wait_until_trusted(replica: &Replica) {
+    catch_up(replica).await;
+    until_done("rely on the blob store", || check_is_trusted(replica)).await
+}
+
+/// Fails unless this replica's stores may hold the only copy of a content.
+pub(crate) async fn check_is_trusted(replica: &Replica) -> Result<(), store::Error> {
+    replica.store.check_may_hold_only_copy(replica.trunk_id(), replica.state.info().seal).await
+}
+
+/// Seals every store, or one of two. A folder is left out only if the other store can name it.
 async fn put_next_seal(replica: &Replica) -> Result<Seal, store::Error> {
-    let (trunk, info) = (replica.trunk_id(), replica.state.info());
+    let (trunk, info, stores) = (replica.trunk_id(), replica.state.info(), replica.store.each());
     let (previous, excused) = (recorded_number(replica, &info), left_out(replica, &info));
     replica.store.require_recorded_seal(trunk, info.seal);
-    let number = first_number_of_term(replica).max(previous + 1);
-    let seal = Seal { trunk, number, left_out: None };
-    let (mut sealed, mut failure) = (None, None);
-    for store in replica.store.each().into_iter().filter(BlobStore::is_folder) {
-        match store.put_seal(trunk, previous, number).await {
-            Ok(()) => sealed = Some(store),
-            Err(cause) => failure = Some(cause),
+    replica.store.check_has_recorded_store(trunk, info.seal).await?;
+    for store in stores.iter().filter(|store| stores.len() > 1 && store.is_folder()) {
+        // A leader with the old configuration can excuse a new folder only as its store's partner.
+        let is_new = store.list_named(FOUNDERS).await.is_ok_and(|names| names.is_empty());
+        if is_new && store.partner_id(trunk).await?.is_none() {
+            return Err(store::Error::Unavailable("the new folder has no partner yet".into()));
         }
     }
-    let Some(failure) = failure else { return Ok(seal) };
-    let Some(sealed) = sealed else { return Err(failure) };
-    let absent = sealed.partner_id(trunk).await?.ok_or(failure)?;
+    let locations = match replica.store.is_half_of_pair(trunk, info.seal).await? {
+        true => info.seal.and_then(|seal| seal.locations),
+        false => records_locations(&info).then(|| replica.store.locations()),
+    };
+    let number = first_number_of_term(replica).max(previous + 1);
+    let seal = Seal { trunk, number, left_out: None, locations };
+    let (mut sealed, mut failure, mut folder_failure) = (Vec::new(), None, None);
+    for store in &stores {
+        if store.is_folder() || locations.is_some() {
+            match store.put_seal(trunk, previous, number).await {
+                Ok(()) => sealed.push(store),
+                Err(cause) if store.is_folder() => folder_failure = Some(cause),
+                Err(cause) => failure = Some(cause),
+            }
+        }
+    }
+    let absent = match sealed[..] {
+        [] => return Err(folder_failure.or(failure).expect("a store was to be sealed")),
+        // The partner may also be a store that this leader's configuration does not name yet.
+        [only] => only.partner_id(trunk).await?,
+        _ => None,
+    };
+    let Some(absent) = absent else { return folder_failure.map_or(Ok(seal), Err) };
     let left_out = excused.filter(|(id, _)| *id == absent).or(Some((absent, previous)));
     Ok(Seal { left_out, ..seal })
 }

@@ -336,8 +336,13 @@ async fn put(replica: Replica, group: Group) -> Vec<u64> {
     for (area, object) in group.objects {
         by_area.entry(area).or_default().push(object);
     }
+    let replica = &replica;
     let puts = by_area.iter().map(|(area, objects)| {
-        until_stored(&replica, "put contents", || replica.store.put_all_in(*area, objects.clone()))
+        until_stored(replica, "put contents", move || async move {
+            let recorded = replica.state.info().seal;
+            replica.store.check_has_recorded_store(replica.trunk_id(), recorded).await?;
+            replica.store.put_all_in(*area, objects.clone()).await
+        })
     });
     join_all(puts).await;
     group.completes

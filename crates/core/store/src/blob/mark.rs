@@ -89,11 +89,11 @@ impl Mark {
     }
 }
 
-fn seal_name(trunk: TrunkId, number: u64) -> String {
+pub(super) fn seal_name(trunk: TrunkId, number: u64) -> String {
     format!("seal-{trunk}-{number}")
 }
 
-fn seal_number(trunk: TrunkId, name: &str) -> Option<u64> {
+pub(super) fn seal_number(trunk: TrunkId, name: &str) -> Option<u64> {
     name.strip_prefix(&format!("seal-{trunk}-"))?.parse().ok()
 }
 
@@ -121,7 +121,7 @@ impl BlobStore {
     /// Like [`Self::require_seal`], for what the log of `trunk` has recorded. After a loss of data, that
     /// is an earlier trunk's seal.
     pub fn require_recorded_seal(&self, trunk: TrunkId, recorded: Option<Seal>) {
-        let seal = recorded.unwrap_or(Seal { trunk, number: 0, left_out: None });
+        let seal = recorded.unwrap_or(Seal { trunk, number: 0, left_out: None, locations: None });
         for folder in self.folders() {
             *folder.mark.left_out.lock() = seal.left_out;
             *folder.mark.successor.lock() = (seal.trunk != trunk).then_some(trunk);
@@ -129,25 +129,36 @@ impl BlobStore {
         self.require_seal(seal.trunk, seal.number);
     }
 
-    /// Durably adds a seal to every folder, each of which must hold the `previous` seal. A folder that
+    /// Durably adds a seal to every store. Each folder must hold the `previous` seal. A folder that
     /// was left out would count as an older copy from then on, unless it is excused.
     pub async fn put_seal(&self, trunk: TrunkId, previous: u64, number: u64) -> Result<(), Error> {
         if previous > 0 {
             self.require_seal(trunk, previous);
         }
-        for store in self.each().into_iter().filter(BlobStore::is_folder) {
+        for store in self.each() {
+            if !store.is_folder() {
+                // A backup refuses a destination that has a seal.
+                store.check_is_no_backup().await?;
+            }
             // A replica that is down now will never see the empty subfolder.
-            if store.list_named(FOUNDERS).await?.is_empty() {
+            if store.is_folder() && store.list_named(FOUNDERS).await?.is_empty() {
                 store.put_named(&made_anew_name(number), Bytes::new()).await?;
             }
             store
                 .put_named(&format!("{FOUNDERS}/{}", seal_name(trunk, number)), Bytes::new())
                 .await?;
-            for name in store.list_named(FOUNDERS).await? {
-                // Other replicas still require the previous seal, and find it without a listing.
-                if seal_number(trunk, &name).is_some_and(|older| older < previous) {
-                    store.delete_named(&format!("{FOUNDERS}/{name}")).await?;
-                }
+            // Other replicas still require the previous seal, and find it without a listing. Older ones
+            // do no harm, so a store that refuses deletions is sealed all the same.
+            store.delete_seals_before(trunk, previous).await.ok();
+            store.check_mounted().await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_seals_before(&self, trunk: TrunkId, number: u64) -> Result<(), Error> {
+        for name in self.list_named(FOUNDERS).await? {
+            if seal_number(trunk, &name).is_some_and(|older| older < number) {
+                self.delete_named(&format!("{FOUNDERS}/{name}")).await?;
             }
         }
         Ok(())

@@ -17,6 +17,7 @@ mod failure;
 mod folder;
 mod health;
 mod hidden_copies;
+mod identity;
 mod keys;
 mod lane;
 mod listing;

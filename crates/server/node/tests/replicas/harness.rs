@@ -182,6 +182,13 @@ impl Cluster {
         until(find).await
     }
 
+    pub async fn restart_leaders_until(&mut self, is_wanted: impl Fn(usize) -> bool) {
+        while let Some(leader) = Some(self.leader().await).filter(|leader| !is_wanted(*leader)) {
+            self.stop(leader).await;
+            self.start_all().await;
+        }
+    }
+
     pub fn data(&self, at: usize, part: &str) -> PathBuf {
         self.configs[at].data_dir.join(part)
     }
@@ -213,10 +220,16 @@ impl Cluster {
 
     /// A store that is down is an S3 endpoint at which nothing listens.
     pub fn set_store_down(&mut self, is_down: bool) {
+        let down = trunkline_store::Config::S3(self.bucket_at(free_addresses(1)[0]));
+        let store = if is_down { down } else { self.working_store() };
+        self.configs.iter_mut().for_each(|config| config.store = store.clone());
+    }
+
+    pub fn bucket_at(&self, address: SocketAddr) -> S3Config {
         let secret = self.folder.path().join("secret");
         std::fs::write(&secret, "secret").unwrap();
-        let down = trunkline_store::Config::S3(S3Config {
-            endpoints: vec![format!("http://{}", free_addresses(1)[0])],
+        S3Config {
+            endpoints: vec![format!("http://{address}")],
             bucket: "blobs".into(),
             region: "here".into(),
             access_key_id: Some("key".into()),
@@ -225,9 +238,7 @@ impl Cluster {
             atomic_puts: false,
             checksums: false,
             requests_max: S3Config::default_requests_max(),
-        });
-        let store = if is_down { down } else { self.working_store() };
-        self.configs.iter_mut().for_each(|config| config.store = store.clone());
+        }
     }
 }
 

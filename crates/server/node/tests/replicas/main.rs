@@ -1,5 +1,6 @@
 //! Real replicas in this process, each on threads and ports of its own, asked through the client.
 
+mod buckets;
 mod contents;
 mod derived;
 mod drafts;

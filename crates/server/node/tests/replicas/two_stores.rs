@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use futures::TryStreamExt;
 use trunkline_model::{ObjectId, Seq};
-use trunkline_protocol::{AdminRequest, ErrorCode, LandRequest, ObjectRequester};
+use trunkline_protocol::{AdminReply, AdminRequest, ErrorCode, LandRequest, ObjectRequester};
 use trunkline_store::{BlobStore, Config};
 
 use crate::contents::{incompressible, writer};
@@ -43,7 +43,15 @@ fn stamp(store: &Path) -> Option<String> {
     fs::read_to_string(file).ok().filter(|stamp| !stamp.is_empty())
 }
 
-async fn land(cluster: &Cluster, name: &str) -> ObjectId {
+/// What `cluster status` says about one replica's stores.
+pub async fn store_problem(cluster: &Cluster, at: usize) -> Option<String> {
+    match settled(async || cluster.only(at).admin(AdminRequest::CheckStores).await).await {
+        Ok(AdminReply::StoreProblem(problem)) => problem,
+        _ => panic!("the replica has not checked its stores"),
+    }
+}
+
+pub async fn land(cluster: &Cluster, name: &str) -> ObjectId {
     let land = request(name, 0, &[(name, name)]);
     let id = land.objects[0].id;
     cluster.client.land(land).await.unwrap();
@@ -95,6 +103,25 @@ async fn a_store_that_is_added_later_gets_everything_and_can_replace_the_first()
     cluster.start_all().await;
     assert_eq!(cat(&cluster.client, 1, "old").await.unwrap(), "old");
     assert_eq!(cluster.client.land(submit).await, Ok(Seq(2)));
+}
+
+#[tokio::test]
+async fn a_leader_with_the_old_configuration_does_not_outdate_a_new_folder() {
+    let mut cluster = cluster_with_room(4 << 30).await;
+    let (first, second) = (cluster.store_folder(), add_second_store(&mut cluster).await);
+    for at in 0..3 {
+        cluster.configs[at].second_store = None;
+        cluster.stop(at).await;
+        cluster.start_all().await;
+    }
+    let id = land(&cluster, "between").await;
+    until(async || first.join(BlobStore::key(id)).exists().then_some(())).await;
+    cluster.wait_until_left_to_store(id).await;
+    let problem = store_problem(&cluster, 0).await;
+
+    restart_with_second_store(&mut cluster).await;
+    until(async || second.join(BlobStore::key(id)).exists().then_some(())).await;
+    assert!(problem.unwrap().contains("only one of the cluster's two"));
 }
 
 #[tokio::test]

@@ -120,11 +120,15 @@ pub(super) async fn admin(
         AdminRequest::CheckStores => {
             Ok(AdminReply::StoreProblem(super::disk_info::check_stores(replica).await))
         }
-        AdminRequest::RewriteRecord => done(replica.log.rewrite_record(DiskAge::Unknown).await),
-        AdminRequest::RewriteRecordOfCurrentDisk => {
-            done(replica.log.rewrite_record(DiskAge::Current).await)
-        }
+        AdminRequest::RewriteRecord => rewrite_record(replica, DiskAge::Unknown).await,
+        AdminRequest::RewriteRecordOfCurrentDisk => rewrite_record(replica, DiskAge::Current).await,
     }
+}
+
+async fn rewrite_record(replica: &Replica, age: DiskAge) -> Result<AdminReply> {
+    replica.log.rewrite_record(age).await.map_err(log_error)?;
+    replica.store.adopt_new_buckets().await?;
+    Ok(AdminReply::Done)
 }
 
 async fn create_token(

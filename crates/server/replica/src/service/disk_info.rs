@@ -8,7 +8,7 @@ use trunkline_consensus::{DiskPosition, MemberStatus, Witness};
 use trunkline_protocol::{DiskDetails, DiskInfo, MemberDisk, Result};
 
 use super::{Replica, log_error};
-use crate::StoreWitness;
+use crate::{StoreWitness, seals};
 
 /// As long as the search for peers can take.
 const STORE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,10 +38,15 @@ pub(super) async fn describe(replica: &Replica) -> Result<DiskInfo> {
     Ok(DiskInfo { has_leader: replica.knows_leader(), position, details: Some(details) })
 }
 
-/// Lists and reads each blob store, and tells why that fails.
+/// Lists and reads each blob store, and tells why that fails, or why the store is not to be trusted.
 pub(super) async fn check_stores(replica: &Replica) -> Option<String> {
-    problem_of(StoreWitness::new(replica.store.clone(), replica.key.trunk()).newest_position())
-        .await
+    problem_of(async {
+        // Any other request only says that one of two folders is down.
+        replica.store.check_mounted().await.map_err(io::Error::other)?;
+        StoreWitness::new(replica.store.clone(), replica.key.trunk()).newest_position().await?;
+        seals::check_is_trusted(replica).await.map_err(io::Error::other)
+    })
+    .await
 }
 
 async fn problem_of<T>(request: impl Future<Output = io::Result<T>>) -> Option<String> {

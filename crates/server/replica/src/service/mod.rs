@@ -192,6 +192,7 @@ impl Replica {
         tree_peers::start_answering(&replica);
         let held_bytes_max = write_behind::held_bytes_max(&replica);
         replica.log.set_duties(LeaderDuties::new(
+            replica.trunk_id(),
             state.clone(),
             replica.store.clone(),
             held_bytes_max,

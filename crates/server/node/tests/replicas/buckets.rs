@@ -1,0 +1,174 @@
+//! A replica trusts only the buckets that the cluster uses, whatever its own configuration names.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use trunkline_model::ObjectId;
+use trunkline_store::{BlobStore, Config};
+
+use crate::harness::{Cluster, until};
+use crate::two_stores::{land, store_problem};
+
+type Objects = BTreeMap<String, Vec<u8>>;
+
+/// A bucket in memory, with as much of the S3 API as a replica needs.
+#[derive(Clone, Default)]
+struct Bucket(Arc<Mutex<Objects>>);
+
+impl Bucket {
+    /// Each call gives the bucket another address.
+    fn listen(&self, cluster: &Cluster) -> Config {
+        let (listener, bucket) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.clone());
+        let mut config = cluster.bucket_at(listener.local_addr().unwrap());
+        config.atomic_puts = true;
+        thread::spawn(move || {
+            for link in listener.incoming().flatten() {
+                let bucket = bucket.clone();
+                thread::spawn(move || bucket.serve(BufReader::new(link)));
+            }
+        });
+        Config::S3(config)
+    }
+
+    fn serve(&self, mut link: BufReader<TcpStream>) -> io::Result<()> {
+        loop {
+            let lines = link.by_ref().lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let Some(request) = head.first() else { return Ok(()) };
+            let length = head.iter().find_map(|line| line.strip_prefix("content-length: "));
+            let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+            link.read_exact(&mut body)?;
+            let (status, body) = match self.answer(&request.replace("%2F", "/"), body) {
+                Some(body) => (200, body),
+                None => (404, "<Error><Code>NoSuchKey</Code></Error>".into()),
+            };
+            let head = format!(
+                "HTTP/1.1 {status} -\r\nContent-Length: {}\r\nETag: e\r\n\
+                 Last-Modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n",
+                body.len()
+            );
+            link.get_mut().write_all(&[head.into_bytes(), body].concat())?;
+        }
+    }
+
+    fn answer(&self, request: &str, body: Vec<u8>) -> Option<Vec<u8>> {
+        let mut objects = self.0.lock().unwrap();
+        let words = Vec::from_iter(request.split([' ', '?', '&']));
+        let text = match (words[0], words[1].strip_prefix("/blobs/")) {
+            ("GET", Some(key)) => return objects.get(key).cloned(),
+            ("PUT", Some(key)) => {
+                objects.insert(key.into(), body);
+                String::new()
+            }
+            ("GET", None) => listing(&objects, &words),
+            _ => {
+                let body = String::from_utf8(body).unwrap();
+                let keys = body.split("<Key>").filter_map(|part| part.split_once("</Key>"));
+                let deleted = String::from_iter(keys.map(|(key, _)| {
+                    objects.remove(key);
+                    format!("<Deleted><Key>{key}</Key></Deleted>")
+                }));
+                format!("<DeleteResult>{deleted}</DeleteResult>")
+            }
+        };
+        Some(text.into())
+    }
+
+    async fn wait_for(&self, is_wanted: impl Fn(&str, &[u8]) -> bool) {
+        let holds = || self.0.lock().unwrap().iter().any(|(key, value)| is_wanted(key, value));
+        until(async || holds().then_some(())).await;
+    }
+
+    async fn wait_for_content(&self, id: ObjectId) {
+        self.wait_for(|key, _| key == BlobStore::key(id)).await;
+    }
+}
+
+fn listing(objects: &Objects, query: &[&str]) -> String {
+    let prefix = query.iter().find_map(|word| word.strip_prefix("prefix=")).unwrap_or_default();
+    let entry = |rest: &str| match rest.split_once('/').filter(|_| query.contains(&"delimiter=/")) {
+        Some((name, _)) => {
+            format!("<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>")
+        }
+        None => format!(
+            "<Contents><Key>{prefix}{rest}</Key><Size>1</Size>\
+             <LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+        ),
+    };
+    let entries = objects.keys().filter_map(|key| key.strip_prefix(prefix)).map(entry);
+    format!(
+        "<ListBucketResult>{}</ListBucketResult>",
+        String::from_iter(BTreeSet::from_iter(entries))
+    )
+}
+
+async fn cluster_on(bucket: &Bucket) -> Cluster {
+    let mut cluster = Cluster::create(3, &[]).await;
+    let store = bucket.listen(&cluster);
+    for config in &mut cluster.configs {
+        (config.store, config.limits.stored_keep_s) = (store.clone(), 0);
+    }
+    cluster.start_all().await;
+    bucket.wait_for_content(land(&cluster, "before").await).await;
+    cluster
+}
+
+async fn restart_with(cluster: &mut Cluster, at: usize, first: &Config, second: Option<&Config>) {
+    (cluster.configs[at].store, cluster.configs[at].second_store) =
+        (first.clone(), second.cloned());
+    cluster.stop(at).await;
+    cluster.start_all().await;
+}
+
+async fn wait_until_refused(cluster: &Cluster, at: usize) {
+    let problem = async || store_problem(cluster, at).await;
+    until(async || problem().await.filter(|it| it.contains("not the cluster's blob store"))).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_names_a_retired_bucket_leaves_the_contents_to_another_leader() {
+    let [old, new] = [(); 2].map(|()| Bucket::default());
+    let mut cluster = cluster_on(&old).await;
+    let (first, second) = (cluster.configs[0].store.clone(), new.listen(&cluster));
+    for at in [1, 2] {
+        restart_with(&mut cluster, at, &first, Some(&second)).await;
+    }
+    cluster.restart_leaders_until(|leader| leader != 0).await;
+    new.wait_for(|key, stamp| key.starts_with("mirror/") && stamp.contains(&b' ')).await;
+    for at in [1, 2] {
+        restart_with(&mut cluster, at, &second, None).await;
+    }
+    new.0.lock().unwrap().retain(|key, _| !key.starts_with("pairs/"));
+    wait_until_refused(&cluster, 0).await;
+
+    // Replica 0 has a head start in the next election.
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    cluster.start_all().await;
+    let id = land(&cluster, "after").await;
+    new.wait_for_content(id).await;
+    assert!(!old.0.lock().unwrap().contains_key(&BlobStore::key(id)));
+}
+
+#[tokio::test]
+async fn a_bucket_may_change_its_address_but_an_empty_one_counts_only_after_a_repair() {
+    let [used, empty] = [(); 2].map(|()| Bucket::default());
+    let mut cluster = cluster_on(&used).await;
+    let (moved, mistyped) = (used.listen(&cluster), empty.listen(&cluster));
+    for at in 0..3 {
+        restart_with(&mut cluster, at, &moved, None).await;
+        assert_eq!(store_problem(&cluster, at).await, None);
+    }
+    used.wait_for_content(land(&cluster, "moved").await).await;
+
+    for at in 0..3 {
+        restart_with(&mut cluster, at, &mistyped, None).await;
+        wait_until_refused(&cluster, at).await;
+    }
+    let id = land(&cluster, "waiting").await;
+    empty.0.lock().unwrap().insert("restored/receipt".into(), Vec::new());
+    empty.wait_for_content(id).await;
+}
