@@ -216,6 +216,7 @@ impl From<Error> for CommandError {
                 let gone = Vec::from_iter(gone.iter().map(path_text)).join(", ");
                 return listing(message, files)
                     .hint(format!("these conflicted files are gone: {gone}"))
+                    .hint("keep an ignored file with `trunkline track PATH`")
                     .hint("confirm a deletion with `trunkline resolve PATH`")
                     .hint(
                         "or give the file its old name back, run `trunkline pull --continue`, and \

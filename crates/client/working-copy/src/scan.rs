@@ -21,6 +21,7 @@ use crate::state::{Layout, State};
 use crate::{left_out, parallel};
 
 /// How the files differ from a tree.
+#[derive(Default)]
 pub(crate) struct Differences {
     /// In path order.
     pub(crate) edits: Vec<FileEdit>,

@@ -109,3 +109,33 @@ fn a_land_of_a_folders_rename_leaves_no_new_file_behind() {
     let cluster = Kind::Plain.in_new_cluster("mkdir old; echo a > old/a");
     assert_eq!(printed(&cluster, script), "3\n3\nnew/\n");
 }
+
+#[test]
+fn a_conflicted_file_that_moves_to_an_ignored_name_is_not_taken_for_deleted() {
+    let files = "echo '*.log' > .gitignore; mkdir old; seq 9 > old/a";
+    let script = "set -e; echo mine > old/x.log; quietly track old/x.log; echo 1 > other
+        quietly commit -m Add; elsewhere 'mv old new'; code pull; mv old/x.log new; code land
+        quietly track new/x.log; quietly resolve old/x.log; quietly land -m Add; trunkline cat new/x.log";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "3\n3\nmine\n");
+    let script =
+        "set -e; echo ours >> old/a; quietly commit -m Edit; elsewhere 'echo theirs >> old/a'
+        code pull; mv old/a old/a.log; code land";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "3\n3\n");
+}
+
+#[test]
+fn a_conflict_of_a_whole_file_keeps_the_trunks_new_mode() {
+    let script = "set -e; elsewhere 'cp run copy; echo theirs >> run; chmod +x run'
+        echo ours >> run; code pull; test -x run";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("seq 9 > run"), script), "3\n");
+}
+
+#[test]
+fn undo_keeps_an_ignored_file_that_the_pull_has_brought_too() {
+    for kind in Kind::all() {
+        let script = "set -e; echo same > local
+            elsewhere 'echo same > local; trunkline track local > /dev/null'
+            quietly pull; quietly undo; cat local; trunkline diff";
+        assert_eq!(printed(&kind.in_new_cluster("echo local > .gitignore"), script), "same\n");
+    }
+}

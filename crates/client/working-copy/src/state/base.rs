@@ -242,6 +242,7 @@ mod tests {
             base_edits: None,
             asides: Vec::new(),
             replaced_drafts: None,
+            equal_ignored: None,
         };
         state.begin_log(folder).unwrap();
         state.append(folder, Command::Pull, operation, changes).unwrap();

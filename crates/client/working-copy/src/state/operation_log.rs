@@ -145,6 +145,9 @@ pub(crate) struct Operation {
     /// The earlier form of each record of a draft that the operation has replaced.
     #[n(4)]
     pub(crate) replaced_drafts: Option<DraftRecords>,
+    /// The ignored files that were already what the operation writes, so that going back keeps them.
+    #[n(5)]
+    pub(crate) equal_ignored: Option<Vec<FileEdit>>,
 }
 
 /// One line of `op log`.

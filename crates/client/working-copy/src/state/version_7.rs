@@ -292,7 +292,14 @@ impl StoredState {
         (
             head,
             command,
-            Operation { before, after, base_edits: None, asides, replaced_drafts: None },
+            Operation {
+                before,
+                after,
+                base_edits: None,
+                asides,
+                replaced_drafts: None,
+                equal_ignored: None,
+            },
         )
     }
 }

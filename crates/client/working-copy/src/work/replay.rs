@@ -6,7 +6,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use trunkline_model::{ChangedFiles, FileEntry, RepoPath};
+use trunkline_model::{ChangedFiles, FileEntry, Mode, RepoPath};
 
 use super::taken_back::TakenBack;
 use super::{Conflict, ConflictCause, Edit, FailedMerge, Layer, Tree, Work, changed_files};
@@ -203,7 +203,7 @@ impl Replay<'_> {
         for (path, edit) in left {
             let theirs = self.tree.get(&path);
             let edit = match mixed_up.contains(&path) && theirs != edit.new {
-                true => self.oppose(&path, edit.new, theirs)?,
+                true => self.oppose(&path, with_merged_mode(&edit, theirs), theirs)?,
                 false => self.merge_edit(&path, edit.old, theirs, edit)?,
             };
             merged.push((path, edit));
@@ -246,7 +246,7 @@ impl Replay<'_> {
                 && let Some(theirs) = self.tree.get(path).filter(|file| Some(*file) != edit.new)
             {
                 self.successors.extend(edit.new.map(|_| (path.clone(), theirs)));
-                *edit = self.oppose(path, edit.new, Some(theirs))?;
+                *edit = self.oppose(path, with_merged_mode(edit, Some(theirs)), Some(theirs))?;
             } else if let Some(theirs) = self.successors.remove(path)
                 && edit.new != Some(theirs)
                 && edit.conflict.is_none()
@@ -256,7 +256,7 @@ impl Replay<'_> {
                 // file there, and otherwise merges into what the user has made.
                 self.successors.extend(edit.new.map(|_| (path.clone(), theirs)));
                 let (ancestor, ours) = (edit.old, edit.new);
-                *edit = self.oppose(path, edit.new, Some(theirs))?;
+                *edit = self.oppose(path, with_merged_mode(edit, Some(theirs)), Some(theirs))?;
                 if let Some(conflict) = &mut edit.conflict {
                     conflict.failed_merge = Some(FailedMerge { ancestor, ours, shown: edit.new });
                 }
@@ -444,6 +444,17 @@ impl Replay<'_> {
         self.tree.set(path.clone(), edit.new);
         replayed.insert(path, edit);
         Ok(())
+    }
+}
+
+/// The edit's file, with the mode of `theirs` unless the edit changes the mode. Markers show no mode.
+fn with_merged_mode(edit: &Edit, theirs: Option<FileEntry>) -> Option<FileEntry> {
+    let is_regular = |file: &FileEntry| matches!(file.mode, Mode::File | Mode::Exec);
+    match [edit.old, edit.new, theirs].map(|file| file.filter(is_regular)) {
+        [Some(old), Some(new), Some(FileEntry { mode, .. })] if old.mode == new.mode => {
+            Some(FileEntry { mode, ..new })
+        }
+        _ => edit.new,
     }
 }
 

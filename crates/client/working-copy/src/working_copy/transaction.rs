@@ -272,6 +272,12 @@ impl WorkingCopy<'_> {
         let deleted = uncommitted.filter(|(path, edit)| edit.new.is_none() && !was_deleted(path));
         refuse_inside_other_working_copies(&self.disk, deleted.map(|(path, _)| path))?;
 
+        let ignored = Selection::from(transaction.ignored.clone());
+        let is_there = |FileEdit { path, old, new }: &&FileEdit| {
+            old.is_none() && ignored.covers(path) && self.disk.file(path).is_ok_and(|it| it == *new)
+        };
+        let equal_ignored = Vec::from_iter(planned.steps.iter().filter(is_there).cloned());
+
         self.state.begin_log(&folder)?;
         let number = self.state.head.newest() + 1;
         if !planned.steps.is_empty() {
@@ -316,6 +322,7 @@ impl WorkingCopy<'_> {
             base_edits: is_known.then_some(bases.edits),
             asides,
             replaced_drafts,
+            equal_ignored: Some(equal_ignored).filter(|files| !files.is_empty()),
         };
         self.state.append(
             &folder,
@@ -411,6 +418,7 @@ impl WorkingCopy<'_> {
             base_edits: Some(Vec::new()),
             asides: Vec::new(),
             replaced_drafts: None,
+            equal_ignored: None,
         };
         self.state.append(&folder, Command::Snapshot, operation, Vec::new())
     }

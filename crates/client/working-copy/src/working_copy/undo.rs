@@ -196,8 +196,14 @@ impl WorkingCopy<'_> {
     /// lacks, because they were ignored or very large. Only the next operation has them as they were.
     fn untracked_files_merged_by(&self, number: u64, going_back: &Transaction) -> Result<Outcomes> {
         let head = &self.state.head;
+        let mut files = Outcomes::new();
+        for edit in head.read(&self.disk.state_folder(), number)?.equal_ignored.unwrap_or_default()
+        {
+            files
+                .extend((self.disk.file(&edit.path)? == edit.new).then_some((edit.path, edit.new)));
+        }
         if head.entry(number + 1).is_none_or(|entry| entry.command != Command::LateEdits) {
-            return Ok(Outcomes::new());
+            return Ok(files);
         }
         let mut merge = head.read(&self.disk.state_folder(), number + 1)?;
         let mut met = merge.before.work.held.pop().unwrap_or_default();
@@ -207,7 +213,7 @@ impl WorkingCopy<'_> {
         met.retain(|path, edit| {
             edit.new.is_some() && conflicts.contains_key(path) && restored.get(path).is_none()
         });
-        Ok(met.into_iter().map(|(path, edit)| (path, edit.new)).collect())
+        Ok(met.into_iter().map(|(path, edit)| (path, edit.new)).chain(files).collect())
     }
 
     /// The entry has the number of the command's first operation. The number of its last one follows.
