@@ -55,7 +55,8 @@ pub fn run(context: &Context, args: Args) -> Result {
     let branch = context.branch_of(working_copy.origin().base)?;
     let message = (!args.message.is_empty()).then(|| args.message.join("\n\n"));
     let guarded = |typed: &PathBuf| guarded_path(context, working_copy.origin().base, typed);
-    let unchanged = args.unchanged.iter().map(guarded).collect::<Result<_>>()?;
+    let mut unchanged = args.unchanged.iter().map(guarded).collect::<Result<Vec<_>>>()?;
+    unchanged.extend(args.unchanged.iter().flat_map(|typed| links_and_target(typed)));
     let conditions = LandConditions { unchanged, override_reason: args.override_reason };
     let mut landed = working_copy.land_with(message.as_deref(), conditions.clone());
     current.note_paths("New files in this commit:", working_copy.just_added())?;
@@ -139,6 +140,29 @@ fn guarded_path(context: &Context, base: Seq, typed: &Path) -> Result<RepoPath> 
     }
     context.block_on(named_paths::check(context, &client, base, &path))?;
     Ok(path)
+}
+
+/// The symlinks that `typed` leads through, and where it ends, as far as they are in the working copy.
+/// A change to any of them changes what a program reads there.
+fn links_and_target(typed: &Path) -> Vec<RepoPath> {
+    /// Linux follows no more.
+    const LINKS_MAX: usize = 40;
+    let names = |path: &Path| Vec::from_iter(path.iter().rev().map(PathBuf::from));
+    let (mut left, mut found) = (names(typed), Vec::new());
+    let mut place = std::env::current_dir().unwrap_or_default();
+    while let Some(name) = left.pop() {
+        let next = place.join(&name);
+        match next.read_link() {
+            Ok(target) if found.len() < LINKS_MAX => {
+                left.extend(names(&target));
+                found.push(next);
+            }
+            _ if name == Path::new("..") => _ = place.pop(),
+            _ => place = next,
+        }
+    }
+    found.extend((!found.is_empty()).then_some(place));
+    found.iter().filter_map(|path| locate(path).ok()).collect()
 }
 
 fn is_conflict(landed: &Result<LandOutcome, Error>) -> bool {

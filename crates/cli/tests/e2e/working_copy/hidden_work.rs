@@ -139,3 +139,15 @@ fn undo_keeps_an_ignored_file_that_the_pull_has_brought_too() {
         assert_eq!(printed(&kind.in_new_cluster("echo local > .gitignore"), script), "same\n");
     }
 }
+
+#[test]
+fn unchanged_guards_the_links_on_its_path_and_their_target() {
+    for change in ["echo 2 > v2/schema", "ln -sfn v3 current"] {
+        let files = "mkdir v2; echo 1 > v2/schema; ln -s v2 current";
+        let script = format!(
+            "set -e; elsewhere '{change}'; echo 1 > a; code land -m Use --unchanged current/schema
+            quietly pull; code land --unchanged current/schema --unchanged current"
+        );
+        assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "3\n0\n");
+    }
+}
