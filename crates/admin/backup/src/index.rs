@@ -286,7 +286,10 @@ impl Index {
         let second = store.get_named(Backup::INDEX).await?;
         let second = second.map(|text| IndexCopy::parse(Backup::INDEX, &text)).transpose();
         let Some((name, first)) = furthest else {
-            return Ok((second?.ok_or(BackupError::NoBackup)?.index, None));
+            let IndexCopy { index, checksum } = second?.ok_or(BackupError::NoBackup)?;
+            // A first run saves an empty index, and may have been interrupted between its two writes.
+            let had_two = checksum.is_some() && index.position() > Index::empty().position();
+            return Ok((index, had_two.then(|| format!("{}/* is missing", Backup::INDEX_FOLDER))));
         };
         match (first, second) {
             (Ok(_), Err(newer @ BackupError::Format(_))) => Err(newer),
@@ -294,6 +297,7 @@ impl Index {
             (Ok(_), Ok(Some(second))) if second.index.position() > name.position => {
                 Ok((second.index, None))
             }
+            (Ok(first), Ok(None)) => Ok((first, Some(format!("{} is missing", Backup::INDEX)))),
             (Ok(first), second) => Ok((first, second.err().map(|error| error.to_string()))),
             (Err(BackupError::Damaged(why)), Ok(Some(second)))
                 if second.name().is_some_and(|other| other.position >= name.position) =>

@@ -361,6 +361,17 @@ fn a_late_write_of_an_earlier_index_does_not_roll_a_backup_back() {
     assert_eq!(restored_seq(&cluster, "safe"), 3);
 }
 
+#[test]
+fn a_missing_copy_of_a_backups_index_is_found_and_written_again() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "one")]);
+    for copy in ["safe/backup.json", "safe/index"] {
+        cluster.shell(&format!("trunkline backup safe; rm -r {copy}")).ok();
+        assert_eq!(cluster.run("verify --backup safe").code(), 1, "without {copy}");
+        cluster.shell("trunkline backup safe; trunkline verify --backup safe").ok();
+    }
+}
+
 const SAVE_A_DRAFT: &str =
     "trunkline checkout work; cd work; printf work > a; trunkline draft save -m Work";
 
