@@ -62,6 +62,7 @@ impl TrunkTakeover {
         if let Some(seal) = self.state.info().seal {
             self.store.require_recorded_seal(seal.trunk, Some(seal));
         }
+        let mut first_kept = 0;
         for trunk in self.earlier_trunks {
             // A replica that returns with the old keys then starts no more. A node that runs with them
             // gets no more news of revocations, and stops serving when its lease ends.
@@ -69,6 +70,8 @@ impl TrunkTakeover {
             let copies = StoredRevocations::new(self.store.clone(), trunk);
             let Revocations(missing, tombstones) =
                 copies.close(&known).await.map_err(io::Error::other)?;
+            let kept = self.store.collected_before(trunk).await.map_err(io::Error::other)?;
+            first_kept = first_kept.max(kept);
             for tombstone in tombstones.iter() {
                 commands.push(Command::RaiseFeatureLevel(PURGE_FEATURE_LEVEL));
                 commands.push(Command::RestoreTombstone(Box::new(tombstone.clone())));
@@ -80,6 +83,8 @@ impl TrunkTakeover {
         // Numbers of lands and versions may have been lost, exactly as if a backup had been restored.
         commands.push(Command::RaiseFeatureLevel(BASE_LEVEL));
         commands.push(Command::FinishRestore);
+        // Otherwise drafts whose contents the lost replicas have deleted would be live again.
+        commands.extend(self.state.info().ticks_to_close_before(first_kept).map(Command::Tick));
         commands.extend(event);
         Ok(commands.into_iter().map(|command| command.encode()).collect())
     }

@@ -9,6 +9,8 @@
 //! `S - 1` is closed by the same tick that makes the version expire. So a deletion that is based on
 //! any state of the log, however old, never removes the contents of a live version.
 
+use std::ops::RangeInclusive;
+
 use crate::StateInfo;
 use crate::limits::{TICKS_PER_WEEK, VERSION_LIFETIME_WEEKS};
 
@@ -29,6 +31,12 @@ impl StateInfo {
     /// Every earlier week is closed, and its contents may be deleted.
     pub fn first_open_week(&self) -> Week {
         self.week().saturating_sub(VERSION_LIFETIME_WEEKS + 1)
+    }
+
+    /// The numbers of the ticks that it takes to close every week before this one.
+    pub fn ticks_to_close_before(&self, week: Week) -> RangeInclusive<u64> {
+        let last = if week == 0 { 0 } else { (week + VERSION_LIFETIME_WEEKS + 1) * TICKS_PER_WEEK };
+        self.ticks.unwrap_or(0) + 1..=last
     }
 
     /// The weeks that may hold staged contents, newest first.

@@ -1,5 +1,6 @@
 //! Drafts after `cluster accept-data-loss` or a restore has lost the newest of them.
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::Person;
@@ -35,6 +36,35 @@ fn the_number_of_a_lost_version_is_not_given_to_other_files() {
     let new = expect_late_approval_to_miss(&cluster, &lost);
     assert_ne!(cluster.run(&format!("cat lib/a --at {lost}")).code(), 0);
     assert_eq!(cluster.run(&format!("cat lib/a --at {new}")).ok(), format!("not seen in {lost}"));
+}
+
+#[test]
+fn a_loss_does_not_revive_a_draft_whose_contents_were_deleted() {
+    let (mut cluster, version) = before_a_loss(|cluster| {
+        for (name, week_s) in [("replica-1", 3600), ("replica-2", 2), ("replica-3", 2)] {
+            cluster.stop(name, Signal::KILL);
+            cluster.configure(name, "week_s", week_s);
+            cluster.configure(name, "stored_keep_s", 0);
+        }
+        cluster.restart();
+        let version = Person::admin(cluster).save("fix", &[("a", "work")]);
+        wait_until("the content is staged", || has_staged_content(cluster));
+        cluster.land("Later", &[("b", "later")]);
+        cluster.wait_until_stored(2);
+        wait_until("the survivor has dropped it", || {
+            cluster.metric("replica-1", "trunkline_retained_bytes") == 0
+        });
+        version
+    });
+    wait_until("the content is deleted", || !has_staged_content(&cluster));
+    cluster.lose_all_but_the_survivor();
+    let read = cluster.get("replica-1", &format!("/v1/file/{version}/a"));
+    let text = String::from_utf8_lossy(&read.body);
+    assert!(read.status < 500 && text.contains("expired"), "{} {text}", read.status);
+}
+
+fn has_staged_content(cluster: &Cluster) -> bool {
+    cluster.shell("ls cluster/blobs/staging/*/*").code() == 0
 }
 
 #[test]

@@ -26,6 +26,12 @@ fn collection_mark(week: u64) -> String {
     format!("collected/{week}")
 }
 
+/// Holds an empty value for each collection by this trunk, named after the first week that it kept. The
+/// marks of the weeks cannot tell that, because another trunk of the store may count its weeks differently.
+fn collections_of(trunk: TrunkId) -> String {
+    format!("collected/{trunk}")
+}
+
 impl BlobStore {
     /// Claims each store for a trunk. Gives the other trunks that have a claim, with their tombstones.
     pub async fn claim(&self, trunk: TrunkId) -> Result<BTreeMap<TrunkId, Tombstones>, Error> {
@@ -89,6 +95,10 @@ impl BlobStore {
         let collect = |store: BlobStore| async move {
             let store = &store;
             let confirm = |week| async move {
+                let note = format!("{}/{first_kept}", collections_of(trunk));
+                if store.get_named(&note).await?.is_none() {
+                    store.put_named(&note, Default::default()).await?;
+                }
                 if !store.is_collected(week).await? {
                     store.put_named(&collection_mark(week), Default::default()).await?;
                 }
@@ -100,6 +110,12 @@ impl BlobStore {
         let outcomes = join_all(self.each().into_iter().map(collect)).await;
         let weeks = outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
         Ok(BTreeSet::from_iter(weeks).into_iter().collect())
+    }
+
+    /// The week before which this trunk may have deleted staged contents, or 0.
+    pub async fn collected_before(&self, trunk: TrunkId) -> Result<u64, Error> {
+        let names = self.list_named(&collections_of(trunk)).await?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0))
     }
 
     /// Whether any trunk has set out to delete this week of staging.
