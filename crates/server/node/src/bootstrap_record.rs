@@ -65,7 +65,9 @@ impl BootstrapRecord {
     ) -> Result<(), ReplicaError> {
         // The first member has claimed the store, so a later member has missed no purge.
         let founded = patiently(|| self.stores[0].list_named(FOUNDERS)).await?;
-        let mut restored = restored.filter(|_| !founded.contains(&trunk.to_string()));
+        let is_first = !founded.contains(&trunk.to_string());
+        let week = restored.as_ref().map_or(0, |(state, _)| state.week());
+        let mut restored = restored.filter(|_| is_first);
         for store in &self.stores {
             if let Some((_, restored)) = &restored {
                 // With a claim but no copies, this trunk would seem to need the purged contents.
@@ -86,6 +88,11 @@ impl BootstrapRecord {
             };
             patiently(|| store.withdraw_claim(trunk)).await?;
             return Err(refusal);
+        }
+        if is_first {
+            for store in &self.stores {
+                patiently(|| store.reopen_collected_weeks(week)).await?;
+            }
         }
         Ok(())
     }

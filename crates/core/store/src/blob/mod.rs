@@ -26,6 +26,7 @@ mod owner;
 mod pair;
 mod partners;
 mod read;
+mod reopened;
 mod repair;
 mod revocations;
 mod single;

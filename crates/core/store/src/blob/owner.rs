@@ -21,9 +21,12 @@ const CLAIMS: &str = "claims";
 /// Holds an empty value under the id of each restored trunk.
 const ANNOUNCED: &str = "announced";
 
+/// Holds an empty value under the number of each week whose deletion has begun.
+pub(super) const COLLECTED: &str = "collected";
+
 /// A deletion can arrive however late, so this mark is never removed.
 fn collection_mark(week: u64) -> String {
-    format!("collected/{week}")
+    format!("{COLLECTED}/{week}")
 }
 
 /// Holds an empty value for each collection by this trunk, named after the first week that it kept. The

@@ -1,5 +1,6 @@
 //! The connection to one folder or bucket.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -42,6 +43,8 @@ pub(super) struct SingleStore {
     /// Each put holds this for reading, so that an erasure can wait for the puts that began before it.
     /// Its value is the number of tombstones at the last such wait.
     pub(super) puts_under_way: Arc<tokio::sync::RwLock<usize>>,
+    /// Which weeks of staging are [reopened](super::reopened). That is settled before a trunk's first put.
+    pub(super) reopened_weeks: Arc<parking_lot::Mutex<BTreeMap<u64, bool>>>,
     pub(super) location: u64,
     plain_put_bytes_max: usize,
     /// Only a transfer has one.
@@ -125,6 +128,7 @@ impl SingleStore {
             known_tombstones: Arc::default(),
             reads_older_keys: false,
             puts_under_way: Arc::default(),
+            reopened_weeks: Arc::default(),
             plain_put_bytes_max: backend.plain_put_bytes_max,
             upload_budget: is_transfer.then(Arc::default),
         }
@@ -201,6 +205,20 @@ impl SingleStore {
     }
 
     pub(super) async fn put_all_in(
+        &self,
+        area: Area,
+        objects: Vec<Object>,
+        is_urgent: bool,
+    ) -> Result<(), Error> {
+        if let Area::Staging(week) = area
+            && self.is_reopened(week).await?
+        {
+            self.put_batch(Area::Permanent, objects.clone(), is_urgent).await?;
+        }
+        self.put_batch(area, objects, is_urgent).await
+    }
+
+    async fn put_batch(
         &self,
         area: Area,
         objects: Vec<Object>,

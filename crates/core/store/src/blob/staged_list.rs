@@ -65,7 +65,7 @@ impl BlobStore {
     }
 
     /// Copies those of `ids` that are staged in `week`, and returns them.
-    async fn copy_staged(
+    pub(super) async fn copy_staged(
         &self,
         week: u64,
         ids: &BTreeSet<ObjectId>,

@@ -208,6 +208,32 @@ async fn a_trunk_that_first_starts_during_a_collection_is_refused_or_keeps_its_d
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_late_collection_takes_no_content_that_a_new_trunk_has_staged_again_or_has_found() {
+    let ([old, new], [sent, reused]) = ([1, 2].map(|it| TrunkId([it; 16])), [1, 2].map(object));
+    for (week, start_at_ms) in [2, 3].into_iter().flat_map(|it| (0..90).map(move |n| (it, 10 * n)))
+    {
+        let bucket = Arc::new(InMemory::new());
+        let (collector, store) = (with_late_deletions(&bucket), BlobStore::behind(vec![bucket]));
+        store.claim(old).await.unwrap();
+        collector.stage_all(2, vec![sent.clone(), reused.clone()]).await.unwrap();
+        let is_staged = async |id| !store.find_staged(2..=3, vec![id]).await.unwrap().is_empty();
+        let start = async {
+            sleep(Duration::from_millis(start_at_ms)).await;
+            store.claim(new).await.unwrap();
+            store.reopen_collected_weeks(week).await.unwrap();
+            store.stage_all(week, vec![sent.clone()]).await.unwrap();
+            is_staged(reused.id()).await.then_some(reused.id())
+        };
+        let (_, found) = tokio::join!(collector.collect_garbage(old, 3), start);
+        for id in found.into_iter().chain([sent.id()]) {
+            let is_permanent = store.get(id).await.unwrap().is_some();
+            assert!(is_permanent || is_staged(id).await, "week {week}, at {start_at_ms} ms");
+            assert!(week == 2 || !is_permanent, "the content can never expire");
+        }
+    }
+}
+
 #[tokio::test]
 async fn an_announced_trunk_keeps_its_claim_when_a_concurrent_one_overwrites_it() {
     let store = BlobStore::behind(vec![Arc::new(InMemory::new())]);
