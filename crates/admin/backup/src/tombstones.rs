@@ -63,10 +63,10 @@ impl Backup {
             refusal = self.store.delete_purged(tombstones).await.err();
         }
         // A bucket without the right to delete also refuses the keys that it does not have.
-        Ok(match refusal.is_some() && self.holds_any(&current).await? {
-            true => refusal,
-            false => None,
-        })
+        if refusal.is_some() && !self.holds_any(&current).await? {
+            refusal = self.store.delete_hidden_copies(&current).await.err();
+        }
+        Ok(refusal)
     }
 
     async fn holds_any(&self, purged: &Tombstones) -> Result<bool, BackupError> {

@@ -120,6 +120,16 @@ impl BlobStore {
         Ok(())
     }
 
+    /// The part of [`Self::delete_purged`] whose success no read can check: unfinished uploads and old versions.
+    pub async fn delete_hidden_copies(&self, tombstones: &Tombstones) -> Result<(), Error> {
+        let doomed = given_up_by_all(&[tombstones]);
+        for member in self.members.iter() {
+            hidden_copies::abort_uploads(&member.store.bucket_clients, &doomed).await?;
+            hidden_copies::delete_versions(&member.store.bucket_clients, &doomed).await?;
+        }
+        Ok(())
+    }
+
     /// Copies a trunk's tombstones to its store, and deletes their objects. It succeeds only if each store does.
     ///
     /// An object is deleted only if every trunk with a claim on the store has purged it. The result names
@@ -152,6 +162,15 @@ impl BlobStore {
     }
 }
 
+fn given_up_by_all(sets: &[&Tombstones]) -> hidden_copies::Generations {
+    let objects = sets[0].objects().iter().filter(|id| sets.iter().all(|set| set.covers(**id)));
+    let generations = |&id: &ObjectId| {
+        let newest = sets.iter().map(|set| set.generation(id)).min().unwrap_or(0);
+        (0..=newest).map(move |generation| (id, generation))
+    };
+    objects.flat_map(generations).collect()
+}
+
 fn checksum(bytes: &[u8]) -> [u8; 8] {
     xxhash_rust::xxh3::xxh3_64(bytes).to_le_bytes()
 }
@@ -169,31 +188,23 @@ impl SingleStore {
 
     /// Deletes the keys that each of these sets has given up for good.
     async fn delete_purged_by_all(&self, sets: &[&Tombstones]) -> Result<(), Error> {
-        let mut objects = sets[0].objects().clone();
-        objects.retain(|id| sets.iter().all(|set| set.covers(*id)));
-        if objects.is_empty() {
+        let doomed = given_up_by_all(sets);
+        if doomed.is_empty() {
             return Ok(());
         }
         if *self.puts_under_way.read().await != sets[0].len() {
             *self.puts_under_way.write().await = sets[0].len();
         }
-        let (objects, mut keys) = (Arc::new(objects), Vec::new());
-        for area in self.areas().await? {
-            for &id in objects.iter() {
-                let newest = sets.iter().map(|set| set.generation(id)).min().unwrap_or(0);
-                keys.extend((0..=newest).map(|generation| area.key(id, generation)));
-            }
-        }
+        let keys = hidden_copies::keys_in(&self.areas().await?, &doomed);
         let Some(folder) = &self.folder else {
             let delete = |key: String| async move { self.delete_named(&key).await };
             // A missing right for the hidden copies must not keep the visible ones.
-            let aborted = hidden_copies::abort_uploads(&self.bucket_clients, &keys).await;
-            stream::iter(keys.clone())
-                .map(Ok)
-                .try_for_each_concurrent(DELETES_AT_ONCE, delete)
-                .await?;
-            return aborted.and(hidden_copies::delete_versions(&self.bucket_clients, &keys).await);
+            let aborted = hidden_copies::abort_uploads(&self.bucket_clients, &doomed).await;
+            stream::iter(keys).map(Ok).try_for_each_concurrent(DELETES_AT_ONCE, delete).await?;
+            return aborted
+                .and(hidden_copies::delete_versions(&self.bucket_clients, &doomed).await);
         };
+        let objects = Arc::new(BTreeSet::from_iter(doomed.into_iter().map(|(id, _)| id)));
         // The temporary files go first, because a put that is still under way renames one.
         let temporary = Vec::from_iter((0..THREADS).map(|number| vec![(number, objects.clone())]));
         let delete_temporary = |path: &Path, batch: &[(usize, Arc<BTreeSet<ObjectId>>)]| {

@@ -1,8 +1,9 @@
 //! Erases the copies that a bucket keeps although their key is deleted: the parts of unfinished
 //! multipart uploads, and old versions. The crate `object_store` has no calls for listing those.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,13 +13,15 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use quick_xml::events::Event;
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use trunkline_model::ObjectId;
 
 use super::endpoints::TIMEOUT;
-use super::{Error, keys};
+use super::{Area, Error, keys, staging};
 
 const KEYS_AT_ONCE: usize = 16;
+/// A busy server gets a request again after each of these pauses, so that it does not fail a whole pass.
+const RETRY_PAUSES_MS: [u64; 7] = [50, 100, 200, 400, 800, 1600, 3200];
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -37,11 +40,18 @@ pub(super) struct BucketClient {
 struct Page {
     upload: Vec<HiddenCopy>,
     version: Vec<HiddenCopy>,
+    common_prefixes: Vec<CommonPrefix>,
     status: String,
     is_truncated: bool,
     next_key_marker: String,
     #[serde(rename = "NextUploadIdMarker", alias = "NextVersionIdMarker")]
     next_id_marker: String,
+}
+
+#[derive(Deserialize)]
+struct CommonPrefix {
+    #[serde(rename = "Prefix")]
+    prefix: String,
 }
 
 #[derive(Deserialize)]
@@ -52,18 +62,19 @@ struct HiddenCopy {
     id: String,
 }
 
-/// Aborts the uploads of these keys' objects, even in a week of staging that has no key yet. Call this
+/// Objects, each with the generation of a key that it has had.
+pub(super) type Generations = BTreeSet<(ObjectId, u32)>;
+
+/// Aborts the uploads of these objects, even in a week of staging that has no key yet. Call this
 /// before deleting the keys, because an upload may still be completed.
 pub(super) async fn abort_uploads(
     clients: &[Arc<BucketClient>],
-    keys: &[String],
+    doomed: &Generations,
 ) -> Result<(), Error> {
     let object_of = |key: &str| keys::parse_name(key.rsplit('/').next()?);
-    let doomed =
-        &HashSet::<(ObjectId, u32)>::from_iter(keys.iter().filter_map(|key| object_of(key)));
     let abort = |client: Arc<BucketClient>| async move {
         let root = "ListMultipartUploadsResult";
-        for upload in client.list("uploads", root, "upload-id-marker", "").await? {
+        for upload in client.list(&[("uploads", "")], root, "upload-id-marker").await?.upload {
             if object_of(&upload.key).is_some_and(|object| doomed.contains(&object)) {
                 client.delete(&upload, "uploadId").await?;
             }
@@ -75,10 +86,10 @@ pub(super) async fn abort_uploads(
     through_any(clients, purpose, abort).await
 }
 
-/// Deletes every version of these keys, if the bucket has ever kept versions.
+/// Deletes every version of these objects, if the bucket has ever kept versions.
 pub(super) async fn delete_versions(
     clients: &[Arc<BucketClient>],
-    keys: &[String],
+    doomed: &Generations,
 ) -> Result<(), Error> {
     let delete = |client: Arc<BucketClient>| async move {
         let client = &*client;
@@ -86,9 +97,7 @@ pub(super) async fn delete_versions(
             return Ok(());
         }
         let delete_all_of = |key: String| async move {
-            for it in
-                client.list("versions", "ListVersionsResult", "version-id-marker", &key).await?
-            {
+            for it in client.list_versions(&[("prefix", &key)]).await?.version {
                 // The prefix also matches the keys of later generations.
                 if it.key == key {
                     client.delete(&it, "versionId").await?;
@@ -96,7 +105,7 @@ pub(super) async fn delete_versions(
             }
             Ok(())
         };
-        stream::iter(keys.to_vec())
+        stream::iter(keys_in(&client.areas_with_versions().await?, doomed))
             .map(Ok)
             .try_for_each_concurrent(KEYS_AT_ONCE, delete_all_of)
             .await
@@ -104,6 +113,12 @@ pub(super) async fn delete_versions(
     let purpose = "delete old versions, which takes s3:GetBucketVersioning, s3:ListBucketVersions \
                    and s3:DeleteObjectVersion";
     through_any(clients, purpose, delete).await
+}
+
+/// The keys of these objects in each of these areas.
+pub(super) fn keys_in(areas: &[Area], objects: &Generations) -> Vec<String> {
+    let keys = |&area: &Area| objects.iter().map(move |&(id, generation)| area.key(id, generation));
+    areas.iter().flat_map(keys).collect()
 }
 
 async fn through_any<F: Future<Output = Result<(), String>>>(
@@ -122,21 +137,38 @@ async fn through_any<F: Future<Output = Result<(), String>>>(
 }
 
 impl BucketClient {
+    /// A plain listing leaves out each week whose keys have all been deleted.
+    async fn areas_with_versions(&self) -> Result<Vec<Area>, String> {
+        let prefix = format!("{}/", staging::PREFIX);
+        let found = self.list_versions(&[("delimiter", "/"), ("prefix", &prefix)]).await?;
+        // A server that ignores the delimiter lists the versions themselves.
+        let folders = found.common_prefixes.iter().map(|it| &it.prefix);
+        let names = folders.chain(found.version.iter().map(|it| &it.key));
+        let weeks: BTreeSet<u64> =
+            names.filter_map(|name| name.split('/').nth(1)?.parse().ok()).collect();
+        Ok(weeks.into_iter().map(Area::Staging).chain([Area::Permanent]).collect())
+    }
+
+    async fn list_versions(&self, filter: &[(&str, &str)]) -> Result<Page, String> {
+        let query = [filter, &[("versions", "")]].concat();
+        self.list(&query, "ListVersionsResult", "version-id-marker").await
+    }
+
+    /// Joins all pages of a listing.
     async fn list(
         &self,
-        kind: &str,
+        query: &[(&str, &str)],
         root: &str,
         id_marker: &str,
-        prefix: &str,
-    ) -> Result<Vec<HiddenCopy>, String> {
-        let (mut copies, mut after) = (Vec::new(), (String::new(), String::new()));
+    ) -> Result<Page, String> {
+        let (mut copies, mut after) = (Page::default(), (String::new(), String::new()));
         loop {
-            let mut query =
-                vec![("prefix", prefix), ("key-marker", &after.0), (id_marker, &after.1)];
-            query.retain(|(_, value)| !value.is_empty());
-            query.push((kind, ""));
-            let page = self.page(&query, root).await?;
-            copies.extend(page.upload.into_iter().chain(page.version));
+            let mut markers = vec![("key-marker", after.0.as_str()), (id_marker, &after.1)];
+            markers.retain(|(_, value)| !value.is_empty());
+            let page = self.page(&[&markers, query].concat(), root).await?;
+            copies.upload.extend(page.upload);
+            copies.version.extend(page.version);
+            copies.common_prefixes.extend(page.common_prefixes);
             let next = (page.next_key_marker, page.next_id_marker);
             match page.is_truncated {
                 false => return Ok(copies),
@@ -174,6 +206,22 @@ impl BucketClient {
     }
 
     async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> Result<(StatusCode, Bytes), String> {
+        for pause_ms in RETRY_PAUSES_MS {
+            let answer = self.send_once(method.clone(), path, query).await?;
+            if !matches!(answer.0.as_u16(), 429 | 500 | 503) {
+                return Ok(answer);
+            }
+            sleep(Duration::from_millis(pause_ms)).await;
+        }
+        self.send_once(method, path, query).await
+    }
+
+    async fn send_once(
         &self,
         method: Method,
         path: &str,

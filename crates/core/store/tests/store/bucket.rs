@@ -120,3 +120,35 @@ async fn a_purge_aborts_the_unfinished_uploads_and_deletes_the_old_versions_of_i
     store.delete_purged(&Tombstones::from_iter([tombstone])).await.unwrap();
     assert_eq!(Vec::from_iter(deletions.try_iter()), expected);
 }
+
+#[tokio::test]
+async fn a_purge_finds_the_old_versions_of_a_collected_week_in_a_busy_bucket() {
+    use trunkline_model::{ContentId, Tombstone, Tombstones};
+    let content = ContentId([1; 32]);
+    let key = format!("staging/4/{content}");
+    let expected = format!("DELETE /b/{key}?versionId=7 HTTP/1.1");
+    let (sender, deletions) = std::sync::mpsc::channel();
+    let store = bucket(&[serve(move |number, request| {
+        if request.contains("version") && number % 2 == 0 {
+            return (503, "<Error><Code>SlowDown</Code></Error>".into());
+        } else if request.contains("versionId") {
+            sender.send(request.to_owned()).unwrap();
+        }
+        let week = "<CommonPrefixes><Prefix>staging/4/</Prefix></CommonPrefixes>";
+        let version = format!("<Version><Key>{key}</Key><VersionId>7</VersionId></Version>");
+        let answers = [
+            ("list-type", "ListBucketResult", ""),
+            ("uploads", "ListMultipartUploadsResult", ""),
+            ("versioning", "VersioningConfiguration", "<Status>Enabled</Status>"),
+            ("delimiter", "ListVersionsResult", week),
+            ("versions", "ListVersionsResult", &version),
+            ("", "DeleteResult", "<Deleted><Key>any</Key></Deleted>"),
+        ];
+        let (_, root, inner) = answers.into_iter().find(|it| request.contains(it.0)).unwrap();
+        (200, format!("<{root}>{inner}</{root}>"))
+    })]);
+    let tombstones = Tombstones::from_iter([Tombstone::new(content, "key".parse().unwrap())]);
+    store.delete_purged(&tombstones).await.unwrap();
+    store.delete_hidden_copies(&tombstones).await.unwrap();
+    assert_eq!(Vec::from_iter(deletions.try_iter()), [expected.as_str(); 2]);
+}
