@@ -62,25 +62,10 @@ impl Backup {
             self.store.put_tombstones(FOLDER, tombstones).await?;
             refusal = self.store.delete_purged(tombstones).await.err();
         }
-        // A bucket without the right to delete also refuses the keys that it does not have.
-        if refusal.is_some() && !self.holds_any(&current).await? {
-            refusal = self.store.delete_hidden_copies(&current).await.err();
+        match refusal {
+            Some(refusal) => unless_harmless(refusal, &self.store, &current).await,
+            None => Ok(None),
         }
-        Ok(refusal)
-    }
-
-    async fn holds_any(&self, purged: &Tombstones) -> Result<bool, BackupError> {
-        let (store, ids) =
-            (self.store.reading_older_keys(), Vec::from_iter(purged.objects().clone()));
-        for area in store.areas().await? {
-            let mut answers = store.get_all_in(area, ids.clone()).flat_map(stream::iter);
-            while let Some((_, answer)) = answers.next().await {
-                if !matches!(answer, Ok(None)) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Tells a restore whether to keep the purges of another trunk of its blob store.
@@ -119,7 +104,9 @@ impl Backup {
             let mut paths = Vec::new();
             for Tombstone { content, path, .. } in purged.iter() {
                 let file = Tombstones::from_iter([Tombstone::new(*content, path.clone())]);
-                if purged.covers(*content) && !all.covers(*content) && self.holds_any(&file).await?
+                if purged.covers(*content)
+                    && !all.covers(*content)
+                    && holds_any(&self.store, &file).await?
                 {
                     paths.push(path.to_string());
                 }
@@ -137,6 +124,31 @@ impl Backup {
         }
         Ok(())
     }
+}
+
+/// A bucket without the right to delete also refuses the keys that it does not have.
+async fn unless_harmless(
+    refusal: trunkline_store::Error,
+    store: &BlobStore,
+    purged: &Tombstones,
+) -> Result<Option<trunkline_store::Error>, BackupError> {
+    Ok(match holds_any(store, purged).await? {
+        true => Some(refusal),
+        false => store.delete_hidden_copies(purged).await.err(),
+    })
+}
+
+async fn holds_any(store: &BlobStore, purged: &Tombstones) -> Result<bool, BackupError> {
+    let (store, ids) = (store.reading_older_keys(), Vec::from_iter(purged.objects().clone()));
+    for area in store.areas().await? {
+        let mut answers = store.get_all_in(area, ids.clone()).flat_map(stream::iter);
+        while let Some((_, answer)) = answers.next().await {
+            if !matches!(answer, Ok(None)) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// At least `count` of the cluster's tombstones. A cache hears of a purge or a waiver a little later.
@@ -172,6 +184,38 @@ mod tests {
     use trunkline_model::{ContentId, ObjectId};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_backup_reports_a_purged_content_of_which_a_hidden_copy_may_stay() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = serde_json::json!({
+            "endpoints": [format!("http://{}", listener.local_addr().unwrap())],
+            "bucket": "b", "region": "r", "allow_http": true,
+            "access_key_id": "id", "secret_key_file": "/dev/null",
+        });
+        // This bucket has no current keys, and refuses every request about versions.
+        std::thread::spawn(move || {
+            for mut link in listener.incoming().flatten() {
+                let lines = io::BufReader::new(&link).lines().map_while(Result::ok);
+                let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+                let answers = [
+                    ("list-type", 200, "<ListBucketResult></ListBucketResult>"),
+                    ("?version", 403, "<Error><Code>AccessDenied</Code></Error>"),
+                    ("", 404, "<Error><Code>NoSuchKey</Code></Error>"),
+                ];
+                let (_, status, body) = answers.iter().find(|it| head.contains(it.0)).unwrap();
+                let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+                write!(link, "HTTP/1.1 {status} Answer\r\n{headers}\r\n\r\n{body}").ok();
+            }
+        });
+        let config = trunkline_store::Config::S3(serde_json::from_value(config).unwrap());
+        let store = BlobStore::open(&config).unwrap();
+        let purged =
+            Tombstones::from_iter([Tombstone::new(ContentId([1; 32]), "key".parse().unwrap())]);
+        let refusal = trunkline_store::Error::Unavailable("refused".into());
+        let reported = unless_harmless(refusal, &store, &purged).await.unwrap().unwrap();
+        assert!(reported.to_string().contains("old versions"), "{reported}");
+    }
 
     #[test]
     fn every_cut_and_every_flipped_bit_of_the_tombstones_is_noticed() {
