@@ -339,7 +339,11 @@ fn an_interrupted_backup_does_not_end_between_a_voided_approval_and_the_next_vot
         // One failing key stops no backup, so the probe must fail too.
         let probe = cluster.path(place).join("write-probe");
         std::fs::create_dir(&probe).unwrap();
+        let objects = || cluster.shell(&format!("find {place}/?? -type f")).ok().lines().count();
+        let objects_before = objects();
         assert_ne!(cluster.run(&format!("backup {place}")).code(), 0);
+        // The drafts' contents are staged, and the run stops before the segment of the lands.
+        assert_eq!(objects(), objects_before + 1, "the drafts' segment has been written");
         let index = std::fs::read_to_string(cluster.path(place).join("backup.json")).unwrap();
         assert!(index.contains(r#""drafts":{"week":0,"segments":[]}"#), "{index}");
         std::fs::remove_dir_all(obstacle).unwrap();
