@@ -123,3 +123,45 @@ fn a_clock_that_was_behind_for_a_moment_does_not_shorten_a_run() {
         wait_until("the deadline follows the clock", || (deadline() == first) == (offset_s == 0));
     }
 }
+
+#[test]
+fn a_run_that_begins_under_a_clock_that_is_behind_keeps_its_deadline() {
+    if !needs::programs(&["cc"]) {
+        return;
+    }
+    let cluster = with_clocks("--replicas 1 --caches 1 --git-gateways 0");
+    let team = crate::queue::Team::start(&cluster, &[("POLICY", &crate::queue::policy(""))]);
+    team.prepare("fix", &[("a", "")]);
+    team.land_outside(&[("other", "")]);
+    let leader = cluster.node("replica-1").pid.unwrap().into();
+    set_clock(&cluster, leader, -7200);
+    team.enqueue(&["fix"]);
+    team.candidate("fix");
+    let deadline = || team.ada.draft("fix")["queue"]["deadline"].as_i64().expect("the run goes on");
+    let first = deadline();
+    set_clock(&cluster, leader, 0);
+    wait_until("the deadline follows the clock", || (deadline() - first - 7200).abs() < 5);
+}
+
+#[test]
+fn a_clock_that_jumps_past_a_tokens_expiry_neither_lands_nor_cancels_its_submit() {
+    if !needs::programs(&["cc"]) {
+        return;
+    }
+    let cluster = with_clocks("--replicas 1 --caches 1 --git-gateways 0");
+    cluster.land("Start", &[("POLICY", "approvals = 1")]);
+    let submit =
+        "export TRUNKLINE_TOKEN=$(trunkline token create --name ada --role land --expires-in 1h)
+        trunkline checkout work --method plain; cd work; touch a
+        trunkline draft save -m Fix; trunkline submit --wait";
+    cluster.shell(submit).ok();
+    let leader = cluster.node("replica-1").pid.unwrap().into();
+    set_clock(&cluster, leader, 7200);
+    cluster.run("review d1 --approve").ok();
+    wait_until("the leader has looked at the submit", || {
+        cluster.shell("grep -rq --include '*log' 'clock has jumped' cluster").code() == 0
+    });
+    assert_eq!(cluster.run("head").ok(), "1\n");
+    set_clock(&cluster, leader, 0);
+    wait_until("the draft lands", || cluster.run("head").ok() == "2\n");
+}

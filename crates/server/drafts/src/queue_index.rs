@@ -8,7 +8,7 @@ use trunkline_protocol::Result;
 use trunkline_state::{StateInfo, Tables, disk_error, read_draft_event};
 
 use crate::line::{EntryChange, Line};
-use crate::queue::clock::FutureStarts;
+use crate::queue::clock::LeaderClock;
 
 /// A line that is further behind than this, and than its own length, is quicker to read anew.
 const EVENTS_BEHIND_MAX: u64 = 4096;
@@ -18,7 +18,7 @@ const EVENTS_BEHIND_MAX: u64 = 4096;
 #[derive(Default)]
 pub struct QueueIndex {
     line: Mutex<Option<FollowedLine>>,
-    pub(crate) future_starts: FutureStarts,
+    pub(crate) clock: LeaderClock,
 }
 
 struct FollowedLine {

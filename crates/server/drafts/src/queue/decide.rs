@@ -226,9 +226,9 @@ impl Decision<'_> {
         self.take(QueueStep::Eject(Ejection { cause, message, paths: Vec::new() })).await
     }
 
-    /// A clock that was ahead must not lengthen a deadline or a pause.
+    /// A clock that was wrong must neither lengthen nor shorten a deadline or a pause.
     fn start_of(&self, entry: &QueueEntry) -> Timestamp {
-        self.host.queue_index().future_starts.start_of(entry)
+        self.host.queue_index().clock.start_of(entry)
     }
 
     /// Makes a candidate for an entry that was in the state `before`.
@@ -262,6 +262,7 @@ impl Decision<'_> {
         }
         planned.stage(self.host, self.context).await?;
         planned.keep_parts(self.host, self.context).await?;
+        self.host.queue_index().clock.note_start(next.place);
         self.take(QueueStep::Test(next, planned.candidate.clone())).await
     }
 

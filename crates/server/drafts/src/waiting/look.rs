@@ -134,8 +134,15 @@ async fn try_to_land(
         let reason = "the submit is from before a loss of data; submit again with a new token";
         return Err(protocol::Error::unauthenticated(reason));
     }
-    context.token.check_expiry(trunkline_auth::now())?;
+    context.token.check_expiry(host.queue_index().clock.steady_now())?;
     context.token.check_revocation(&host.logged_revocations())?;
+    if context.token.check_expiry(trunkline_auth::now()).is_err() {
+        let reason = "the leader's clock has jumped, so the submitter's token may have expired";
+        if failing.is_none() {
+            tracing::warn!(draft = %id, "{reason}");
+        }
+        return Err(protocol::Error::unavailable(reason));
+    }
     let queued = match attempt(host, &context, &target, true).await? {
         Attempt::Landed(_) => return Ok(None),
         Attempt::Unmet(stack, _) => {

@@ -55,6 +55,7 @@ pub async fn land_waiting_drafts(shared_host: Arc<dyn Host>) -> Result<()> {
         }
         if Instant::now() >= next_tick {
             next_tick = Instant::now() + TICK;
+            host.queue_index().clock.steady_now();
             schedule.note_time(trunkline_auth::now());
             if !schedule.agenda.is_behind() {
                 swept = sweep.next_drafts(host, &schedule.line).await?;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A candidate is made while the leader's clock is two hours behind, as after a boot. Once the clock is right again,
+"""A candidate is made while the leader's clock is two hours behind, as after a boot. Under the next leader,
 the run must still have its deadline of an hour. With CONTROL=1 the clock stays right."""
 
 from clock_lib import *
@@ -15,6 +15,8 @@ def main(tmp):
     with wrong_clock(cluster, -7200):
         ada.do("fix", "submit", wait=True)
         until(lambda: (ada.draft("fix").get("queue") or {}).get("candidate"), "a candidate")
+        cluster.cli("down", "--dir", cluster.dir)
+    cluster.up()
     ejected = within(10, lambda: ada.draft("fix").get("ejected"))
     expect(not ejected, f"the entry was ejected seconds into its run: {ejected}")
     return "the run has kept its hour"
