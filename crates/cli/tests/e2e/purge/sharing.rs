@@ -339,3 +339,25 @@ fn a_lost_large_file_stops_only_the_purges_that_could_take_its_chunks() {
         }
     }
 }
+
+#[test]
+fn the_chunks_that_only_a_draft_had_brought_back_are_purged_again_when_it_expires() {
+    let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
+    crate::review::evidence::wait_for_strict_rules(&cluster);
+    let text = String::from_iter((0..400_000).map(|number| format!("{number}\n")));
+    cluster.land("Leak", &[("dump", &format!("{text}secret"))]);
+    cluster.wait_until_stored(cluster.land("Remove", &[("dump", "none")]));
+    let objects = trunkline_model::pack_content(text.as_bytes(), trunkline_model::Mode::File).1;
+    let shared = objects.iter().find(|it| it.kind() == trunkline_model::ObjectKind::Blob).unwrap();
+    let key = crate::backups::object_file(&cluster, "cluster/blobs", shared.id());
+    let bytes = std::fs::read(&key).unwrap();
+    cluster.purge("dump", 1);
+    cluster.wait_until_erased();
+    cluster.configure("replica-1", "upload_keep_s", 8);
+    crate::garbage::set_week(&cluster, 2);
+    crate::review::Person::admin(&cluster).save("cleaned", &[("dump", &text)]);
+    // A store that was away between the purge and the waiver still has the chunk's first key.
+    std::fs::write(&key, bytes).unwrap();
+    wait_until("the chunk is erased", || !key.exists());
+    cluster.wait_until_erased();
+}

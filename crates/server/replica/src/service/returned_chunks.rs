@@ -3,7 +3,8 @@
 //! Such a chunk may be the one that holds the secret. So each replica searches the history for a file that
 //! has it, and the purge is not done until there is one. If there is none when the change's uploads would
 //! expire, the leader repeats the purge. The log refuses that if a later file could need the chunk, and a
-//! change that was only slow has the chunk waived again.
+//! change that was only slow has the chunk waived again. Drafts expire, so the search for a chunk that was
+//! found in a draft is repeated each week.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -28,23 +29,27 @@ use crate::state::LiveState;
 const SEARCH_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
-/// The waived chunks that a file is known to have.
+/// The waived chunks that a file is known to have, and whether that file has landed.
 #[derive(Default)]
-pub(super) struct UsedChunks(Mutex<BTreeSet<StoreKey>>);
+pub(super) struct UsedChunks(Mutex<BTreeMap<StoreKey, bool>>);
 
 impl UsedChunks {
     /// The waived chunks that no file is known to have.
     pub(super) fn others_in(&self, known: &Tombstones) -> BTreeSet<ObjectId> {
         let used = self.0.lock();
         let waived = known.chunks().difference(known.objects()).copied();
-        waived.filter(|id| !used.contains(&(*id, known.generation(*id)))).collect()
+        waived.filter(|id| !used.contains_key(&(*id, known.generation(*id)))).collect()
     }
 }
 
 /// Runs for as long as it is polled.
 pub(super) async fn keep_watching(replica: Replica) {
-    let mut waived_at = BTreeMap::new();
+    let (mut waived_at, mut searched_in) = (BTreeMap::new(), 0);
     loop {
+        let week = replica.state.info().week();
+        if std::mem::replace(&mut searched_in, week) != week {
+            replica.used_chunks.0.lock().retain(|_, has_landed| *has_landed);
+        }
         let known = replica.state.tombstones();
         let (unused, count) = (replica.used_chunks.others_in(&known), known.len() as u64);
         let since = |id: &ObjectId| {
@@ -55,7 +60,9 @@ pub(super) async fn keep_watching(replica: Replica) {
             newest + Duration::from_secs(replica.limits.upload_keep_s.min(u32::MAX.into()));
         let (checked, has_read_all) = (HistoryPosition::default(), true);
         let mut search = Search { replica: &replica, known, unused, checked, has_read_all };
-        let has_more = move |info: &StateInfo| info.tombstone_count().unwrap_or(0) != count;
+        let has_more = move |info: &StateInfo| {
+            info.tombstone_count().unwrap_or(0) != count || info.week() != week
+        };
         while !search.unused.is_empty() && !has_more(&replica.state.info()) {
             if let Err(error) = search.step(erase_at).await {
                 tracing::debug!(%error, "cannot settle the waived chunks yet; trying again");
@@ -67,7 +74,7 @@ pub(super) async fn keep_watching(replica: Replica) {
     }
 }
 
-/// A search that holds for as long as no tombstone or waiver is added.
+/// A search that holds for as long as no tombstone or waiver is added, and no week ends.
 struct Search<'a> {
     replica: &'a Replica,
     known: Tombstones,
@@ -89,12 +96,12 @@ impl Search<'_> {
             Ok((landed_among(live, &unused)?, page))
         };
         let (landed, page) = state.read(read).await.map_err(disk_error)?;
-        self.mark_used(landed);
-        for WrittenFile { file, .. } in page.files {
+        self.mark_used(landed, true);
+        for WrittenFile { file, at, .. } in page.files {
             if !self.unused.is_empty() && !self.known.covers(file.content) {
                 let blobs = blobs_of(self.replica, file).await?;
                 self.has_read_all &= blobs.is_some();
-                self.mark_used(blobs.unwrap_or_default());
+                self.mark_used(blobs.unwrap_or_default(), at.landed().is_some());
             }
         }
         self.checked = page.next;
@@ -111,9 +118,9 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn mark_used(&mut self, mut ids: Vec<ObjectId>) {
+    fn mark_used(&mut self, mut ids: Vec<ObjectId>, has_landed: bool) {
         ids.retain(|id| self.unused.remove(id));
-        let keys = ids.into_iter().map(|id| (id, self.known.generation(id)));
+        let keys = ids.into_iter().map(|id| ((id, self.known.generation(id)), has_landed));
         self.replica.used_chunks.0.lock().extend(keys);
     }
 
