@@ -26,6 +26,7 @@ An upgrade may change no commit id. So a version has the field `marks_git_commit
 A restored cluster never reuses a version's number, so a mark that names no version means a lost draft. That commit may also hold lower drafts, so it does not land even as the pushed commit. It can be pushed for review.
 
 The search stays for unmarked commits. Its two exceptions for jobs are gone, because a commit with an address is now compared only with versions from before the upgrade.
+That let a commit through whose address was replaced, so [the search covers all versions again](bugs/git-push-lands-a-draft-whose-address-was-replaced.md).
 
 ## What has no fix
 

@@ -17,4 +17,4 @@ Only the last was built, and none was measured.
 | Record the nearest imported commits | The trunk lands before the branches that it has merged, and a changeset never changes |
 | Record where each ref's first-parent history enters the merged commits | Chosen. Most merges need no id at all, and a later run may import any ref |
 
-A merge keeps at most 1,000 ids. It cannot know a ref that is created in the middle of its topic branch after the import.
+A merge keeps at most 1,000 ids. For a ref that is created in the middle of its topic branch after the import, [it also lists short ids](bugs/read-log-lists-a-merged-commit-that-was-tagged-after-the-import.md).

@@ -130,6 +130,20 @@ fn a_range_leaves_out_what_its_start_has_through_a_branch_that_was_not_imported(
     expect_ranges_as_in_git(&cluster, ["v1", "v2", "v3", "v4"]);
 }
 
+#[test]
+fn a_range_leaves_out_a_merged_commit_that_was_tagged_after_the_import() {
+    let cluster = Cluster::small();
+    let history =
+        "git init -q -b main old; cd old; git config user.name Ada; git config user.email a@b
+        commit() { for name; do git commit -q --allow-empty -m $name; done; }
+        commit start; git switch -qc hotfix; commit a b c; git switch -q main
+        git merge -q --no-ff -m Merge hotfix; git tag v3; trunkline import git . --ref main --tags
+        git tag v1 hotfix^; git switch -q --detach hotfix~2; commit d; git tag v2
+        trunkline import git . --ref main --tags";
+    cluster.shell(history).ok();
+    expect_ranges_as_in_git(&cluster, ["v1", "v2", "v3"]);
+}
+
 fn expect_ranges_as_in_git<const N: usize>(cluster: &Cluster, tags: [&str; N]) {
     for range in tags.iter().flat_map(|start| tags.map(|end| format!("{start}..{end}"))) {
         let wanted =
@@ -148,4 +162,14 @@ fn blame_goes_on_before_a_version_that_was_too_large() {
     cluster.shell(mistake).ok();
     assert_eq!(cluster.run("blame --json notes").json()["lines"][0]["seq"], 1);
     assert!(cluster.run("blame notes --at 2").to_string().contains("8 MiB"));
+}
+
+#[test]
+fn a_broken_ref_that_is_not_imported_does_not_fail_an_import() {
+    let cluster = Cluster::small();
+    let import = "git init -q -b main old; cd old; echo 1 > a; git add a
+        git -c user.name=Ada -c user.email=a@b commit -qm Start; mkdir -p .git/refs/remotes/origin
+        echo gone | git hash-object --stdin > .git/refs/remotes/origin/gone
+        trunkline import git . --ref main; trunkline import git . --ref main --prefix lib";
+    cluster.shell(import).ok();
 }

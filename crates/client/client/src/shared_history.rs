@@ -1,6 +1,6 @@
 //! Finds how much of one number's history another number has too.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_model::{ChangeId, Extensions, RepoPath, Seq};
@@ -65,7 +65,7 @@ impl Client {
     pub async fn last_shared_commit(&self, one: Seq, other: Seq) -> Result<Seq> {
         // Each has a number for the trunk and for some branches: what `one` has, and what has been searched.
         let (mut pending, mut searched) = (BTreeMap::from([(one.branch(), one)]), HashMap::new());
-        let mut newest = Seq::ZERO;
+        let (mut newest, mut short_ids) = (Seq::ZERO, HashSet::new());
         while let Some((_, end)) = pending.pop_last() {
             let shared = self.last_shared_first_parent(end, other).await?;
             newest = newest.max(shared);
@@ -78,17 +78,37 @@ impl Client {
             for (start, through) in [(fork, base)].into_iter().chain(own) {
                 let searched = searched.entry(through.branch()).or_insert(start);
                 let after = std::mem::replace(searched, through.max(*searched));
-                for merged in self.merged_lands(after, through).await? {
+                for merged in self.merged_lands(after, through, &mut short_ids).await? {
                     let end = pending.entry(merged.branch()).or_insert(merged);
                     *end = merged.max(*end);
                 }
             }
         }
+        // A ref that is newer than the import of a merge may start at any of the merged commits.
+        let mut from = other;
+        while !short_ids.is_empty() && from.is_on_branch() && from > newest && from.number() > 0 {
+            let limit = from.number().min(PAGE_LANDS) as u32;
+            let lands = self.log(LogRequest { from, path: RepoPath::root(), limit }).await?;
+            for land in &lands {
+                let id = land.header.change_id.as_str().strip_prefix(NewChangeset::GIT_ID_PREFIX);
+                let short = id.and_then(|id| id.get(..Extensions::SHORT_ID_DIGITS));
+                if short.is_some_and(|short| short_ids.contains(short)) {
+                    return Ok(newest.max(land.seq));
+                }
+            }
+            from = from.with_number(lands.last().map_or(0, |oldest| oldest.seq.number() - 1));
+        }
         Ok(newest)
     }
 
-    /// The lands of the commits that the imported merges in a range bring in.
-    async fn merged_lands(&self, mut after: Seq, through: Seq) -> Result<Vec<Seq>> {
+    /// The lands of the commits that the imported merges in a range bring in. A commit with a
+    /// short id was on no ref when its merge was imported, and is only added to `short_ids`.
+    async fn merged_lands(
+        &self,
+        mut after: Seq,
+        through: Seq,
+        short_ids: &mut HashSet<String>,
+    ) -> Result<Vec<Seq>> {
         let mut parents = Vec::new();
         while after < through {
             let page_end = through.min(Seq(after.0 + PAGE_LANDS));
@@ -112,6 +132,7 @@ impl Client {
             // Imports with Git commits come first, and a trunk can have millions of lands after them.
             after = if has_imports { page_end } else { through };
         }
+        short_ids.extend(parents.extract_if(.., |id| id.len() == Extensions::SHORT_ID_DIGITS));
         let lands = stream::iter(parents).map(|id| self.find_imported(id)).buffered(CALLS_AT_ONCE);
         Ok(lands.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }

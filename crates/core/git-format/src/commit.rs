@@ -102,6 +102,27 @@ impl<'a> GitCommit<'a> {
         Some((name_of_person(in_utc), time_of_person(line)?))
     }
 
+    /// The date of the `author` line.
+    pub fn author_time(&self) -> Option<Timestamp> {
+        time_of_person(take_line(&mut self.author_line(), b"author ")?)
+    }
+
+    /// The hash of the author, the author's date and the subject, which a rebase keeps. Drafts
+    /// store it, so it can never change.
+    pub fn lasting_id(&self) -> GitId {
+        let message = self.message();
+        let subject = message.trim_start().lines().next().unwrap_or_default().trim_end();
+        let hash = blake3::hash(&[self.author_line(), subject.as_bytes()].concat());
+        GitId(*hash.as_bytes().first_chunk().expect("a hash is longer than a Git id"))
+    }
+
+    /// Whether the author and the committer have the same name and address.
+    pub fn is_committed_by_author(&self) -> bool {
+        let mut people = self.people;
+        let mut next = |role| take_line(&mut people, role)?.split(|byte| *byte == b'>').next();
+        next(b"author ") == next(b"committer ")
+    }
+
     /// What stands between the brackets of the `author` line.
     pub fn author_address(&self) -> &'a [u8] {
         self.author_line().split(|byte| matches!(byte, b'<' | b'>')).nth(1).unwrap_or_default()

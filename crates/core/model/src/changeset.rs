@@ -77,8 +77,10 @@ impl Extensions {
     /// The reason that an administrator gave for overriding the policy.
     pub const POLICY_OVERRIDE: u32 = 3;
     /// Of an imported merge: for each branch and tag, the newest commit that the merge brings in, unless
-    /// that is one of its parents. The Git ids are separated by spaces.
+    /// that is one of its parents. The other merged commits follow with short ids. Spaces separate the ids.
     pub const MERGED_COMMITS: u32 = 4;
+    /// The length of those short ids.
+    pub const SHORT_ID_DIGITS: usize = 16;
 
     /// Whether there is no field.
     pub fn is_empty(&self) -> bool {

@@ -105,6 +105,10 @@ pub struct DraftVersion {
     #[n(14)]
     #[serde(skip)]
     pub marks_git_commit: Option<bool>,
+    /// If a Git push has saved the version: the hash of that commit's author, date and subject.
+    #[n(15)]
+    #[serde(skip)]
+    pub pushed_commit: Option<minicbor::bytes::ByteArray<20>>,
 }
 
 impl DraftVersion {

@@ -222,6 +222,7 @@ mod tests {
             merged_authors: None,
             omits_landed_parents: None,
             marks_git_commit: None,
+            pushed_commit: None,
         };
         let new = NewVersion::new(rebase_of, version, &changes, Vec::new());
         entry("ada", DraftOperation::Save(Box::new(new)))

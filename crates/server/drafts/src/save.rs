@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use trunkline_admission::Budget;
+use trunkline_git_format::commit::GitCommit;
 use trunkline_model::{
     Actor, Change, ChangeId, ChangesetId, DraftChange, DraftState, DraftVersion, FileEntry,
     LandCost, RetryId, Revision, Seq, VersionNumber, codec,
@@ -10,6 +11,7 @@ use trunkline_model::{
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
+use trunkline_state::git_layers::{GIT_LAYERS_FEATURE_LEVEL, may_have_old_gateways};
 use trunkline_state::{
     DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Tables, Tip,
     Week, branch_name, changeset_id_at, disk_error, find_change, proposal_error, refusal_error,
@@ -507,12 +509,19 @@ impl Unsaved<'_> {
             merged_authors,
             omits_landed_parents: None,
             marks_git_commit: None,
+            pushed_commit: None,
         };
+        if host.info().feature_level >= GIT_LAYERS_FEATURE_LEVEL
+            && let Some(Ok(commit)) = self.changeset.git_commit.as_deref().map(GitCommit::parse)
+        {
+            version.pushed_commit = Some(commit.lasting_id().0.into());
+        }
         let tombstone_count = self.tombstone_count;
         let prepare = move |host: &dyn Host, live: &dyn Tables| {
             if are_new_fields_known(host, live)? {
                 version.omits_landed_parents = version.parent.map(|_| true);
-                version.marks_git_commit = Some(true);
+                version.marks_git_commit =
+                    (!may_have_old_gateways(live).map_err(disk_error)?).then_some(true);
             }
             let (_, policies) = host.policies();
             let files = Vec::from_iter(changes.iter().map(|it| touched_file(&it.change)));

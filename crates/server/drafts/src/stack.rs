@@ -411,6 +411,7 @@ mod tests {
             merged_authors: None,
             omits_landed_parents: None,
             marks_git_commit: None,
+            pushed_commit: None,
         };
         let change = DraftChange::new(changes(name)[0].clone(), None);
         let operation =

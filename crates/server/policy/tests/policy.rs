@@ -65,6 +65,7 @@ fn drafted(policies: &Policies, approvers: &[&str], results: &[(&str, u64, bool)
         merged_authors: None,
         omits_landed_parents: None,
         marks_git_commit: None,
+        pushed_commit: None,
     };
     let approval =
         |name: &&str| Review { actor: actor(name), vote: Vote::Approve, version: version.number };

@@ -227,6 +227,7 @@ fn execute(
             state.info.feature_level = level_before.max(level);
             crate::name_history::catch_up(state, level_before)?;
             tokens::extend_old_revocations(state, level_before)?;
+            crate::git_layers::note_old_gateways(state, level_before)?;
             hooks::pause_revoked(state)?;
         }
         Command::RestoreDraftEvent(entry) => drafts::restore(state, *entry)?,

@@ -6,15 +6,21 @@ use trunkline_model::Seq;
 
 use crate::tables::read;
 use crate::transaction::Transaction;
-use crate::{Table, Tables};
+use crate::{KeyRange, Table, Tables};
+
+const PREFIX: &[u8] = b"git-head/";
 
 fn key(repository: &[u8; 16]) -> Vec<u8> {
-    [b"git-head/".as_slice(), repository].concat()
+    [PREFIX, repository].concat()
 }
 
 /// No gateway has offered a later land of this repository. `None` means that no offer is recorded.
 pub fn offered_git_head(tables: &dyn Tables, repository: &[u8; 16]) -> io::Result<Option<Seq>> {
     read(tables, Table::Metadata, &key(repository))
+}
+
+pub(crate) fn has_offers(tables: &dyn Tables) -> io::Result<bool> {
+    Ok(tables.scan(Table::Metadata, &KeyRange::prefix(PREFIX)).next().transpose()?.is_some())
 }
 
 pub(crate) fn offer(

@@ -172,3 +172,16 @@ fn the_rest_of_a_landed_drafts_commit_is_known_after_a_restore() {
     let push = cluster.in_app(&format!("git push {url} HEAD:main"));
     expect_refusal(push, "has landed with other changes");
 }
+
+#[test]
+fn the_rest_of_a_commit_without_a_change_id_is_known_after_a_restore() {
+    let cluster = super::small_cluster();
+    cluster.clone_app();
+    cluster.in_app("echo secret > stray; save a 1; git push -q origin HEAD:refs/for/main").ok();
+    let amend = "trunkline checkout bob; cd bob; trunkline draft take d1; rm app/stray
+        trunkline draft save; trunkline daemon stop; cd ..; trunkline submit d2; trunkline backup backup";
+    cluster.shell(amend).ok();
+    let (cluster, url) = restore(cluster);
+    let push = format!("git pull -q --rebase {url} main; git push {url} HEAD:main");
+    expect_refusal(cluster.in_app(&push), "has landed with other changes");
+}

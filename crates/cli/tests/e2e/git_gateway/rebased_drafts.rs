@@ -19,11 +19,10 @@ fn url_for(cluster: &Cluster, name: &str) -> String {
 fn the_address_of_the_drafts_author_does_not_matter() {
     let cluster = small_cluster();
     cluster.clone_app();
-    // When Jujutsu rewrites a commit, it fills in an empty address.
     let like_jujutsu = |name| {
         format!(
-            r#"git reset -q --hard HEAD^; address=$(git log -1 --format=%ae)
-            git commit -q --amend --no-edit --author "{name} <${{address:-ada@example.com}}>"; save mine 1"#
+            "git reset -q --hard HEAD^
+            git commit -q --amend --no-edit --author '{name} <ada@example.com>'; save mine 1"
         )
     };
     for (version, name, rewrite) in [
@@ -254,5 +253,47 @@ fn a_draft_that_was_merged_and_backed_out_does_not_land_again_after_a_pull() {
     cluster.land("Back out", &nearby);
     let push = "git pull -q --rebase; save b 1; git push";
     expect_refusal(cluster.in_app(push), "has landed with other changes");
-    cluster.in_app("git push -q origin HEAD^:refs/heads/main; git push").ok();
+    expect_refusal(
+        cluster.in_app("git reset -q --hard HEAD^; git push"),
+        "has landed with other changes",
+    );
+    cluster.in_app("git commit -q --amend --no-edit --date 2090-01-01T00:00:00; git push").ok();
+}
+
+#[test]
+fn later_pushes_for_review_do_not_hide_what_was_taken_out_of_a_landed_draft() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = "git push -q origin HEAD:refs/heads/rel; echo secret > stray; save a 1
+        git push -q origin HEAD:refs/for/main; git switch -q --detach; git rm -q stray
+        git commit -q --amend --no-edit; git push -q origin HEAD:refs/for/main -o replace=d1
+        git push -q origin HEAD:refs/for/rel; trunkline submit d2; git switch -q main; git pull -q --rebase";
+    cluster.in_app(script).ok();
+    expect_refusal(cluster.in_app("git push"), "has landed with other changes");
+    let review = "git push -q origin HEAD:refs/for/main";
+    cluster.in_app(&format!("{review}; save b 1; {review}")).ok();
+    expect_refusal(cluster.in_app("git push"), "has landed with other changes");
+}
+
+#[test]
+fn the_land_of_an_amended_and_reverted_draft_is_reviewed_again_beneath_a_fix() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = r#"trunkline git-hook; save a 1; git push -q origin HEAD:refs/for/main; saved=$(date +%s)
+        echo 2 > a; git commit -qa --amend --no-edit; git push -q origin HEAD:refs/for/main
+        until [ "$(date +%s)" -gt $saved ]; do sleep 0.1; done; trunkline submit d2
+        git pull -q --rebase; git revert --no-edit HEAD; git push -q; git cherry-pick HEAD^; save b 1"#;
+    cluster.in_app(script).ok();
+    cluster.in_app("git push origin HEAD:refs/for/main").ok();
+}
+
+#[test]
+fn a_fetched_draft_that_a_push_has_landed_is_backported_beneath_another_commit() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.in_app("git push -q origin HEAD:refs/heads/rel; save a 1; git push -q origin HEAD:refs/for/main").ok();
+    build_on(&cluster, "d1");
+    let backport = "git switch -q rel; git cherry-pick -x ..main > /dev/null; git push";
+    expect_refusal(cluster.in_app(backport), "of a draft");
+    cluster.in_app("git push -q origin main^:refs/heads/main; git push").ok();
 }

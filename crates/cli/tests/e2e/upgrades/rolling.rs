@@ -299,3 +299,25 @@ fn old_and_new_replicas_agree_on_the_state_after_audited_commands() {
     });
     assert_eq!(count("rebuilds"), 0);
 }
+
+#[test]
+fn an_import_stops_before_an_old_cache_drops_what_a_merge_brings_in() {
+    let (Some(old), new) = (Version::of_commit("128a5779"), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 1");
+    let history =
+        "git init -q -b main old; cd old; git config user.name Ada; git config user.email a@b
+        save() { echo 1 > $1; git add -A; git commit -qm $1; }
+        save start; git branch stable; save early; git switch -qc topic; save topic
+        git switch -q stable; git merge -q --no-ff -m Merge topic; git tag v1
+        git switch -q main; save late; git tag v2";
+    new.shell(&cluster, history);
+    for (upgraded, is_refused) in [("replica-1", true), ("cache-1", false)] {
+        cluster.stop(upgraded, Signal::TERM);
+        new.start_node(&cluster, upgraded);
+        cluster.wait_for_newest_feature_level();
+        let import = "trunkline import git old --ref main --branches stable --tags 2>&1 || true";
+        let said = new.shell(&cluster, import);
+        assert_eq!(said.contains("would lose"), is_refused, "{said}");
+    }
+    assert_eq!(new.shell(&cluster, "trunkline log --oneline v1..v2 | wc -l"), "1\n");
+}

@@ -195,6 +195,7 @@ mod tests {
             merged_authors: None,
             omits_landed_parents: None,
             marks_git_commit: None,
+            pushed_commit: None,
         };
         Draft {
             branch: None,

@@ -294,6 +294,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         merged_authors: None,
         omits_landed_parents: None,
         marks_git_commit: None,
+        pushed_commit: None,
     };
     let comment = || Comment {
         text: "how".into(),

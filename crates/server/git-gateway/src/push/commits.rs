@@ -17,7 +17,7 @@ use trunkline_model::{
     Change, ChangeId, Changes, ContentId, FileEntry, LandCost, Mode, Name, Object, RepoPath,
     VersionNumber, pack_content,
 };
-use trunkline_protocol::{Error, NewChangeset, Result, VersionSearch};
+use trunkline_protocol::{Error, NewChangeset, Result};
 
 use super::foreign_commits::{builds_on_layer, builds_on_other_branch};
 use super::renames::{self, Unpaired};
@@ -66,13 +66,6 @@ impl PushedCommit {
     /// The version from whose commit this one was made, if that commit had a mark.
     pub(super) fn marked_version(&self) -> Option<VersionNumber> {
         marked_version(&self.parsed())
-    }
-
-    /// The hash of the author, the author's date and the subject, which a rebase keeps.
-    pub(super) fn lasting_id(&self) -> GitId {
-        let subject = VersionSearch::subject_of(&self.message);
-        let hash = blake3::hash(&[self.parsed().author_line(), subject.as_bytes()].concat());
-        GitId(*hash.as_bytes().first_chunk().expect("a hash is longer than a Git id"))
     }
 
     /// Whether the author is written as in a commit that the gateway derives for this token's name.

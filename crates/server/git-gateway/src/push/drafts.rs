@@ -115,9 +115,14 @@ impl PushInProgress<'_> {
             );
         }
         let _ = writeln!(text, "Once it is approved, land it with `trunkline submit {top}`.");
+        // A commit with the same files and message as its draft makes no version to hold its hash.
         let saved = commits.iter().zip(&versions).flat_map(|(commit, version)| {
             let (role, layer) = (LayerRole::PushedCommit, Layer::Draft(*version));
-            [commit.id, commit.lasting_id()].map(|id| LayerObject { id: id.0, role, layer })
+            [commit.id, commit.parsed().lasting_id()].map(|id| LayerObject {
+                id: id.0,
+                role,
+                layer,
+            })
         });
         Ok((saved.collect(), text))
     }
@@ -195,16 +200,19 @@ impl PushInProgress<'_> {
         Ok(self.find_target(commit, base).await?.draft)
     }
 
-    /// The landed version of the first draft with the commit's change id, if that draft's files ever changed.
-    pub(super) async fn amended_land(
-        &self,
-        commit: &PushedCommit,
-    ) -> Result<Option<VersionNumber>> {
-        let Some(change_id) = &commit.change_id else { return Ok(None) };
-        let draft = self.target(self.draft_id(change_id, 1)).await?.draft;
-        let is_amended =
-            |it: &Draft| it.versions.iter().any(|old| old.digest != it.newest().digest);
-        Ok(draft.filter(|it| it.seq.is_some() && is_amended(it)).map(|it| it.newest().number))
+    /// The drafts that the commit's change id names, or has ever led to on this branch.
+    pub(super) async fn drafts_of_change_id(&self, commit: &PushedCommit) -> Result<Vec<Draft>> {
+        let mut drafts = Vec::new();
+        let Some(change_id) = &commit.change_id else { return Ok(drafts) };
+        if let Some(id) = as_draft_id(change_id) {
+            drafts.extend(self.target(id).await?.draft);
+        }
+        let ids = (1..=DRAFTS_PER_CHANGE_ID_MAX).map(|it| self.draft_id(change_id, it));
+        for id in ids.filter(|id| !names_a_version(id.as_str())) {
+            let Some(draft) = self.target(id).await?.draft else { break };
+            drafts.push(draft);
+        }
+        Ok(drafts)
     }
 
     async fn target(&self, id: ChangeId) -> Result<Target> {

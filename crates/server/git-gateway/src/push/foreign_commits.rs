@@ -4,12 +4,12 @@
 //! on what earlier requests have left in this gateway, so every branch is derived before the commits
 //! are read. The commit of a draft [names its version](crate::layers::marked_version).
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use trunkline_client::Client;
 use trunkline_git_format::GitId;
-use trunkline_model::{DraftState, DraftVersion, Layer, VersionNumber};
+use trunkline_model::{ChangesDigest, DraftState, DraftVersion, Layer, VersionNumber, codec};
 use trunkline_protocol::{
     Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
 };
@@ -20,6 +20,8 @@ use crate::layer_objects::id_across_rebases;
 use crate::layers::{CANDIDATE_AUTHOR, CANDIDATE_TITLE};
 use crate::limits::FILE_LISTS_AT_ONCE;
 use crate::trunk::summary;
+
+type PushedVersions = HashMap<GitId, BTreeSet<VersionNumber>>;
 
 impl PushInProgress<'_> {
     /// `destination` is the name of the ref that is pushed to.
@@ -34,7 +36,16 @@ impl PushInProgress<'_> {
         }
         // A push for review may name such a commit, which then starts a new draft.
         let count = self.chain.commits.len().saturating_sub(is_for_review.into());
-        self.check_no_leftovers(&self.chain.commits[..count]).await?;
+        let hashes =
+            Vec::from_iter(self.chain.commits[..count].iter().map(|it| it.parsed().lasting_id()));
+        let pushes = &self.pushed_versions(&hashes).await?;
+        stream::iter(0..count)
+            .map(|place| {
+                self.check_is_no_leftover(&self.chain.commits[place], pushes, is_for_review)
+            })
+            .buffered(FILE_LISTS_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
         let Some((_, beneath @ [_, ..])) = self.chain.commits.split_last() else { return Ok(()) };
         let ids = Vec::from_iter(beneath.iter().map(|commit| commit.id));
         let (records, base) = (&self.payer.find_layer_objects(&ids).await?, self.base().await?.0);
@@ -55,11 +66,6 @@ impl PushInProgress<'_> {
                 && self.is_for_other_branch(*layer).await?
             {
                 builds_on_other_branch(commit.id)
-            } else if state.is_none()
-                // Unlike the record of a push, a change id also outlasts a restore.
-                && let Some(landed) = self.amended_land(commit).await?
-            {
-                is_left_over(commit.id, landed, "first push that commit alone")
             } else {
                 return Ok(());
             };
@@ -69,32 +75,71 @@ impl PushInProgress<'_> {
         stream::iter(0..beneath.len()).map(check).buffered(FILE_LISTS_AT_ONCE).try_collect().await
     }
 
-    /// If a draft was amended elsewhere before it landed, `git pull --rebase` keeps its first commit,
-    /// with all that was taken out of the draft.
-    async fn check_no_leftovers(&self, commits: &[PushedCommit]) -> Result<()> {
-        let client = &self.payer.client;
-        let by_id: HashMap<_, _> = commits.iter().map(|it| (it.lasting_id(), it.id)).collect();
-        let records = self.payer.find_layer_objects(&Vec::from_iter(by_id.keys().copied())).await?;
-        for LayerObject { id, layer, .. } in records {
-            let (Layer::Draft(number), Some(&commit)) = (layer, by_id.get(&GitId(id))) else {
+    /// The versions that are recorded for these hashes of pushed commits.
+    async fn pushed_versions(&self, hashes: &[GitId]) -> Result<PushedVersions> {
+        let distinct = Vec::from_iter(hashes.iter().copied().collect::<HashSet<_>>());
+        let mut versions = PushedVersions::new();
+        for record in self.payer.find_layer_objects(&distinct).await? {
+            if let (LayerRole::PushedCommit, Layer::Draft(number)) = (record.role, record.layer) {
+                versions.entry(GitId(record.id)).or_default().insert(number);
+            }
+        }
+        Ok(versions)
+    }
+
+    /// If a draft was amended or merged before it landed, `git pull --rebase` keeps its earlier
+    /// commits, with all that was taken out of the draft or has been backed out since.
+    async fn check_is_no_leftover(
+        &self,
+        commit: &PushedCommit,
+        pushes: &PushedVersions,
+        is_for_review: bool,
+    ) -> Result<()> {
+        let (client, parsed) = (&self.payer.client, commit.parsed());
+        let pushed = pushes.get(&parsed.lasting_id()).cloned().unwrap_or_default();
+        let mut drafts = self.drafts_of_change_id(commit).await?;
+        for &number in &pushed {
+            let is_known = drafts.iter().flat_map(|it| &it.versions).any(|it| it.number == number);
+            if !is_known && let Some(version) = find_version(client, number).await? {
+                drafts.push(client.draft(version.draft).await?);
+            }
+        }
+        for draft in drafts {
+            let Some(seq) = draft.seq.filter(|seq| seq.branch() == self.branch_number()) else {
                 continue;
             };
-            let Some(pushed) = find_version(client, number).await? else { continue };
-            let draft = client.draft(pushed.draft).await?;
-            // The pull also keeps a commit that the server merged, and that was then backed out.
-            // The user may mean to land that commit again, but must then name it.
-            let is_named = self.chain.commits.last().is_some_and(|last| last.id == commit);
-            let compared = if is_named { draft.newest().saved_as() } else { draft.newest().number };
-            let landed = draft.versions.iter().find(|it| it.number == compared);
-            if draft.seq.is_some_and(|seq| seq.branch() == self.branch_number())
-                && let Some(landed) = landed.filter(|it| it.digest != pushed.digest)
-                && self.find(commit).await?.is_none()
+            let landed = draft.newest();
+            let own =
+                Vec::from_iter(draft.versions.iter().filter(|it| pushed.contains(&it.number)));
+            // A pull drops a commit that has landed as it was pushed, so the user has brought it back.
+            let is_as_landed = draft.versions.iter().all(|it| it.digest == landed.digest)
+                || own.iter().any(|it| it.digest == landed.digest)
+                    && commit.changes.digest() == landed.digest;
+            // A cherry-pick of the land has the draft's change id too, but the date of the land.
+            if is_as_landed
+                || own.is_empty()
+                    && Some(summary(client, seq).await?.header.time) <= parsed.author_time()
             {
-                let advice = "make it a new change with `git commit --amend --reset-author`";
-                return Err(is_left_over(commit, landed.number, advice));
+                continue;
+            }
+            let has_new_draft = is_for_review
+                && (self.draft_of(commit, self.base().await?.0).await?)
+                    .is_some_and(|it| it.seq.is_none());
+            if !has_new_draft && self.find(commit.id).await?.is_none() {
+                return Err(is_left_over(commit.id, landed.number));
             }
         }
         Ok(())
+    }
+
+    /// The records by which a later push knows that these fetched drafts have landed on the trunk.
+    pub(super) fn landed_marks(&self) -> Vec<LayerObject> {
+        let commits = self.chain.commits.iter().filter(|_| self.branch.is_none());
+        Vec::from_iter(commits.filter_map(|commit| {
+            let number = commit.marked_version()?;
+            let id = id_of_landed_mark(number, commit.changes.digest()).0;
+            Some(LayerObject { id, role: LayerRole::PushedCommit, layer: Layer::Draft(number) })
+        }))
     }
 
     /// The commit of a version that a restore has lost may hold any drafts beneath it.
@@ -142,8 +187,8 @@ impl PushInProgress<'_> {
         Ok(versions)
     }
 
-    /// Release 0.2.0 marked no commit. Its versions are found by the author's name, the author's date
-    /// and the subject.
+    /// Release 0.2.0 marked no commit, and `git commit --amend --author` removes a mark. Such a commit's
+    /// versions are found by the author's name, the author's date and the subject.
     async fn unmarked_versions(&self, commit: &PushedCommit) -> Result<Vec<DraftVersion>> {
         let (client, parsed) = (&self.payer.client, commit.parsed());
         let Some((author, time)) = parsed.author_in_utc() else { return Ok(Vec::new()) };
@@ -166,12 +211,20 @@ impl PushInProgress<'_> {
             (LayerRole::ServedCommit, Layer::Draft(number)) => Some(number),
             _ => None,
         }));
-        // A gateway is upgraded last, and until then it serves newer versions without a mark too.
-        let may_lack_mark =
-            |it: &DraftVersion| it.marks_git_commit.is_none() || parsed.author_address().is_empty();
+        if numbers.is_empty() {
+            return Ok(Vec::new());
+        }
+        // A job whose name in Git is that of its token can make commits within the second of a save.
+        let was_pushed = !self.pushed_versions(&[parsed.lasting_id()]).await?.is_empty();
+        let is_original = |it: &DraftVersion| {
+            (it.marks_git_commit.is_some() || it.pushed_commit.is_some())
+                && !parsed.author_address().is_empty()
+                && (was_pushed
+                    || parsed.is_committed_by_author() && it.digest != commit.changes.digest())
+        };
         let mut versions = Vec::new();
         for number in numbers {
-            versions.extend(find_version(client, number).await?.filter(may_lack_mark));
+            versions.extend(find_version(client, number).await?.filter(|it| !is_original(it)));
         }
         Ok(versions)
     }
@@ -180,6 +233,13 @@ impl PushInProgress<'_> {
     /// version that landed within the second of its date looks like its land, which anybody may cherry-pick.
     async fn is_copy_of_land(&self, commit: &PushedCommit, version: &DraftVersion) -> Result<bool> {
         let client = &self.payer.client;
+        if self.branch.is_some() {
+            let ids = [version.digest, commit.changes.digest()]
+                .map(|it| id_of_landed_mark(version.number, it));
+            if !self.pushed_versions(&ids).await?.is_empty() {
+                return Ok(self.hidden_version(commit, version).await?.is_none());
+            }
+        }
         let draft = client.draft(version.draft.clone()).await?;
         let Some(seq) = draft.seq else { return Ok(false) };
         let time = commit.parsed().author_in_utc().map(|(_, time)| time);
@@ -214,10 +274,15 @@ fn builds_on_abandoned_draft(id: GitId, destination: &str) -> Error {
     ))
 }
 
-fn is_left_over(id: GitId, landed: VersionNumber, other_way: &str) -> Error {
+fn id_of_landed_mark(number: VersionNumber, changes: ChangesDigest) -> GitId {
+    let hash = blake3::hash(&codec::encode(&(number, changes)));
+    GitId(*hash.as_bytes().first_chunk().expect("a hash is longer than a Git id"))
+}
+
+fn is_left_over(id: GitId, landed: VersionNumber) -> Error {
     Error::invalid(format!(
         "the draft of commit {id} has landed with other changes, as version {landed}; drop that \
-         commit with `git rebase -i`, or {other_way}"
+         commit with `git rebase -i`, or make it a new change with `git commit --amend --reset-author`"
     ))
 }
 

@@ -201,6 +201,8 @@ impl GitGateway {
             return self.record_layer_objects(&saved).await.map(|()| text);
         }
         let (seq, text) = push.land().await?;
+        // Without these records, a backport is only refused, so their loss does not fail a landed push.
+        let _ = self.record_layer_objects(&push.landed_marks()).await;
         // No gateway lists a release branch that is behind, so only `main` needs the record.
         if push.branch.is_none() {
             let unconfirmed =

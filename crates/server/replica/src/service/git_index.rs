@@ -105,7 +105,9 @@ fn read(live: &LiveState, query: GitIndexRequest) -> io::Result<GitIndexReply> {
         }
         GitIndexRequest::FindLayerObjects(ids) => {
             for id in ids {
-                reply.layer_objects.get_or_insert_default().extend(git_layers::find(live, *id)?);
+                let found = reply.layer_objects.get_or_insert_default();
+                found.extend(git_layers::find(live, *id)?);
+                found.extend(git_layers::find_pushed(live, *id)?);
             }
         }
         GitIndexRequest::KnownBoundaries(name) => {

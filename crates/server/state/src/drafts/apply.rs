@@ -393,6 +393,7 @@ impl<'a, 'b> Edit<'a, 'b> {
         }
         self.state.info.drafts.get_or_insert_default().last_version = number;
         version.number = number;
+        crate::git_layers::index_pushed_commit(self.state, &version);
         let is_rebase = version.rebase_of.is_some();
 
         let record = &mut self.record;

@@ -152,6 +152,7 @@ fn save(previous: Option<u64>) -> DraftOperation {
         merged_authors: None,
         omits_landed_parents: None,
         marks_git_commit: None,
+        pushed_commit: None,
     };
     let changes = [DraftChange::new(list[0].clone(), None)];
     DraftOperation::Save(Box::new(NewVersion::new(
