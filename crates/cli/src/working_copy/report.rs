@@ -248,6 +248,11 @@ impl From<Error> for CommandError {
             Error::NewlyIgnored(paths) => {
                 return naming(message, &paths).hint(NEWLY_IGNORED_HINT).hint("or pass --force");
             }
+            Error::Vanished(paths) => {
+                return naming(message, &paths)
+                    .hint("if you have moved such a file, track and land it under its new name")
+                    .hint("then run `trunkline track --undo` on the old name, or pass --force");
+            }
             Error::FormerlyIgnored(paths) => {
                 return naming(message, &paths).hint(FORMERLY_IGNORED_HINT).hint("or pass --force");
             }

@@ -68,6 +68,9 @@ pub enum Error {
     /// Releasing would remove new files that the user did not choose to ignore.
     #[error("these new files have not landed, and a `.gitignore` has begun to hide them")]
     NewlyIgnored(Vec<RepoPath>),
+    /// Releasing would remove ignored files, to whose names these new files may have moved.
+    #[error("these new files went missing before they had landed, and may now have ignored names")]
+    Vanished(Vec<RepoPath>),
     /// Releasing would remove files that were ignored until a command removed their rule.
     #[error("these files have not landed, and have lost the rule that ignored them")]
     FormerlyIgnored(Vec<RepoPath>),

@@ -94,7 +94,6 @@ impl Merger<'_> {
         if let Some(id) = changed_side(old_id, our_id, their_id) {
             return Ok(clean(if id == our_id { our_file } else { their_file }));
         }
-        let is_added_twice = ancestor.is_none() && overlaps != text::Conflict::ResolveWithOurs;
         let overlaps = match driver()? {
             MergeDriver::Text => overlaps,
             MergeDriver::Union => text::Conflict::ResolveWithUnion,
@@ -106,7 +105,7 @@ impl Merger<'_> {
         let mode = mode.flatten().unwrap_or(our_file.mode);
         if merge.run(&mut merged, Default::default(), overlaps) != Resolution::Conflict {
             // Two new files would merge if one is empty, although ours may be an ignored secret.
-            if is_added_twice {
+            if ancestor.is_none() && matches!(overlaps, text::Conflict::Keep { .. }) {
                 return self.oppose(ours, theirs, MergeDriver::Text, labels);
             }
             return self.store(&merged, mode).map(clean);

@@ -62,8 +62,9 @@ impl MoveSearch<'_> {
         hidden.extend(self.folders_renamed_in_place(&deleted, &gone_folders));
         let added = self.edits.iter().filter(|edit| edit.old.is_none());
         let added = Vec::from_iter(added.map(|edit| edit.path.clone()));
+        let replaced = self.moved_and_replaced();
         if deleted.is_empty() || self.ignored.is_empty() && added.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Vec::from_iter(self.uncovered_files(&replaced)?));
         }
         let mut renames = (self.find_renames)(self.edits);
         let renamed = HashSet::<_>::from_iter(renames.iter().map(|(from, _)| from));
@@ -78,9 +79,23 @@ impl MoveSearch<'_> {
                 renames.push((path.clone(), (*to).clone()));
             }
         }
+        renames.extend(replaced);
         hidden.extend(self.moved_with_their_contents(missing));
         let hidden = hidden.into_iter().map(|(from, to)| DoubtfulMove::NowIgnored { from, to });
         Ok(hidden.chain(self.uncovered_files(&renames)?).collect())
+    }
+
+    /// The edited files whose old versions resemble an added file of the same name.
+    fn moved_and_replaced(&self) -> Vec<Rename> {
+        let written = self.edits.iter().filter(|edit| edit.new.is_some());
+        let kinds =
+            HashSet::<_>::from_iter(written.clone().map(|it| (it.path.name(), it.old.is_some())));
+        let namesakes = written.filter(|it| kinds.contains(&(it.path.name(), it.old.is_none())));
+        let as_moved = |edit: &FileEdit| FileEdit {
+            new: edit.new.filter(|_| edit.old.is_none()),
+            ..edit.clone()
+        };
+        (self.find_renames)(&Vec::from_iter(namesakes.map(as_moved)))
     }
 
     /// The files of each folder that is gone, if an ignored folder beside it has them all.
@@ -116,7 +131,7 @@ impl MoveSearch<'_> {
         let is_near =
             |path: &RepoPath| names.contains(&path.name()) || folders.contains(&path.parent());
         // `status` compares only so many files, so the likeliest come first.
-        let mut ignored = self.ignored_files();
+        let mut ignored = ignored_files(self.disk, self.ignored, self.ignored_files_max);
         ignored.sort_by_cached_key(|(path, stat)| {
             Reverse((is_near(path), may_have_moved(stat), stat.ctime_ns))
         });
@@ -204,27 +219,6 @@ impl MoveSearch<'_> {
         found.next()?.mtime_ns()
     }
 
-    /// The ignored files, with those in ignored folders last.
-    fn ignored_files(&self) -> Vec<(RepoPath, Stat)> {
-        // What cannot be read must not keep the user from committing.
-        let look_at = |path: &RepoPath| (path.clone(), self.disk.stat(path).ok().flatten());
-        let (mut left, mut files) =
-            (VecDeque::from_iter(self.ignored.iter().map(look_at)), Vec::new());
-        while let Some((path, found)) = left.pop_front() {
-            match found {
-                Some(DiskEntry::File(stat)) => files.push((path, stat)),
-                Some(DiskEntry::Folder)
-                    if files.len() + left.len() < self.ignored_files_max
-                        && !self.disk.is_working_copy(&path) =>
-                {
-                    left.extend(self.disk.entries(&path).unwrap_or_default());
-                }
-                _ => {}
-            }
-        }
-        files
-    }
-
     /// The new files in moved folders that a rule hid under their old names.
     fn uncovered_files(&mut self, renames: &[Rename]) -> Result<BTreeSet<DoubtfulMove>> {
         let mut old_names: HashMap<_, BTreeSet<_>> = HashMap::new();
@@ -247,10 +241,7 @@ impl MoveSearch<'_> {
             for folder in path.parents() {
                 for old_folder in old_names.get(&folder).into_iter().flatten() {
                     let Ok(from) = path.moved_with(&folder, old_folder) else { continue };
-                    if !was_tracked(&from)
-                        && self.ignores.is_ignored(&from, false)?
-                        && self.may_have_left(&from, path)
-                    {
+                    if !was_tracked(&from) && self.ignores.is_ignored(&from, false)? {
                         moves.insert(DoubtfulMove::NoLongerIgnored { from, to: path.clone() });
                     }
                 }
@@ -258,16 +249,29 @@ impl MoveSearch<'_> {
         }
         Ok(moves)
     }
+}
 
-    /// A file that is still at `from`, and is the older one, has not moved to `to`.
-    fn may_have_left(&self, from: &RepoPath, to: &RepoPath) -> bool {
-        match [from, to].map(|path| self.disk.stat(path).ok().flatten()) {
-            [Some(DiskEntry::File(old)), Some(DiskEntry::File(new))] => {
-                old.ctime_ns >= new.mtime_ns
+/// The ignored files, with those in ignored folders last.
+pub(crate) fn ignored_files(
+    disk: &Disk,
+    ignored: &[RepoPath],
+    files_max: usize,
+) -> Vec<(RepoPath, Stat)> {
+    // What cannot be read must not keep the user from committing.
+    let look_at = |path: &RepoPath| (path.clone(), disk.stat(path).ok().flatten());
+    let (mut left, mut files) = (VecDeque::from_iter(ignored.iter().map(look_at)), Vec::new());
+    while let Some((path, found)) = left.pop_front() {
+        match found {
+            Some(DiskEntry::File(stat)) => files.push((path, stat)),
+            Some(DiskEntry::Folder)
+                if files.len() + left.len() < files_max && !disk.is_working_copy(&path) =>
+            {
+                left.extend(disk.entries(&path).unwrap_or_default());
             }
-            _ => true,
+            _ => {}
         }
     }
+    files
 }
 
 /// The deleted files that exist again in an ignored file or folder with the name of the file, or
@@ -336,7 +340,7 @@ fn likeliest_empty_file<'a>(
     namesakes.into_iter().chain(empty).find(has_a_sign).or_else(newest).map(|(other, _)| other)
 }
 
-fn group_by<Key: Eq + std::hash::Hash>(
+pub(crate) fn group_by<Key: Eq + std::hash::Hash>(
     paths: &[RepoPath],
     key: impl Fn(&RepoPath) -> Key,
 ) -> HashMap<Key, Vec<&RepoPath>> {

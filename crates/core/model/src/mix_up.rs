@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use crate::similarity::LineSet;
 use crate::{Change, ContentId, FileEntry, FileLines, Mode, NewNames, RepoPath, Seq, new_names};
 
 /// One pass keeps the lines of files of about this size in memory. Further files need another pass.
@@ -259,9 +260,9 @@ impl<'a> EditIndex<'a> {
 
     /// The edits of which `other` offers another account.
     fn explained_by(&self, other @ [before, after]: Versions, lines: &Lines) -> Vec<Edit> {
-        let distance = |step| distance(lines, self.view, step);
-        let other_distance = before.zip(after).and_then(|it| distance(it.into()));
+        let other_distance = before.zip(after).and_then(|it| distance(lines, self.view, it.into()));
         let is_explained = |at: &usize| {
+            let distance = |step| crossing_distance(lines, self.view, step, self.edits[*at]);
             crossings(self.edits[*at], other).filter_map(distance).any(|across| {
                 self.distances[*at].is_none_or(|own| across <= own)
                     && other_distance.is_none_or(|other| across < other)
@@ -337,12 +338,34 @@ fn may_be_text(file: &FileEntry) -> bool {
 }
 
 /// Gives 0 for equal contents, and one more than the number of differing lines for texts that are alike.
-fn distance(lines: &Lines, view: usize, [from, to]: Edit) -> Option<usize> {
-    let text = |file: FileEntry| Some(&lines.get(&file.content)?.views[view]);
-    match from.content == to.content {
-        true => Some(0),
-        false => Some(1 + text(from)?.distance(text(to)?)?),
+fn distance(lines: &Lines, view: usize, step @ [from, to]: Edit) -> Option<usize> {
+    if from.content == to.content {
+        return Some(0);
     }
+    let [from, to] = texts_of(lines, view, step)?;
+    from.likeness(to)?;
+    Some(1 + from.distance(to)?)
+}
+
+/// Like [`distance`], for a step that competes with a file's `own` edit.
+///
+/// What two texts share may be only a licence, or may only look like a header or like comments. Such
+/// texts count if they share more lines than the file's own versions do.
+fn crossing_distance(lines: &Lines, view: usize, step: Edit, own: Edit) -> Option<usize> {
+    let has_alike_code = |step| distance(lines, 0, step).is_some();
+    match distance(lines, view, step) {
+        Some(across) if view == 0 || has_alike_code(step) => return Some(across),
+        // A file that gains or loses a licence shares more lines with other files than with itself.
+        None if view == 1 && has_alike_code(own) => return None,
+        _ => {}
+    }
+    let [from, to] = texts_of(lines, view, step)?;
+    let kept = texts_of(lines, view, own).map_or(0, |[old, new]| old.shared_count(new));
+    Some(1 + from.distance(to).filter(|_| from.shared_count(to) > kept)?)
+}
+
+fn texts_of(lines: &Lines, view: usize, [from, to]: Edit) -> Option<[&LineSet; 2]> {
+    Some([lines.get(&from.content)?, lines.get(&to.content)?].map(|it| &it.views[view]))
 }
 
 #[cfg(test)]

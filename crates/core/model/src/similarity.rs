@@ -33,9 +33,9 @@ impl FileLines {
     pub fn new(text: &[u8]) -> Self {
         let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
         let text = text.strip_prefix(b"<?php").unwrap_or(text);
-        let (mut code, mut all, mut comment_end) = (Vec::new(), Vec::new(), None);
+        let (mut code, mut all, mut open) = (Vec::new(), Vec::new(), None);
         for line in text.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii) {
-            let is_code = !is_comment(line, &mut comment_end);
+            let is_code = !is_comment(line, &mut open);
             if line.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii()) {
                 let mut hasher = DefaultHasher::new();
                 hasher.write(line);
@@ -78,7 +78,7 @@ impl LineSet {
         &self.sorted
     }
 
-    fn shared_count(&self, other: &LineSet) -> usize {
+    pub(crate) fn shared_count(&self, other: &LineSet) -> usize {
         let (mut own_at, mut other_at, mut count) = (0, 0, 0);
         while let (Some(own), Some(other)) = (self.sorted.get(own_at), other.sorted.get(other_at)) {
             own_at += usize::from(own <= other);
@@ -97,37 +97,48 @@ impl LineSet {
         let has_own_body = |count: &usize| count - shared >= BODY_LINES_MIN.max(count / 4);
         let bodies_differ = counts.iter().all(|count| 3 * (shared - leading) < count - leading);
         let is_only_header = bodies_differ && counts.iter().all(has_own_body);
-        let is_half = shared > 0 && counts.iter().all(|count| 2 * shared >= *count);
-        (is_half && !is_only_header).then_some(shared)
+        (self.is_half_of_each(other, shared) && !is_only_header).then_some(shared)
     }
 
-    /// How many lines only one of two files has, if the files are [alike](Self::likeness).
+    fn is_half_of_each(&self, other: &LineSet, shared: usize) -> bool {
+        shared > 0 && 2 * shared >= self.in_order.len().max(other.in_order.len())
+    }
+
+    /// How many lines only one of two files has, if they share at least half of each.
     pub(crate) fn distance(&self, other: &LineSet) -> Option<usize> {
-        Some(self.in_order.len() + other.in_order.len() - 2 * self.likeness(other)?)
+        let shared =
+            Some(self.shared_count(other)).filter(|it| self.is_half_of_each(other, *it))?;
+        Some(self.in_order.len() + other.in_order.len() - 2 * shared)
     }
 }
 
-/// `comment_end` holds what ends the comment that an earlier line has begun.
-fn is_comment(mut line: &[u8], comment_end: &mut Option<&'static [u8]>) -> bool {
-    if comment_end.is_none()
+/// A comment or a string that an earlier line has begun.
+struct OpenSpan {
+    end: &'static [u8],
+    is_comment: bool,
+}
+
+fn is_comment(mut line: &[u8], open: &mut Option<OpenSpan>) -> bool {
+    if open.is_none()
         && let Some((start, end)) = BLOCK_COMMENTS.iter().find(|(start, _)| line.starts_with(start))
     {
-        (line, *comment_end) = (&line[start.len()..], Some(*end));
+        (line, *open) = (&line[start.len()..], Some(OpenSpan { end, is_comment: true }));
     }
-    if comment_end.is_some() {
-        comment_end.take_if(|end| line.windows(end.len()).any(|window| window == *end));
-        return true;
+    if let Some(OpenSpan { end, is_comment }) = *open {
+        open.take_if(|_| line.windows(end.len()).any(|window| window == end));
+        return is_comment;
     }
     match line {
         // `#define` and `#[test]` are code.
         [b'#', next, ..] => !next.is_ascii_lowercase() && *next != b'[',
         [b'/', b'/', ..] | [b';', ..] | [b'-', b'-', b' ', ..] | [b'%', b' ' | b'%', ..] => true,
         _ => {
-            // A string that begins within a line is skipped too, or its end would begin a comment.
+            // A string that begins within a line is code, and its end must not begin a comment.
             let is_open =
                 |quotes: &&[u8]| line.windows(3).filter(|it| it == quotes).count() % 2 == 1;
             let quotes = BLOCK_COMMENTS.iter().filter(|(start, end)| start == end);
-            *comment_end = quotes.map(|(_, end)| *end).find(is_open);
+            let end = quotes.map(|(_, end)| *end).find(is_open);
+            *open = end.map(|end| OpenSpan { end, is_comment: false });
             false
         }
     }

@@ -23,6 +23,38 @@ pub(crate) async fn read_blobs(
     read_contents(host, context, files, inline).await?.into_iter().map(whole).collect()
 }
 
+/// Like [`read_blobs`], but joins the chunks of a large file. A large binary file reads as empty.
+pub(crate) async fn read_texts(
+    host: &dyn Host,
+    context: &RequestContext,
+    files: &[FileEntry],
+    inline: &[PackedObject],
+) -> Result<Vec<(ContentId, Bytes)>> {
+    let mut texts = Vec::new();
+    for (id, content) in read_contents(host, context, files, inline).await? {
+        let text = match content {
+            Content::Whole(bytes) => bytes,
+            Content::Chunked(list) => {
+                let chunks = Vec::from_iter(list.0.iter().map(|chunk| chunk.as_file()));
+                let mut text = Vec::new();
+                // Most binary files show it in their first chunk.
+                for part in <[_; 2]>::from(chunks.split_at(chunks.len().min(1))) {
+                    let blobs = read_blobs(host, context, part, inline).await?;
+                    if blobs.values().any(|blob| blob.contains(&0)) {
+                        text.clear();
+                        break;
+                    }
+                    let in_order = part.iter().filter_map(|chunk| blobs.get(&chunk.content));
+                    in_order.for_each(|blob| text.extend_from_slice(blob));
+                }
+                text.into()
+            }
+        };
+        texts.push((id, text));
+    }
+    Ok(texts)
+}
+
 /// Like [`read_blobs`], but a large file gives the list of its chunks.
 pub(crate) async fn read_contents(
     host: &dyn Host,

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use trunkline_model::{
-    Change, ChangedFiles, ContentId, CrossedLands, DraftChange, FileEntry, FileHistory, FileLines,
-    FileTexts, PathVersion, RepoPath, Seq, TreeSource, follow_file,
+    BLOB_BYTES_MAX, Change, ChangedFiles, ContentId, CrossedLands, DraftChange, FileEntry,
+    FileHistory, FileLines, FileTexts, PathVersion, RepoPath, Seq, TreeSource, follow_file,
 };
 use trunkline_protocol::{Error, ErrorCode, LogRequest, PackedObject, Result};
 use trunkline_repo::RequestContext;
@@ -16,7 +16,7 @@ use trunkline_state::{LandRecord, Tables, disk_error, touched_since};
 
 use crate::Host;
 use crate::base_tree::find_all;
-use crate::contents::read_blobs;
+use crate::contents::read_texts;
 use crate::records::{CHANGE_MEMORY_BYTES, ancestry, read_changes, read_record};
 use crate::stack::LoadedVersion;
 
@@ -38,13 +38,15 @@ impl FileTexts for Departures<'_> {
 
     async fn lines(&mut self, files: &[FileEntry]) -> Result<HashMap<ContentId, FileLines>> {
         let (budget, mut lines) = (&self.context.budget, HashMap::new());
-        // The server merges no chunked file.
-        let small = Vec::from_iter(files.iter().copied().filter(|file| !file.is_chunked()));
+        // The server merges no chunked file, and compares a file with those of up to three times its size.
+        let small = Vec::from_iter(
+            files.iter().copied().filter(|file| file.size <= 3 * BLOB_BYTES_MAX as u64),
+        );
         let mut batches = vec![&small[..]];
         while let Some(batch) = batches.pop() {
             let bytes: u64 = batch.iter().map(|file| file.size).sum();
             let _memory = budget.reserve(MEMORY_PER_TEXT_BYTE * bytes as usize).await?;
-            match read_blobs(self.host, self.context, batch, &self.merged_objects).await {
+            match read_texts(self.host, self.context, batch, &self.merged_objects).await {
                 Ok(texts) => {
                     let hash = move |_: &dyn Host, _: &dyn Tables| {
                         Ok(Vec::from_iter(texts.iter().map(|(id, it)| (*id, FileLines::new(it)))))

@@ -151,3 +151,123 @@ fn unchanged_guards_the_links_on_its_path_and_their_target() {
         assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "3\n0\n");
     }
 }
+
+#[test]
+fn release_keeps_a_tracked_new_file_wherever_it_has_gone() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster("echo '*.log' > .gitignore");
+        let script = "set -e; echo 1 > a.log; quietly track a.log; rm a.log; echo 2 > b.log
+            echo 3 > c; quietly land -m Other; cd ..; code release work; cd work; cat b.log
+            quietly track --undo a.log; cd ..; code release work";
+        assert_eq!(printed(&cluster, script), "1\n2\n0\n");
+    }
+}
+
+#[test]
+fn each_tracked_new_file_that_has_moved_is_named() {
+    for kind in Kind::all() {
+        let cluster = kind.in_new_cluster("echo '*.log' > .gitignore");
+        let script =
+            "set -e; for n in a b c; do mkdir $n; echo $n > $n/x.log; done; quietly track .
+            mv a d; mv b e; mv c/x.log c/y.log; trunkline status 2>&1 | grep -o '[a-e]/..log'
+            quietly track .; quietly land -m Add; echo output > x.log; cd ..; code release work";
+        assert_eq!(printed(&cluster, script), "c/y.log\nd/x.log\ne/x.log\n0\n");
+    }
+}
+
+#[test]
+fn a_moved_secret_stays_hidden_when_the_signs_of_its_move_go() {
+    for step in [
+        "mkdir app; echo rewritten > app/main",
+        "elsewhere 'mv app new'; quietly pull",
+        "quietly revert app",
+        "quietly revert --all",
+        "quietly shelve task; elsewhere 'mv app new'; quietly pull; quietly unshelve task",
+    ] {
+        let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main";
+        let script = format!(
+            "set -e; echo secret > app/key; mv app new; {step}; echo 1 > other
+            code land -m Other > /dev/null; cat new/key; cd ..; code cat new/key"
+        );
+        assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "secret\n1\n", "{step}");
+    }
+}
+
+#[test]
+fn a_moved_file_with_a_rewritten_end_leaves_no_edit_to_its_successor() {
+    let script = "set -e; elsewhere '(seq 14; seq 31 36; echo 21) > past; (seq 4; seq 41 50) > now'
+        sed -i s/^2$/edit/ now; code pull";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("seq 21 > now"), script), "3\n");
+}
+
+#[test]
+fn a_shared_licence_makes_no_conflict() {
+    let files = "(seq -f '# Clause %g' 13; seq 4) > a";
+    let script =
+        "set -e; elsewhere 'head -13 a > b; seq 5 8 >> a'; sed -i s/^1$/edit/ a; code pull";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "0\n");
+}
+
+#[test]
+fn the_server_tells_an_unrelated_large_file_from_a_moved_one() {
+    for (large, code) in [("head -c 1200000 /dev/urandom", "0\n"), ("seq 190000", "3\n")] {
+        let rest = if code == "0\n" { 120_001 } else { 9 };
+        let script = format!(
+            "set -e; sed -i s/^2$/edit/ a; quietly draft save -m Edit
+            elsewhere '{large} > b; seq {rest} > a'; code draft rebase d1"
+        );
+        assert_eq!(printed(&Kind::Plain.in_new_cluster("seq 120000 > a"), &script), code);
+    }
+}
+
+#[test]
+fn a_submit_of_a_folders_rename_leaves_no_new_file_behind() {
+    let script = "set -e; mv old new; quietly draft save -m Move; elsewhere 'echo b > old/b'
+        code submit; code pull; mv old/b new; quietly draft save; code submit; cd ..; trunkline ls";
+    let cluster = Kind::Plain.in_new_cluster("mkdir old; echo a > old/a");
+    assert_eq!(printed(&cluster, script), "3\n3\n0\nnew/\n");
+}
+
+#[test]
+fn two_new_files_are_joined_under_the_union_driver() {
+    let cluster = Kind::Plain.in_new_cluster("echo 'news merge=union' > .gitattributes");
+    let script = "set -e; elsewhere 'echo theirs > news'; echo ours > news; code pull; cat news";
+    assert_eq!(printed(&cluster, script), "0\nours\ntheirs\n");
+}
+
+#[test]
+fn a_change_of_mode_does_not_resolve_a_conflict_of_contents() {
+    let script = "set -e; elsewhere 'echo theirs >> a'; echo ours >> a; code pull
+        chmod +x a; code land -m Ours";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("head -c 9 /dev/zero > a"), script), "3\n3\n");
+}
+
+#[test]
+fn a_moved_secret_stays_hidden_although_a_copy_has_its_old_name() {
+    let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main";
+    let script = "set -e; echo secret > app/key; mv app new; mkdir app; cp new/key app
+        quietly status; echo more >> new/key; code land -m Move";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "1\n");
+}
+
+#[test]
+fn a_resolution_obeys_an_uncommitted_filter() {
+    let script = "set -e; echo ours > a.key; quietly commit -m Key; elsewhere 'echo theirs > a.key'
+        code pull; echo '*.key filter=crypt' > .gitattributes; echo secret > a.key
+        quietly resolve a.key; code land";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("echo old > a.key"), script), "3\n1\n");
+}
+
+#[test]
+fn an_edit_follows_a_renamed_file_of_one_long_string() {
+    let files = r#"(echo 'A = """'; seq 40; echo '"""') > a"#;
+    let script = "set -e; elsewhere 'sed s/A/B/ a > b; rm a'; sed -i s/^20/edit/ a; code pull";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "0\n");
+}
+
+#[test]
+fn a_deleted_tracked_file_is_not_taken_for_a_namesake_that_has_never_moved() {
+    let script = "set -e; mkdir a b; echo secret > a/key; echo 1 > b/key; quietly status
+        quietly track b/key; rm b/key; cd ..; code release work";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("echo key > .gitignore"), script), "0\n");
+}

@@ -105,3 +105,28 @@ fn reuse_is_refused_while_a_process_of_the_last_job_has_the_folder_as_an_argumen
     let pipeline = "trunkline checkout work --reuse 2>&1 | sh -c 'cat; true' $PWD/work";
     assert!(cluster.shell(pipeline).ok().starts_with("Checked out"));
 }
+
+#[test]
+fn reuse_is_refused_while_a_process_names_the_folder_through_a_symlink() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    cluster.shell("ln -s . jobs").ok();
+    let mut command = Command::new("sh");
+    command.args(["-c", "read line"]).arg(cluster.path("jobs/work/output"));
+    let mut leftover = command.stdin(Stdio::piped()).spawn().unwrap();
+    let run = cluster.run("checkout work --reuse");
+    leftover.wait().unwrap();
+    assert!(run.to_string().contains(&format!("{} (sh)", leftover.id())), "{run}");
+}
+
+#[test]
+fn reuse_ignores_a_process_to_which_the_path_means_another_folder() {
+    let cluster = Kind::Plain.in_new_cluster(FILES);
+    let mut command = Command::new("unshare");
+    command.args(["-rm", "sh", "-c", "mount -t tmpfs own $0 && echo && read line"]);
+    command.arg(cluster.path("work")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut stranger = command.spawn().unwrap();
+    std::io::Read::read_exact(stranger.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let run = cluster.run("checkout work --reuse");
+    stranger.wait().unwrap();
+    run.ok();
+}

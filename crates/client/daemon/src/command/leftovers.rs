@@ -101,11 +101,26 @@ fn uses(process: &Stat, root: &Path) -> bool {
 fn names(process: &Stat, root: &Path) -> bool {
     let arguments = fs::read(proc_path(process, "cmdline")).unwrap_or_default();
     let mut words = arguments.split(|byte| [0, b'='].contains(byte));
-    words.any(|word| Path::new(std::ffi::OsStr::from_bytes(word)).starts_with(root))
+    let is_inside = |path: &Path| {
+        let real = || path.ancestors().filter_map(|folder| folder.canonicalize().ok());
+        path.is_absolute() && real().any(|folder| folder.starts_with(root))
+    };
+    !has_other_folder_at(process, root)
+        && words.any(|word| is_inside(Path::new(std::ffi::OsStr::from_bytes(word))))
+}
+
+/// In another container, the same path may name another folder, or none.
+fn has_other_folder_at(process: &Stat, root: &Path) -> bool {
+    let its_top = proc_path(process, "root");
+    let its_folder = its_top.join(root.strip_prefix("/").unwrap_or(root));
+    identity(&its_top).is_some() && identity(&its_folder) != identity(root)
+}
+
+fn identity(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|it| (it.dev(), it.ino()))
 }
 
 fn leads_into(link: &Path, root: &Path) -> bool {
-    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
     // In another container, the same path may name another folder.
     link.read_link().is_ok_and(|path| {
         path.starts_with(root) && identity(&path).is_some_and(|it| Some(it) == identity(link))

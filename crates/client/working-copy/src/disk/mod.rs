@@ -641,6 +641,11 @@ impl Folder<'_> {
         Some(i128::from(stat.st_mtime) * 1_000_000_000 + i128::from(stat.st_mtime_nsec))
     }
 
+    pub(crate) fn ctime_ns(&self) -> Option<i128> {
+        let stat = fs::fstat(&self.fd).ok()?;
+        Some(i128::from(stat.st_ctime) * 1_000_000_000 + i128::from(stat.st_ctime_nsec))
+    }
+
     fn names_where(&self, is_wanted: impl Fn(FileType) -> bool) -> Result<Vec<Name>> {
         let list = || {
             let mut names = Vec::new();

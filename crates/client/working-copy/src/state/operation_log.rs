@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -209,6 +210,10 @@ pub(crate) struct Head {
     /// The number that an overlay's lower layers show in place of a lost base, until the work is there.
     #[n(12)]
     pub(crate) substitute_base: Option<Seq>,
+    /// The tracked or newly ignored files that went missing before they were committed. Each has the
+    /// time stamp, in nanoseconds, of the last operation that saw it.
+    #[n(13)]
+    pub(crate) vanished: Option<BTreeMap<RepoPath, i64>>,
 }
 
 /// Changes to the working files that are recorded before they are made.
@@ -285,6 +290,14 @@ impl View {
 impl Head {
     pub(crate) fn newest(&self) -> u64 {
         self.log.last().map_or(0, |entry| entry.number)
+    }
+
+    /// The time stamp that the file system gave the newest operation, or 0 if that is unknown.
+    pub(crate) fn newest_stamp_ns(&self, folder: &Path) -> i64 {
+        let stat = operation_path(folder, self.newest()).metadata();
+        stat.map_or(0, |it| {
+            it.mtime().saturating_mul(1_000_000_000).saturating_add(it.mtime_nsec())
+        })
     }
 
     pub(crate) fn entry(&self, number: u64) -> Option<&LogEntry> {

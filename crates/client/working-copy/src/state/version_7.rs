@@ -288,6 +288,7 @@ impl StoredState {
             reported,
             has_lost_base: self.lost_base_id.is_some(),
             substitute_base: None,
+            vanished: None,
         };
         (
             head,

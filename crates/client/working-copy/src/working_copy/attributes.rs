@@ -90,7 +90,7 @@ impl WorkingCopy<'_> {
 
     /// Fails if Git would convert a file of some commit.
     pub(super) fn refuse_unconverted_commits(&self) -> Result<()> {
-        let stack = &self.state.stack;
+        let (stack, work) = (&self.state.stack, &self.state.view.work);
         for (index, commit) in stack.iter().enumerate() {
             let below = net_changes(stack[..index].iter().flat_map(|below| below.changes.iter()));
             let own = net_changes(commit.changes.iter());
@@ -98,6 +98,13 @@ impl WorkingCopy<'_> {
             if !conversions.is_empty() {
                 let subject = commit.message.lines().next().unwrap_or_default();
                 self.refuse_unconverted(&conversions, &self.edits_of(index)?, Some(subject))?;
+            }
+            // A resolution reaches its commit without the check that `commit` makes.
+            if !uncommitted_attributes(work).is_empty() {
+                let mut newest = self.edits_of(index)?;
+                let later = &work.stack[index + 1..];
+                newest.retain(|edit| later.iter().all(|it| !it.edits.contains_key(&edit.path)));
+                self.refuse_unconverted_edits(&newest, work)?;
             }
         }
         Ok(())

@@ -239,6 +239,10 @@ impl WorkingCopy<'_> {
                 edits.retain(|edit| !rules.covers(&edit.path));
             }
         }
+        if edits.iter().any(|edit| edit.old.is_none()) {
+            self.spare_uncovered_files(selection)?;
+            edits.retain(|edit| edit.old.is_some() || !self.is_kept_hidden(&edit.path));
+        }
         let conflicts = self.state.view.work.conflicts().into_keys();
         let conflicts = conflicts.filter(|path| selection.covers(path) && !paths.contains(path));
         let rest = conflicts.chain(edits.iter().map(|edit| &edit.path));

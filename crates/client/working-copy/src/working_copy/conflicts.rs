@@ -157,7 +157,13 @@ impl WorkingCopy<'_> {
                 Some(then) => {
                     let mut rechunker = Rechunker::new(&self.disk, Some(&self.contents));
                     let now = now.map(|found| rechunker.recognize(found, &[*then]));
-                    (now == *then).then_some(ConflictKind::NotMerged)
+                    let conflicts = self.state.view.work.layers().filter_map(|it| it.get(path));
+                    let mut theirs = conflicts.filter_map(|edit| edit.conflict.as_ref()?.theirs);
+                    // A new mode settles only a conflict of modes.
+                    let has_only_new_mode = now.zip(*then).is_some_and(|(now, then)| {
+                        now.content == then.content && !theirs.any(|it| it.content == now.content)
+                    });
+                    (now == *then || has_only_new_mode).then_some(ConflictKind::NotMerged)
                 }
             },
         })

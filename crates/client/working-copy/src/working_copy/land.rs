@@ -108,7 +108,7 @@ impl WorkingCopy<'_> {
 
     /// Fails if the trunk has added a file to a folder that the stack moves. The trunk judges only by
     /// paths, and would accept that land.
-    fn refuse_leaving_files_behind(&self) -> Result<()> {
+    pub fn refuse_leaving_files_behind(&self) -> Result<()> {
         let mut changes = self.state.stack.iter().flat_map(|commit| commit.changes.iter());
         if !changes
             .any(|it| it.copied_from.as_ref().is_some_and(|from| from.name() == it.path.name()))
@@ -126,7 +126,7 @@ impl WorkingCopy<'_> {
             return Ok(());
         }
         let message =
-            "lands after the base added files to a folder that you move; pull, then land again";
+            "lands after the base added files to a folder that you move; pull, then try again";
         let refusal = trunkline_protocol::Error::new(ErrorCode::Conflict, message);
         Err(trunkline_protocol::Error { paths: Vec::from_iter(left), ..refusal }.into())
     }

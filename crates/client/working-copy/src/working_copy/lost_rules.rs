@@ -13,9 +13,12 @@ use trunkline_protocol::Manifest;
 use super::WorkingCopy;
 use super::transaction::Transaction;
 use crate::disk::DiskEntry;
-use crate::error::Result;
+use crate::error::{Error, Result};
+use crate::files::FileEdit;
 use crate::ignores::{Ignores, OuterFiles};
+use crate::scan::Differences;
 use crate::state::Command;
+use crate::work::file_edits;
 
 impl WorkingCopy<'_> {
     /// The files that have lost their ignore rule. They do not land, and `release` keeps them, until
@@ -47,6 +50,41 @@ impl WorkingCopy<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The new files among `edits` that a rule hid until their folder moved.
+    fn uncovered_by(&self, edits: Vec<FileEdit>) -> Result<Vec<RepoPath>> {
+        // Without ignored files, the search finds no other kind of move.
+        let moves = self.doubtful_moves(&Differences { edits, ..Differences::default() }, 0)?;
+        Ok(moves.iter().map(|moved| moved.changed_path().clone()).collect())
+    }
+
+    /// Notes such files, in memory, if the transaction takes away an edit that may show their move.
+    pub(super) fn note_uncovered_files(&mut self, transaction: &Transaction) -> Result<()> {
+        let (before, after) = (&transaction.before.work.edits, &transaction.after.work.edits);
+        let stays = |path: &RepoPath| after.get(path).is_some_and(|edit| edit.is_plain());
+        if !before.keys().all(stays) && after.values().any(|edit| edit.old.is_none()) {
+            let uncovered = self.uncovered_by(file_edits(before))?;
+            self.state.head.formerly_ignored.extend(uncovered.into_iter().filter(stays));
+        }
+        Ok(())
+    }
+
+    /// Notes such files, in memory, before a command removes the selected new files. Leaves out those
+    /// that are selected by their own names.
+    pub(super) fn spare_uncovered_files(&mut self, selection: &Selection) -> Result<()> {
+        let mut uncovered = match self.edits(&Selection::everything()) {
+            // The user must be able to revert such rules.
+            Err(Error::RulesTooLarge(_)) => return Ok(()),
+            edits => self.uncovered_by(edits?)?,
+        };
+        uncovered.retain(|it| selection.covers(it) && selection.paths().binary_search(it).is_err());
+        self.state.head.formerly_ignored.extend(uncovered);
+        Ok(())
+    }
+
+    pub(super) fn is_kept_hidden(&self, path: &RepoPath) -> bool {
+        self.state.head.formerly_ignored.contains(path) && !self.state.view.tracked.contains(path)
     }
 
     /// Notes these ignored files and folders, in memory.

@@ -107,7 +107,16 @@ impl WorkMerger<'_> {
         labels: impl Fn() -> Labels,
     ) -> Result<Merged> {
         let merger = self.working_copy.merger();
-        let merge = |versions| merger.merge_with(versions, || self.driver(path), &labels);
+        let may_be_secret = || {
+            let ignored = || self.working_copy.ignored_among([path].into_iter());
+            versions.ancestor.is_none()
+                && !ignored().is_ok_and(|(ignored, lacks_rules)| ignored.is_empty() && !lacks_rules)
+        };
+        let driver = || match self.driver(path)? {
+            MergeDriver::Union if may_be_secret() => Ok(MergeDriver::Text),
+            driver => Ok(driver),
+        };
+        let merge = |versions| merger.merge_with(versions, driver, &labels);
         match merge(versions) {
             // Without its ancestor, the file counts as added on both sides.
             Err(Error::Trunk(cause)) if self.is_lenient || cause.is_missing_object() => {

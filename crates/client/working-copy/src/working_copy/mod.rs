@@ -447,6 +447,9 @@ impl<'a> WorkingCopy<'a> {
         for path in selection.paths() {
             absent.extend(self.disk.stat(path)?.is_none().then(|| path.clone()));
         }
+        let vanished = self.state.head.vanished.iter().flat_map(BTreeMap::keys);
+        let noted = vanished.chain(&self.state.view.tracked);
+        absent.retain(|path| noted.clone().all(|it| it != path));
         if !absent.is_empty() {
             let (base, stack) = (self.base(&absent.clone().into())?, self.state.stack_changes());
             let is_committed = |path: &RepoPath| stack.iter().any(|it| path.covers(&it.path));

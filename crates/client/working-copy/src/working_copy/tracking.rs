@@ -4,7 +4,7 @@
 //! changes despite a rule, until they are committed or gone. It also lists new files that a pulled rule
 //! has begun to hide, so that `release` does not remove them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use trunkline_model::{RepoPath, Selection};
 
@@ -13,9 +13,19 @@ use super::transaction::{Bases, Transaction};
 use crate::disk::DiskEntry;
 use crate::error::Result;
 use crate::files::FileEdit;
-use crate::moves::moved_under_the_same_name;
-use crate::state::Command;
+use crate::moves::{group_by, ignored_files, moved_under_the_same_name};
+use crate::state::{Command, Layout};
 use crate::work::{Layer, layer_of};
+
+/// Files that count as work although they may be ignored, and are no longer where they were.
+#[derive(Default)]
+struct MissingFiles {
+    old_names: BTreeSet<RepoPath>,
+    /// The ignored files that have the content or the name of one of them.
+    new_names: Vec<RepoPath>,
+    /// Those whose content no file has, with the time at which they were last seen.
+    vanished: BTreeMap<RepoPath, i64>,
+}
 
 impl WorkingCopy<'_> {
     /// Makes the selected files count as changes although they are ignored, and names those that
@@ -37,6 +47,9 @@ impl WorkingCopy<'_> {
         }
         files.sort_unstable();
         let (hidden, mut transaction) = (self.possibly_ignored_among(files.iter())?, self.begin()?);
+        let left = self.follow_hidden_files()?;
+        transaction.after.tracked.retain(|path| !left.contains(path));
+        self.add_to_snapshot(&mut transaction, &hidden)?;
         transaction.after.tracked.extend(hidden.iter().cloned());
         self.finish(Command::Track, transaction).map(|()| hidden)
     }
@@ -47,12 +60,14 @@ impl WorkingCopy<'_> {
         let mut paths = self.newly_ignored()?;
         paths.retain(|path| selection.covers(path));
         self.state.head.newly_ignored.retain(|path| !selection.covers(path));
+        self.state.head.vanished.take_if(|vanished| {
+            paths.extend(vanished.extract_if(.., |it, _| selection.covers(it)).map(|(it, _)| it));
+            vanished.is_empty()
+        });
         let mut transaction = self.begin()?;
         transaction.after.tracked.retain(|path| !left.contains(path));
         // `undo` finds the files that it must protect again in the snapshot.
-        let hidden = self.snapshot_of_hidden(&paths)?;
-        transaction.before.work.edits.extend(hidden.clone());
-        transaction.after.work.edits.extend(hidden);
+        self.add_to_snapshot(&mut transaction, &paths)?;
         paths.extend(transaction.after.tracked.extract_if(.., |path| selection.covers(path)));
         self.finish(Command::Track, transaction).map(|()| paths)
     }
@@ -68,6 +83,15 @@ impl WorkingCopy<'_> {
         undo.before.work.edits.extend(self.snapshot_of_hidden(&hidden)?);
         hidden.retain(|path| !undo.after.tracked.contains(path));
         self.state.head.newly_ignored.extend(hidden);
+        Ok(())
+    }
+
+    fn add_to_snapshot(&self, transaction: &mut Transaction, hidden: &[RepoPath]) -> Result<()> {
+        let (mut hidden, known) =
+            (self.snapshot_of_hidden(hidden)?, transaction.before.work.paths());
+        hidden.retain(|path, _| !known.contains(path));
+        transaction.before.work.edits.extend(hidden.clone());
+        transaction.after.work.edits.extend(hidden);
         Ok(())
     }
 
@@ -140,23 +164,95 @@ impl WorkingCopy<'_> {
         Ok((ignored, ignores.lacks_rules()))
     }
 
-    /// The ignored files that may be tracked or newly ignored ones, by the names that those have left.
-    fn moved_hidden_files(&self) -> Result<BTreeMap<RepoPath, RepoPath>> {
+    /// Looks for the tracked and the newly ignored files that have left their names since the last operation.
+    fn missing_files(&self) -> Result<MissingFiles> {
         let noted = self.state.view.tracked.iter().chain(&self.state.head.newly_ignored);
-        let gone = Vec::from_iter(noted.filter(|path| matches!(self.disk.stat(path), Ok(None))));
-        if gone.is_empty() || self.state.head.pending.is_some() {
-            return Ok(BTreeMap::new());
+        let is_gone =
+            |path: &&RepoPath| matches!(self.disk.stat(path), Ok(None | Some(DiskEntry::Folder)));
+        let old_names = BTreeSet::from_iter(noted.filter(is_gone).cloned());
+        if old_names.is_empty() || self.state.head.pending.is_some() {
+            return Ok(MissingFiles::default());
         }
-        let ignored = self.differences(&Selection::everything())?.ignored;
-        Ok(moved_under_the_same_name(&self.disk, &ignored, gone.into_iter()))
+        let found = self.differences(&Selection::everything())?;
+        let seen_ns = self.state.head.newest_stamp_ns(&self.disk.state_folder());
+        let last_version =
+            |path| self.state.view.work.uncommitted().filter_map(|it| it.get(path)?.new).last();
+        let sizes =
+            BTreeSet::from_iter(old_names.iter().filter_map(last_version).map(|it| it.size));
+        let names = HashSet::<_>::from_iter(old_names.iter().map(RepoPath::name));
+        // Each content has one item for each file that holds it, with the file's name if that is ignored.
+        let mut holders = HashMap::<_, Vec<_>>::new();
+        for (path, stat) in ignored_files(&self.disk, &found.ignored, usize::MAX) {
+            if sizes.contains(&stat.size)
+                && (stat.ctime_ns >= seen_ns.into()
+                    || names.contains(&path.name()) && self.may_have_moved_since(&path, seen_ns))
+                && let Ok(file) = self.disk.identify(&path, stat.mode)
+            {
+                holders.entry(file.content).or_default().push(Some(path));
+            }
+        }
+        let added =
+            found.edits.iter().filter(|it| it.old.is_none() && last_version(&it.path).is_none());
+        for file in added.filter_map(|edit| edit.new) {
+            holders.entry(file.content).or_default().push(None);
+        }
+        let (mut new_names, mut unexplained) = (Vec::new(), Vec::new());
+        for path in &old_names {
+            let file = last_version(path).filter(|file| file.size > 0);
+            match file.and_then(|file| holders.get_mut(&file.content)?.pop()) {
+                Some(ignored_name) => new_names.extend(ignored_name),
+                None => unexplained.push(path),
+            }
+        }
+        let namesakes =
+            moved_under_the_same_name(&self.disk, &found.ignored, unexplained.iter().copied());
+        new_names
+            .extend(namesakes.into_values().filter(|it| self.may_have_moved_since(it, seen_ns)));
+        let vanished = self.possibly_ignored_among(unexplained.into_iter())?;
+        let vanished = vanished.into_iter().map(|path| (path, seen_ns)).collect();
+        Ok(MissingFiles { old_names: old_names.clone(), new_names, vanished })
     }
 
-    /// Notes such files under their new names, in memory, before the old ones are forgotten. Gives those.
+    /// Notes what has become of such files, in memory, before their old names are forgotten. Gives those.
     pub(super) fn follow_hidden_files(&mut self) -> Result<BTreeSet<RepoPath>> {
-        let (moved, noted) = (self.moved_hidden_files()?, &mut self.state.head.newly_ignored);
-        noted.retain(|path| !moved.contains_key(path));
-        noted.extend(moved.values().cloned());
-        Ok(moved.into_keys().collect())
+        let MissingFiles { old_names, new_names, mut vanished } = self.missing_files()?;
+        let head = &mut self.state.head;
+        head.newly_ignored.retain(|path| !old_names.contains(path));
+        head.newly_ignored.extend(new_names);
+        vanished.extend(head.vanished.take().into_iter().flatten());
+        head.vanished = Some(vanished).filter(|it| !it.is_empty());
+        Ok(old_names)
+    }
+
+    /// The vanished files that an ignored file could be, whatever that holds. A rename stamps a file,
+    /// and the move of a folder leaves the names of its files as they are.
+    pub(super) fn possibly_hidden(&self) -> Result<Vec<RepoPath>> {
+        let mut vanished = self.missing_files()?.vanished;
+        vanished.extend(self.state.head.vanished.clone().into_iter().flatten());
+        if !vanished.is_empty() {
+            let ignored = self.differences(&Selection::everything())?.ignored;
+            let files = ignored_files(&self.disk, &ignored, usize::MAX);
+            let paths = Vec::from_iter(files.iter().map(|(path, _)| path.clone()));
+            let by_name = group_by(&paths, RepoPath::name);
+            let newest_ns = files.iter().map(|(_, stat)| stat.ctime_ns).max();
+            vanished.retain(|path, seen_ns| {
+                let mut namesakes = by_name.get(&path.name()).into_iter().flatten();
+                newest_ns >= Some((*seen_ns).into())
+                    || namesakes.any(|it| self.may_have_moved_since(it, *seen_ns))
+            });
+        }
+        Ok(vanished.into_keys().collect())
+    }
+
+    /// Whether the file or a folder above it has been stamped since then. A mount may set no stamps.
+    fn may_have_moved_since(&self, path: &RepoPath, time_ns: i64) -> bool {
+        let is_old = |stamp_ns: i128| stamp_ns < time_ns.into();
+        let is_old_folder = |path: RepoPath| {
+            self.disk.folder(&path).ok().flatten().and_then(|it| it.ctime_ns()).is_some_and(is_old)
+        };
+        self.origin().layout == Layout::Mount
+            || !matches!(self.disk.stat(path), Ok(Some(DiskEntry::File(it))) if is_old(it.ctime_ns))
+            || !path.parents().filter(|folder| !folder.is_root()).all(is_old_folder)
     }
 
     /// New files that counted as changes until a pull brought a rule that ignores them, or until they
@@ -164,7 +260,7 @@ impl WorkingCopy<'_> {
     /// untracked or removed them.
     pub fn newly_ignored(&self) -> Result<Vec<RepoPath>> {
         let mut present = Vec::new();
-        let moved = self.moved_hidden_files()?.into_values();
+        let moved = self.missing_files()?.new_names.into_iter();
         for path in BTreeSet::from_iter(moved.chain(self.state.head.newly_ignored.clone())) {
             if let Some(DiskEntry::File(_)) = self.disk.stat(&path)? {
                 present.push(path);

@@ -300,6 +300,9 @@ impl WorkingCopy<'_> {
         let changes_rules = command == Command::Unshelve
             || transaction.changes_outer_rules
             || changed.any(is_rules_path);
+        if !planned.steps.is_empty() || !is_on_same_base {
+            self.note_uncovered_files(&transaction)?;
+        }
         if changes_rules {
             self.note_change_of_rules(command, &mut transaction)?;
         }

@@ -98,8 +98,8 @@ impl WorkingCopy<'_> {
 
     /// Those of the `edited` files whose names belong to other files in the base that `undo` goes back to.
     ///
-    /// `undo` works offline. If the trunk does not answer, a file is in doubt unless the newer base is seen
-    /// to have no name to which it could have moved.
+    /// `undo` works offline. If the trunk does not answer, a changed file is in doubt unless it is seen
+    /// to be the only one in which the bases differ.
     fn departures_by_undo(
         &self,
         undo: &Transaction,
@@ -117,16 +117,13 @@ impl WorkingCopy<'_> {
         {
             return departures.into_keys().map(|path| (path, None)).collect();
         }
-        let leaving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.old));
-        let arriving = HashSet::<_>::from_iter(bases.edits.iter().map(|edit| edit.new));
-        let is_new_name =
-            |edit: &FileEdit| if range.1 < range.0 { edit.new } else { edit.old }.is_none();
-        let may_have_new_names = self.origin().layout == Layout::Mount
+        let may_have_changed_others = self.origin().layout == Layout::Mount
             || !self.origin().selection.covers(&RepoPath::root())
-            || bases.edits.iter().any(is_new_name);
+            || bases.edits.len() > 1;
+        let changed = HashSet::<_>::from_iter(bases.edits.iter().flat_map(|it| [it.old, it.new]));
         let may_have_left = |path: &&RepoPath| {
             let (old, new) = (bases.old.get(path), bases.new.get(path));
-            may_have_new_names && old != new || leaving.contains(&new) || arriving.contains(&old)
+            if old == new { changed.contains(&old) } else { may_have_changed_others }
         };
         paths.filter(may_have_left).map(|path| (path.clone(), None)).collect()
     }
@@ -312,6 +309,7 @@ impl WorkingCopy<'_> {
         if self.state.view.shelves.contains_key(name) {
             return Err(Error::ShelfExists(name.to_owned()));
         }
+        self.spare_uncovered_files(&Selection::everything())?;
         let mut transaction = self.begin_removing(&Selection::everything())?;
         let work = std::mem::take(&mut transaction.after.work);
         if work.is_empty() {

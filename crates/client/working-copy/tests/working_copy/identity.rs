@@ -540,3 +540,16 @@ fn undo_asks_nothing_of_a_cluster_that_does_not_answer_soon() {
     sandbox.open().undo().unwrap();
     assert_eq!(sandbox.trunk.history().calls_left, Some(100));
 }
+
+#[test]
+fn an_offline_undo_of_an_edited_swap_leaves_no_edit_to_the_other_file() {
+    let text = |name: &str, end: &str| format!("{name}\n{}{end}", numbers(1));
+    let sandbox = Sandbox::new(&[("a", &text("a", "")), ("b", &text("b", ""))]);
+    let [a, b] = ["a", "b"].map(|name| text(name, "more\n"));
+    sandbox.trunk.land_texts(&[("a", Some(&b), None), ("b", Some(&a), None)]);
+    sandbox.open().pull().unwrap();
+    sandbox.replace("a", "5", "edit");
+    sandbox.trunk.history().is_slow = true;
+    sandbox.open().undo().unwrap();
+    assert_eq!(sandbox.open().unresolved().unwrap().len(), 1);
+}
