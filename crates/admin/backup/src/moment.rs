@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use trunkline_client::Client;
 use trunkline_protocol::{
-    Error, ErrorCode, FeedPosition, HookList, LogPosition, NameSummary, ReleaseQuery,
+    Error, ErrorCode, FeedPosition, HookList, LogPosition, NameSummary, ReleaseQuery, VersionRange,
 };
 use trunkline_store::BlobStore;
 
@@ -32,6 +32,11 @@ pub(crate) struct Moment {
     pub(crate) hooks: Option<HookList>,
 }
 
+/// An older regional cache drops the fields that it does not know from the records that it relays.
+pub(crate) fn client_for_records(client: &Client, position: &LogPosition) -> Client {
+    client.requiring_version(VersionRange::needed_to_back_up(position.feature_level))
+}
+
 impl Moment {
     /// A moment after the call began, to which `standings` is brought. The backup is known to hold `audit_events`.
     pub(crate) async fn read(
@@ -46,7 +51,8 @@ impl Moment {
                 first_failure.get_or_insert_with(Instant::now);
                 continue;
             };
-            let are_exact = standings.advance(client, moment.position.feeds.drafts).await?;
+            let client = client_for_records(client, &moment.position);
+            let are_exact = standings.advance(&client, moment.position.feeds.drafts).await?;
             (first_failure, readings) = (None, readings + 1);
             if are_exact || readings == STANDINGS_READINGS_MAX {
                 return Ok(moment);
@@ -61,7 +67,7 @@ impl Moment {
         store: &BlobStore,
         audit_events: u64,
     ) -> Result<Option<Self>, BackupError> {
-        let hooks = match client.hooks(None).await {
+        let mut hooks = match client.hooks(None).await {
             Err(error) if matches!(error.code, ErrorCode::Forbidden | ErrorCode::Unsupported) => {
                 None
             }
@@ -71,7 +77,13 @@ impl Moment {
             return Ok(None);
         };
         let position = match page.position {
-            Some(position) => Some(position),
+            Some(position) => {
+                // Only now is it known which nodes pass the hooks on whole.
+                if let Some(hooks) = &mut hooks {
+                    *hooks = client_for_records(client, &position).hooks(None).await?;
+                }
+                Some(position)
+            }
             None => piece_together(client, hooks.as_ref().and(Some(audit_events))).await?,
         };
         let is_unchanged = |position: &LogPosition| {

@@ -17,7 +17,7 @@ use crate::contents::{ObjectSource, StoreArea};
 use crate::copy::copy;
 use crate::drafts::{self, DraftSegment, DraftsEnd};
 use crate::lost_files::LostFile;
-use crate::moment::Moment;
+use crate::moment::{Moment, client_for_records};
 use crate::named_files::{self, BranchNames, NamedFile, is_live};
 use crate::releases::{self, ReleaseSegment};
 use crate::segments::{SEGMENT_FORMAT, Segment, write_file};
@@ -40,6 +40,8 @@ pub struct Updated {
 /// What the steps of one update share.
 struct Run<'a> {
     client: &'a Client,
+    /// Contents are checked by their hashes, so a node of any version may serve them.
+    content_client: &'a Client,
     branches: BranchNames,
     standings: Standings,
     progress: ProgressCounter<'a>,
@@ -79,6 +81,7 @@ impl Backup {
         let audit_events = self.index.admin.last_audit_event();
         let Moment { position, voided_list, revocation_serials, names, hooks } =
             Moment::read(client, &self.store, audit_events, &mut standings).await?;
+        let (content_client, client) = (client, &client_for_records(client, &position));
         let (head, start) = (Seq(position.feeds.trunk), self.index.tip());
         if start.seq > head || ChainEnd::of_cluster(client, start.seq).await? != start {
             return Err(BackupError::OtherHistory(start.seq));
@@ -106,7 +109,8 @@ impl Backup {
             self.index.saved_by.push(client.trunk());
         }
         let progress = ProgressCounter::new(head.0 - start.seq.0, on_progress);
-        let mut run = Run { client, branches: BranchNames::default(), standings, progress };
+        let mut run =
+            Run { client, content_client, branches: BranchNames::default(), standings, progress };
         run.branches.follow(&release_events);
         self.retry_lost(&run).await?;
         // The drafts come first, because their contents expire.
@@ -127,7 +131,7 @@ impl Backup {
     }
 
     async fn retry_lost(&mut self, run: &Run<'_>) -> Result<(), BackupError> {
-        let client = run.client.with_deadline(RETRY_LOST_FOR);
+        let client = run.content_client.with_deadline(RETRY_LOST_FOR);
         let (source, week) = (ObjectSource::Cluster(&client), self.index.drafts.week);
         let on_object = || run.progress.add_object();
         match self.index.lost.recover(&self.store, week, Some(source), &on_object).await {
@@ -189,7 +193,7 @@ impl Backup {
     ) -> Result<(), BackupError> {
         for (week, files) in named_files::by_week(named) {
             let (source, target) =
-                (ObjectSource::Cluster(run.client), StoreArea { store: &self.store, week });
+                (ObjectSource::Cluster(run.content_client), StoreArea { store: &self.store, week });
             let losses = copy(&files, source, target, &|| run.progress.add_object()).await;
             let now = &mut self.index.drafts.week;
             if week.is_some() && !losses.as_ref().is_ok_and(|losses| losses.is_empty()) {

@@ -333,3 +333,48 @@ fn a_restart_that_ended_between_a_stop_and_a_start_can_be_run_again() {
     assert_eq!(cluster.run("cluster restart --dir cluster").code(), 1);
     cluster.shell("rmdir cluster/replica-1/node.log; trunkline cluster restart --dir cluster").ok();
 }
+
+/// Describes three replicas in `three.toml`.
+fn describe_three_replicas(sandbox: &Sandbox) {
+    let mut text = format!("tls = false\nstore.folder = {:?}\n", sandbox.path("new-blobs"));
+    for n in 0..3 {
+        let (port, peer_port) = (sandbox.port(20 + n), sandbox.port(23 + n));
+        let data = sandbox.path(&format!("data-{n}"));
+        text += &format!(
+            "[[replicas]]\nname = 'r{n}'\nhost = '127.0.0.1'\nport = {port}\n\
+             peer_port = {peer_port}\ndata_dir = {data:?}\n"
+        );
+    }
+    sandbox.write("three.toml", text);
+}
+
+fn start_new_replica(sandbox: &Sandbox, name: &str) -> Running {
+    let config = format!("--config machines/{name}/node.toml");
+    sandbox.run(&format!("cluster bootstrap {config}")).ok();
+    Running::start(&mut sandbox.trunkline(&format!("serve replica {config}")))
+}
+
+fn as_admin_of_folder(sandbox: &Sandbox, command: &str) -> crate::harness::Run {
+    let settings = "unset TRUNKLINE_URL TRUNKLINE_TOKEN; TRUNKLINE_CONFIG=admin/client.toml";
+    sandbox.shell(&format!("{settings} trunkline {command}"))
+}
+
+fn start_two_of_three_replicas(sandbox: &Sandbox) -> [Running; 2] {
+    sandbox.shell("trunkline init three.toml --dir admin; cp -r admin machines").ok();
+    let replicas = ["r0", "r1"].map(|name| start_new_replica(sandbox, name));
+    wait_until("they serve", || as_admin_of_folder(sandbox, "head").code() == 0);
+    replicas
+}
+
+#[test]
+fn a_restored_cluster_has_the_newest_rules_before_all_its_replicas_have_started() {
+    let cluster = Cluster::small();
+    cluster.land("First", &[("a", "1")]);
+    let (reader, _) = cluster.created_token("--name backup --role read");
+    cluster.run(&format!("backup safe --token {reader}")).ok();
+    describe_three_replicas(&cluster);
+    cluster.run("restore safe --dir admin --store three.toml").ok();
+    let _replicas = start_two_of_three_replicas(&cluster);
+    as_admin_of_folder(&cluster, "backup safe").ok();
+    assert!(cluster.read("safe/backup.json").contains(r#""renames""#));
+}

@@ -73,6 +73,8 @@ pub struct Client {
     retry_policy: Option<RetryPolicy>,
     /// If set, counts what this client and its clones receive.
     pub(crate) meter: Option<Arc<AtomicU64>>,
+    /// Nodes with an older protocol version refuse this client's calls.
+    pub(crate) version_min: u32,
     pub(crate) tombstone_listener: Option<crate::purges::TombstoneListener>,
 }
 
@@ -218,6 +220,7 @@ impl Client {
             trunk,
             retry_policy: None,
             meter: None,
+            version_min: 0,
             tombstone_listener: None,
         })
     }
@@ -250,6 +253,12 @@ impl Client {
     /// A client that shows another token of the same trunk, as a cache does to forward a write.
     pub fn with_token(&self, token: &str) -> Result<Self> {
         Ok(Client { authorization: bearer(token)?, login: None, ..self.clone() })
+    }
+
+    /// A client whose calls only nodes with at least this protocol version answer.
+    #[must_use]
+    pub fn requiring_version(&self, version_min: u32) -> Self {
+        Client { version_min, ..self.clone() }
     }
 
     /// A client that adds the bytes of every answer, as they are on the wire, to `meter`.

@@ -126,9 +126,10 @@ impl Client {
         encoded: &EncodedCall,
     ) -> Result<Response<Incoming>> {
         let authorization = self.authorization().await?;
+        let oldest = encoded.versions.oldest.max(self.version_min);
         let request = Request::post(format!("{}{}", node.url(), encoded.route))
             .header(AUTHORIZATION, authorization)
-            .header(VERSION_HEADER, encoded.versions.to_string())
+            .header(VERSION_HEADER, VersionRange { oldest, ..encoded.versions }.to_string())
             .header(TRUNK_HEADER, self.trunk.to_string())
             .header(REQUEST_ID_HEADER, encoded.id.as_str())
             .body(Full::new(encoded.body.clone()))

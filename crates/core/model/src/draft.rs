@@ -400,6 +400,9 @@ pub struct Credential {
     /// The account that had lost the name last, if none had it at that time.
     #[n(2)]
     pub former_account: Option<AccountId>,
+    /// The last event before the cluster's latest restore, if it had one. Serials start again after a restore.
+    #[n(3)]
+    pub restored_after: Option<EventNumber>,
 }
 
 impl DraftEvent {

@@ -31,11 +31,16 @@ impl VersionRange {
         }
     }
 
+    /// The oldest version that knows every field of the records of a cluster with this feature level.
+    pub fn needed_to_back_up(feature_level: u32) -> u32 {
+        if feature_level < 6 { 0 } else { 7 }
+    }
+
     /// Fails if a program with this range may not back up a cluster of this feature level.
     ///
     /// A backup decodes each record and encodes it again, which drops the fields that it does not know.
     pub fn check_can_back_up(self, feature_level: u32) -> Result<()> {
-        if feature_level < 6 || self.newest >= 7 {
+        if self.newest >= Self::needed_to_back_up(feature_level) {
             return Ok(());
         }
         Err(Error::unsupported(

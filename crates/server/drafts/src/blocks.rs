@@ -5,10 +5,10 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use trunkline_model::{AccountId, Actor, DraftEvent, DraftEventKind, Review, Vote};
+use trunkline_model::{AccountId, Actor, DraftEvent, DraftEventKind, EventNumber, Review, Vote};
 use trunkline_protocol::{Caller, Result};
 use trunkline_state::{
-    DraftRecord, NameHistory, Tables, accounts_of_name, disk_error, present_names, read_draft_event,
+    DraftRecord, Tables, accounts_at, disk_error, present_names, read_draft_event,
 };
 
 /// A vote, with what is known of who cast it.
@@ -16,7 +16,9 @@ struct CastVote {
     review: Review,
     /// The token's serial, from feature level 6.
     serial: Option<u64>,
-    account: Option<AccountId>,
+    restored_after: Option<EventNumber>,
+    /// The accounts that may have cast the vote.
+    accounts: BTreeSet<AccountId>,
     /// Whether the account had the name at the time. Otherwise it has got the name later, or the time is all that tells.
     is_certain: bool,
 }
@@ -34,15 +36,21 @@ impl CastVote {
         else {
             return Ok(None);
         };
+        let restored_after = credential.as_ref().and_then(|it| it.restored_after);
         let (serial, recorded, former) = credential
             .map_or((None, None, None), |it| (Some(it.serial), it.account, it.former_account));
-        let account = match recorded {
-            Some(_) => recorded,
-            None => NameHistory::read(tables, &actor.name)?
-                .and_then(|history| history.account_at(time, former)),
+        let accounts = match recorded {
+            Some(account) => [account].into(),
+            None => accounts_at(tables, &actor.name, time, former)?,
         };
         let review = Review { actor, vote, version };
-        Ok(Some(CastVote { review, serial, account, is_certain: recorded.is_some() }))
+        Ok(Some(CastVote {
+            review,
+            serial,
+            restored_after,
+            accounts,
+            is_certain: recorded.is_some(),
+        }))
     }
 
     fn name(&self) -> &String {
@@ -50,9 +58,11 @@ impl CastVote {
     }
 
     /// Whether this vote comes from the token or the account that has cast the earlier one.
-    fn replaces(&self, earlier: &CastVote) -> bool {
-        self.serial.is_some() && (self.serial, self.name()) == (earlier.serial, earlier.name())
-            || self.account == earlier.account && (self.is_certain || !earlier.is_certain)
+    fn replaces(&self, earlier: &CastVote, account: AccountId) -> bool {
+        self.serial.is_some()
+            && self.restored_after == earlier.restored_after
+            && (self.serial, self.name()) == (earlier.serial, earlier.name())
+            || self.accounts.contains(&account) && (self.is_certain || !earlier.is_certain)
     }
 
     /// A name can be bound to an account by mistake, while somebody else holds its tokens.
@@ -63,7 +73,7 @@ impl CastVote {
 
 /// Lets each account's block hold under that account's present name, until the account votes again.
 pub(crate) fn follow_renamed_blockers(tables: &dyn Tables, record: &mut DraftRecord) -> Result<()> {
-    if !has_name_that_moved(tables, record).map_err(disk_error)? {
+    if record.blockers().next().is_none() {
         return Ok(());
     }
     let mut votes = Vec::new();
@@ -72,9 +82,10 @@ pub(crate) fn follow_renamed_blockers(tables: &dyn Tables, record: &mut DraftRec
         votes.extend(vote.map_err(disk_error)?);
     }
     let is_block_of = |it: &Review, name: &str| it.vote == Vote::Block && it.actor.name == name;
-    for (at, block) in votes.iter().enumerate().filter(|(_, it)| it.review.vote == Vote::Block) {
-        let (Some(account), later) = (block.account, &votes[at + 1..]) else { continue };
-        if !later.iter().any(|vote| vote.replaces(block)) {
+    let blocks = votes.iter().enumerate().filter(|(_, it)| it.review.vote == Vote::Block);
+    for (at, &account) in blocks.flat_map(|(at, it)| it.accounts.iter().map(move |it| (at, it))) {
+        let (block, later) = (&votes[at], &votes[at + 1..]);
+        if !later.iter().any(|vote| vote.replaces(block, account)) {
             for name in present_names(tables, account).map_err(disk_error)? {
                 if !record.reviews.iter().any(|it| is_block_of(it, &name)) {
                     let actor = Actor { name, acts_for: None };
@@ -86,16 +97,4 @@ pub(crate) fn follow_renamed_blockers(tables: &dyn Tables, record: &mut DraftRec
         }
     }
     Ok(())
-}
-
-/// Whether somebody has blocked under a name that an account has lost.
-fn has_name_that_moved(tables: &dyn Tables, record: &DraftRecord) -> io::Result<bool> {
-    for name in BTreeSet::from_iter(record.blockers()) {
-        for account in accounts_of_name(tables, name)? {
-            if present_names(tables, account)? != [name.as_str()] {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }

@@ -109,15 +109,26 @@ pub(crate) fn without_undone_authors(
     if record.authors.len() == 1 {
         return Ok(record);
     }
-    let (mut authors_of_content, mut present) = (HashMap::new(), BTreeSet::new());
+    // For each content: who first saved it, and whose work it holds.
+    let mut contents = HashMap::<_, (BTreeSet<String>, BTreeSet<String>)>::new();
+    let mut present = BTreeSet::new();
     for number in &record.versions {
         let version = read_existing_version(live, *number)?;
         let savers = version.actor.names().filter(|_| version.rebase_of.is_none());
-        let added = Vec::from_iter(savers.chain(version.merged_authors.iter().flatten()).cloned());
-        present.extend(added.iter().cloned());
+        let savers = BTreeSet::from_iter(savers.cloned());
         let content = (version.digest, RetryId::of(&version.message).0);
-        present = authors_of_content.entry(content).or_insert(present).clone();
-        present.extend(added);
+        if let Some((_, authors)) = contents.get(&content) {
+            let undone = &present - authors;
+            present.clone_from(authors);
+            // Whoever undoes a save also disowns it in the versions that they have made on top of it.
+            for (_, authors) in contents.values_mut().filter(|(first, _)| *first == savers) {
+                authors.retain(|name| savers.contains(name) || !undone.contains(name));
+            }
+        } else {
+            present.extend(savers.iter().cloned());
+        }
+        present.extend(version.merged_authors.iter().flatten().cloned());
+        contents.entry(content).or_insert_with(|| (savers, present.clone()));
     }
     record.authors.retain(|name| present.contains(name));
     Ok(record)

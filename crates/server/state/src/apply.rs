@@ -178,9 +178,16 @@ fn execute(
             names::follow(state, &entry)?;
             audit::append(state, *entry);
         }
-        Command::RestoreNames { renames, explained } => {
+        Command::RestoreNames { renames, explained, blockers } => {
+            crate::name_history::mark_restore(state);
+            let is_stream_whole = !explained.is_empty();
+            for (name, account) in blockers {
+                crate::name_history::add_blocker(state, &name, account, is_stream_whole)?;
+            }
             explained.iter().try_for_each(|name| names::hold(state, name))?;
-            renames.into_iter().try_for_each(|it| crate::name_history::add_rename(state, it))?
+            renames
+                .into_iter()
+                .try_for_each(|it| crate::name_history::add_rename(state, it, is_stream_whole))?
         }
         Command::HoldNames(used) => {
             used.iter().try_for_each(|name| crate::name_history::add_restored(state, name))?

@@ -14,13 +14,16 @@ use crate::names::account_id;
 use crate::tables::{damaged, decode, read};
 use crate::transaction::Transaction;
 use crate::{
-    AUTHORITY_FEATURE_LEVEL, KeyRange, StateInfo, Table, Tables, TokenId, audit_events_after, names,
+    AUTHORITY_FEATURE_LEVEL, KeyRange, MemoryTables, StateInfo, Table, Tables, TokenId,
+    audit_events_after, names,
 };
 
 const HISTORY_PREFIX: &[u8] = b"name-history/";
 const LOST_PREFIX: &[u8] = b"lost-history/";
 /// For a name, the accounts that have had it according to the renames in a backup.
 const RESTORED_PREFIX: &[u8] = b"restored-holders/";
+/// See [`Credential::restored_after`].
+const RESTORED_AFTER_KEY: &[u8] = b"restored-after-event";
 
 /// The history of a name that a person or a trust rule has had.
 #[derive(Default, Encode, Decode)]
@@ -29,10 +32,11 @@ pub struct NameHistory {
     #[n(0)]
     last_holder: Option<Identity>,
     /// The accounts that have signed in under the name. A binding that was corrected before that
-    /// leaves no trace.
+    /// does not make two names one person.
     #[n(1)]
     users: Vec<Identity>,
     /// The accounts that have lost the name, each with the time at which somebody else first got it.
+    /// This includes those that never signed in, because their people may have blocked with a token.
     #[n(2)]
     succeeded: Option<Vec<(Identity, Timestamp)>>,
 }
@@ -95,11 +99,50 @@ impl NameHistory {
         self.users.iter().chain(unused).cloned().collect()
     }
 
-    /// The account that had the name at this time, or else the next one that got it. `former` is known to have lost it before.
-    pub fn account_at(&self, time: Timestamp, former: Option<AccountId>) -> Option<AccountId> {
-        let has_name = |it: &&Identity| self.succeeded_at(it).is_none_or(|end| time <= end);
-        self.accounts().iter().filter(has_name).map(account_id).find(|it| Some(*it) != former)
+    /// Every account that has had the name.
+    fn holders(&self) -> Vec<Identity> {
+        let mut holders = self.accounts();
+        for (former, _) in self.succeeded.iter().flatten() {
+            if !holders.contains(former) {
+                holders.push(former.clone());
+            }
+        }
+        holders
     }
+
+    /// Whether the name went on to somebody else before this account had signed in under it.
+    fn is_corrected_binding(&self, account: AccountId) -> bool {
+        self.knows(account) && self.accounts().iter().all(|it| account_id(it) != account)
+    }
+
+    fn knows(&self, account: AccountId) -> bool {
+        self.holders().iter().any(|holder| account_id(holder) == account)
+    }
+}
+
+/// The accounts that may have cast a vote which names none: the one that had the name at that time, or else
+/// the next one that got it. `former` is known to have lost it before.
+///
+/// There are several if a binding may have been a mistake, or if a restore has lost the order of the holders.
+pub fn accounts_at(
+    tables: &dyn Tables,
+    name: &str,
+    time: Timestamp,
+    former: Option<AccountId>,
+) -> io::Result<BTreeSet<AccountId>> {
+    let history = NameHistory::read(tables, name)?.unwrap_or_default();
+    let may_be_voter = |it: &Identity| {
+        history.succeeded_at(it).is_none_or(|end| time <= end) && Some(account_id(it)) != former
+    };
+    let mut accounts = restored_holders(tables, hash_of(name))?;
+    accounts.retain(|it| !history.knows(*it) && Some(*it) != former);
+    let first_user = history.users.iter().find(|it| may_be_voter(it));
+    let end_of = |it: &Identity| history.succeeded_at(it).map_or((true, time), |end| (false, end));
+    let precedes_user = |it: &Identity| first_user.is_none_or(|user| end_of(it) <= end_of(user));
+    let mut unused = history.holders();
+    unused.retain(|it| !history.users.contains(it) && may_be_voter(it) && precedes_user(it));
+    accounts.extend(unused.iter().chain(first_user).map(account_id));
+    Ok(accounts)
 }
 
 /// The accounts whose holders may have acted under a name, here or before a restore.
@@ -124,13 +167,21 @@ pub fn present_names(tables: &dyn Tables, account: AccountId) -> io::Result<Vec<
 /// Who is behind a token's name just now.
 pub(crate) fn credential(tables: &dyn Tables, token: &TokenId) -> io::Result<Credential> {
     let (name, serial) = (token.actor_name(), token.random_serial.unwrap_or(token.serial));
-    let mut credential = Credential { serial, account: None, former_account: None };
+    let restored_after = read(tables, Table::Metadata, RESTORED_AFTER_KEY)?;
+    let mut credential = Credential { serial, account: None, former_account: None, restored_after };
     if let Some(holder) = NameHistory::read(tables, &name)?.and_then(|it| it.last_holder) {
         // A sign-in stays valid for a moment after its person's rename.
-        match token.random_serial.is_some() || names::name_of_person(tables, &holder)? == Some(name)
+        match token.random_serial.is_some()
+            || names::name_of_person(tables, &holder)?.as_ref() == Some(&name)
         {
             true => credential.account = Some(account_id(&holder)),
             false => credential.former_account = Some(account_id(&holder)),
+        }
+    } else {
+        for account in restored_holders(tables, hash_of(&name))? {
+            if present_names(tables, account)?.iter().any(|present| *present != name) {
+                credential.former_account = Some(account);
+            }
         }
     }
     Ok(credential)
@@ -148,7 +199,7 @@ pub fn name_summary(tables: &dyn Tables, info: &StateInfo) -> io::Result<Option<
         let name =
             ContentId(*key.last_chunk().ok_or_else(|| damaged("a name's key is cut short"))?);
         let accounts: Vec<AccountId> = match key.starts_with(HISTORY_PREFIX) {
-            true => decode::<NameHistory>(&value)?.accounts().iter().map(account_id).collect(),
+            true => decode::<NameHistory>(&value)?.holders().iter().map(account_id).collect(),
             false => decode(&value)?,
         };
         holdings.extend(accounts.into_iter().map(|account| (account, name)));
@@ -170,8 +221,12 @@ pub fn name_summary(tables: &dyn Tables, info: &StateInfo) -> io::Result<Option<
     Ok(Some(NameSummary { explained_by, renames }))
 }
 
-/// Records what an event adds to the history of a name.
-pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Result<()> {
+/// Records what an event adds to the history of a name. `past` has the bindings just after the event, unless it is the newest.
+pub(crate) fn follow(
+    state: &mut Transaction<'_>,
+    past: Option<&dyn Tables>,
+    entry: &AuditEntry,
+) -> io::Result<()> {
     if state.info.feature_level < AUTHORITY_FEATURE_LEVEL {
         return Ok(());
     }
@@ -180,12 +235,14 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
             state.set(Table::Metadata, &lost_key(name), None);
         }
         if let Some(history) = NameHistory::read(state, name)? {
-            put_with_new_holder(state, name, history, entry.time)?;
+            put_with_new_holder(state, past, name, history, entry.time)?;
         }
     } else if let AuditKind::NameBound { name, identity } = &entry.kind {
         let mut history = NameHistory::read(state, name)?.unwrap_or_default();
-        history.last_holder = Some(identity.clone());
-        put_with_new_holder(state, name, history, entry.time)?;
+        if let Some(former) = history.last_holder.replace(identity.clone()) {
+            history.succeeded.get_or_insert_default().push((former, entry.time));
+        }
+        put_with_new_holder(state, past, name, history, entry.time)?;
         state.set(Table::Metadata, &self_named_key(identity), None);
         let lost_binding = lost_binding_key(account_id(identity));
         if state.get(Table::Metadata, &lost_binding)?.is_some() {
@@ -207,13 +264,14 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
 
 fn put_with_new_holder(
     state: &mut Transaction<'_>,
+    past: Option<&dyn Tables>,
     name: &str,
     mut history: NameHistory,
     time: Timestamp,
 ) -> io::Result<()> {
     let mut succeeded = Vec::new();
-    for account in history.accounts() {
-        if names::name_of_person(state, &account)?.as_deref() != Some(name) {
+    for account in history.holders() {
+        if names::name_of_person(past.unwrap_or(state), &account)?.as_deref() != Some(name) {
             let since = history.succeeded_at(&account).unwrap_or(time);
             succeeded.push((account, since));
         }
@@ -233,8 +291,13 @@ pub(crate) fn explain_restored(state: &mut Transaction<'_>, entry: &AuditEntry) 
 /// Follows the events from before the state kept these rows, if it has just begun to.
 pub(crate) fn catch_up(state: &mut Transaction<'_>, level_before: u32) -> io::Result<()> {
     if level_before < AUTHORITY_FEATURE_LEVEL && state.info.last_audit_event.is_some() {
+        // Each event must meet the bindings of its own time, so those are replayed too.
+        let empty = MemoryTables::default();
+        let mut past = Transaction::begin(&empty)?;
         for event in audit_events_after(state, 0) {
-            follow(state, &event?.entry)?;
+            let entry = event?.entry;
+            names::follow(&mut past, &entry)?;
+            follow(state, Some(&past), &entry)?;
         }
     }
     Ok(())
@@ -249,17 +312,51 @@ pub(crate) fn add_workload(state: &mut Transaction<'_>, name: &str) -> io::Resul
 }
 
 /// Records a rename from a backup, after that backup's audit stream.
-pub(crate) fn add_rename(state: &mut Transaction<'_>, rename: Rename) -> io::Result<()> {
+pub(crate) fn add_rename(
+    state: &mut Transaction<'_>,
+    rename: Rename,
+    is_stream_whole: bool,
+) -> io::Result<()> {
     let Rename { account, former, newest } = rename;
-    for name in [former, hash_of(&newest)] {
-        let mut holders = restored_holders(state, name)?;
-        holders.insert(account);
-        state.put(Table::Metadata, &restored_key(name), &holders);
-    }
+    add_restored_holder(state, former, account, is_stream_whole)?;
+    add_restored_holder(state, hash_of(&newest), account, is_stream_whole)?;
     if names::last_name_of_account(state, account)?.as_ref() != Some(&newest) {
         state.put(Table::Metadata, &lost_binding_key(account), &newest);
     }
     Ok(())
+}
+
+/// Records the name under which an account has cast a restored block, so that later backups keep its renames.
+pub(crate) fn add_blocker(
+    state: &mut Transaction<'_>,
+    name: &str,
+    account: AccountId,
+    is_stream_whole: bool,
+) -> io::Result<()> {
+    add_restored_holder(state, hash_of(name), account, is_stream_whole)
+}
+
+fn add_restored_holder(
+    state: &mut Transaction<'_>,
+    name: ContentId,
+    account: AccountId,
+    is_stream_whole: bool,
+) -> io::Result<()> {
+    // Only a whole audit stream can tell that a binding was corrected before anybody used it.
+    let history: Option<NameHistory> =
+        read(state, Table::Metadata, &[HISTORY_PREFIX, &name.0].concat())?;
+    if is_stream_whole && history.is_some_and(|it| it.is_corrected_binding(account)) {
+        return Ok(());
+    }
+    let mut holders = restored_holders(state, name)?;
+    holders.insert(account);
+    state.put(Table::Metadata, &restored_key(name), &holders);
+    Ok(())
+}
+
+/// Sets the tokens of the restored events apart from later tokens with the same serials.
+pub(crate) fn mark_restore(state: &mut Transaction<'_>) {
+    state.put(Table::Metadata, RESTORED_AFTER_KEY, &state.info.last_draft_event());
 }
 
 /// Holds a name of a restored history. Unless the restored audit stream tells, nobody knows who had it.

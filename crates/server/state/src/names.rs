@@ -124,7 +124,7 @@ pub(crate) fn follow(state: &mut Transaction<'_>, entry: &AuditEntry) -> io::Res
         AuditKind::TokenCreated { name, .. } => hold(state, name)?,
         _ => {}
     }
-    crate::name_history::follow(state, entry)
+    crate::name_history::follow(state, None, entry)
 }
 
 /// From now on, only an administrator can give out the name.

@@ -244,3 +244,21 @@ fn an_author_whose_save_was_undone_cannot_end_a_submit() {
     eve.save_with("fix", &[("a", "harm")], json!({"replaces": version})).refused(409, "stale");
     bob.act("fix", "cancel-submit", json!({})).ok();
 }
+
+#[test]
+fn an_undone_author_returns_only_with_their_own_work() {
+    let cluster = Cluster::small();
+    let [ada, bob, eve] = ["ada", "bob", "eve"].map(|name| Person::named(&cluster, name));
+    cluster.land("Rules", &[("POLICY", "owners = ['olga']")]);
+    for (id, between) in
+        [("later", (&ada, "3")), ("herself", (&eve, "2")), ("further", (&eve, "1"))]
+    {
+        ada.save(id, &[("a", "1")]);
+        for (person, text) in [(&bob, "2"), (&eve, "harm"), between, (&ada, "2"), (&ada, "3")] {
+            person.save_with(id, &[("a", text)], json!({"replaces": ada.newest(id)})).ok();
+        }
+        start_waiting(&ada, id);
+        eve.act(id, "cancel-submit", json!({})).refused(403, "forbidden");
+        bob.act(id, "cancel-submit", json!({})).ok();
+    }
+}

@@ -303,3 +303,53 @@ fn the_serial_of_an_unknown_sign_in_voids_the_restored_approvals_of_an_earlier_r
     let cluster = revoke_first_sign_in_after_a_restore(cluster);
     assert_eq!(Person::admin(&cluster).draft("fix")["reviews"], json!([]));
 }
+
+/// Sam has the subject 1. After these steps, his block must hold under the name `king` until he lifts it.
+fn expect_block_of_king_after(steps: &str) {
+    let Some((mut cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
+    list_owner(&cluster, "king");
+    for step in steps.split(", ") {
+        match step {
+            "block" => drop(signed_in(&cluster, "1", "sam").vote("fix", &version, "block")),
+            "token blocks" => drop(Person::named(&cluster, "sam").vote("fix", &version, "block")),
+            "stranger withdraws" => {
+                drop(Person::named(&cluster, "sam").vote("fix", &version, "withdraw"))
+            }
+            "full backup" => drop(cluster.run("backup safe").ok()),
+            "restore" => {
+                back_up_as_a_reader(&cluster);
+                cluster = restore(cluster);
+            }
+            binding => drop(
+                cluster.run(&format!("token bind {}", binding.replace('=', " --subject "))).ok(),
+            ),
+        }
+    }
+    assert_eq!(Person::named(&cluster, "pat").submit("fix").needs(), ["unblock of a from king"]);
+    cluster.run("token bind king --subject 1").ok();
+    assert_eq!(signed_in(&cluster, "1", "sam").vote("fix", &version, "withdraw"), NONE);
+}
+
+#[test]
+fn a_block_outlasts_a_restore_whose_audit_stream_ends_between_two_bindings() {
+    expect_block_of_king_after("sam=1, full backup, block, king=1, restore");
+}
+
+#[test]
+fn a_block_outlasts_a_rename_after_a_restore() {
+    expect_block_of_king_after("block, restore, king=1");
+    expect_block_of_king_after("block, restore, king=1, restore");
+}
+
+#[test]
+fn a_block_outlasts_the_next_binding_of_a_name_that_never_signed_in() {
+    expect_block_of_king_after("sam=1, token blocks, king=1, sam=2");
+    expect_block_of_king_after("token blocks, sam=1, king=1, sam=2");
+    expect_block_of_king_after("sam=1, token blocks, sam=2, king=1, restore");
+}
+
+#[test]
+fn a_block_outlasts_a_restore_although_its_event_has_no_account() {
+    expect_block_of_king_after("token blocks, sam=1, king=1, restore, stranger withdraws, restore");
+}

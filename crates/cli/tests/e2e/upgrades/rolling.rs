@@ -321,3 +321,27 @@ fn an_import_stops_before_an_old_cache_drops_what_a_merge_brings_in() {
     }
     assert_eq!(new.shell(&cluster, "trunkline log --oneline v1..v2 | wc -l"), "1\n");
 }
+
+#[test]
+fn a_backup_takes_no_record_from_an_old_cache_beside_a_new_one() {
+    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
+    let cluster = old.start_cluster("--replicas 1 --caches 2 --git-gateways 0");
+    for node in ["replica-1", "cache-1"] {
+        cluster.stop(node, Signal::TERM);
+        new.start_node(&cluster, node);
+    }
+    cluster.wait_for_newest_feature_level();
+    let version = Person::admin(&cluster).save("fix", &[("a", "1")]);
+    Person::named(&cluster, "olga").vote("fix", &version, "block");
+    let drafts_through = |place: &str, nodes: &[&str]| {
+        let urls = Vec::from_iter(nodes.iter().map(|node| cluster.node(node).url)).join(",");
+        new.shell(&cluster, &format!("trunkline backup {place} --url {urls}"));
+        let index = cluster.read(&format!("{place}/backup.json"));
+        serde_json::from_str::<serde_json::Value>(&index).unwrap()["drafts"].take()
+    };
+    let whole = drafts_through("direct", &["replica-1"]);
+    // Each run prefers a random node.
+    for run in 0..12 {
+        assert_eq!(drafts_through(&format!("safe-{run}"), &["cache-1", "cache-2"]), whole);
+    }
+}

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use trunkline_consensus::Machine;
-use trunkline_model::ReleaseEvent;
+use trunkline_model::{AccountId, DraftEventKind, ReleaseEvent, Vote};
 use trunkline_state::{
     AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, AdminRecord, Command, DRAFTS_FEATURE_LEVEL,
     EntryHeader, HistoryItem, PURGE_FEATURE_LEVEL, Proposal, RELEASES_FEATURE_LEVEL,
@@ -25,8 +25,10 @@ impl State {
             return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
         }
         let (mut used_names, mut summary) = (BTreeSet::new(), None);
+        let mut blockers = BTreeSet::new();
         let note_names = |item: &io::Result<HistoryItem>| {
             used_names.extend(item.iter().flat_map(names_in).flatten().cloned());
+            blockers.extend(item.iter().filter_map(blocker_in));
         };
         let mut history = history.into_iter().inspect(note_names).peekable();
         let is_new_trunk = history.peek().is_none();
@@ -61,19 +63,17 @@ impl State {
             }
         }
         drop(history);
-        if let Some((renames, are_explained)) = summary {
-            let explained = used_names.iter().filter(|_| are_explained).cloned().collect();
-            self.restore_admin_command(Command::RestoreNames { renames, explained })?;
-        }
         if !is_new_trunk {
-            self.restore_command(Command::RaiseFeatureLevel(crate::feature_level::BASE_LEVEL))?;
+            // Votes must be judged by the names' history from the first request on. The raise derives
+            // that history from the audit stream, so it precedes what the backup knows of later times.
+            self.restore_command(Command::RaiseFeatureLevel(AUTHORITY_FEATURE_LEVEL))?;
+            let (renames, are_explained) = summary.unwrap_or_default();
+            let explained = used_names.iter().filter(|_| are_explained).cloned().collect();
+            let blockers = Vec::from_iter(blockers);
+            self.restore_command(Command::RestoreNames { renames, explained, blockers })?;
             // The backup's audit stream, which says whose these names are, may be missing or behind.
             self.restore_command(Command::HoldNames(Vec::from_iter(used_names)))?;
             self.restore_command(Command::FinishRestore)?;
-            // Approvals must be judged by the names' history from the first request on.
-            if self.info().last_audit_event.is_some() {
-                self.restore_command(Command::RaiseFeatureLevel(AUTHORITY_FEATURE_LEVEL))?;
-            }
         }
         Ok(())
     }
@@ -114,6 +114,13 @@ impl State {
             _ => Ok(()),
         }
     }
+}
+
+fn blocker_in(item: &HistoryItem) -> Option<(String, AccountId)> {
+    let HistoryItem::Draft(entry) = item else { return None };
+    let account = entry.event.credential.as_ref()?.account?;
+    (entry.event.kind == DraftEventKind::Voted { vote: Vote::Block })
+        .then(|| (entry.event.actor.name.clone(), account))
 }
 
 /// The names on the token that caused an item. An imported author had no token.

@@ -249,6 +249,9 @@ pub enum Command {
         /// The names that [`Self::HoldNames`] must not put in doubt.
         #[n(1)]
         explained: Vec<String>,
+        /// The name and the account on each restored block.
+        #[n(2)]
+        blockers: Vec<(String, trunkline_model::AccountId)>,
     },
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]

@@ -3,8 +3,8 @@
 use trunkline_model::{Extensions, Selection, Seq, Timestamp};
 use trunkline_protocol::{AuditEntry, AuditKind, HookChange, HookSettings, Identity};
 use trunkline_state::{
-    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, HookCommand, NameHistory, Proposal,
-    TokenId, audit_events_after, read_hooks,
+    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, HookCommand, KeyRange, NameHistory,
+    Proposal, Table, Tables, TokenId, audit_events_after, read_hooks,
 };
 
 use crate::support::{Trunk, changes, header, token};
@@ -95,4 +95,42 @@ fn a_hook_from_an_earlier_level_is_paused_only_by_a_later_revocation() {
     assert_eq!(paused(&trunk), [true, false]);
     revoke(&mut trunk, "max", 4);
     assert_eq!(paused(&trunk), [true, true]);
+}
+
+proptest::proptest! {
+    #[test]
+    fn the_history_of_names_is_the_same_whenever_the_feature_level_rises(
+        steps in proptest::collection::vec((0..3, "[abA]", "[123]"), 1..12),
+    ) {
+        let rows_with_raise_after = |count: usize| {
+            let mut commands = Vec::from_iter(steps.iter().cloned().zip(0..).map(|((kind, name, subject), time)| {
+                let (identity, by) = (Identity { issuer: "id".into(), subject }, name.clone());
+                let kind = match kind {
+                    0 => AuditKind::NameBound { name, identity },
+                    1 => AuditKind::SignedIn { identity, serial: 1 },
+                    _ => AuditKind::TokenCreated {
+                        name,
+                        serial: 1,
+                        expires: Timestamp(99),
+                        role: trunkline_protocol::Role::Land,
+                        paths: Vec::new(),
+                        acts_for: None,
+                        offline: false,
+                    },
+                };
+                let entry = AuditEntry { time: Timestamp(time), by, kind }.into();
+                Command::Audited { entry, command: Command::Noop.encode(), retry_id: None }
+            }));
+            commands.insert(count, Command::RaiseFeatureLevel(AUTHORITY_FEATURE_LEVEL));
+            let mut trunk = Trunk::default();
+            trunk.command(Command::RaiseFeatureLevel(AUDIT_FEATURE_LEVEL)).unwrap();
+            // Some of the sign-ins are refused.
+            commands.into_iter().for_each(|command| drop(trunk.command(command)));
+            let rows = trunk.0.scan(Table::Metadata, &KeyRange::prefix(b"name"));
+            Vec::from_iter(rows.map(Result::unwrap))
+        };
+        for count in 1..=steps.len() {
+            assert_eq!(rows_with_raise_after(count), rows_with_raise_after(0));
+        }
+    }
 }
