@@ -10,4 +10,4 @@
 
 **Cost.** A cluster that 0.3.0 has restored cannot run a replica of 0.2.0, even at its first start.
 
-**Test.** `a_restored_cluster_has_the_newest_rules_before_all_its_replicas_have_started`.
+**Test.** `a_restored_cluster_has_the_newest_rules_although_a_replica_dies_at_once`.

@@ -348,9 +348,8 @@ fn describe_three_replicas(sandbox: &Sandbox) {
     sandbox.write("three.toml", text);
 }
 
-fn start_new_replica(sandbox: &Sandbox, name: &str) -> Running {
+fn serve_replica(sandbox: &Sandbox, name: &str) -> Running {
     let config = format!("--config machines/{name}/node.toml");
-    sandbox.run(&format!("cluster bootstrap {config}")).ok();
     Running::start(&mut sandbox.trunkline(&format!("serve replica {config}")))
 }
 
@@ -359,15 +358,24 @@ fn as_admin_of_folder(sandbox: &Sandbox, command: &str) -> crate::harness::Run {
     sandbox.shell(&format!("{settings} trunkline {command}"))
 }
 
+/// Starts all three, and kills one in the second before the leader first asks for their feature levels.
 fn start_two_of_three_replicas(sandbox: &Sandbox) -> [Running; 2] {
     sandbox.shell("trunkline init three.toml --dir admin; cp -r admin machines").ok();
-    let replicas = ["r0", "r1"].map(|name| start_new_replica(sandbox, name));
-    wait_until("they serve", || as_admin_of_folder(sandbox, "head").code() == 0);
-    replicas
+    sandbox
+        .shell(
+            "for n in 0 1 2; do trunkline cluster bootstrap --config machines/r$n/node.toml; done",
+        )
+        .ok();
+    let [first, second, _killed] = ["r0", "r1", "r2"].map(|name| serve_replica(sandbox, name));
+    for n in 0..2 {
+        let check = format!("curl -sf http://127.0.0.1:{}/healthz", sandbox.port(20 + n));
+        wait_until("it serves", || sandbox.shell(&check).code() == 0);
+    }
+    [first, second]
 }
 
 #[test]
-fn a_restored_cluster_has_the_newest_rules_before_all_its_replicas_have_started() {
+fn a_restored_cluster_has_the_newest_rules_although_a_replica_dies_at_once() {
     let cluster = Cluster::small();
     cluster.land("First", &[("a", "1")]);
     let (reader, _) = cluster.created_token("--name backup --role read");
@@ -375,6 +383,21 @@ fn a_restored_cluster_has_the_newest_rules_before_all_its_replicas_have_started(
     describe_three_replicas(&cluster);
     cluster.run("restore safe --dir admin --store three.toml").ok();
     let _replicas = start_two_of_three_replicas(&cluster);
-    as_admin_of_folder(&cluster, "backup safe").ok();
+    wait_until("a backup succeeds", || as_admin_of_folder(&cluster, "backup safe").code() == 0);
     assert!(cluster.read("safe/backup.json").contains(r#""renames""#));
+}
+
+#[test]
+fn both_admin_tokens_get_their_events_although_a_replica_dies_at_once() {
+    let sandbox = Sandbox::new();
+    describe_three_replicas(&sandbox);
+    let _early = start_two_of_three_replicas(&sandbox);
+    wait_until("a leader serves", || as_admin_of_folder(&sandbox, "head").code() == 0);
+    let _ = as_admin_of_folder(&sandbox, "cluster status --dir admin");
+    assert!(!sandbox.path("admin/r0/node.bootstrap").exists());
+    let _late = serve_replica(&sandbox, "r2");
+    let create = "token create --name ada --role read";
+    wait_until("tokens can be created", || as_admin_of_folder(&sandbox, create).code() == 0);
+    let events = as_admin_of_folder(&sandbox, "audit").ok();
+    assert_eq!(events.matches(r#"name="admin""#).count(), 2, "{events}");
 }

@@ -50,8 +50,11 @@ const KEYS: &str = "keys";
 const NEW_KEYS_MARK: &str = "keys.new";
 const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const UNAUDITED_TOKEN: &str = "token.unaudited";
-/// Exists until the audit stream has the tokens with which the trunk began.
+/// Exists until the audit stream has the tokens with which the trunk began. It holds the first
+/// admin token, if that was replaced in the meantime.
 const UNAUDITED_FOUNDING: &str = "keys/founding.unaudited";
+/// Exists from the removal of the bootstrap files until the first admin token is replaced.
+const UNREPLACED_TOKEN: &str = "keys/first-token.unreplaced";
 
 /// A complete cluster folder.
 pub struct ClusterFolder {
@@ -262,18 +265,31 @@ impl ClusterFolder {
         let Some(cluster) = Self::open(dir)? else { return Ok(()) };
         cluster.audit_founding_tokens(false).await.ok();
         cluster.audit_added_nodes().await;
-        if cluster.nodes().iter().any(has_bootstrap_file)
-            && ClusterKeys::open(&dir.join(KEYS), false, false)?.trunk() == trunk
-        {
+        let mark = dir.join(UNREPLACED_TOKEN);
+        let is_first_call = cluster.nodes().iter().any(has_bootstrap_file);
+        if (is_first_call || mark.exists()) && cluster.keys()?.trunk() == trunk {
+            replace_file(&mark, "")?;
             remove_bootstrap_files(&cluster)?;
-            cluster.replace_first_admin_token().await?;
+            // After a failure, the operator may have replaced the token by hand.
+            if is_first_call || cluster.is_founding_token(&cluster.admin_token()?)? {
+                cluster.replace_first_admin_token().await?;
+            }
+            ignore_not_found(fs::remove_file(mark))?;
         }
         Ok(())
+    }
+
+    fn is_founding_token(&self, token: &str) -> Result<bool> {
+        Ok(claimed_caller(token.trim())?.serial
+            == claimed_caller(&self.keys()?.web_token())?.serial)
     }
 
     async fn replace_first_admin_token(&self) -> Result<()> {
         let (first, client) =
             (self.admin_token()?, self.client()?.with_deadline(TOKEN_CHECK_TIMEOUT));
+        if self.dir.join(UNAUDITED_FOUNDING).exists() {
+            replace_file(&self.dir.join(UNAUDITED_FOUNDING), &first)?;
+        }
         let grant =
             Grant { name: "admin".into(), role: Role::Admin, paths: Vec::new(), acts_for: None };
         let request = AdminRequest::CreateToken {
@@ -319,16 +335,19 @@ impl ClusterFolder {
         }
         let (client, web) =
             (self.client()?.with_deadline(TOKEN_CHECK_TIMEOUT), self.keys()?.web_token());
-        let first_serial = claimed_caller(&web)?.serial;
+        let replaced = fs::read_to_string(&mark).ok().filter(|token| !token.is_empty());
         let of_nodes = self
             .nodes()
             .into_iter()
             .filter_map(|node| fs::read_to_string(node.folder.join("token")).ok());
-        for token in
-            [self.admin_token()?].into_iter().chain(of_nodes).chain(has_web_link.then_some(web))
+        for token in replaced
+            .into_iter()
+            .chain([self.admin_token()?])
+            .chain(of_nodes)
+            .chain(has_web_link.then_some(web))
         {
-            let Caller { grant, expires, serial, .. } = claimed_caller(token.trim())?;
-            if serial == first_serial {
+            let Caller { grant, expires, .. } = claimed_caller(token.trim())?;
+            if self.is_founding_token(&token)? {
                 client.admin(AdminRequest::AuditFoundingToken { grant, expires }).await?;
             }
         }

@@ -15,7 +15,7 @@ use crate::state::LiveState;
 /// A token's paths may have 8 KiB, so a page has at most about 2 MiB.
 const PAGE_TOKENS: usize = 256;
 
-/// Lists a new token before anyone gets it. A new cluster keeps no list until all its replicas
+/// Lists a new token before anyone gets it. A new cluster creates no token until all its replicas
 /// have started. Gives the terms that were listed, which for a repeated request are those of its first copy.
 pub(super) async fn record(
     replica: &Replica,
@@ -24,7 +24,10 @@ pub(super) async fn record(
     retry_id: Option<RetryId>,
 ) -> Result<TokenTerms> {
     if !feature_level::is_enabled(&replica.log, &replica.state, feature_level::BASE_LEVEL).await {
-        return Ok(terms);
+        return Err(Error::unavailable(
+            "the cluster can record tokens only after all its replicas have been up together; \
+             start the others, and try again",
+        ));
     }
     let TokenTerms { grant, serial, issuer, expires, is_offline, .. } = terms.clone();
     let created = trunkline_auth::now();
