@@ -7,6 +7,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
 /// Makes a file's bytes or a folder's entries durable.
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
@@ -26,13 +28,50 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 /// `temporary` exists already, `path` gets its permissions.
 pub fn replace(path: &Path, temporary: &Path, bytes: &[u8]) -> io::Result<()> {
     write(temporary, bytes)?;
-    fs::rename(temporary, path)?;
-    sync(&path.with_file_name("."))
+    put_in_place(path, temporary, sync)
+}
+
+/// The old file keeps a name until the new one is durable. Otherwise ext4 with `data=writeback` would
+/// discard or reuse its blocks at once, and a power cut would bring it back without its bytes.
+fn put_in_place(
+    path: &Path,
+    temporary: &Path,
+    sync_folder: impl FnOnce(&Path) -> io::Result<()>,
+) -> io::Result<()> {
+    // Some file systems, such as NFS, cannot exchange two names.
+    let is_exchanged =
+        path.is_file() && renameat_with(CWD, temporary, CWD, path, RenameFlags::EXCHANGE).is_ok();
+    if !is_exchanged {
+        fs::rename(temporary, path)?;
+    }
+    sync_folder(&path.with_file_name("."))?;
+    if is_exchanged {
+        fs::remove_file(temporary).ok();
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
+
+    #[test]
+    fn the_old_file_is_not_freed_before_the_new_name_is_durable() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, temporary] = ["file", "file.new"].map(|name| folder.path().join(name));
+        fs::write(&path, "old").unwrap();
+        fs::write(&temporary, "new").unwrap();
+        let old = File::open(&path).unwrap();
+        let names_of_old = || old.metadata().unwrap().nlink();
+        let sync_folder = |_: &Path| {
+            assert_eq!((fs::read_to_string(&path)?.as_str(), names_of_old()), ("new", 1));
+            Ok(())
+        };
+        put_in_place(&path, &temporary, sync_folder).unwrap();
+        assert_eq!(names_of_old(), 0);
+    }
 
     #[test]
     fn a_replacement_overwrites_what_a_crash_left_and_a_failed_one_changes_nothing() {

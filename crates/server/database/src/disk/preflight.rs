@@ -4,6 +4,7 @@
 //!   A damaged length would end the process at every start.
 //! - It panics or fails on a stray file or folder whose name is not a number.
 //! - It never compares the checksum of a table's list of files.
+//! - A power cut can destroy the file that names that list while `fjall` replaces it.
 //! - With the settings that an earlier version stored, its compaction trusts damaged lengths.
 //!
 //! A crash leaves torn files too, so an impossible length does not prove damage. Such a file is cut
@@ -70,15 +71,32 @@ fn verify_file_lists(database: &Path) -> io::Result<()> {
     for table in paths_in(&database.join("keyspaces")) {
         // `fjall` drops a table that has no list, and the state's flush marker notices that.
         let Ok(current) = fs::read(table.join("current")) else { continue };
-        let garbled = || damaged(format!("the list of files in {table:?} is garbled"));
-        let (number, checksum) = current.split_first_chunk().ok_or_else(garbled)?;
-        let list = fs::read(table.join(format!("v{}", u64::from_le_bytes(*number))));
-        let list = list.map_err(|cause| io_error(cause.into()))?;
-        if !checksum.starts_with(&xxh3_128(&list).to_le_bytes()) {
-            return Err(garbled());
+        if let Err(damage) = verify_named_list(&table, &current) {
+            fs::rename(successor_of_current(&table).ok_or(damage)?, table.join("current"))?;
+            trunkline_durable::sync(&table)?;
         }
     }
     Ok(())
+}
+
+/// Gives the number of the list that these bytes name, if they also have its checksum.
+fn verify_named_list(table: &Path, current: &[u8]) -> io::Result<u64> {
+    let garbled = || damaged(format!("the list of files in {table:?} is garbled"));
+    let (number, checksum) = current.split_first_chunk().ok_or_else(garbled)?;
+    let number = u64::from_le_bytes(*number);
+    let list = fs::read(table.join(format!("v{number}"))).map_err(|it| io_error(it.into()))?;
+    checksum.starts_with(&xxh3_128(&list).to_le_bytes()).then_some(number).ok_or_else(garbled)
+}
+
+/// The synced temporary file that `fjall` was renaming to `current` when the power failed. On ext4
+/// with `data=writeback`, the old `current` may have lost its bytes although that rename was undone.
+fn successor_of_current(table: &Path) -> Option<PathBuf> {
+    let number_of = |path: PathBuf| path.file_name()?.to_str()?.strip_prefix('v')?.parse().ok();
+    let newest: u64 = paths_in(table).filter_map(number_of).max()?;
+    paths_in(table).find(|path| {
+        path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b".tmp"))
+            && fs::read(path).and_then(|it| verify_named_list(table, &it)).ok() == Some(newest)
+    })
 }
 
 /// Cuts each journal at its first impossible item. `fjall` would cut there too, if it had the memory.
@@ -270,6 +288,21 @@ mod tests {
         }
         overwrite(&tables.join((1000 + whole.len()).to_string()), b"TOC!", 4, &[0xff; 4]);
         (0..5).for_each(|_| run(&database).unwrap());
+        let engine = open(&root).unwrap();
+        assert!(["filled", "early", "late"].iter().all(|key| has(&*engine, key)));
+    }
+
+    #[tokio::test]
+    async fn a_power_cut_that_zeroes_the_name_of_the_list_of_files_costs_nothing() {
+        let root = sample().await;
+        let [current, temporary, newer_list] = ["current", ".tmpAbc123", "v1000"]
+            .map(|name| root.path().join("0/keyspaces/1").join(name));
+        let length = fs::copy(&current, temporary).unwrap();
+        fs::write(current, vec![0; length as usize]).unwrap();
+        // What an earlier crash has left must not set the table back.
+        fs::write(&newer_list, "").unwrap();
+        assert_eq!(open(&root).err().unwrap().kind(), ErrorKind::InvalidData);
+        fs::remove_file(newer_list).unwrap();
         let engine = open(&root).unwrap();
         assert!(["filled", "early", "late"].iter().all(|key| has(&*engine, key)));
     }
