@@ -150,7 +150,7 @@ fn status_does_not_call_a_new_store_complete_that_has_never_answered() {
     assert!(cluster.run("cluster status").ok().contains("Some contents may be in only one"));
 }
 
-fn cluster_with_two_stores(replicas: usize) -> Cluster {
+pub fn cluster_with_two_stores(replicas: usize) -> Cluster {
     let cluster = Cluster::with(&format!("--replicas {replicas} --caches 1 --git-gateways 0"));
     cluster.wait_until_only_stored(cluster.land("Before", &[("a", "one")]));
     let add_store = r#"trunkline down --dir cluster; mkdir -p second/founders

@@ -10,6 +10,7 @@ use trunkline_purge::Purge;
 
 use super::{Secret, text};
 use crate::backups::{destroy_and_restore, object_file};
+use crate::folder_store::cluster_with_two_stores;
 use crate::harness::{Cluster, wait_until};
 use crate::review::Person;
 
@@ -148,6 +149,38 @@ fn several_cleaned_copies_are_accepted_at_the_first_attempt() {
         let script = format!("{get} work{number}; cd work{number}; cp ../one ../two .; {send}");
         cluster.shell(&format!("export no_proxy='*'; {script}")).ok();
     }
+}
+
+#[test]
+fn a_cleaned_copy_is_accepted_at_once_while_a_replica_is_down() {
+    let cluster = Cluster::start();
+    // From now on a purge waits for each replica.
+    cluster.land("Leak", &[("key", "secret")]);
+    cluster.land("Clean", &[("key", "none")]);
+    cluster.purge("key", 1);
+    cluster.wait_until_erased();
+    cluster.stop("replica-3", Signal::TERM);
+    purge_and_send_cleaned_copies(&cluster);
+}
+
+#[test]
+fn a_cleaned_copy_is_accepted_at_once_while_one_of_two_stores_is_down() {
+    let cluster = cluster_with_two_stores(1);
+    cluster.shell("mv second away").ok();
+    purge_and_send_cleaned_copies(&cluster);
+}
+
+fn purge_and_send_cleaned_copies(cluster: &Cluster) {
+    for (seed, send) in [(1, "draft save"), (2, "land")] {
+        let (cleaned, folder) = (text(seed, 4_000_000), format!("work{seed}"));
+        let leak = cluster.land("Leak", &[("dump", &format!("{cleaned}key"))]);
+        cluster.land("Clean", &[("dump", "none")]);
+        cluster.run(&format!("checkout {folder} --method plain")).ok();
+        cluster.write(&format!("{folder}/dump"), cleaned);
+        cluster.purge("dump", leak);
+        cluster.run_in(&folder, &format!("{send} -m Cleaned")).ok();
+    }
+    assert!(cluster.run("cat dump").ok() == text(2, 4_000_000));
 }
 
 #[test]

@@ -288,16 +288,27 @@ impl Contents {
             };
             staged = replica.compute(budget, read_held).await?;
             self.accept_staged(&mut batch, &staged)?;
-            let (mut missing, absence) = self.read_from_store(replica, batch).await?;
+            let (mut missing, mut absence) = self.read_from_store(replica, batch).await?;
             let weeks = replica.state.info().open_weeks();
-            let search = replica.store.find_staged(weeks, content_ids(&missing));
-            let found = timeout(STORE_SILENCE_MAX, search).await.map_err(|_| silent_store())??;
+            let search = replica.store.search_staging(weeks, content_ids(&missing));
+            let answers = timeout(STORE_SILENCE_MAX, search).await.map_err(|_| silent_store())?;
+            let mut found = Vec::new();
+            for (_, answer) in answers {
+                match answer {
+                    Err(doubt @ trunkline_store::Error::Unconfirmed) => absence = Err(doubt.into()),
+                    answer => found.extend(answer?),
+                }
+            }
             self.accept_staged(&mut missing, &found)?;
             staged.extend(found);
             // One missing content refuses the land, so the search ends with the batch that lacks it.
             if let Some(FileEntry { content, .. }) = missing.first() {
                 permit.release_with_penalty(missing.len());
-                absence?;
+                // Uploads drop a purged chunk until it is waived, so it is not in the store that is down.
+                let unused = replica.used_chunks.others_in(&replica.state.tombstones());
+                if !missing.iter().all(|file| unused.contains(&file.content.into())) {
+                    absence?;
+                }
                 missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
                 return Err(match self.lost.contains(&(*content).into()) {
                     true => Error::lost_content(*content),

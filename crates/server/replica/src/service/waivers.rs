@@ -28,6 +28,8 @@ const REKEYING_FEATURE_LEVEL: u32 = 6;
 
 /// A node that is up confirms a record within about a second.
 const SPREAD_TIME: Duration = Duration::from_secs(3);
+/// A sender that is told of progress asks again at once, so its answer is delayed by this much.
+const PROGRESS_PAUSE: Duration = Duration::from_millis(250);
 
 /// An object's id and its generation, which together name a key of the blob store.
 pub(super) type StoreKey = (ObjectId, u32);
@@ -111,10 +113,17 @@ pub(super) async fn admit(
         }
         replica.propose(Command::RestoreTombstone(Box::new(waiver)).encode()).await?;
     }
-    Err(Error::unavailable(
+    let mut refusal = Error::unavailable(
         "a file shares chunks with a purged file, and the servers must first agree to store them \
          again; retry shortly",
-    ))
+    );
+    // This wait ends by itself, so it must not use up the sender's deadline.
+    let count = replica.state.info().tombstone_count().unwrap_or(0);
+    if replica.spread_tombstones.load(Ordering::Relaxed) < count {
+        sleep(PROGRESS_PAUSE).await;
+        refusal.made_progress = Some(true);
+    }
+    Err(refusal)
 }
 
 /// The records for which no node is awaited any longer, and the others.
