@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A secret is purged after the last backup, which is then restored into an empty blob store. No restore may undo
-a purge. With CONTROL=1 a backup runs after the purge."""
+"""A secret is purged after the last backup, which is then restored into an empty blob store, with settings that
+reach neither a node nor the folder of the old cluster. No restore may undo a purge. With CONTROL=1 a backup runs after the purge."""
 
 from access_lib import *
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trunkline_model::{ObjectId, Seq, TrunkId};
+use trunkline_model::{ObjectId, Seq, Tombstones, TrunkId};
 use trunkline_state::Week;
 use trunkline_store::BlobStore;
 
@@ -18,6 +18,10 @@ pub struct Backup {
     pub(crate) index_damage: Option<String>,
     /// Whether a restore keeps the purges of a trunk that is not known to have written the backup.
     pub(crate) keeps_purges_of: BTreeMap<TrunkId, bool>,
+    /// The purges of which a restore has heard from outside the new cluster's blob stores.
+    pub(crate) reported_purges: Vec<(TrunkId, Tombstones)>,
+    /// Whether a restore fills the blob store of a cluster that may go on running.
+    pub(crate) is_repair: bool,
 }
 
 impl Backup {
@@ -26,10 +30,15 @@ impl Backup {
     /// The name of the folder that holds the indexes which are never overwritten.
     pub const INDEX_FOLDER: &str = "index";
 
+    fn new(store: BlobStore, index: Index, index_damage: Option<String>) -> Self {
+        let (keeps_purges_of, reported_purges, is_repair) = Default::default();
+        Backup { store, index, index_damage, keeps_purges_of, reported_purges, is_repair }
+    }
+
     /// Opens the backup in this store.
     pub async fn open(store: BlobStore) -> Result<Self, BackupError> {
         let (index, index_damage) = Index::load(&store).await?;
-        let mut backup = Backup { store, index, index_damage, keeps_purges_of: BTreeMap::new() };
+        let mut backup = Backup::new(store, index, index_damage);
         if !backup.index.lost.0.is_empty() {
             // The tombstones say which files are still wanted, and under which keys their chunks are.
             backup.tombstones().await?;
@@ -54,7 +63,7 @@ impl Backup {
             Err(BackupError::NoBackup) => {
                 let mut index = Index::empty();
                 index.save(&store).await?;
-                Ok(Backup { store, index, index_damage: None, keeps_purges_of: BTreeMap::new() })
+                Ok(Backup::new(store, index, None))
             }
             opened => opened,
         }

@@ -101,7 +101,7 @@ pub enum BackupError {
     PurgedByOtherTrunk,
     /// A guess would either serve a secret or lose a file.
     #[error(
-        "the trunk {trunk} has used this blob store, and has purged files that the backup holds: \
+        "the trunk {trunk} has purged files that the backup holds: \
          {paths:?}; restore with `--keep-purges-of {trunk}` if they must stay purged, or with \
          `--ignore-purges-of {trunk}` if that cluster was only a trial"
     )]

@@ -3,16 +3,19 @@
 //! A backup keeps a copy of each tombstone, and none of its objects. A history file with tombstones
 //! begins with a line that holds their size and hash. They follow, and then the usual file does.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
 use trunkline_model::{Tombstone, Tombstones, TrunkId, codec};
 use trunkline_protocol::Error;
 use trunkline_store::{BlobStore, agreed_tombstones};
 
+use crate::contents::{OBJECTS_IN_FLIGHT, StoreArea, chunks_of};
 use crate::drafts::hash_of;
+use crate::named_files::{self, Files, NamedFile};
 use crate::{Backup, BackupError};
 
 const FOLDER: &str = "tombstones";
@@ -73,6 +76,16 @@ impl Backup {
         self.keeps_purges_of.insert(trunk, keep);
     }
 
+    /// Tells a restore what a trunk has purged. That counts as a record in the blob store does.
+    pub fn report_purges_of(&mut self, trunk: TrunkId, purged: Tombstones) {
+        self.reported_purges.push((trunk, purged));
+    }
+
+    /// Keeps a restore from giving chunks new keys, which the blob store's cluster would not know.
+    pub fn use_for_repair(&mut self) {
+        self.is_repair = true;
+    }
+
     /// Keeps a restore from putting back what this history has purged, even since the last backup, or
     /// what has been erased from the new cluster's stores.
     ///
@@ -90,6 +103,13 @@ impl Backup {
             for &trunk in &heeded {
                 let stored = store.tombstones_of(trunk).await?;
                 all = all.union(&stored).completed_from(&stored);
+            }
+        }
+        for (trunk, reported) in &self.reported_purges {
+            if heeded.contains(trunk) {
+                all = all.union(reported).completed_from(reported);
+            } else if !self.keeps_purges_of.contains_key(trunk) {
+                undecided.push((*trunk, reported.clone()));
             }
         }
         // Of two records for one content the earlier stays, and only a heeded one has kept the right chunks.
@@ -116,13 +136,61 @@ impl Backup {
             }
         }
         if !all.is_empty() {
-            let all = all.with_repetitions_recognised();
+            let all = self.waiving_landed_chunks(all.with_repetitions_recognised()).await?;
             target.learn(&all);
             let encoded = codec::encode(&all);
             writeln!(history, "{LABEL} {} {}", encoded.len(), hash_of(&encoded))?;
             history.write_all(&encoded)?;
         }
         Ok(())
+    }
+
+    /// Adds a waiver for each purged chunk that a landed file of the backup has. A cluster without that
+    /// file has purged the chunk, and may still delete its key, so the chunk gets a new one.
+    async fn waiving_landed_chunks(&self, all: Tombstones) -> Result<Tombstones, BackupError> {
+        let own = self.tombstones().await?;
+        if self.is_repair || all.chunks().iter().all(|id| !all.covers(*id) || own.covers(*id)) {
+            return Ok(all);
+        }
+        let (store, mut files) =
+            (self.store.reading_older_keys(), self.large_landed_files().await?);
+        files.retain(|id, _| !all.covers(*id));
+        let area = StoreArea::permanent(&store);
+        let read = |(id, file)| async move { chunks_of(&file, &area.get(id).await?) };
+        let mut lists = stream::iter(files).map(read).buffer_unordered(OBJECTS_IN_FLIGHT);
+        let mut needed = BTreeSet::new();
+        while let Some(chunks) = lists.try_next().await? {
+            needed.extend(chunks.into_iter().filter(|id| all.covers(*id)));
+        }
+        let waivers = all.iter().filter(|record| record.waives.is_none()).filter_map(|purge| {
+            let mut chunks = purge.chunks.clone();
+            chunks.retain(|id| needed.contains(id));
+            for earlier in all.iter().filter(|record| record.waives == Some(purge.content)) {
+                let waived = BTreeSet::from_iter(&earlier.chunks);
+                chunks.retain(|id| !waived.contains(id));
+            }
+            (!chunks.is_empty()).then(|| purge.rekeying_waiver(chunks))
+        });
+        Ok(all.iter().cloned().chain(waivers).collect())
+    }
+
+    async fn large_landed_files(&self) -> Result<Files, BackupError> {
+        let lost = self.index.lost.clone();
+        let large = move |named: Vec<NamedFile<'_>>| -> Files {
+            let held = lost.held(named).into_iter();
+            held.filter(|it| it.file.is_chunked()).map(|it| (it.id(), it.file)).collect()
+        };
+        let mut files = Files::new();
+        for segment in &self.index.releases {
+            let entries = self.read_release_segment(segment).await?;
+            files.extend(large(named_files::of_releases(&entries)));
+        }
+        let mut segments =
+            self.map_segments(move |before, run| large(named_files::of_lands(before, &run)));
+        while let Some(more) = segments.try_next().await? {
+            files.extend(more);
+        }
+        Ok(files)
     }
 }
 

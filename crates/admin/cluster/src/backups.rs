@@ -3,13 +3,15 @@
 use std::fs;
 use std::io::{BufWriter, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use trunkline_backup::{Backup, BackupError, OnProgress, Restored};
+use trunkline_model::{Tombstones, TrunkId};
 use trunkline_store::{BlobStore, Config};
 
 use crate::error::{ClusterError, Result};
 use crate::folder::{ClusterFolder, FolderLock, RestoredHistory};
-use crate::store_file::{local_store, read_store};
+use crate::store_file::{local_store, read_mounted_store, read_store, read_used_second_store};
 
 /// Opens the backup in a folder, or in the blob store that a TOML file describes.
 pub async fn open_backup(location: &Path) -> Result<Backup> {
@@ -111,6 +113,21 @@ pub async fn restore(
     drop(writer);
     restored.finish(history)?;
     Ok(outcome)
+}
+
+/// The purges of the cluster in this folder, from each of its blob stores that answers within `wait`.
+pub async fn purges_in_stores_of(folder: &Path, wait: Duration) -> Vec<(TrunkId, Tombstones)> {
+    let file = folder.join("cluster.toml");
+    let Some(trunk) = crate::trunk_described_by(&file) else { return Vec::new() };
+    let read = async |config: Option<Config>| {
+        let store = connect(&config?).ok()?;
+        Some((trunk, tokio::time::timeout(wait, store.tombstones_of(trunk)).await.ok()?.ok()?))
+    };
+    let (first, second) = tokio::join!(
+        read(read_mounted_store(&file).ok()),
+        read(read_used_second_store(&file).ok().flatten())
+    );
+    first.into_iter().chain(second).collect()
 }
 
 fn connect(config: &Config) -> Result<BlobStore> {

@@ -1,20 +1,27 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde_json::json;
+use tokio::time::timeout;
 use trunkline_backup::{Backup, BackupError, Restored};
 use trunkline_cluster::{
     ClusterError, check_is_current_store, claimants_of, discard_restored_history, is_of_a_cluster,
-    open_backup, read_mounted_store, read_used_second_store, restore, trunk_described_by,
+    open_backup, purges_in_stores_of, read_mounted_store, read_used_second_store, restore,
+    trunk_described_by,
 };
-use trunkline_model::TrunkId;
+use trunkline_model::{Tombstones, TrunkId};
 
 use crate::backup::{note_lost_files, progress_bar};
 use crate::context::Context;
 use crate::error::{CommandError, Result};
+use crate::settings::default_cluster_dir;
 
 /// A failure that calls for a restore is likeliest to have damaged the contents that were stored last.
 const RECENT_LANDS: u64 = 100_000;
+
+/// The old cluster is usually gone, so a restore waits only this long for its nodes or its blob stores.
+const OLD_CLUSTER_WAIT: Duration = Duration::from_secs(3);
 
 /// Create a new cluster from a backup
 ///
@@ -35,10 +42,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     store: Option<PathBuf>,
     /// Keep the purges and revocations of this trunk, which has used the blob store but has not written the backup
-    #[arg(long, value_name = "ID", requires = "store")]
+    #[arg(long, value_name = "ID")]
     keep_purges_of: Vec<TrunkId>,
     /// Restore the files that only this trunk has purged, such as in a trial, and ignore its revocations
-    #[arg(long, value_name = "ID", requires = "store")]
+    #[arg(long, value_name = "ID")]
     ignore_purges_of: Vec<TrunkId>,
     /// The cluster that `--store` describes is gone for good, so no replica needs to confirm its blob store
     #[arg(long, requires = "store")]
@@ -62,6 +69,13 @@ pub async fn run(context: &Context, args: Args) -> Result {
     }
     for (trunks, keep) in [(ignore_purges_of, false), (keep_purges_of, true)] {
         trunks.into_iter().for_each(|trunk| backup.decide_purges_of(trunk, keep));
+    }
+    if is_repair {
+        backup.use_for_repair();
+    } else {
+        for (trunk, purged) in purges_of_configured_cluster(context).await {
+            backup.report_purges_of(trunk, purged);
+        }
     }
     let lands_to_read = if is_repair { u64::MAX } else { RECENT_LANDS };
     let attempt = async |backup: &Backup| {
@@ -174,4 +188,22 @@ pub async fn run(context: &Context, args: Args) -> Result {
         return Err(CommandError::failed(problem).with_details(Vec::new(), result).hint(hint));
     }
     context.ui.result(&result, format_args!("Restored everything up to {seq}. {next_step}"))
+}
+
+/// The purges that the nodes or the blob stores of the cluster in the settings can still report.
+///
+/// A restore must work when only the backup is left, so no failure here is an error.
+async fn purges_of_configured_cluster(context: &Context) -> Vec<(TrunkId, Tombstones)> {
+    let Ok(settings) = context.settings() else { return Vec::new() };
+    let folder = settings.config_dir.clone().unwrap_or_else(default_cluster_dir);
+    let from_nodes = async {
+        let client = context.client().ok()?;
+        client.tombstones().await.ok().map(|purged| (client.trunk(), purged))
+    };
+    let (mut reports, answer) = tokio::join!(
+        purges_in_stores_of(&folder, OLD_CLUSTER_WAIT),
+        timeout(OLD_CLUSTER_WAIT, from_nodes)
+    );
+    reports.extend(answer.ok().flatten());
+    reports
 }

@@ -349,6 +349,43 @@ fn a_restore_does_not_undo_the_purge_of_a_successor_that_was_never_backed_up() {
 }
 
 #[test]
+fn a_restore_into_an_empty_store_asks_the_old_clusters_nodes_and_stores_for_purges() {
+    for settings in [
+        "",
+        "trunkline down --dir cluster; unset TRUNKLINE_URL; TRUNKLINE_CONFIG=cluster/client.toml",
+    ] {
+        let cluster = Cluster::small();
+        cluster.land("Leak", &[("key", "secret")]);
+        cluster.land("Clean", &[("key", "none")]);
+        cluster.run("backup backup").ok();
+        cluster.purge("key", 1);
+        cluster.wait_until_erased();
+        cluster.shell(&format!("{settings} trunkline restore backup --dir new")).ok();
+        cluster.shell("trunkline down --dir cluster || true; rm -r cluster; mv new cluster").ok();
+        cluster.start_again("--replicas 1 --caches 1").expect_purged_everywhere("1/key");
+    }
+}
+
+#[test]
+fn a_restore_brings_back_the_chunks_that_a_cluster_without_their_file_has_purged() {
+    let first = Cluster::small();
+    let (secret, cleaned) = (Secret::within(1, 4_000_000), text(1, 4_000_000));
+    first.land("Leak", &[("dump", &secret.text)]);
+    first.land("Remove", &[("dump", "none")]);
+    first.run("backup backup").ok();
+    first.land("Clean", &[("dump", &cleaned)]);
+    first.shell("trunkline backup newer; trunkline down --dir cluster").ok();
+    let second = restore_beside(&first);
+    second.purge("dump", 1);
+    first.shell("rm -r backup; mv newer backup").ok();
+
+    let third = restore_beside_with(&first, Some(("--keep-purges-of", &second)));
+    assert!(third.run("cat dump").ok() == cleaned);
+    third.expect_purged_everywhere("1/dump");
+    third.run("verify").ok();
+}
+
+#[test]
 fn a_lost_large_file_stops_only_the_purges_that_could_take_its_chunks() {
     for is_list_lost in [false, true] {
         let cluster = Cluster::with("--replicas 1 --caches 0 --git-gateways 0");
