@@ -141,6 +141,59 @@ fn an_edit_resolves_a_binary_conflict_only_once_that_has_been_reported() {
     cluster.run_in("work", "land -m Ours").ok();
 }
 
+/// Kills a pull after it has saved its move, and before it has changed a file. Then edits `file`.
+fn edit_after_a_killed_pull(cluster: &Cluster, file: &str) {
+    let killer = format!("{} -P $PWD/a", killer("renameat,renameat2", 1));
+    assert!(was_killed(cluster, &killer, "pull"));
+    assert_eq!(cluster.read(file), "ours\n");
+    cluster.write(file, "ours\nlate\n");
+}
+
+fn assert_conflicts_and_waits(cluster: &Cluster, path: &str) {
+    let status = cluster.run_in("work", "status --json").json();
+    let waiting = &status["unfinished_pull"]["set_aside"];
+    assert_eq!([&status["conflicts"], waiting], [&json!([path]); 2]);
+    assert!(status["unfinished_pull"]["stopped_at"].is_null());
+}
+
+#[test]
+fn a_late_edit_comes_back_when_an_uncommitted_conflict_is_resolved() {
+    if !needs::programs(&["strace"]) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("a/new", "old\n")]);
+    cluster.land("Theirs", &[("a/new", "theirs\n")]);
+    Kind::Plain.make(&cluster, "work --at 1");
+    cluster.write("work/a/new", "ours\n");
+    edit_after_a_killed_pull(&cluster, "work/a/new");
+    assert_conflicts_and_waits(&cluster, "a/new");
+    cluster.write("work/a/new", "theirs\nours\n");
+    cluster.run_in("work", "pull --continue").ok();
+    assert_eq!(cluster.read("work/a/new"), "theirs\nours\nlate\n");
+}
+
+#[test]
+fn a_late_edit_comes_back_after_its_waiting_file_has_moved_aside() {
+    if !(needs::programs(&["strace"]) && needs::fuse()) {
+        return;
+    }
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("a", "old\n")]);
+    cluster.land("Theirs", &[("a", "theirs\n")]);
+    for choice in ["trunkline resolve a~local/new", "mv a~local/new b; trunkline pull --continue"] {
+        Kind::Mount.make(&cluster, "work --at 1");
+        cluster.shell("cd work; rm a; trunkline commit -m Ours; mkdir a; echo ours > a/new").ok();
+        edit_after_a_killed_pull(&cluster, "work/a/new");
+        let revert = cluster.run_in("work", "revert a");
+        assert!([0, 3].contains(&revert.code()), "{revert}");
+        assert_conflicts_and_waits(&cluster, "a~local/new");
+        let run = cluster.shell(&format!("cd work; {choice}"));
+        assert!(cluster.read("work/a~local/new").contains("ours\nlate\n"), "{run}");
+        cluster.run("release --force work").ok();
+    }
+}
+
 #[test]
 fn a_killed_pull_in_a_mount_replaces_a_folder_by_a_file_without_a_conflict() {
     if !(needs::programs(&["strace"]) && needs::fuse()) {

@@ -225,7 +225,9 @@ impl Day {
     fn replay_all_commits(&mut self) -> Seen {
         loop {
             let seen = Seen::now(&self.cluster);
-            if !seen.is_stopped {
+            // A late edit also waits for a conflict in an earlier uncommitted edit of its file.
+            let may_wait = seen.has_waiting_edits && !self.late_word.is_subset(&seen.words);
+            if !seen.is_stopped && !may_wait {
                 return seen;
             }
             if !seen.conflicts.is_empty() {

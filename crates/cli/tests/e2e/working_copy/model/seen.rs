@@ -59,6 +59,8 @@ pub struct Seen {
     pub is_pulling: bool,
     /// Whether that pull has stopped at a commit, so that later work is out of the files.
     pub is_stopped: bool,
+    /// Whether that pull has set an uncommitted edit aside until a conflict is resolved.
+    pub has_waiting_edits: bool,
     waiting_count: usize,
 }
 
@@ -91,6 +93,7 @@ impl Seen {
             resolved: each("resolved").map(text).collect(),
             is_pulling: !status["unfinished_pull"].is_null(),
             is_stopped: !status["unfinished_pull"]["stopped_at"].is_null(),
+            has_waiting_edits: !status["unfinished_pull"]["set_aside"][0].is_null(),
             waiting_count: status["unfinished_pull"]["waiting_count"].as_u64().unwrap_or(0)
                 as usize,
         }
