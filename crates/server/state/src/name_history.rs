@@ -3,7 +3,7 @@
 //! The rows of people follow from the audit stream alone. Each replica records its trust rules' names.
 //! A restore adds the renames that its backup's audit stream may lack.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use minicbor::{Decode, Encode};
@@ -204,11 +204,16 @@ pub fn name_summary(tables: &dyn Tables, info: &StateInfo) -> io::Result<Option<
         };
         holdings.extend(accounts.into_iter().map(|account| (account, name)));
     }
+    let mut holder_counts = BTreeMap::<_, usize>::new();
+    holdings.iter().for_each(|(_, name)| *holder_counts.entry(*name).or_default() += 1);
     let mut renames = Vec::new();
     for (account, former) in holdings {
         let lost: Option<String> = read(tables, Table::Metadata, &lost_binding_key(account))?;
         let newest = lost.or(names::last_name_of_account(tables, account)?);
-        let newest = newest.filter(|newest| hash_of(newest) != former);
+        // A restore must also know which of a name's several holders has it now.
+        let has_shared_name =
+            holder_counts[&former] > 1 && !present_names(tables, account)?.is_empty();
+        let newest = newest.filter(|newest| hash_of(newest) != former || has_shared_name);
         renames.extend(newest.map(|newest| Rename { account, former, newest }));
     }
     let mut explained_by = info.last_audit_event;
@@ -320,7 +325,11 @@ pub(crate) fn add_rename(
     let Rename { account, former, newest } = rename;
     add_restored_holder(state, former, account, is_stream_whole)?;
     add_restored_holder(state, hash_of(&newest), account, is_stream_whole)?;
-    if names::last_name_of_account(state, account)?.as_ref() != Some(&newest) {
+    let known = match hash_of(&newest) == former {
+        true => names::name_of_account(state, account)?,
+        false => names::last_name_of_account(state, account)?,
+    };
+    if known.as_ref() != Some(&newest) {
         state.put(Table::Metadata, &lost_binding_key(account), &newest);
     }
     Ok(())

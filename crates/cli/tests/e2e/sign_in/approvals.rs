@@ -353,3 +353,17 @@ fn a_block_outlasts_the_next_binding_of_a_name_that_never_signed_in() {
 fn a_block_outlasts_a_restore_although_its_event_has_no_account() {
     expect_block_of_king_after("token blocks, sam=1, king=1, restore, stranger withdraws, restore");
 }
+
+#[test]
+fn a_block_outlasts_a_restore_after_its_name_was_given_away_and_back() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
+    signed_in(&cluster, "1", "sam").vote("fix", &version, "block");
+    cluster.run("token bind sam --subject 2").ok();
+    signed_in(&cluster, "2", "sam").vote("fix", &version, "withdraw");
+    cluster.run("token bind sam --subject 1").ok();
+    list_owner(&cluster, "sam");
+    back_up_as_a_reader(&cluster);
+    let cluster = restore(cluster);
+    assert_eq!(Person::named(&cluster, "pat").submit("fix").needs(), ["unblock of a from sam"]);
+}
