@@ -20,6 +20,8 @@ Only the last was built, and none was measured.
 
 A commit passes if it was pushed with exactly the files that landed, and still has them: a pull drops such a commit, so the user has brought it back.
 A commit that only shares the change id passes if its author's date is not before the land. That covers a cherry-pick of the land and `--reset-author`.
+Beneath the pushed commit, it must also change no path that was taken out of the draft.
+A commit with another change id passes if it shares no path with the versions that have its hash.
 
 The pushed commit itself is no exception. A plain `git push` names nothing, and each commit is promised to land at most once. A push for review may still start a new draft from it.
 

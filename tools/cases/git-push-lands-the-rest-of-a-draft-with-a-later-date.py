@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Ada's clock is five minutes ahead. A file is taken out of her draft, which lands. She has reworded her commit's subject, and
-kept its `Change-Id:` line. She pulls, commits and pushes. That file must not land: "No promise of correctness depends on a
+kept its `Change-Id:` line. She pulls and pushes. That file must not land: "No promise of correctness depends on a
 clock." With CONTROL=1 her clock is right."""
 
 from git_shell_lib import *
@@ -15,7 +15,7 @@ def main(tmp):
     shell(cluster, 'cd ada; git commit -q --amend -m "app: $(git log -1 --format=%B)"')
     shell(cluster, "trunkline checkout bob; cd bob; trunkline draft take d1; rm app/stray; trunkline draft save")
     time.sleep(1.1)  # Dates have whole seconds.
-    shell(cluster, "trunkline submit d2; cd ada; git pull -q --rebase; save next 1")
+    shell(cluster, "trunkline submit d2; cd ada; git pull -q --rebase")
     code, said = shell(cluster, "git -C ada push", must=False)
     expect(code != 0, "the push has landed the file that was taken out")
     need("other changes" in said, said)

@@ -297,3 +297,53 @@ fn a_fetched_draft_that_a_push_has_landed_is_backported_beneath_another_commit()
     expect_refusal(cluster.in_app(backport), "of a draft");
     cluster.in_app("git push -q origin main^:refs/heads/main; git push").ok();
 }
+
+#[test]
+fn a_draft_is_known_after_its_author_has_replaced_the_address_and_edited_it() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    cluster.in_app("GIT_AUTHOR_DATE=2020-01-01T00:00:00Z save a draft; git push -q origin HEAD:refs/for/main").ok();
+    let push = "git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD; echo more >> a
+        export GIT_COMMITTER_NAME=admin GIT_COMMITTER_EMAIL=ada@example.com
+        git commit -qa --amend --no-edit --author 'admin <ada@example.com>'; save mine 1; git push";
+    expect_refusal(cluster.in_app(push), "of a draft");
+}
+
+#[test]
+fn a_withdrawn_file_with_a_later_date_lands_only_if_its_commit_is_pushed_alone() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = "trunkline git-hook; echo 1 > stray; save a 1; git push -q origin HEAD:refs/for/main
+        git switch -qc less; git rm -q stray; git commit -q --amend --no-edit
+        git push -q origin HEAD:refs/for/main; trunkline submit d2; git switch -q main; git pull -q --rebase
+        git commit -q --amend --no-edit --date 2090-01-01T00:00:00; save b 1";
+    cluster.in_app(script).ok();
+    expect_refusal(cluster.in_app("git push"), "has landed with other changes");
+    cluster.in_app("git push -q origin HEAD^:refs/heads/main; git push").ok();
+}
+
+#[test]
+fn another_change_with_the_date_and_subject_of_an_amended_draft_lands() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = "trunkline git-hook; export GIT_AUTHOR_DATE=2020-01-01T00:00:00Z
+        echo 1 > a; git commit -qam Bump; git push -q origin HEAD:refs/for/main
+        echo 2 > a; git commit -qa --amend --no-edit; git push -q origin HEAD:refs/for/main
+        trunkline submit d2; git pull -q --rebase; echo 1 > other; git add other; git commit -qm Bump";
+    cluster.in_app(script).ok();
+    cluster.in_app("git push").ok();
+}
+
+#[test]
+fn a_land_with_the_date_of_its_first_version_is_reviewed_again_beneath_a_fix() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    // The versions and the land take their parent's later date, as if all were made within one second.
+    let script =
+        "GIT_COMMITTER_DATE=2090-01-01T00:00:00Z save first 1; git push -q; trunkline git-hook
+        review() { git push -q origin HEAD:refs/for/main; }; save a 1; review
+        git fetch -q origin refs/drafts/d1; echo 2 > a; git commit -qa --amend --no-edit; review
+        trunkline submit d2; git pull -q --rebase; git revert --no-edit HEAD; git push -q
+        git cherry-pick HEAD^; save b 1; review";
+    cluster.in_app(script).ok();
+}

@@ -63,6 +63,10 @@ impl PushedCommit {
         GitCommit::parse(&self.raw).expect("the commit was parsed when it was found")
     }
 
+    pub(super) fn paths(&self) -> Vec<&RepoPath> {
+        Vec::from_iter(self.changes.iter().map(|change| &change.path))
+    }
+
     /// The version from whose commit this one was made, if that commit had a mark.
     pub(super) fn marked_version(&self) -> Option<VersionNumber> {
         marked_version(&self.parsed())

@@ -11,11 +11,12 @@ use trunkline_client::Client;
 use trunkline_git_format::GitId;
 use trunkline_model::{ChangesDigest, DraftState, DraftVersion, Layer, VersionNumber, codec};
 use trunkline_protocol::{
-    Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
+    Draft, Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
 };
 
 use super::commits::PushedCommit;
 use super::land::PushInProgress;
+use super::stacks::may_change_any;
 use crate::layer_objects::id_across_rebases;
 use crate::layers::{CANDIDATE_AUTHOR, CANDIDATE_TITLE};
 use crate::limits::FILE_LISTS_AT_ONCE;
@@ -100,10 +101,15 @@ impl PushInProgress<'_> {
         let mut drafts = self.drafts_of_change_id(commit).await?;
         for &number in &pushed {
             let is_known = drafts.iter().flat_map(|it| &it.versions).any(|it| it.number == number);
-            if !is_known && let Some(version) = find_version(client, number).await? {
+            if !is_known
+                && let Some(version) = find_version(client, number).await?
+                // A script can give one date and subject to commits with other change ids and files.
+                && (commit.change_id.is_none() || may_change_any(client, number, &commit.paths()).await?)
+            {
                 drafts.push(client.draft(version.draft).await?);
             }
         }
+        let is_tip = self.chain.commits.last().is_some_and(|tip| tip.id == commit.id);
         for draft in drafts {
             let Some(seq) = draft.seq.filter(|seq| seq.branch() == self.branch_number()) else {
                 continue;
@@ -119,6 +125,7 @@ impl PushInProgress<'_> {
             if is_as_landed
                 || own.is_empty()
                     && Some(summary(client, seq).await?.header.time) <= parsed.author_time()
+                    && (is_tip || !self.has_withdrawn_path(commit, &draft).await?)
             {
                 continue;
             }
@@ -130,6 +137,22 @@ impl PushInProgress<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the commit changes a path that only earlier versions of the draft change.
+    async fn has_withdrawn_path(&self, commit: &PushedCommit, draft: &Draft) -> Result<bool> {
+        let (client, Some(seq)) = (&self.payer.client, draft.seq) else { return Ok(false) };
+        let landed: HashSet<_> = client.changes(seq).await?.into_iter().map(|it| it.path).collect();
+        let mut paths = commit.paths();
+        paths.retain(|path| !landed.contains(*path));
+        for version in &draft.versions {
+            if version.digest != draft.newest().digest
+                && may_change_any(client, version.number, &paths).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The records by which a later push knows that these fetched drafts have landed on the trunk.
@@ -216,15 +239,18 @@ impl PushInProgress<'_> {
         }
         // A job whose name in Git is that of its token can make commits within the second of a save.
         let was_pushed = !self.pushed_versions(&[parsed.lasting_id()]).await?.is_empty();
-        let is_original = |it: &DraftVersion| {
-            (it.marks_git_commit.is_some() || it.pushed_commit.is_some())
-                && !parsed.author_address().is_empty()
-                && (was_pushed
-                    || parsed.is_committed_by_author() && it.digest != commit.changes.digest())
-        };
         let mut versions = Vec::new();
         for number in numbers {
-            versions.extend(find_version(client, number).await?.filter(|it| !is_original(it)));
+            let Some(version) = find_version(client, number).await? else { continue };
+            let is_original = (version.marks_git_commit.is_some()
+                || version.pushed_commit.is_some())
+                && !parsed.author_address().is_empty()
+                && (was_pushed
+                    || parsed.is_committed_by_author()
+                        && !may_change_any(client, number, &commit.paths()).await?);
+            if !is_original {
+                versions.push(version);
+            }
         }
         Ok(versions)
     }
@@ -243,7 +269,8 @@ impl PushInProgress<'_> {
         let draft = client.draft(version.draft.clone()).await?;
         let Some(seq) = draft.seq else { return Ok(false) };
         let time = commit.parsed().author_in_utc().map(|(_, time)| time);
-        Ok(version.number >= draft.newest().saved_as()
+        Ok((version.number >= draft.newest().saved_as()
+            || commit.changes.digest() == draft.newest().digest)
             && (!seq.is_on_branch() && self.branch.is_some()
                 || commit.marked_version().is_none()
                     && Some(summary(client, seq).await?.header.time) <= time)
@@ -282,7 +309,8 @@ fn id_of_landed_mark(number: VersionNumber, changes: ChangesDigest) -> GitId {
 fn is_left_over(id: GitId, landed: VersionNumber) -> Error {
     Error::invalid(format!(
         "the draft of commit {id} has landed with other changes, as version {landed}; drop that \
-         commit with `git rebase -i`, or make it a new change with `git commit --amend --reset-author`"
+         commit with `git rebase -i`, or make it a new change with `git commit --amend --reset-author` \
+         and push it before any commit on top of it"
     ))
 }
 

@@ -292,6 +292,16 @@ async fn lower_versions(
     Ok(found)
 }
 
+/// Whether the version changes one of these paths. An expired version may have changed any.
+pub(super) async fn may_change_any(
+    client: &Client,
+    number: VersionNumber,
+    paths: &[&RepoPath],
+) -> Result<bool> {
+    let files = files_of(client, number).await?;
+    Ok(paths.iter().any(|path| files.is_empty() || files.contains_key(*path)))
+}
+
 /// An expired version has no files left.
 async fn files_of(client: &Client, number: VersionNumber) -> Result<Files> {
     match client.draft_changes(number).await {
