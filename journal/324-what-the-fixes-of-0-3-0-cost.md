@@ -39,3 +39,20 @@ These runs had two workloads, with their data in memory: `burst --scale 0.1 --bu
 | Land p99 | 17.4, 18.2, 15.5 | 16.5, 17.7, **19.1** |
 
 The first run of 0.2.0 is an outlier with no known cause. The full-size burst needs more open files than that machine's limit of 20,000, and a burst at scale 0.2 timed out.
+
+## Commit 22c09187
+
+These runs had the same two workloads, on another machine of the same kind. No job was wrong or failed.
+
+| Measurement, ms | 0.2.0 | 22c09187 |
+|---|---|---|
+| Job p50 | 18,156, 3,392, 3,190 | 3,365, 2,022, 1,741 |
+| Job p99 | 23,858, 7,843, 7,361 | 7,818, 6,313, 5,145 |
+| Worst job | 25,315, 9,038, 8,263 | 8,552, 7,052, 5,848 |
+| CPU time for a job | 811, 405, 409 | 402, 375, 353 |
+| Land p99 during the burst | 17,949, 4,133, 2,162 | 4,343, 1,838, 1,048 |
+| Land p50 | 3.9, 4.2, 4.5 | 4.3, 4.2, 3.9 |
+| Land p99 | 16.7, 17.1, 19.1 | 19.0, **20.8**, 17.5 |
+| Worst land | 95.9, 76.5, 83.8 | **107.3**, 74.3, 87.0 |
+
+The first run is an outlier again, so the cause is probably a cold machine. Job times fell from run to run, and the candidate always ran second, so the burst shows no gain.
