@@ -69,13 +69,13 @@ fn take(trunk: &mut Trunk, route: Route, chunk: &Object, step: Step) {
     trunk.command(command).unwrap();
 }
 
-fn holds_the_chunk_until_its_new_batch_is_released(route: Route) {
+fn holds_the_chunk_until_its_new_batch_is_released(route: Route, level: u32) {
     let chunk = pack_content(b"chunk", Mode::File).1.remove(0);
     let all = orders(&[Step::Purge, Step::Waive, Step::Send(NEW)], 0, 0);
     assert!(all.len() > 100);
     for order in all {
         let mut trunk = Trunk::default();
-        trunk.command(Command::RaiseFeatureLevel(FEATURE_LEVEL)).unwrap();
+        trunk.command(Command::RaiseFeatureLevel(level)).unwrap();
         (1..NEW).for_each(|number| take(&mut trunk, route, &chunk, Step::Send(number)));
         let (mut is_needed, mut is_stored) = (None, false);
         for &step in &order {
@@ -98,15 +98,22 @@ fn holds_the_chunk_until_its_new_batch_is_released(route: Route) {
 
 #[test]
 fn a_chunk_that_returns_with_a_land_outlasts_older_batches() {
-    holds_the_chunk_until_its_new_batch_is_released(Route::Inline);
+    holds_the_chunk_until_its_new_batch_is_released(Route::Inline, FEATURE_LEVEL);
 }
 
 #[test]
 fn a_chunk_that_returns_in_an_upload_outlasts_older_batches() {
-    holds_the_chunk_until_its_new_batch_is_released(Route::Upload);
+    holds_the_chunk_until_its_new_batch_is_released(Route::Upload, FEATURE_LEVEL);
 }
 
 #[test]
 fn a_chunk_that_returns_for_a_draft_outlasts_older_batches() {
-    holds_the_chunk_until_its_new_batch_is_released(Route::Staged);
+    holds_the_chunk_until_its_new_batch_is_released(Route::Staged, FEATURE_LEVEL);
+}
+
+/// An open bug, which `docs/known-issues.md` lists.
+#[test]
+#[should_panic = "after Release(1)"]
+fn a_chunk_that_returns_before_the_upgrade_is_complete_is_still_lost() {
+    holds_the_chunk_until_its_new_batch_is_released(Route::Staged, 5);
 }
