@@ -64,6 +64,12 @@ section "What holds today", and leave the rest.
 | 397 | [A mark in a draft's commit](397-a-mark-in-a-drafts-commit.md) |
 | 398 | [Recording what an imported merge brings in](398-what-an-imported-merge-brings-in.md) |
 | 399 | [A clone beside a tag that has a purged file](399-a-clone-beside-a-tag-with-a-purged-file.md) |
+| 391 | [391. A week that another trunk has collected is reopened](391-reopened-weeks.md) |
+| 400 | [Which blob store a replica trusts](400-which-store-a-replica-trusts.md) |
+| 402 | [A version holds the hash of its pushed commit](402-a-version-holds-its-pushed-commit.md) |
+| 404 | [404. A release refuses while an ignored file could be a missing new file](404-a-new-file-that-goes-missing.md) |
+| 406 | [406. A vote without an account may have several](406-a-vote-without-an-account-may-have-several.md) |
+| 410 | [Replacing a file without freeing it](410-replacing-a-file-without-freeing-it.md) |
 
 ## Release 0.2.0
 

@@ -6,6 +6,64 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A rebase conflicted beside an unrelated large image](draft-rebase-conflicts-beside-an-unrelated-large-image.md)
+- [The submit of a folder's rename leaves the trunk's new file behind](draft-submit-of-a-folders-rename-leaves-the-trunks-new-file-behind.md)
+- [An undone author returned with the author's own version](draft-undone-author-returns-with-the-authors-own-version.md)
+- [The backport of a land with a draft's mark was refused](git-backport-of-a-land-with-a-drafts-mark-is-refused.md)
+- [A draft's commit changed its id when the gateway was upgraded](git-drafts-commit-changes-its-id-when-the-gateway-is-upgraded.md)
+- [A plain push landed a backed-out draft again](git-push-lands-a-backed-out-draft-again.md)
+- [A push landed a fetched draft whose address was replaced](git-push-lands-a-draft-whose-address-was-replaced.md)
+- [A push landed the rest of a draft that was also backported](git-push-lands-the-rest-of-a-draft-that-was-also-backported.md)
+- [A push landed the rest of an amended draft after a restore](git-push-lands-the-rest-of-an-amended-draft-after-a-restore.md)
+- [A push landed what the author had taken out in another clone](git-push-lands-what-the-author-took-out-in-another-clone.md)
+- [The second try of a reverted draft was refused](git-second-try-of-a-reverted-draft-is-refused.md)
+- [A topic branch landed what the author had taken out beneath it](git-topic-branch-lands-what-the-author-took-out-beneath-it.md)
+- [An unrelated broken ref failed an import](import-fails-on-an-unrelated-broken-ref.md)
+- [A process that named the folder through a symlink wrote into a reused checkout](job-process-that-names-the-folder-through-a-symlink-writes-into-a-reused-checkout.md)
+- [A reuse was refused for a process in another container](job-reuse-is-refused-for-a-process-in-another-container.md)
+- [A late collection by an earlier cluster could take a new draft's content](late-collection-takes-a-new-drafts-content.md)
+- [A power cut zeroed a pointer, and a single replica waited for an operator](log-power-cut-zeroes-a-pointer.md)
+- [After a power cut, a single replica could not open its database](log-power-cut-zeroes-the-name-of-a-tables-list.md)
+- [Purged chunks stayed after the only draft that had them expired](log-purged-chunks-stay-in-a-store-that-was-away.md)
+- [A backup beside an old cache lost a block](mix-backup-beside-an-old-cache-loses-a-block.md)
+- [The random day's test took a waiting edit for a lost one](model-takes-a-waiting-late-edit-for-lost.md)
+- [An accepted loss of data revived a draft whose contents were deleted](ops-accepted-data-loss-revives-a-draft-without-contents.md)
+- [A backup was silent about a purged version that it could not delete](ops-backup-is-silent-about-a-purged-version-that-it-cannot-delete.md)
+- [The backup of a restored cluster dropped the renames](ops-backup-of-a-restored-cluster-drops-the-renames.md)
+- [The first admin tokens made no event while a replica was down](ops-first-admin-tokens-make-no-event-while-a-replica-is-down.md)
+- [An upgrade or a restore lost a renamed owner's block from release 0.2.0](ops-full-restore-loses-a-renamed-owners-older-block.md)
+- [A purge left a draft's secret in a bucket with versioning](ops-purge-leaves-an-expired-drafts-secret-in-a-versioned-bucket.md)
+- [A purge never ended on a busy bucket with versioning](ops-purge-never-ends-on-a-busy-versioned-bucket.md)
+- [A rename after a restore ended a block](ops-rename-after-a-restore-ends-a-block.md)
+- [A replica that had missed a move of the bucket lost contents](ops-replica-that-missed-a-move-of-the-bucket-loses-contents.md)
+- [A restore was silent about the old claim on the second store](ops-restore-is-silent-about-the-old-claim-on-the-second-store.md)
+- [A restore lost the block of a bound and renamed owner](ops-restore-loses-the-block-of-a-bound-and-renamed-owner.md)
+- [A second folder was refused after elections during its addition](ops-second-folder-is-refused-after-elections-during-its-addition.md)
+- [`verify` passed a backup that had lost one copy of its index](ops-verify-passes-a-backup-without-one-copy-of-its-index.md)
+- [A range was wrong after an import through an old cache](read-log-is-wrong-after-an-import-through-an-old-cache.md)
+- [A range listed a merged commit that was tagged after the import](read-log-lists-a-merged-commit-that-was-tagged-after-the-import.md)
+- [A block vanished when its name was given out again](use-block-vanishes-when-its-name-is-given-out-again.md)
+- [`--unchanged` through a linked folder guarded nothing](use-unchanged-through-a-linked-folder-guards-nothing.md)
+- [A change of mode resolved a binary conflict](wc-change-of-mode-resolves-a-binary-conflict.md)
+- [The cleaned copy of a purged file exited 75 while a replica or a store was down](wc-cleaned-copy-gives-up-before-its-waiver.md)
+- [A committed file was lost when it followed its renamed folder](wc-committed-file-is-lost-when-it-follows-its-renamed-folder.md)
+- [A conflict of a whole file undid a colleague's `chmod`](wc-conflict-of-a-whole-file-undoes-a-colleagues-chmod.md)
+- [A delayed land outlives its window if the clock is ahead](wc-delayed-land-outlives-its-window-if-the-clock-is-ahead.md)
+- [Deleting a tracked file made its ignored namesake block a release](wc-deleting-a-tracked-file-makes-its-ignored-namesake-block-release.md)
+- [A secret landed after a pull had brought the same move](wc-ignored-secret-lands-after-a-pull-brings-the-same-move.md)
+- [A moved secret landed if it was copied back and edited](wc-ignored-secret-lands-if-it-is-copied-back-and-edited.md)
+- [A secret landed if its moved folder was made again with the same names](wc-ignored-secret-lands-if-its-moved-folder-is-made-again-with-the-same-names.md)
+- [A land over a slow link gives up on a live node](wc-land-over-a-slow-link-gives-up-on-a-live-node.md)
+- [A moved file with a rewritten end left its edit to its successor](wc-moved-file-with-a-rewritten-end-leaves-its-edit-to-its-successor.md)
+- [One of two tracked namesakes was lost when their folders moved](wc-one-of-two-tracked-namesakes-is-lost-when-their-folders-move.md)
+- [A pull did not follow a renamed file of one long string](wc-pull-does-not-follow-a-renamed-file-of-one-long-string.md)
+- [A resolution skipped an uncommitted filter and landed a secret](wc-resolve-skips-an-uncommitted-filter-and-lands-a-secret.md)
+- [A revert deleted an ignored file whose folder had moved](wc-revert-deletes-an-ignored-file-whose-folder-has-moved.md)
+- [A shared licence made a conflict of distant edits](wc-shared-licence-makes-a-conflict-of-distant-edits.md)
+- [A tracked new file was lost when it was renamed](wc-tracked-new-file-is-lost-when-it-is-renamed.md)
+- [Two new files conflicted under the union driver](wc-two-new-files-conflict-under-the-union-driver.md)
+- [An undo during an outage sent an edit to the other file](wc-undo-during-a-short-outage-sends-an-edit-to-the-other-file.md)
+- [`undo` of a pull deleted an equal ignored file](wc-undo-of-a-pull-deletes-an-equal-ignored-file.md)
 - [A draft could not leave a lower draft that only changed a mode](git-draft-cannot-leave-a-lower-draft-that-only-changes-a-mode.md)
 - [A push landed a draft that a restore had lost](git-push-lands-a-draft-that-a-restore-has-lost.md)
 - [A push landed a draft whose subject Git had removed](git-push-lands-a-draft-whose-subject-was-removed.md)
