@@ -85,7 +85,8 @@ impl MoveSearch<'_> {
         Ok(hidden.chain(self.uncovered_files(&renames)?).collect())
     }
 
-    /// The edited files whose old versions resemble an added file of the same name.
+    /// The edited files whose old versions resemble an added file of the same name, and not their own
+    /// new versions.
     fn moved_and_replaced(&self) -> Vec<Rename> {
         let written = self.edits.iter().filter(|edit| edit.new.is_some());
         let kinds =
@@ -95,7 +96,23 @@ impl MoveSearch<'_> {
             new: edit.new.filter(|_| edit.old.is_none()),
             ..edit.clone()
         };
-        (self.find_renames)(&Vec::from_iter(namesakes.map(as_moved)))
+        let mut moves = (self.find_renames)(&Vec::from_iter(namesakes.map(as_moved)));
+        moves.retain(|moved| !self.is_only_copied(moved));
+        moves
+    }
+
+    /// Whether the edited file `from` still resembles its old version.
+    fn is_only_copied(&self, (from, to): &Rename) -> bool {
+        self.edits.binary_search_by(|edit| edit.path.cmp(from)).is_ok_and(|at| {
+            let FileEdit { old, new, .. } = self.edits[at];
+            // The search compares only files of different names.
+            let mut versions = [
+                FileEdit { path: to.clone(), old, new: None },
+                FileEdit { path: from.clone(), old: None, new },
+            ];
+            versions.sort_by(|left, right| left.path.cmp(&right.path));
+            !(self.find_renames)(&versions).is_empty()
+        })
     }
 
     /// The files of each folder that is gone, if an ignored folder beside it has them all.

@@ -180,6 +180,7 @@ fn a_moved_secret_stays_hidden_when_the_signs_of_its_move_go() {
     for step in [
         "mkdir app; echo rewritten > app/main",
         "elsewhere 'mv app new'; quietly pull",
+        "mkdir app; echo rewritten > app/main; quietly commit -m Rewrite app",
         "quietly revert app",
         "quietly revert --all",
         "quietly shelve task; elsewhere 'mv app new'; quietly pull; quietly unshelve task",
@@ -270,4 +271,65 @@ fn a_deleted_tracked_file_is_not_taken_for_a_namesake_that_has_never_moved() {
     let script = "set -e; mkdir a b; echo secret > a/key; echo 1 > b/key; quietly status
         quietly track b/key; rm b/key; cd ..; code release work";
     assert_eq!(printed(&Kind::Plain.in_new_cluster("echo key > .gitignore"), script), "0\n");
+}
+
+#[test]
+fn going_back_to_before_a_track_leaves_the_file_ignored_and_as_it_is() {
+    for kind in Kind::all() {
+        let script = "set -e; echo 1 > key; quietly track key
+            track=$(trunkline op log | awk 'NR == 1 { print $1 }'); echo 2 > key
+            quietly undo --to $track; quietly undo; cat key; quietly commit -m Mistake
+            quietly undo --to $track; echo 1 > other; quietly land -m Other; cat key
+            cd ..; code cat key";
+        assert_eq!(printed(&kind.in_new_cluster("echo key > .gitignore"), script), "2\n2\n1\n");
+    }
+}
+
+#[test]
+fn a_copy_of_an_edited_file_shows_no_move() {
+    let files = "mkdir a; echo config > a/.gitignore; seq 20 > a/main";
+    let script = "set -e; mkdir b; cp a/main b; echo 21 >> a/main; echo new > b/config
+        quietly shelve task; quietly unshelve task; quietly land -m Add; cd ..; code cat b/config";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "0\n");
+}
+
+#[test]
+fn an_uncovered_file_is_in_doubt_again_when_the_signs_of_its_move_return() {
+    for steps in [
+        "quietly revert --all; quietly undo",
+        "quietly shelve task; quietly undo",
+        "quietly shelve task; quietly unshelve task",
+    ] {
+        let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main";
+        let script = format!(
+            "set -e; mv app new; echo 1 > new/key; {steps}
+            code land -m Move; code commit -m Key new/key"
+        );
+        assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "1\n0\n", "{steps}");
+    }
+}
+
+#[test]
+fn a_moved_secret_stays_hidden_when_a_pull_removes_its_old_rule() {
+    let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main";
+    let script = "set -e; echo secret > app/key; mv app new; elsewhere 'echo other > .gitignore'
+        quietly pull; quietly land -m Move; cat new/key; cd ..; code cat new/key";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "secret\n1\n");
+}
+
+#[test]
+fn a_missing_file_blocks_release_until_its_name_is_tracked_or_untracked_for_good() {
+    for (steps, code) in [
+        ("quietly track --undo a.log; quietly undo", "1\n"),
+        ("echo 4 > a.log; quietly track a.log; quietly land -m Log", "0\n"),
+    ] {
+        let script = format!(
+            "set -e; echo 1 > a.log; quietly track a.log; rm a.log; echo 2 > b.log
+            echo 3 > c; quietly land -m Other; {steps}; cd ..; code release work"
+        );
+        assert_eq!(
+            printed(&Kind::Plain.in_new_cluster("echo '*.log' > .gitignore"), &script),
+            code
+        );
+    }
 }

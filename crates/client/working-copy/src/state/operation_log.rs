@@ -149,6 +149,9 @@ pub(crate) struct Operation {
     /// The ignored files that were already what the operation writes, so that going back keeps them.
     #[n(5)]
     pub(crate) equal_ignored: Option<Vec<FileEdit>>,
+    /// What the operation has removed from [`Head::vanished`], so that going back restores it.
+    #[n(6)]
+    pub(crate) dismissed: Option<BTreeMap<RepoPath, i64>>,
 }
 
 /// One line of `op log`.

@@ -300,6 +300,7 @@ impl StoredState {
                 asides,
                 replaced_drafts: None,
                 equal_ignored: None,
+                dismissed: None,
             },
         )
     }

@@ -1,5 +1,7 @@
 //! Changing the stack of local commits, and taking back edits.
 
+use std::collections::HashSet;
+
 use trunkline_model::{ChangeId, FileEntry, RepoPath, Selection};
 use trunkline_protocol::{Freshness, NewChangeset};
 
@@ -154,7 +156,12 @@ impl WorkingCopy<'_> {
         }
         self.refuse_unconverted_edits(&edits, &transaction.after.work)?;
         // Once the move of their folder is committed, nothing else shows that these files were hidden.
-        if edits.iter().any(|edit| edit.old.is_none() || edit.new.is_none()) {
+        let added = transaction.before.work.edits.iter().filter(|(_, edit)| edit.old.is_none());
+        let new_names = HashSet::<_>::from_iter(added.map(|(path, _)| path.name()));
+        if edits
+            .iter()
+            .any(|it| it.old.is_none() || it.new.is_none() || new_names.contains(&it.path.name()))
+        {
             self.state.head.formerly_ignored.extend(uncovered);
         }
         Ok((transaction, taken))

@@ -12,7 +12,7 @@ use trunkline_protocol::Manifest;
 
 use super::WorkingCopy;
 use super::transaction::Transaction;
-use crate::disk::DiskEntry;
+use crate::disk::{DiskEntry, folders_above};
 use crate::error::{Error, Result};
 use crate::files::FileEdit;
 use crate::ignores::{Ignores, OuterFiles};
@@ -41,7 +41,9 @@ impl WorkingCopy<'_> {
         if command != Command::Revert {
             let uncommitted = transaction.after.work.uncommitted().flatten();
             let added = uncommitted.filter(|(_, edit)| edit.old.is_none());
-            self.state.head.newly_ignored.extend(added.map(|(path, _)| path.clone()));
+            let mut added = Vec::from_iter(added.map(|(path, _)| path.clone()));
+            added.retain(|path| !self.is_kept_hidden(path));
+            self.state.head.newly_ignored.extend(added);
             // If a rule hid the new name of a renamed file, only its deletion would land.
             for mut layer in transaction.after.work.uncommitted().cloned() {
                 self.record_renames(&mut layer);
@@ -59,15 +61,44 @@ impl WorkingCopy<'_> {
         Ok(moves.iter().map(|moved| moved.changed_path().clone()).collect())
     }
 
-    /// Notes such files, in memory, if the transaction takes away an edit that may show their move.
-    pub(super) fn note_uncovered_files(&mut self, transaction: &Transaction) -> Result<()> {
+    /// Notes such files, in memory, if the transaction may take away an edit or a rule that shows their move.
+    pub(super) fn note_uncovered_files(
+        &mut self,
+        transaction: &Transaction,
+        writes_rules: bool,
+    ) -> Result<()> {
         let (before, after) = (&transaction.before.work.edits, &transaction.after.work.edits);
         let stays = |path: &RepoPath| after.get(path).is_some_and(|edit| edit.is_plain());
-        if !before.keys().all(stays) && after.values().any(|edit| edit.old.is_none()) {
+        if (writes_rules || !before.keys().all(stays))
+            && after.values().any(|edit| edit.old.is_none())
+        {
             let uncovered = self.uncovered_by(file_edits(before))?;
             self.state.head.formerly_ignored.extend(uncovered.into_iter().filter(stays));
         }
         Ok(())
+    }
+
+    /// Stops hiding such files, in memory, if the transaction brings back the signs of their move.
+    /// A commit then refuses them again. If that cannot be checked, they stay hidden.
+    pub(super) fn show_uncovered_files(&mut self, transaction: &mut Transaction) {
+        let work = &transaction.after.work.edits;
+        let added = work.iter().filter(|(_, edit)| edit.old.is_none());
+        let folders = folders_above(added.map(|(path, _)| path));
+        let is_near = |path: &&RepoPath| path.parents().any(|folder| folders.contains(&folder));
+        let near = Vec::from_iter(self.state.head.formerly_ignored.iter().filter(is_near));
+        if near.is_empty() {
+            return;
+        }
+        let mut edits = file_edits(work);
+        for path in near.into_iter().filter(|path| !work.contains_key(path)) {
+            if let Ok(new @ Some(_)) = self.disk.file(path) {
+                edits.push(FileEdit { path: path.clone(), old: None, new });
+            }
+        }
+        edits.sort_by(|left, right| left.path.cmp(&right.path));
+        let doubtful = BTreeSet::from_iter(self.uncovered_by(edits).unwrap_or_default());
+        self.state.head.formerly_ignored.retain(|path| !doubtful.contains(path));
+        transaction.ignored.retain(|path| !doubtful.contains(path));
     }
 
     /// Notes such files, in memory, before a command removes the selected new files. Leaves out those

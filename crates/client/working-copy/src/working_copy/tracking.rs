@@ -51,6 +51,7 @@ impl WorkingCopy<'_> {
         transaction.after.tracked.retain(|path| !left.contains(path));
         self.add_to_snapshot(&mut transaction, &hidden)?;
         transaction.after.tracked.extend(hidden.iter().cloned());
+        transaction.dismissed = self.dismiss_vanished(|path| hidden.binary_search(path).is_ok());
         self.finish(Command::Track, transaction).map(|()| hidden)
     }
 
@@ -60,16 +61,38 @@ impl WorkingCopy<'_> {
         let mut paths = self.newly_ignored()?;
         paths.retain(|path| selection.covers(path));
         self.state.head.newly_ignored.retain(|path| !selection.covers(path));
-        self.state.head.vanished.take_if(|vanished| {
-            paths.extend(vanished.extract_if(.., |it, _| selection.covers(it)).map(|(it, _)| it));
-            vanished.is_empty()
-        });
-        let mut transaction = self.begin()?;
+        let dismissed = self.dismiss_vanished(|path| selection.covers(path));
+        paths.extend(dismissed.keys().cloned());
+        let mut transaction = Transaction { dismissed, ..self.begin()? };
         transaction.after.tracked.retain(|path| !left.contains(path));
         // `undo` finds the files that it must protect again in the snapshot.
         self.add_to_snapshot(&mut transaction, &paths)?;
         paths.extend(transaction.after.tracked.extract_if(.., |path| selection.covers(path)));
         self.finish(Command::Track, transaction).map(|()| paths)
+    }
+
+    /// Drops these notes of vanished files, in memory, and gives them.
+    fn dismiss_vanished(
+        &mut self,
+        is_meant: impl Fn(&RepoPath) -> bool,
+    ) -> BTreeMap<RepoPath, i64> {
+        let mut notes = self.state.head.vanished.take().unwrap_or_default();
+        let dismissed = notes.extract_if(.., |path, _| is_meant(path)).collect();
+        self.state.head.vanished = Some(notes).filter(|it| !it.is_empty());
+        dismissed
+    }
+
+    /// Brings back, in memory, the notes that the operation `number` and later ones have dropped.
+    pub(super) fn recall_vanished(&mut self, number: u64) -> Result<()> {
+        let head = &mut self.state.head;
+        for number in (number..=head.newest()).rev() {
+            if head.entry(number).is_some_and(|entry| entry.command == Command::Track)
+                && let Some(notes) = head.read(&self.disk.state_folder(), number)?.dismissed
+            {
+                head.vanished.get_or_insert_default().extend(notes);
+            }
+        }
+        Ok(())
     }
 
     /// Prepares the `undo` of [`Self::untrack`]. The files that it has hidden are missing from the new

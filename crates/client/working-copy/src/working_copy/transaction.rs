@@ -5,7 +5,7 @@
 //! Every file that a step replaces is therefore in the log or on the trunk, and the move leaves alone
 //! whatever else it finds (see `late_edits`).
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use rustix::io::Errno;
@@ -49,6 +49,8 @@ pub(super) struct Transaction {
     pub(super) disk_move: DiskMove,
     /// The records of drafts that take effect along with the commits that they describe.
     pub(super) drafts: DraftRecords,
+    /// The notes of vanished files that the command has dropped.
+    pub(super) dismissed: BTreeMap<RepoPath, i64>,
 }
 
 /// The two bases of a transaction. A mount's have only the files near its work.
@@ -71,6 +73,7 @@ impl Transaction {
             untracked,
             purged: Vec::new(),
             drafts: DraftRecords::new(),
+            dismissed: BTreeMap::new(),
             changes_outer_rules,
             disk_move,
         }
@@ -296,19 +299,24 @@ impl WorkingCopy<'_> {
         self.keep_tracked(command, &mut transaction, &bases)?;
         let changed = transaction.base_changes.iter().map(|change| &change.path);
         let mut changed = changed.chain(planned.steps.iter().map(|step| &step.path));
+        let writes_rules = transaction.changes_outer_rules || changed.any(is_rules_path);
         // The rules may have changed since the work was shelved.
-        let changes_rules = command == Command::Unshelve
-            || transaction.changes_outer_rules
-            || changed.any(is_rules_path);
+        let changes_rules = writes_rules || command == Command::Unshelve;
         if !planned.steps.is_empty() || !is_on_same_base {
-            self.note_uncovered_files(&transaction)?;
+            self.note_uncovered_files(&transaction, writes_rules)?;
+            if !writes_rules
+                && matches!(command, Command::Undo(_) | Command::Restore(_) | Command::Unshelve)
+            {
+                self.show_uncovered_files(&mut transaction);
+            }
         }
         if changes_rules {
             self.note_change_of_rules(command, &mut transaction)?;
         }
         self.note_outcome(command, &mut transaction, &planned, number);
 
-        let Transaction { before, after, base_changes, purged, drafts, .. } = transaction;
+        let Transaction { before, after, base_changes, purged, drafts, dismissed, .. } =
+            transaction;
         let replaced_drafts = self.replace_draft_records(drafts);
         let asides = planned.asides.clone();
         let is_needed = changes_rules
@@ -326,6 +334,7 @@ impl WorkingCopy<'_> {
             asides,
             replaced_drafts,
             equal_ignored: Some(equal_ignored).filter(|files| !files.is_empty()),
+            dismissed: Some(dismissed).filter(|notes| !notes.is_empty()),
         };
         self.state.append(
             &folder,
@@ -422,6 +431,7 @@ impl WorkingCopy<'_> {
             asides: Vec::new(),
             replaced_drafts: None,
             equal_ignored: None,
+            dismissed: None,
         };
         self.state.append(&folder, Command::Snapshot, operation, Vec::new())
     }

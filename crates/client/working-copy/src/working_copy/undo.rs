@@ -11,7 +11,7 @@ use crate::disk::DiskEntry;
 use crate::error::{Error, LaterChange, Result};
 use crate::files::{FileEdit, FileList, Rename, is_aside_name, name_before_aside};
 use crate::lineage::Lineage;
-use crate::state::{Command, Layout, LogEntry, Origin, Shelf, View};
+use crate::state::{Command, Layout, LogEntry, Operation, Origin, Shelf, View};
 use crate::work::{Departures, Edit, Layer, Outcomes, TrunkMoves, fold, layer_of};
 
 impl WorkingCopy<'_> {
@@ -43,6 +43,7 @@ impl WorkingCopy<'_> {
         let mut then = read(last_part)?.after;
         if entry.command == Command::Track {
             self.take_back_untracking(&mut transaction)?;
+            self.recall_vanished(entry.number)?;
         }
         let now = &transaction.before.work;
         let bases = self.bases(&transaction, &then.work.paths())?;
@@ -140,7 +141,15 @@ impl WorkingCopy<'_> {
                 false => self.finish(Command::Restore(number), self.begin()?),
             };
         }
-        let view = head.read(&self.disk.state_folder(), number)?.before;
+        let Operation { before: mut view, after, .. } =
+            head.read(&self.disk.state_folder(), number)?;
+        // The snapshot of a `track` also has the files that it found ignored.
+        let is_track = head.entry(number).is_some_and(|entry| entry.command == Command::Track);
+        let tracked = &after.tracked - &view.tracked;
+        let ignored = view.work.edits.extract_if(.., |path, edit| {
+            is_track && tracked.contains(path) && edit.old.is_none() && edit.is_plain()
+        });
+        let ignored = Vec::from_iter(ignored.map(|(path, _)| path));
         let has_base = view.origin.base_id == self.origin().base_id
             || self.logged_since(number)?.0.is_some()
             || view.origin.is_on_trunk(self.host)?;
@@ -148,8 +157,22 @@ impl WorkingCopy<'_> {
             true => self.begin_going_back(number, view)?,
             false => self.begin_rescue(&view.work)?,
         };
+        self.ignore_again(&mut transaction, ignored)?;
+        self.recall_vanished(number)?;
         keep_shelves(&mut transaction, number);
         self.finish(Command::Restore(number), transaction)
+    }
+
+    /// Makes the transaction leave these files on disk as they are, and hidden even if they have no rule.
+    fn ignore_again(&self, transaction: &mut Transaction, paths: Vec<RepoPath>) -> Result<()> {
+        if !paths.is_empty() {
+            let base = self.bases(transaction, &paths)?.old;
+            let shown = transaction.before.work.shown(&base);
+            transaction.untracked.extend(paths.iter().map(|path| (path.clone(), shown.get(path))));
+            transaction.ignored.extend(paths);
+            transaction.changes_outer_rules = true;
+        }
+        Ok(())
     }
 
     /// Brings back the base, the commits and the files from before an unfinished pull. Edits since then
