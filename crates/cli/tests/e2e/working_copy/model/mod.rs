@@ -303,10 +303,9 @@ impl Day {
                 _ => panic!("{run}"),
             };
             assert!(changes.contains_key(changed) && !changes.contains_key(ignored), "{run}");
-            assert!(
-                is_file(changed) == has_left_rule && is_file(ignored) != has_left_rule,
-                "{run}"
-            );
+            // A secret that has moved may have been copied back, so its old name can be a file.
+            assert_eq!(is_file(changed), has_left_rule, "{run}");
+            assert!(has_left_rule || is_file(ignored), "{run}");
             assert!(fits_rule(ignored), "{run}");
         }
     }
