@@ -6,9 +6,9 @@ use serde_json::json;
 use tokio::time::timeout;
 use trunkline_backup::{Backup, BackupError, Restored};
 use trunkline_cluster::{
-    ClusterError, check_is_current_store, claimants_of, discard_restored_history, is_of_a_cluster,
-    open_backup, purges_in_stores_of, read_mounted_store, read_used_second_store, restore,
-    trunk_described_by,
+    ClusterError, StoreCheck, check_is_current_store, claimants_of, discard_restored_history,
+    is_of_a_cluster, open_backup, purges_in_stores_of, read_mounted_store, read_used_second_store,
+    restore, trunk_described_by,
 };
 use trunkline_model::{Tombstones, TrunkId};
 
@@ -60,7 +60,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     let store = store.as_deref().map(read_mounted_store).transpose()?;
     let check_store = async || match cluster_file.as_ref().zip(store.as_ref()) {
         Some((file, store)) => check_is_current_store(file, store).await,
-        None => Ok(true),
+        None => Ok(StoreCheck::Current),
     };
     check_store().await?;
     let mut backup = open_backup(&src).await?;
@@ -102,7 +102,7 @@ pub async fn run(context: &Context, args: Args) -> Result {
     }
     let Restored { unread_through, purged_at_heads, revoked_names } = outcome?;
     // The volume may have gone meanwhile.
-    let is_current = check_store().await?;
+    let store_check = check_store().await?;
     if !is_repair {
         let mut claimants = BTreeSet::new();
         for store in store.iter().chain(&second_store) {
@@ -166,7 +166,12 @@ pub async fn run(context: &Context, args: Args) -> Result {
         false => format!("Start it with: trunkline up --detach --dir {dir}"),
     };
     let mut result = json!({"seq": seq});
-    if !is_current {
+    if store_check == StoreCheck::Unsupported {
+        context
+            .ui
+            .note("Replicas of release 0.2.0 cannot confirm that this folder is no older copy.");
+    }
+    if store_check != StoreCheck::Current {
         result["store_unchecked"] = json!(true);
     }
     if is_only_a_repair {
@@ -177,10 +182,12 @@ pub async fn run(context: &Context, args: Args) -> Result {
             result[name] = json!(files);
         }
     }
-    if !is_current && !cluster_is_gone {
+    if store_check == StoreCheck::Unconfirmed && !cluster_is_gone {
         let problem = "the folder has the backup's contents, but it may be an older copy of the blob \
-                       store, because no majority of the replicas has confirmed it";
-        let mut hint = format!("start the replicas, delete {dir}, and repeat the repair");
+                       store, because no replica that has a leader has confirmed it";
+        let mut hint = format!(
+            "start the replicas, wait until `trunkline cluster status` shows a leader, delete {dir}, and repeat the repair"
+        );
         if !is_only_a_repair {
             hint +=
                 &format!("; if that cluster is gone for good, start the restored one from {dir}");

@@ -137,3 +137,17 @@ fn a_folder_that_replaces_a_lost_volume_is_used_by_every_replica_until_a_new_vol
         cluster.run("cluster status").to_string().contains("none is mounted there now")
     });
 }
+
+#[test]
+fn a_repair_by_a_replicas_own_settings_is_confirmed_only_while_there_is_a_leader() {
+    let cluster = Cluster::with("--replicas 3 --caches 1 --git-gateways 0");
+    cluster.wait_until_stored(cluster.land("First", &[("a", "one")]));
+    let prepare = "trunkline backup backup; mkdir -p machine/node; ln -s ../cluster/blobs machine
+        find cluster/replica-1 -maxdepth 1 -type f -exec cp -t machine/node {} +";
+    cluster.shell(prepare).ok();
+    let repair =
+        "rm -rf scratch; trunkline restore backup --dir scratch --store machine/node/node.toml";
+    cluster.shell(repair).ok();
+    ["replica-2", "replica-3"].iter().for_each(|name| cluster.stop(name, Signal::KILL));
+    wait_until("the repair is unconfirmed", || cluster.shell(repair).code() == 1);
+}

@@ -124,6 +124,9 @@ async fn check(
     };
     copies.report(are_matched);
     let stamps = [stamps.0?, stamps.1?];
+    for store in pair {
+        store.check_is_not_retired(replica.trunk_id(), replica.state.info().seal).await?;
+    }
     if are_matched && !stamps.iter().all(names_these_stores) {
         // The same stores have new addresses, which needs no comparison.
         for (store, stamp) in pair.iter().zip(stamps) {
@@ -232,6 +235,7 @@ async fn copy_records(replica: &Replica, pair: &Pair) -> Result<()> {
     make_partners(replica, pair).await?;
     for store in pair {
         seals::seal_if_new(replica, store).await?;
+        seals::seal_if_missed(replica, store).await?;
     }
     for kind in ["positions", "revocations", FOUNDERS] {
         let folder = format!("{kind}/{}", replica.trunk_id());

@@ -15,6 +15,7 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -197,9 +198,17 @@ async fn put_next_seal(replica: &Replica) -> Result<Seal, store::Error> {
     let (mut sealed, mut failure, mut folder_failure) = (Vec::new(), None, None);
     for store in &stores {
         if store.is_folder() || locations.is_some() {
-            match store.put_seal(trunk, previous, number).await {
+            let check = store.check_is_not_retired(trunk, info.seal);
+            match check.and_then(|()| store.put_seal(trunk, previous, number)).await {
                 Ok(()) => sealed.push(store),
                 Err(cause) if store.is_folder() => folder_failure = Some(cause),
+                // The bucket may be a retired one, and only a folder's seal cannot wait for it.
+                Err(cause)
+                    if !store.has_recorded_location(trunk, info.seal)
+                        && !stores.iter().any(BlobStore::is_folder) =>
+                {
+                    return Err(cause);
+                }
                 Err(cause) => failure = Some(cause),
             }
         }
@@ -222,6 +231,23 @@ pub(crate) async fn seal_if_new(replica: &Replica, store: &BlobStore) -> Result<
         let newest = || recorded_number(replica, &replica.state.info());
         store.put_seal(replica.trunk_id(), newest().saturating_sub(1), newest()).await?;
         store.require_seal(replica.trunk_id(), newest());
+    }
+    Ok(())
+}
+
+/// Gives a recorded bucket the seal that it has missed. A replica with another address for it needs that.
+pub(crate) async fn seal_if_missed(
+    replica: &Replica,
+    store: &BlobStore,
+) -> Result<(), store::Error> {
+    let (trunk, locations) = (replica.trunk_id(), Some(replica.store.locations()));
+    let seal =
+        replica.state.info().seal.filter(|it| it.trunk == trunk && it.locations == locations);
+    if let Some(Seal { number, .. }) = seal
+        && !store.is_folder()
+        && store.newest_seal(trunk).await? < Some(number)
+    {
+        store.put_seal(trunk, 0, number).await?;
     }
     Ok(())
 }

@@ -118,8 +118,8 @@ impl Health {
 pub(super) fn start_probing(stores: [SingleStore; 2]) -> [Health; 2] {
     let (sender, standings) = watch::channel(<[Standing; 2]>::default());
     let write_doubts = Arc::<[Notify; 2]>::default();
-    // The bootstrap has checked the first store. The second may have been added since.
-    let backup_checks = [true, false].map(|it| BackupCheck { has_passed: Arc::new(it.into()) });
+    // Either store may have been added or replaced since the bootstrap.
+    let backup_checks = [(); 2].map(|()| BackupCheck { has_passed: Arc::default() });
     let (doubts, checks) = (write_doubts.clone(), backup_checks.clone());
     tokio::spawn(async move {
         tokio::select! {
@@ -198,5 +198,23 @@ async fn keep_probing(store: &SingleStore, index: usize, standings: &watch::Send
         standings.send_modify(|both| both[index].latency = latency);
         report(if answer.is_ok() { Condition::Good } else { Condition::Failed });
         sleep(PROBE_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{BlobStore, Config, FOUNDERS};
+
+    #[tokio::test]
+    async fn a_backup_takes_no_write_as_the_first_of_two_stores() {
+        let root = tempfile::tempdir().unwrap();
+        let [backup, other] = ["backup", "other"].map(|name| {
+            std::fs::create_dir_all(root.path().join(name).join(FOUNDERS)).unwrap();
+            Config::Folder(root.path().join(name))
+        });
+        std::fs::write(root.path().join("backup/backup.json"), "{}").unwrap();
+        let stores = BlobStore::open_for_node(&backup, Some(&other)).unwrap().each();
+        assert!(stores[0].put_named("note", Default::default()).await.is_err());
+        stores[1].put_named("note", Default::default()).await.unwrap();
     }
 }

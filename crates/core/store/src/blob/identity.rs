@@ -2,7 +2,8 @@
 //!
 //! The newest seal in the log says where its leader found the stores. A store at one of those locations
 //! is the cluster's. So is a store that holds the seal, because addresses may change. A retired, mistyped
-//! or foreign bucket is neither. One known store of two is enough, because the leader fills the other.
+//! or foreign bucket is neither. One known store of two is enough, because the leader fills the other,
+//! unless the cluster has retired that other store.
 
 use bytes::Bytes;
 use futures::future::select_ok;
@@ -27,9 +28,13 @@ impl BlobStore {
         trunk: TrunkId,
         recorded: Option<Seal>,
     ) -> Result<(), Error> {
-        let Some((number, (first, second))) = recorded_by(trunk, recorded) else { return Ok(()) };
-        let is_recorded = |location| location == first || Some(location) == second;
-        if self.members.iter().any(|member| is_recorded(member.store.location)) {
+        let Some((number, (_, second))) = recorded_by(trunk, recorded) else { return Ok(()) };
+        if self.has_recorded_location(trunk, recorded) {
+            // The removed store of a pair may have been emptied, and then names no partner either.
+            let is_one_of_two = second.is_some() && self.members.len() == 1;
+            if is_one_of_two && !self.list_named(FOUNDERS).await?.contains(&trunk.to_string()) {
+                self.check_is_sealed(trunk, 0).await?;
+            }
             return Ok(());
         }
         let each = self.each();
@@ -38,14 +43,59 @@ impl BlobStore {
         select_ok(checks).await.map(drop)
     }
 
-    /// Like [`Self::check_has_recorded_store`], but also fails if this is one store of a recorded pair.
-    /// It may be the one that is being retired, until an operator deletes its notes of the pair.
+    /// Whether a store of this connection is where the log says, or the log says nothing.
+    pub fn has_recorded_location(&self, trunk: TrunkId, recorded: Option<Seal>) -> bool {
+        let Some((_, (first, second))) = recorded_by(trunk, recorded) else { return true };
+        let is_recorded = |location| location == first || Some(location) == second;
+        self.members.iter().any(|member| is_recorded(member.store.location))
+    }
+
+    /// Fails if this one store was part of a pair, and the cluster has gone on without expecting it back.
+    /// A folder needs no such check, because it is unavailable without the recorded seal.
+    pub async fn check_is_not_retired(
+        &self,
+        trunk: TrunkId,
+        recorded: Option<Seal>,
+    ) -> Result<(), Error> {
+        let Some(seal) = recorded else { return Ok(()) };
+        if self.is_folder() || self.has_recorded_location(trunk, recorded) {
+            return Ok(());
+        }
+        if self.newest_seal(trunk).await?.is_none_or(|newest| newest >= seal.number) {
+            return Ok(());
+        }
+        let notes = self.notes(trunk).await?;
+        if notes.needed.is_empty() || seal.left_out.is_some_and(|(id, _)| notes.own.contains(&id)) {
+            return Ok(());
+        }
+        Err(Error::Config(
+            "it names a blob store that the cluster has removed or replaced; give this replica the \
+             current configuration. If that store is to be used again, delete `pairs/` from it"
+                .into(),
+        ))
+    }
+
+    /// The number of the newest seal of `trunk` in this one store.
+    pub async fn newest_seal(&self, trunk: TrunkId) -> Result<Option<u64>, Error> {
+        let names = self.list_named(FOUNDERS).await?;
+        Ok(names.iter().filter_map(|name| seal_number(trunk, name)).max())
+    }
+
+    /// Like [`Self::check_has_recorded_store`], but also fails for a retired store, and for one store of a
+    /// recorded pair. That may be the one that is being retired, until an operator deletes its notes of the pair.
     pub async fn check_may_hold_only_copy(
         &self,
         trunk: TrunkId,
         recorded: Option<Seal>,
     ) -> Result<(), Error> {
         self.check_has_recorded_store(trunk, recorded).await?;
+        for store in self.each().into_iter().filter(|_| self.members.len() > 1) {
+            // A store that is down must not hold up the other.
+            if let Err(cause @ Error::Config(_)) = store.check_is_not_retired(trunk, recorded).await
+            {
+                return Err(cause);
+            }
+        }
         if !self.is_half_of_pair(trunk, recorded).await? {
             return Ok(());
         }
@@ -68,14 +118,17 @@ impl BlobStore {
     }
 
     /// Notes an operator's word that each bucket which no cluster has used replaces a lost store.
-    pub async fn adopt_new_buckets(&self) -> Result<(), Error> {
+    /// The result tells whether there was such a bucket.
+    pub async fn adopt_new_buckets(&self) -> Result<bool, Error> {
+        let mut has_adopted = false;
         for store in self.each() {
             if !store.is_folder() && store.list_named(FOUNDERS).await?.is_empty() {
                 store.check_is_no_backup().await?;
                 store.put_named(&format!("{RESTORED}/record"), Bytes::new()).await?;
+                has_adopted = true;
             }
         }
-        Ok(())
+        Ok(has_adopted)
     }
 
     async fn check_is_sealed(&self, trunk: TrunkId, number: u64) -> Result<(), Error> {

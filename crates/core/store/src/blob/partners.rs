@@ -28,13 +28,13 @@ pub(super) fn id_note(trunk: TrunkId, id: u64) -> String {
     note(trunk, IS, id)
 }
 
-struct Notes {
-    own: Vec<u64>,
-    needed: Vec<u64>,
+pub(super) struct Notes {
+    pub own: Vec<u64>,
+    pub needed: Vec<u64>,
 }
 
 impl BlobStore {
-    async fn notes(&self, trunk: TrunkId) -> Result<Notes, Error> {
+    pub(super) async fn notes(&self, trunk: TrunkId) -> Result<Notes, Error> {
         let names = self.list_named(&folder(trunk)).await?;
         let ids = |kind: &str| {
             names.iter().filter_map(|name| name.strip_prefix(kind)?.parse().ok()).collect()

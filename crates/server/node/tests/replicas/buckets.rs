@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use trunkline_model::ObjectId;
+use trunkline_protocol::AdminRequest;
 use trunkline_store::{BlobStore, Config};
 
 use crate::harness::{Cluster, until};
@@ -82,6 +83,10 @@ impl Bucket {
         until(async || holds().then_some(())).await;
     }
 
+    async fn wait_until_filled(&self) {
+        self.wait_for(|key, stamp| key.starts_with("mirror/") && stamp.contains(&b' ')).await;
+    }
+
     async fn wait_for_content(&self, id: ObjectId) {
         self.wait_for(|key, _| key == BlobStore::key(id)).await;
     }
@@ -137,7 +142,7 @@ async fn a_replica_that_names_a_retired_bucket_leaves_the_contents_to_another_le
         restart_with(&mut cluster, at, &first, Some(&second)).await;
     }
     cluster.restart_leaders_until(|leader| leader != 0).await;
-    new.wait_for(|key, stamp| key.starts_with("mirror/") && stamp.contains(&b' ')).await;
+    new.wait_until_filled().await;
     for at in [1, 2] {
         restart_with(&mut cluster, at, &second, None).await;
     }
@@ -171,4 +176,67 @@ async fn a_bucket_may_change_its_address_but_an_empty_one_counts_only_after_a_re
     let id = land(&cluster, "waiting").await;
     empty.0.lock().unwrap().insert("restored/receipt".into(), Vec::new());
     empty.wait_for_content(id).await;
+}
+
+async fn cluster_on_pair(first: &Bucket, second: &Bucket) -> (Cluster, [Config; 2]) {
+    let mut cluster = cluster_on(first).await;
+    let configs = [cluster.configs[0].store.clone(), second.listen(&cluster)];
+    for at in 0..3 {
+        restart_with(&mut cluster, at, &configs[0], Some(&configs[1])).await;
+    }
+    second.wait_until_filled().await;
+    (cluster, configs)
+}
+
+#[tokio::test]
+async fn an_emptied_bucket_does_not_pass_for_the_remaining_one_of_a_pair() {
+    let [old, new] = [(); 2].map(|()| Bucket::default());
+    let (mut cluster, [first, second]) = cluster_on_pair(&old, &new).await;
+    for (at, store) in [&first, &second, &second].into_iter().enumerate() {
+        restart_with(&mut cluster, at, store, None).await;
+    }
+    old.0.lock().unwrap().clear();
+    wait_until_refused(&cluster, 0).await;
+    new.0.lock().unwrap().retain(|key, _| !key.starts_with("pairs/"));
+    new.wait_for_content(land(&cluster, "after").await).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_names_a_replaced_second_bucket_does_not_bring_it_back() {
+    let [kept, old, new] = [(); 3].map(|()| Bucket::default());
+    let (mut cluster, [first, _]) = cluster_on_pair(&kept, &old).await;
+    let second = new.listen(&cluster);
+    for at in [1, 2] {
+        restart_with(&mut cluster, at, &first, Some(&second)).await;
+    }
+    cluster.restart_leaders_until(|leader| leader != 0).await;
+    new.wait_until_filled().await;
+    let problem = async || store_problem(&cluster, 0).await;
+    until(async || problem().await.filter(|it| it.contains("removed or replaced"))).await;
+
+    old.0.lock().unwrap().retain(|key, _| !key.starts_with("pairs/"));
+    assert_eq!(problem().await, None);
+}
+
+#[tokio::test]
+async fn a_bucket_of_a_pair_gets_the_seal_that_it_lacks() {
+    let [first, second] = [(); 2].map(|()| Bucket::default());
+    let (cluster, _) = cluster_on_pair(&first, &second).await;
+    cluster.wait_until_left_to_store(land(&cluster, "after").await).await;
+    second.0.lock().unwrap().retain(|key, _| !key.starts_with("founders/seal-"));
+    second.wait_for(|key, _| key.starts_with("founders/seal-")).await;
+}
+
+#[tokio::test]
+async fn an_operator_adopts_a_new_bucket_in_which_the_leader_has_written_the_record() {
+    let [lost, new] = [(); 2].map(|()| Bucket::default());
+    let mut cluster = cluster_on(&lost).await;
+    let store = new.listen(&cluster);
+    for at in 0..3 {
+        restart_with(&mut cluster, at, &store, None).await;
+    }
+    let id = land(&cluster, "waiting").await;
+    new.wait_for(|key, _| key.starts_with("positions/")).await;
+    cluster.client.admin(AdminRequest::RewriteRecord).await.unwrap();
+    new.wait_for_content(id).await;
 }

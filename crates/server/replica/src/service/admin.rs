@@ -126,8 +126,12 @@ pub(super) async fn admin(
 }
 
 async fn rewrite_record(replica: &Replica, age: DiskAge) -> Result<AdminReply> {
-    replica.log.rewrite_record(age).await.map_err(log_error)?;
-    replica.store.adopt_new_buckets().await?;
+    let outcome = replica.log.rewrite_record(age).await;
+    // After a rolling restart, the leader has written the record into a new bucket by itself.
+    let has_record = outcome.is_ok() || replica.knows_leader();
+    if !(has_record && replica.store.adopt_new_buckets().await?) {
+        outcome.map_err(log_error)?;
+    }
     Ok(AdminReply::Done)
 }
 
