@@ -5,12 +5,14 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
-use trunkline_model::ObjectId;
-use trunkline_protocol::AdminRequest;
+use futures::TryStreamExt;
+use trunkline_model::{Mode, ObjectId, pack_content};
+use trunkline_protocol::{AdminRequest, ErrorCode, ObjectRequester};
 use trunkline_store::{BlobStore, Config};
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, request, until};
 use crate::two_stores::{land, store_problem};
 
 type Objects = BTreeMap<String, Vec<u8>>;
@@ -239,4 +241,22 @@ async fn an_operator_adopts_a_new_bucket_in_which_the_leader_has_written_the_rec
     new.wait_for(|key, _| key.starts_with("positions/")).await;
     cluster.client.admin(AdminRequest::RewriteRecord).await.unwrap();
     new.wait_for_content(id).await;
+}
+
+#[tokio::test]
+async fn a_foreign_bucket_shows_neither_that_a_content_is_stored_nor_that_it_is_lost() {
+    let [own, foreign] = [(); 2].map(|()| Bucket::default());
+    let mut cluster = cluster_on(&own).await;
+    let stored = land(&cluster, "stored").await;
+    cluster.wait_until_left_to_store(stored).await;
+    let (store, mut change) = (foreign.listen(&cluster), request("new", 0, &[("new", "new")]));
+    change.objects.clear();
+    BlobStore::open(&store).unwrap().put_all(pack_content(b"new", Mode::File).1).await.unwrap();
+    restart_with(&mut cluster, 0, &store, None).await;
+    wait_until_refused(&cluster, 0).await;
+
+    let replica = cluster.only(0).with_deadline(Duration::from_secs(2));
+    assert!(replica.land(change).await.is_err());
+    let read = || replica.objects(vec![stored], ObjectRequester::VerifierOfWeek(0)).try_concat();
+    assert_ne!(until(async || read().await.err()).await.code, ErrorCode::NotFound);
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -347,6 +348,9 @@ impl Contents {
         replica: &Replica,
         files: Vec<FileEntry>,
     ) -> Result<(Vec<FileEntry>, Result<()>)> {
+        if !files.is_empty() {
+            check_store_is_own(replica).await?;
+        }
         let get =
             |file: FileEntry| async move { (file, replica.store.get(file.content.into()).await) };
         let mut answers = stream::iter(files).map(get).buffer_unordered(replica.store.reads_max());
@@ -443,4 +447,16 @@ fn is_plain_blob(file: &FileEntry, blob_size: Option<u32>) -> bool {
 
 fn names_a_commit(content: &Content) -> bool {
     matches!(content, Content::Whole(id) if is_git_commit_id(id))
+}
+
+/// What a retired or foreign bucket holds, or lacks, says nothing about this cluster's contents.
+pub(super) async fn check_store_is_own(replica: &Replica) -> Result<()> {
+    let Some(seal) = replica.state.info().seal else { return Ok(()) };
+    if replica.recognised_seal.load(Ordering::Relaxed) != seal.number {
+        let check =
+            Box::pin(replica.store.check_has_recorded_store(replica.trunk_id(), Some(seal)));
+        timeout(STORE_SILENCE_MAX, check).await.map_err(|_| silent_store())??;
+        replica.recognised_seal.store(seal.number, Ordering::Relaxed);
+    }
+    Ok(())
 }

@@ -153,6 +153,8 @@ pub struct ReplicaInner {
     staged_blobs: Cache<waivers::StoreKey, staged_blobs::StagedBlob>,
     /// How many tombstones every node that is up has had the time to hear of.
     spread_tombstones: std::sync::atomic::AtomicU64,
+    /// The number of the last seal by which the blob store has proved to be the cluster's.
+    recognised_seal: std::sync::atomic::AtomicU64,
     used_chunks: returned_chunks::UsedChunks,
     pub(crate) extra_erasures: erasing::ExtraErasures,
     paused_searches: lost_contents::PausedSearches,
@@ -270,6 +272,7 @@ impl Replica {
             caching_nodes,
             erasure_problem: Default::default(),
             spread_tombstones: Default::default(),
+            recognised_seal: Default::default(),
             used_chunks: Default::default(),
             extra_erasures: Default::default(),
             staged_blobs: Cache::new(STORED_BLOBS_CACHE_ENTRIES),

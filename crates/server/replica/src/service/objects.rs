@@ -173,6 +173,11 @@ impl Search {
 
     async fn ask_store(&mut self) -> Result<Vec<Object>> {
         let (ids, permit) = fetch_batch(&self.context.budget, &mut self.not_here).await;
+        if let Err(failure) = super::contents::check_store_is_own(&self.replica).await {
+            self.lacking.extend(ids);
+            self.store_failure = Some(failure);
+            return Ok(Vec::new());
+        }
         let answers = if let ObjectRequester::VerifierOfWeek(week) = self.requester {
             self.verify_staged(week, ids).await
         } else if self.includes_expiring {
