@@ -70,6 +70,7 @@ section "What holds today", and leave the rest.
 | 404 | [404. A release refuses while an ignored file could be a missing new file](404-a-new-file-that-goes-missing.md) |
 | 406 | [406. A vote without an account may have several](406-a-vote-without-an-account-may-have-several.md) |
 | 410 | [Replacing a file without freeing it](410-replacing-a-file-without-freeing-it.md) |
+| 408 | [A retired bucket stays retired](408-a-retired-bucket-stays-retired.md) |
 
 ## Release 0.2.0
 

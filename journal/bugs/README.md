@@ -6,6 +6,28 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A commit with the date and subject of another was refused](git-commit-with-the-date-and-subject-of-another-is-refused.md)
+- [A draft with a replaced address landed after a pull](git-push-lands-a-reauthored-draft-after-a-pull.md)
+- [A withdrawn file landed if its commit had a later date](git-push-lands-the-rest-of-a-draft-with-a-later-date.md)
+- [The second try of a quickly landed draft was refused](git-second-try-of-a-quickly-landed-draft-is-refused.md)
+- [A backup was accepted as the first of two stores](ops-backup-is-accepted-as-the-first-of-two-stores.md)
+- [A bucket that had missed a seal was refused](ops-bucket-that-missed-a-seal-is-refused-when-a-region-is-lost.md)
+- [An emptied bucket became the cluster's only store](ops-emptied-retired-bucket-becomes-the-clusters-store.md)
+- [A repair by a replica's `node.toml` always failed](ops-repair-by-a-replicas-settings-always-fails.md)
+- [A repair failed during an upgrade](ops-repair-fails-during-an-upgrade.md)
+- [A replica brought a removed or replaced bucket back](ops-replica-that-missed-a-removal-brings-the-store-back.md)
+- [Restarted replicas confirmed an old copy of the store](ops-restarted-replicas-confirm-an-old-copy-of-the-store.md)
+- [A restore lost the block of a name that had come back](ops-restore-loses-the-block-of-a-name-that-came-back.md)
+- [`cluster rewrite-record` did not adopt a new bucket](ops-rewrite-record-does-not-adopt-a-new-bucket.md)
+- [A moved secret landed after a commit of its folder's successor](wc-moved-secret-lands-after-a-commit-of-its-folders-successor.md)
+- [A moved secret landed after a pull had removed its old rule](wc-moved-secret-lands-after-a-pull-removes-its-old-rule.md)
+- [A release called a landed file missing](wc-release-calls-a-landed-file-missing.md)
+- [A release deleted a renamed file after its untracking was undone](wc-release-deletes-a-renamed-file-after-its-untracking-is-undone.md)
+- [A secret landed after an undo to before its track](wc-secret-lands-after-undo-to-before-its-track.md)
+- [A secret that a revert has spared lands when its folder moves](wc-secret-that-a-revert-spared-lands-when-its-folder-moves.md)
+- [A shelve hid a new file beside a copied one](wc-shelve-hides-a-new-file-beside-a-copied-one.md)
+- [The undo of a revert left new files hidden](wc-undo-of-a-revert-leaves-new-files-hidden.md)
+- [Taking back an undo to a track wrote conflict markers](wc-undo-of-undo-to-a-track-writes-conflict-markers.md)
 - [A rebase conflicted beside an unrelated large image](draft-rebase-conflicts-beside-an-unrelated-large-image.md)
 - [The submit of a folder's rename leaves the trunk's new file behind](draft-submit-of-a-folders-rename-leaves-the-trunks-new-file-behind.md)
 - [An undone author returned with the author's own version](draft-undone-author-returns-with-the-authors-own-version.md)

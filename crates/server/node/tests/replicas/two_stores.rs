@@ -198,6 +198,9 @@ async fn an_older_copy_of_a_store_is_filled_again() {
     let second = add_second_store(&mut cluster).await;
     wait_until_dropped(&cluster, stage(&cluster, "early").await.1).await;
     let stamp_before = until(async || stamp(&second)).await;
+    // A copy from before the folder's first seal would be refused, and not filled.
+    let is_seal = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("seal-");
+    until(async || fs::read_dir(second.join("founders")).ok()?.flatten().find(is_seal)).await;
     let copy = copy_folder(&second);
     let (_, staged) = stage(&cluster, "late").await;
     wait_until_dropped(&cluster, staged).await;
