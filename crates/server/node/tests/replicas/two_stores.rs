@@ -198,14 +198,19 @@ async fn an_older_copy_of_a_store_is_filled_again() {
     let second = add_second_store(&mut cluster).await;
     wait_until_dropped(&cluster, stage(&cluster, "early").await.1).await;
     let stamp_before = until(async || stamp(&second)).await;
-    // A copy from before the folder's first seal would be refused, and not filled.
-    let is_seal = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("seal-");
-    until(async || fs::read_dir(second.join("founders")).ok()?.flatten().find(is_seal)).await;
+    // A copy without the newest seal is refused, and the leader seals soon after the pairing.
+    let seals = || {
+        let entries = fs::read_dir(second.join("founders")).unwrap().flatten();
+        let names = entries.map(|entry| entry.file_name().into_string().unwrap());
+        names.filter(|name| name.starts_with("seal-") && !name.ends_with("-0"))
+    };
+    until(async || seals().next()).await;
     let copy = copy_folder(&second);
     let (_, staged) = stage(&cluster, "late").await;
     wait_until_dropped(&cluster, staged).await;
     assert_eq!(stamp(&second), Some(stamp_before), "ordinary work needs no comparison");
 
+    seals().for_each(|name| fs::write(copy.join("founders").join(name), "").unwrap());
     fs::rename(&second, second.with_extension("lost")).unwrap();
     fs::rename(copy, &second).unwrap();
     until(async || second.join(format!("staging/0/{staged}")).exists().then_some(())).await;
