@@ -395,7 +395,8 @@ impl Day {
         let replaced =
             if is_amend || !before.resolved.is_empty() { &self.discarded } else { &none };
         let (committed, counted) = (after.committed(), after.counted(|_| true));
-        let kept = [&committed, &after.words, &after.displaced, &self.landed, replaced];
+        let unshown = after.committed_over_binary_files();
+        let kept = [&committed, &unshown, &after.words, &after.displaced, &self.landed, replaced];
         assert_all_among(&before.committed(), &kept, "have left the commits");
         let tracked = before.counted(|path| !before.is_new(path));
         assert_all_among(&tracked, &[&counted, &committed, &self.landed, asked], "no longer count");
@@ -643,6 +644,28 @@ fn work_for_a_day(kind: Kind) {
     kind.make(&day.cluster, if is_sparse { "work a b" } else { "work" });
     let step_count = std::env::var("TRUNKLINE_STEPS").map_or(80, |it| it.parse().unwrap());
     (0..step_count).for_each(|_| day.step());
+}
+
+#[test]
+fn a_commit_keeps_the_words_that_a_pulled_binary_file_hides_from_its_patch() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("a", "w-a\n")]);
+    cluster.land("Theirs", &[("b", "\0\nw-theirs\n")]);
+    Kind::Plain.make(&cluster, "work --at 1");
+    for text in ["w-1\nw-2\nw-3\n", "w-1\nw-2\n"] {
+        cluster.write("work/b", text);
+        cluster.run_in("work", "commit -m Ours").ok();
+    }
+    cluster.write("work/b", "w-1\n");
+    assert!(Seen::now(&cluster).committed_over_binary_files().is_empty());
+    assert_eq!(cluster.run_in("work", "pull").code(), 3);
+    cluster.run_in("work", "resolve b").ok();
+    cluster.run_in("work", "pull --continue").ok();
+    assert_eq!(Seen::now(&cluster).committed_over_binary_files(), words_in(b"w-2\nw-3\n"));
+    cluster.run_in("work", "land").ok();
+    assert_eq!(cluster.run("cat b --at 3").output.stdout, b"w-1\nw-2\nw-3\n");
+    assert_eq!(cluster.run("cat b --at 4").output.stdout, b"w-1\nw-2\n");
+    assert_eq!(cluster.read("work/b"), "w-1\n");
 }
 
 #[test]

@@ -153,6 +153,20 @@ impl Seen {
         signed(self.commits.iter().flat_map(|(_, patches)| patches.values()), '+')
     }
 
+    /// Words that a commit holds although its patch hides them, since its text replaces a binary
+    /// file. A later patch of that file removes them, which proves that a commit has them.
+    pub fn committed_over_binary_files(&self) -> Words {
+        let (mut hidden_paths, mut words) = (BTreeSet::new(), Words::new());
+        for (path, patch) in self.commits.iter().flat_map(|it| &it.1).chain(&self.uncommitted) {
+            if is_binary(patch) {
+                hidden_paths.insert(path);
+            } else if hidden_paths.contains(path) {
+                words.extend(signed([patch], '-'));
+            }
+        }
+        words
+    }
+
     /// For each word that the commits add, the id of the first commit that adds it.
     pub fn authors(&self) -> BTreeMap<String, &String> {
         let newest_first = self.commits.iter().rev();
