@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [The random day's test took words behind a binary patch for lost](model-takes-words-behind-a-binary-patch-for-lost.md)
 - [A replica believed what it read from a foreign or retired bucket](ops-submit-through-a-replica-with-a-foreign-bucket-loses-its-file.md)
 - [A commit with the date and subject of another was refused](git-commit-with-the-date-and-subject-of-another-is-refused.md)
 - [A draft with a replaced address landed after a pull](git-push-lands-a-reauthored-draft-after-a-pull.md)
