@@ -4,12 +4,12 @@ Tier 1.
 
 **Found by** an independent test of the Git gateway.
 
-**How it showed.** After `git rebase --reset-author-date`, or with a fast clock and a new subject, a withdrawn file landed beneath another commit.
+**How it showed.** After `git rebase --reset-author-date`, or with a fast clock and a new subject, a withdrawn file landed.
 
-**Cause.** The date alone told a cherry-pick of the land from the rest of the draft.
+**Cause.** The date alone told a cherry-pick of the land from the rest of the draft. A first fix compared paths, and only beneath the pushed commit.
 
-**Fix.** A commit beneath the pushed one must also change no path that was taken out of the draft.
+**Fix.** [A commit of an amended draft may only repeat its land](../427-a-drafts-commit-may-only-repeat-its-land.md).
 
-**Cost.** To land such a file on purpose, its commit must be pushed alone. The date still decides for the pushed commit itself, and for lines that were taken out of a file that landed.
+**Cost.** A cherry-pick of the land that has been edited must be pushed for review, or committed afresh.
 
-**Test.** `a_withdrawn_file_with_a_later_date_lands_only_if_its_commit_is_pushed_alone`
+**Test.** `a_withdrawn_file_with_a_later_date_lands_only_in_a_new_commit`, `a_withdrawn_line_with_a_later_date_does_not_land`

@@ -310,7 +310,7 @@ fn a_draft_is_known_after_its_author_has_replaced_the_address_and_edited_it() {
 }
 
 #[test]
-fn a_withdrawn_file_with_a_later_date_lands_only_if_its_commit_is_pushed_alone() {
+fn a_withdrawn_file_with_a_later_date_lands_only_in_a_new_commit() {
     let cluster = small_cluster();
     cluster.clone_app();
     let script = "trunkline git-hook; echo 1 > stray; save a 1; git push -q origin HEAD:refs/for/main
@@ -319,7 +319,63 @@ fn a_withdrawn_file_with_a_later_date_lands_only_if_its_commit_is_pushed_alone()
         git commit -q --amend --no-edit --date 2090-01-01T00:00:00; save b 1";
     cluster.in_app(script).ok();
     expect_refusal(cluster.in_app("git push"), "has landed with other changes");
-    cluster.in_app("git push -q origin HEAD^:refs/heads/main; git push").ok();
+    expect_refusal(
+        cluster.in_app("git reset -q --hard HEAD^; git push"),
+        "has landed with other changes",
+    );
+    cluster.in_app("git reset --soft HEAD^; git commit -qm Stray; git push").ok();
+}
+
+#[test]
+fn a_withdrawn_line_with_a_later_date_does_not_land() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = r#"save a "$(seq 30)"; git push -q; trunkline git-hook; save a "$(seq 0 31)"
+        git push -q origin HEAD:refs/for/main; git switch -qc less; seq 31 > a; git commit -qa --amend --no-edit
+        git push -q origin HEAD:refs/for/main; trunkline submit d2; git switch -q main; git pull -q --rebase
+        git commit -q --amend --no-edit --date 2090-01-01T00:00:00; save b 1"#;
+    cluster.in_app(script).ok();
+    expect_refusal(cluster.in_app("git push"), "has landed with other changes");
+}
+
+#[test]
+fn a_topic_does_not_land_what_an_amend_without_a_change_id_took_out() {
+    for amend in ["git rm -q stray", "git rm -q stray; git mv feature renamed"] {
+        let cluster = small_cluster();
+        cluster.clone_app();
+        let script = format!(
+            "echo secret > stray; save feature 1; git push -q origin HEAD:refs/for/main; git switch -qc less
+            {amend}; git commit -q --amend --no-edit; git push -q origin HEAD:refs/for/main
+            trunkline submit d2; git switch -q main; save next 1; git pull -q --rebase"
+        );
+        cluster.in_app(&script).ok();
+        expect_refusal(cluster.in_app("git push"), "has landed with other changes");
+        cluster.in_app("git rebase -q --onto origin/main HEAD^; git push").ok();
+    }
+}
+
+#[test]
+fn a_stack_with_one_date_and_subject_lands_in_parts() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = "export GIT_AUTHOR_DATE=2020-01-01T00:00:00Z
+        for n in 1 2 3 4; do echo bump $n > a; git commit -qam Bump; done
+        git push -q origin HEAD:refs/for/main; trunkline submit d2; git pull -q --rebase";
+    cluster.in_app(script).ok();
+    cluster.in_app("git push").ok();
+}
+
+#[test]
+fn a_reverted_draft_is_tried_again_after_a_land_has_changed_its_file() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let script = r#"save a "$(seq 30)"; git push -q; trunkline git-hook; save a "$(seq 32)"
+        git push -q origin HEAD:refs/for/main; seq 31 > a; git commit -qa --amend --no-edit; git branch topic
+        git push -q origin HEAD:refs/for/main; trunkline submit d2; git pull -q --rebase
+        git revert --no-edit HEAD; seq 0 30 > a; git commit -qam Other; git push -q
+        git cherry-pick topic; save fix 1"#;
+    cluster.in_app(script).ok();
+    cluster.in_app("git push origin HEAD:refs/for/main").ok();
 }
 
 #[test]

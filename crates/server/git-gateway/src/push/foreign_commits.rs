@@ -11,7 +11,7 @@ use trunkline_client::Client;
 use trunkline_git_format::GitId;
 use trunkline_model::{ChangesDigest, DraftState, DraftVersion, Layer, VersionNumber, codec};
 use trunkline_protocol::{
-    Draft, Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
+    Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
 };
 
 use super::commits::PushedCommit;
@@ -90,6 +90,7 @@ impl PushInProgress<'_> {
 
     /// If a draft was amended or merged before it landed, `git pull --rebase` keeps its earlier
     /// commits, with all that was taken out of the draft or has been backed out since.
+    /// So a commit with the change id or the hash of such a draft may only repeat its land.
     async fn check_is_no_leftover(
         &self,
         commit: &PushedCommit,
@@ -109,24 +110,34 @@ impl PushInProgress<'_> {
                 drafts.push(client.draft(version.draft).await?);
             }
         }
-        let is_tip = self.chain.commits.last().is_some_and(|tip| tip.id == commit.id);
-        for draft in drafts {
+        // Without a change id, an amend starts another draft. A commit on top of its namesake is no amend.
+        let unlanded = drafts.iter().filter(|it| it.seq.is_none()).flat_map(|it| &it.versions);
+        let namesakes = Vec::from_iter(unlanded.filter(|it| {
+            pushed.contains(&it.number)
+                && it.base.branch() == self.branch_number()
+                && it.parent.is_none_or(|parent| !pushed.contains(&parent))
+        }));
+        for draft in &drafts {
             let Some(seq) = draft.seq.filter(|seq| seq.branch() == self.branch_number()) else {
                 continue;
             };
             let landed = draft.newest();
+            let was_amended = draft.versions.iter().any(|it| it.digest != landed.digest)
+                || namesakes
+                    .iter()
+                    .any(|it| it.number < landed.number && it.digest != landed.digest);
+            if !was_amended {
+                continue;
+            }
             let own =
                 Vec::from_iter(draft.versions.iter().filter(|it| pushed.contains(&it.number)));
-            // A pull drops a commit that has landed as it was pushed, so the user has brought it back.
-            let is_as_landed = draft.versions.iter().all(|it| it.digest == landed.digest)
-                || own.iter().any(|it| it.digest == landed.digest)
-                    && commit.changes.digest() == landed.digest;
-            // A cherry-pick of the land has the draft's change id too, but the date of the land.
-            if is_as_landed
-                || own.is_empty()
-                    && Some(summary(client, seq).await?.header.time) <= parsed.author_time()
-                    && (is_tip || !self.has_withdrawn_path(commit, &draft).await?)
-            {
+            let may_be_second_try = match own.is_empty() {
+                // A cherry-pick of the land has the draft's change id too, but never an earlier date.
+                true => Some(summary(client, seq).await?.header.time) <= parsed.author_time(),
+                // A pull drops a commit that has landed as it was pushed, so the user has brought it back.
+                false => own.iter().any(|it| it.digest == landed.digest),
+            };
+            if may_be_second_try && self.repeats_land(commit, seq, landed.base).await? {
                 continue;
             }
             let has_new_draft = is_for_review
@@ -137,22 +148,6 @@ impl PushInProgress<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Whether the commit changes a path that only earlier versions of the draft change.
-    async fn has_withdrawn_path(&self, commit: &PushedCommit, draft: &Draft) -> Result<bool> {
-        let (client, Some(seq)) = (&self.payer.client, draft.seq) else { return Ok(false) };
-        let landed: HashSet<_> = client.changes(seq).await?.into_iter().map(|it| it.path).collect();
-        let mut paths = commit.paths();
-        paths.retain(|path| !landed.contains(*path));
-        for version in &draft.versions {
-            if version.digest != draft.newest().digest
-                && may_change_any(client, version.number, &paths).await?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// The records by which a later push knows that these fetched drafts have landed on the trunk.
@@ -309,8 +304,8 @@ fn id_of_landed_mark(number: VersionNumber, changes: ChangesDigest) -> GitId {
 fn is_left_over(id: GitId, landed: VersionNumber) -> Error {
     Error::invalid(format!(
         "the draft of commit {id} has landed with other changes, as version {landed}; drop that \
-         commit with `git rebase -i`, or make it a new change with `git commit --amend --reset-author` \
-         and push it before any commit on top of it"
+         commit with `git rebase -i`, or commit its changes afresh, as with `git reset --soft HEAD^` \
+         and `git commit`"
     ))
 }
 

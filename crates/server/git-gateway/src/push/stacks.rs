@@ -161,15 +161,56 @@ impl PushInProgress<'_> {
         let original = client.find_file(base, &change.path).await?;
         let parent = self.file_in_parent(commit, &change.path).await?;
         let files = [original, Some(edited), parent, Some(pushed)];
-        let bytes: u64 = files.iter().flatten().map(|file| file.size).sum();
         if parent == Some(edited) {
             return Ok(false);
         }
         if original.is_some_and(|original| original.content == edited.content) {
             return Ok(pushed.mode == edited.mode && parent.is_none_or(|it| it.mode != edited.mode));
         }
-        if edited == pushed || bytes > STACK_COMPARED_BYTES_MAX {
-            return Ok(true);
+        Ok(edited == pushed || self.compare(files, repeats_edit).await?.unwrap_or(true))
+    }
+
+    /// Whether the commit makes all edits that a land has made to `base` in this clone's folder, and
+    /// no others. In doubt it does not.
+    pub(super) async fn repeats_land(
+        &self,
+        commit: &PushedCommit,
+        land: Seq,
+        base: Seq,
+    ) -> Result<bool> {
+        let (client, folder) = (&self.payer.client, self.repository.name.folder());
+        let changes = client.changes(land).await?.into_iter().map(|it| (it.path, it.file));
+        let landed = Files::from_iter(changes.filter(|(path, _)| folder.covers(path)));
+        let paths = commit.paths();
+        if paths.len() != landed.len() || paths.iter().any(|path| !landed.contains_key(*path)) {
+            return Ok(false);
+        }
+        for change in commit.changes.iter() {
+            let (edited, pushed) = (landed[&change.path], change.file);
+            if edited == pushed {
+                continue;
+            }
+            let original = client.find_file(base, &change.path).await?;
+            let files =
+                [original, edited, self.file_in_parent(commit, &change.path).await?, pushed];
+            if edited.map(|it| it.mode) != pushed.map(|it| it.mode)
+                || self.compare(files, is_same_edit).await? != Some(true)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Gives the files' contents to `judge`. The result is `None` if they are too large or are gone.
+    async fn compare(
+        &self,
+        files: [Option<FileEntry>; 4],
+        judge: fn(&[Vec<u8>; 4]) -> Option<bool>,
+    ) -> Result<Option<bool>> {
+        let bytes: u64 = files.iter().flatten().map(|file| file.size).sum();
+        if bytes > STACK_COMPARED_BYTES_MAX {
+            return Ok(None);
         }
         let _memory = self.payer.budget.reserve(bytes as usize + COMPARISON_BYTES).await?;
         let mut texts = [const { Vec::new() }; 4];
@@ -179,17 +220,28 @@ impl PushInProgress<'_> {
                 *text = pushed.to_vec();
                 continue;
             }
-            let mut pieces = client.read_file(file);
+            let mut pieces = self.payer.client.read_file(file);
             text.reserve_exact(file.size as usize);
             while let Some(piece) = pieces.next().await {
                 match piece {
-                    Err(error) if !error.is_retryable() => return Ok(true),
+                    Err(error) if !error.is_retryable() => return Ok(None),
                     piece => text.extend_from_slice(&piece?),
                 }
             }
         }
-        self.payer.compute(move || Ok(repeats_edit(&texts).unwrap_or(true))).await
+        self.payer.compute(move || Ok(judge(&texts))).await
     }
+}
+
+/// The texts are a file before and after each of two edits. Tells whether both add and remove the same
+/// lines. The result is `None` if the first edit only moves lines.
+fn is_same_edit(texts: &[Vec<u8>; 4]) -> Option<bool> {
+    let hasher = RandomState::new();
+    let [base, edited, parent, pushed] = texts.each_ref().map(|text| {
+        let lines = text.split_inclusive(|byte| *byte == b'\n');
+        lines.map(|line| Wrapping(hasher.hash_one(line))).sum::<Wrapping<u64>>()
+    });
+    (edited != base).then_some(edited - base == pushed - parent)
 }
 
 /// The texts are a file before and after an edit, and before and after a commit. Tells whether the commit
