@@ -27,6 +27,6 @@ An empty bucket at a new address is a typing mistake or the replacement of a los
 
 ## What the rule does not cover
 
-- An older copy of a bucket at the recorded address passes.
+- An older copy of a bucket at the recorded address needs [a later rule](413-a-buckets-seal-is-read-back.md).
 - Of two stores, one known store is enough, because that is how a store is added. [A later rule](408-a-retired-bucket-stays-retired.md) keeps a replaced second store from becoming the partner again.
 - A store that is removed before the other is filled looks like one that is lost, and the cluster must go on without a lost store. `verify` names what is missing.

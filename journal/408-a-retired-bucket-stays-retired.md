@@ -19,10 +19,10 @@ An operator who wants that bucket back deletes `pairs/` from it, and the status 
 
 ## What the rule does not cover
 
-A retired bucket that has been emptied looks like a new one. A leader with the old configuration then fills it in place of C, and C counts as retired until an operator deletes its `pairs/`. This is argued from the code.
+A retired bucket that has been emptied looks like a new one. A leader with the old configuration then fills it in place of C, and C counts as retired until an operator deletes its `pairs/`. [A case shows this](bugs/ops-stale-leader-takes-an-emptied-bucket-back.md).
 
 ## Two experiments
 
 - An older copy of the only bucket took the recorded address for one land, and then the real bucket returned. That land's content was only in the copy, and `verify` named it.
-  The promises assume that the store at an address keeps what it has acknowledged, and only a folder is protected against its copies.
+  [A later rule](413-a-buckets-seal-is-read-back.md) notices such a copy.
 - The first bucket was removed before the second was filled, against the guide. The content stayed in the removed bucket and `verify` named it. The status told the operator to run `verify` before deleting `pairs/`.

@@ -24,7 +24,7 @@ use trunkline_state::{Command, RetainedBatch, RetainedNumber, StateInfo, staged_
 use trunkline_store::{self as store, Area, BlobStore};
 
 use crate::mirror;
-use crate::seals::Sealer;
+use crate::seals::{self, SEAL_INTERVAL, Sealer};
 use crate::service::Replica;
 use crate::state::LiveState;
 use crate::write_behind::{RETRY_PAUSE, propose};
@@ -58,6 +58,8 @@ pub(crate) fn retained_bytes_max(replica: &Replica) -> u64 {
 struct Round {
     last: RetainedNumber,
     began: Instant,
+    /// The [seal](seals) that the only bucket got after those batches.
+    seal: Option<u64>,
 }
 
 /// Runs until the state cannot be read.
@@ -76,17 +78,29 @@ pub(crate) async fn keep_releasing(replica: &Replica, sealer: &Sealer) -> io::Re
         };
         tokio::select! {
             outcome = release_until_repair => outcome?,
-            () = begin_rounds(replica, sender) => {}
+            () = begin_rounds(replica, sealer, sender) => {}
         }
     }
 }
 
-async fn begin_rounds(replica: &Replica, rounds: mpsc::Sender<Round>) {
-    let mut last = replica.state.info().retained().released_through;
+/// The first round may have only a seal, because a copy is often made while the cluster is stopped.
+async fn begin_rounds(replica: &Replica, sealer: &Sealer, rounds: mpsc::Sender<Round>) {
+    let bytes_max = replica.limits.backlog_bytes_max;
     while let Ok(room) = rounds.reserve().await {
-        last = replica.state.reach(move |info| info.retained().last > last).await.retained().last;
-        room.send(Round { last, began: Instant::now() });
-        sleep(ROUND_INTERVAL).await;
+        let last = replica.state.info().retained().last;
+        let seal = sealer.seal_round(replica).await;
+        let began = Instant::now();
+        room.send(Round { last, began, seal });
+        if last > replica.state.info().retained().released_through {
+            sleep(ROUND_INTERVAL).await;
+        }
+        if seal.is_some() {
+            // Each seal costs requests, so these rounds are longer while there is plenty of room.
+            let end = began + SEAL_INTERVAL.min(keep_time(replica) / 10);
+            let is_filling = move |info: &StateInfo| info.retained().bytes > bytes_max / 4;
+            timeout_at(end, replica.state.reach(is_filling)).await.ok();
+        }
+        replica.state.reach(move |info| info.retained().last > last).await;
     }
 }
 
@@ -115,17 +129,23 @@ enum Finding {
     Failed,
 }
 
-/// Releases a round once it is due, and returns true. Returns false after a repair.
+/// Releases a round once it is due, and returns true. Returns false after a repair, or if its seal is lost.
 async fn release(
     replica: &Replica,
     sealer: &Sealer,
     stores: &mut [CheckedStore],
-    Round { last, began }: Round,
+    Round { last, began, seal }: Round,
 ) -> io::Result<bool> {
     let (keep, bytes_max) = (keep_time(replica), replica.limits.backlog_bytes_max);
     let is_crowded = move |info: &StateInfo| info.retained().bytes > bytes_max / 2;
     sleep_until(began + sync_time(replica)).await;
     let mut after = replica.state.info().retained().released_through;
+    if let Some(seal) = seal.filter(|_| after >= last) {
+        timeout_at(began + keep, replica.state.reach(is_crowded)).await.ok();
+        if !seals::require_round(replica, seal).await {
+            return repair_after(replica, &mut stores[0], after).await.map(|()| false);
+        }
+    }
     'steps: while after < last {
         // The oldest contents leave early if room is short, so that retention seldom slows a land.
         timeout_at(began + keep, replica.state.reach(is_crowded)).await.ok();
@@ -153,6 +173,11 @@ async fn release(
                     continue 'steps;
                 }
             }
+        }
+        if let Some(seal) = seal.filter(|_| copies > 0)
+            && !seals::require_round(replica, seal).await
+        {
+            return repair_after(replica, &mut stores[0], through).await.map(|()| false);
         }
         match copies {
             0 => {

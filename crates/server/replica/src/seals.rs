@@ -12,7 +12,12 @@
 //!
 //! Each new leader seals a bucket too, and the log says where the stores are. A replica whose configuration
 //! names none of them puts no content, and releases none.
+//!
+//! A bucket may lose its newest writes, so its newest seal cannot be required. If it is the only store, each
+//! round of [reading back](crate::read_back) begins with a seal, which is read back with the round's
+//! contents. The log requires that seal before the replicas drop them.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -28,7 +33,7 @@ use crate::write_behind::{RETRY_PAUSE, propose, until_done};
 
 /// A copy of the folder can pass for the original for this long. What is put into it meanwhile is
 /// still retained when the original returns.
-const SEAL_INTERVAL: Duration = Duration::from_secs(60);
+pub(crate) const SEAL_INTERVAL: Duration = Duration::from_secs(60);
 
 const VOLUME_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -47,6 +52,10 @@ fn recorded_number(replica: &Replica, info: &StateInfo) -> u64 {
 
 fn left_out(replica: &Replica, info: &StateInfo) -> Option<(u64, u64)> {
     info.seal.filter(|seal| seal.trunk == replica.trunk_id())?.left_out
+}
+
+fn read_back_number(replica: &Replica, info: &StateInfo) -> Option<u64> {
+    info.seal.filter(|seal| seal.trunk == replica.trunk_id())?.read_back
 }
 
 /// Keeps this replica from using any folder but the blob store. Runs for as long as it is polled.
@@ -79,6 +88,8 @@ pub(crate) async fn keep_requiring(replica: Replica) {
 pub(crate) struct Sealer {
     /// When this leader began to write the newest seal that it has recorded.
     sealed_at: Mutex<Option<Instant>>,
+    /// The number of the seal with which the newest round began.
+    last_round: AtomicU64,
 }
 
 impl Sealer {
@@ -141,6 +152,23 @@ impl Sealer {
         }
     }
 
+    /// If the only store is a bucket, gives it a seal that is newer than every put so far.
+    pub(crate) async fn seal_round(&self, replica: &Replica) -> Option<u64> {
+        if !has_only_a_bucket(replica) || !records_locations(&replica.state.info()) {
+            return None;
+        }
+        let put = || async {
+            self.establish_stores(replica).await;
+            let info = replica.state.info();
+            let number =
+                recorded_number(replica, &info).max(self.last_round.load(Ordering::Relaxed)) + 1;
+            self.last_round.store(number, Ordering::Relaxed);
+            let required = read_back_number(replica, &info).unwrap_or(0);
+            replica.store.put_seal(replica.trunk_id(), required, number).await.map(|()| number)
+        };
+        Some(until_done("seal the bucket", put).await)
+    }
+
     async fn seal_after(&self, replica: &Replica, time: Instant) -> Result<(), store::Error> {
         let mut sealed_at = self.sealed_at.lock().await;
         if *sealed_at < Some(time) {
@@ -153,6 +181,29 @@ impl Sealer {
         }
         Ok(())
     }
+}
+
+/// Makes the log require the seal of a round. The result is false if the bucket has lost that seal.
+pub(crate) async fn require_round(replica: &Replica, number: u64) -> bool {
+    let read = || async {
+        let is_held = replica.store.has_seal(replica.trunk_id(), number).await?;
+        check_is_trusted(replica).await.map(|()| is_held)
+    };
+    if !until_done("read the seal back", read).await {
+        return false;
+    }
+    match replica.state.info().seal {
+        Some(seal) if seal.number < number => {
+            let seal = Seal { number, read_back: Some(number), ..seal };
+            propose(replica, Command::RecordSeal(seal)).await;
+            true
+        }
+        seal => seal.is_some_and(|seal| seal.read_back == Some(number)),
+    }
+}
+
+fn has_only_a_bucket(replica: &Replica) -> bool {
+    matches!(&replica.store.each()[..], [only] if !only.is_folder())
 }
 
 fn records_locations(info: &StateInfo) -> bool {
@@ -182,6 +233,7 @@ async fn put_next_seal(replica: &Replica) -> Result<Seal, store::Error> {
     let (previous, excused) = (recorded_number(replica, &info), left_out(replica, &info));
     replica.store.require_recorded_seal(trunk, info.seal);
     replica.store.check_has_recorded_store(trunk, info.seal).await?;
+    replica.store.check_is_no_older_copy(trunk, info.seal).await?;
     for store in stores.iter().filter(|store| stores.len() > 1 && store.is_folder()) {
         // A leader with the old configuration can excuse a new folder only as its store's partner.
         let is_new = store.list_named(FOUNDERS).await.is_ok_and(|names| names.is_empty());
@@ -194,12 +246,16 @@ async fn put_next_seal(replica: &Replica) -> Result<Seal, store::Error> {
         false => records_locations(&info).then(|| replica.store.locations()),
     };
     let number = first_number_of_term(replica).max(previous + 1);
-    let seal = Seal { trunk, number, left_out: None, locations };
+    let read_back = read_back_number(replica, &info).filter(|_| has_only_a_bucket(replica));
+    let seal = Seal { trunk, number, left_out: None, locations, read_back };
     let (mut sealed, mut failure, mut folder_failure) = (Vec::new(), None, None);
     for store in &stores {
         if store.is_folder() || locations.is_some() {
             let check = store.check_is_not_retired(trunk, info.seal);
-            match check.and_then(|()| store.put_seal(trunk, previous, number)).await {
+            match check
+                .and_then(|()| store.put_seal(trunk, read_back.unwrap_or(previous), number))
+                .await
+            {
                 Ok(()) => sealed.push(store),
                 Err(cause) if store.is_folder() => folder_failure = Some(cause),
                 // The bucket may be a retired one, and only a folder's seal cannot wait for it.

@@ -4,6 +4,9 @@
 //! is the cluster's. So is a store that holds the seal, because addresses may change. A retired, mistyped
 //! or foreign bucket is neither. One known store of two is enough, because the leader fills the other,
 //! unless the cluster has retired that other store.
+//!
+//! An older copy of the only bucket may have the recorded location. It lacks the seal that the leader
+//! has read back last.
 
 use bytes::Bytes;
 use futures::future::select_ok;
@@ -41,6 +44,37 @@ impl BlobStore {
         let checks =
             Vec::from_iter(each.iter().map(|it| Box::pin(it.check_is_sealed(trunk, number))));
         select_ok(checks).await.map(drop)
+    }
+
+    /// Fails if the cluster's only bucket may lack contents that the replicas have dropped.
+    pub async fn check_is_no_older_copy(
+        &self,
+        trunk: TrunkId,
+        recorded: Option<Seal>,
+    ) -> Result<(), Error> {
+        let read_back = recorded.filter(|seal| seal.trunk == trunk).and_then(|seal| seal.read_back);
+        let Some(number) = read_back else { return Ok(()) };
+        if self.has_seal(trunk, number).await? {
+            return Ok(());
+        }
+        // This replica may be behind, and the leader deletes the oldest seals first. A copy that has
+        // gained a later seal still has its earlier ones.
+        let names = self.list_named(FOUNDERS).await?;
+        let oldest = names.iter().filter_map(|name| seal_number(trunk, name)).min();
+        if oldest >= Some(number) || self.is_replacement(&names).await? {
+            return Ok(());
+        }
+        Err(Error::Config(format!(
+            "its bucket lacks {FOUNDERS}/{}, so it is an older copy or has been emptied; bring the \
+             current bucket back. If the cluster has run on both, copy the other's objects into this \
+             one. To go on with this one as it is, create that empty object and run `trunkline verify`",
+            seal_name(trunk, number)
+        )))
+    }
+
+    /// Whether a store holds exactly this seal.
+    pub async fn has_seal(&self, trunk: TrunkId, number: u64) -> Result<bool, Error> {
+        Ok(self.get_named(&format!("{FOUNDERS}/{}", seal_name(trunk, number))).await?.is_some())
     }
 
     /// Whether a store of this connection is where the log says, or the log says nothing.
@@ -81,14 +115,15 @@ impl BlobStore {
         Ok(names.iter().filter_map(|name| seal_number(trunk, name)).max())
     }
 
-    /// Like [`Self::check_has_recorded_store`], but also fails for a retired store, and for one store of a
-    /// recorded pair. That may be the one that is being retired, until an operator deletes its notes of the pair.
+    /// Like [`Self::check_has_recorded_store`], but also fails for an older copy, a retired store, and one
+    /// store of a recorded pair. That may be the one that is being retired, until an operator deletes its notes of the pair.
     pub async fn check_may_hold_only_copy(
         &self,
         trunk: TrunkId,
         recorded: Option<Seal>,
     ) -> Result<(), Error> {
         self.check_has_recorded_store(trunk, recorded).await?;
+        self.check_is_no_older_copy(trunk, recorded).await?;
         for store in self.each().into_iter().filter(|_| self.members.len() > 1) {
             // A store that is down must not hold up the other.
             if let Err(cause @ Error::Config(_)) = store.check_is_not_retired(trunk, recorded).await
@@ -131,12 +166,17 @@ impl BlobStore {
         Ok(has_adopted)
     }
 
+    /// Whether an operator has prepared a store with these `founders` in order to replace a lost one.
+    async fn is_replacement(&self, founders: &[String]) -> Result<bool, Error> {
+        Ok(founders.is_empty()
+            && (self.is_folder() || !self.list_named(RESTORED).await?.is_empty()))
+    }
+
     async fn check_is_sealed(&self, trunk: TrunkId, number: u64) -> Result<(), Error> {
         let names = self.list_named(FOUNDERS).await?;
-        // An operator has prepared such a store in order to replace a lost one.
-        let is_replacement =
-            names.is_empty() && (self.is_folder() || !self.list_named(RESTORED).await?.is_empty());
-        if is_replacement || names.iter().any(|name| seal_number(trunk, name) >= Some(number)) {
+        if self.is_replacement(&names).await?
+            || names.iter().any(|name| seal_number(trunk, name) >= Some(number))
+        {
             return Ok(());
         }
         Err(Error::Config(format!(

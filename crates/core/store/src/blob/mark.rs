@@ -121,12 +121,12 @@ impl BlobStore {
     /// Like [`Self::require_seal`], for what the log of `trunk` has recorded. After a loss of data, that
     /// is an earlier trunk's seal.
     pub fn require_recorded_seal(&self, trunk: TrunkId, recorded: Option<Seal>) {
-        let seal = recorded.unwrap_or(Seal { trunk, number: 0, left_out: None, locations: None });
+        let (sealed_by, number) = recorded.map_or((trunk, 0), |seal| (seal.trunk, seal.number));
         for folder in self.folders() {
-            *folder.mark.left_out.lock() = seal.left_out;
-            *folder.mark.successor.lock() = (seal.trunk != trunk).then_some(trunk);
+            *folder.mark.left_out.lock() = recorded.and_then(|seal| seal.left_out);
+            *folder.mark.successor.lock() = (sealed_by != trunk).then_some(trunk);
         }
-        self.require_seal(seal.trunk, seal.number);
+        self.require_seal(sealed_by, number);
     }
 
     /// Durably adds a seal to every store. Each folder must hold the `previous` seal. A folder that

@@ -207,8 +207,13 @@ async fn after_a_loss_of_data_a_folder_needs_the_earlier_trunks_seal_or_one_of_i
     fs::create_dir(root.path().join("founders")).unwrap();
     fs::write(seal_file(earlier, 4), "").unwrap();
     let store = BlobStore::open_for_node(&Config::Folder(root.path().into()), None).unwrap();
-    let recorded =
-        trunkline_protocol::Seal { trunk: earlier, number: 5, left_out: None, locations: None };
+    let recorded = trunkline_protocol::Seal {
+        trunk: earlier,
+        number: 5,
+        left_out: None,
+        locations: None,
+        read_back: None,
+    };
     store.require_recorded_seal(successor, Some(recorded));
     assert!(store.put_seal(successor, 0, 1).await.is_err());
 

@@ -13,7 +13,7 @@ use trunkline_protocol::{AdminRequest, ErrorCode, ObjectRequester};
 use trunkline_store::{BlobStore, Config};
 
 use crate::harness::{Cluster, request, until};
-use crate::two_stores::{land, store_problem};
+use crate::two_stores::{land, stage, store_problem, wait_until_dropped};
 
 type Objects = BTreeMap<String, Vec<u8>>;
 
@@ -83,6 +83,14 @@ impl Bucket {
     async fn wait_for(&self, is_wanted: impl Fn(&str, &[u8]) -> bool) {
         let holds = || self.0.lock().unwrap().iter().any(|(key, value)| is_wanted(key, value));
         until(async || holds().then_some(())).await;
+    }
+
+    fn copy(&self) -> Objects {
+        self.0.lock().unwrap().clone()
+    }
+
+    fn replace_with(&self, objects: Objects) -> Objects {
+        std::mem::replace(&mut self.0.lock().unwrap(), objects)
     }
 
     async fn wait_until_filled(&self) {
@@ -259,4 +267,94 @@ async fn a_foreign_bucket_shows_neither_that_a_content_is_stored_nor_that_it_is_
     assert!(replica.land(change).await.is_err());
     let read = || replica.objects(vec![stored], ObjectRequester::VerifierOfWeek(0)).try_concat();
     assert_ne!(until(async || read().await.err()).await.code, ErrorCode::NotFound);
+}
+
+/// Only the release of a staged content can be seen, and contents are released in order.
+async fn wait_until_released(cluster: &Cluster, id: ObjectId) {
+    cluster.wait_until_left_to_store(id).await;
+    let (_, later) = stage(cluster, &format!("after {id}")).await;
+    wait_until_dropped(cluster, later).await;
+}
+
+/// Puts an older copy in the bucket's place. Returns the real objects, and a content that only they have.
+async fn go_back(cluster: &Cluster, bucket: &Bucket) -> (Objects, ObjectId) {
+    wait_until_released(cluster, land(cluster, "copied").await).await;
+    let (copy, id) = (bucket.copy(), land(cluster, "not copied").await);
+    wait_until_released(cluster, id).await;
+    (bucket.replace_with(copy), id)
+}
+
+async fn missing_seal(cluster: &Cluster) -> String {
+    let problem = until(async || store_problem(cluster, 0).await).await;
+    assert!(problem.contains("older copy"), "{problem}");
+    problem.split([' ', ',']).find(|word| word.starts_with("founders/")).unwrap().into()
+}
+
+#[tokio::test]
+async fn what_lands_beside_an_older_copy_of_the_bucket_reaches_the_real_one() {
+    let bucket = Bucket::default();
+    let cluster = cluster_on(&bucket).await;
+    let (real, lacking) = go_back(&cluster, &bucket).await;
+    let id = land(&cluster, "meanwhile").await;
+    bucket.wait_for_content(id).await;
+    let replica = cluster.only(0).with_deadline(Duration::from_secs(2));
+    let read = replica.objects(vec![lacking], ObjectRequester::VerifierOfWeek(0)).try_concat();
+    assert_ne!(read.await.unwrap_err().code, ErrorCode::NotFound);
+    missing_seal(&cluster).await;
+
+    bucket.replace_with(real);
+    wait_until_released(&cluster, id).await;
+    assert!(bucket.copy().contains_key(&BlobStore::key(id)));
+}
+
+#[tokio::test]
+async fn an_older_copy_of_the_bucket_is_refused_by_later_leaders_until_an_operator_accepts_it() {
+    let bucket = Bucket::default();
+    let mut cluster = cluster_on(&bucket).await;
+    go_back(&cluster, &bucket).await;
+    let store = cluster.configs[0].store.clone();
+    for at in 0..3 {
+        restart_with(&mut cluster, at, &store, None).await;
+    }
+    let (id, seal) = (land(&cluster, "meanwhile").await, missing_seal(&cluster).await);
+    bucket.0.lock().unwrap().insert(seal, Vec::new());
+    wait_until_released(&cluster, id).await;
+    assert_eq!(store_problem(&cluster, 0).await, None);
+}
+
+#[tokio::test]
+async fn a_bucket_that_loses_its_newest_seal_and_contents_needs_no_operator() {
+    let bucket = Bucket::default();
+    let mut cluster = cluster_on(&bucket).await;
+    let store = cluster.configs[0].store.clone();
+    for at in 0..3 {
+        cluster.configs[at].limits.stored_keep_s = 5;
+        restart_with(&mut cluster, at, &store, None).await;
+    }
+    wait_until_released(&cluster, land(&cluster, "synced").await).await;
+    let (synced, id) = (bucket.copy(), land(&cluster, "not synced").await);
+    bucket.wait_for(|key, _| key.starts_with("founders/") && !synced.contains_key(key)).await;
+    bucket.replace_with(synced);
+    wait_until_released(&cluster, id).await;
+    assert!(bucket.copy().contains_key(&BlobStore::key(id)));
+}
+
+#[tokio::test]
+async fn a_foreign_bucket_does_not_vouch_for_a_content_that_the_real_one_has_lost() {
+    let [own, foreign] = [(); 2].map(|()| Bucket::default());
+    let mut cluster = cluster_on(&own).await;
+    let mut change = request("first", 0, &[("first", "text")]);
+    cluster.client.land(change).await.unwrap();
+    let id = pack_content(b"text", Mode::File).1[0].id();
+    wait_until_released(&cluster, id).await;
+    foreign
+        .replace_with(Objects::from_iter(own.0.lock().unwrap().remove_entry(&BlobStore::key(id))));
+    let store = foreign.listen(&cluster);
+    restart_with(&mut cluster, 0, &store, None).await;
+    wait_until_refused(&cluster, 0).await;
+
+    change = request("second", 0, &[("second", "text")]);
+    change.objects.clear();
+    let refusal = cluster.only(0).with_deadline(Duration::from_secs(5)).land(change).await;
+    assert!(refusal.is_err(), "the land names a content that its cluster lacks");
 }

@@ -59,14 +59,14 @@ pub async fn land(cluster: &Cluster, name: &str) -> ObjectId {
 }
 
 /// Stages a content, and returns a land that names it.
-async fn stage(cluster: &Cluster, name: &str) -> (LandRequest, ObjectId) {
+pub async fn stage(cluster: &Cluster, name: &str) -> (LandRequest, ObjectId) {
     let mut land = request(name, 0, &[(name, name)]);
     let id = land.objects[0].id;
     cluster.client.upload_for_draft(std::mem::take(&mut land.objects)).await.unwrap();
     (land, id)
 }
 
-async fn wait_until_dropped(cluster: &Cluster, id: ObjectId) {
+pub async fn wait_until_dropped(cluster: &Cluster, id: ObjectId) {
     for replica in (0..3).map(|at| cluster.only(at)) {
         let held = || replica.objects(vec![id], ObjectRequester::LocalOnly).try_concat();
         until(async || held().await.err().filter(|error| error.code == ErrorCode::NotFound)).await;

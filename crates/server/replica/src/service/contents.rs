@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -349,7 +348,7 @@ impl Contents {
         files: Vec<FileEntry>,
     ) -> Result<(Vec<FileEntry>, Result<()>)> {
         if !files.is_empty() {
-            check_store_is_own(replica).await?;
+            replica.own_store().await?;
         }
         let get =
             |file: FileEntry| async move { (file, replica.store.get(file.content.into()).await) };
@@ -436,7 +435,7 @@ pub(super) fn batch_length(files: &[FileEntry]) -> usize {
     files.iter().rev().take(STORE_BATCH_OBJECTS).take_while(fits).count()
 }
 
-fn silent_store() -> Error {
+pub(super) fn silent_store() -> Error {
     Error::unavailable("the blob store does not answer; retry shortly")
 }
 
@@ -447,16 +446,4 @@ fn is_plain_blob(file: &FileEntry, blob_size: Option<u32>) -> bool {
 
 fn names_a_commit(content: &Content) -> bool {
     matches!(content, Content::Whole(id) if is_git_commit_id(id))
-}
-
-/// What a retired or foreign bucket holds, or lacks, says nothing about this cluster's contents.
-pub(super) async fn check_store_is_own(replica: &Replica) -> Result<()> {
-    let Some(seal) = replica.state.info().seal else { return Ok(()) };
-    if replica.recognised_seal.load(Ordering::Relaxed) != seal.number {
-        let check =
-            Box::pin(replica.store.check_has_recorded_store(replica.trunk_id(), Some(seal)));
-        timeout(STORE_SILENCE_MAX, check).await.map_err(|_| silent_store())??;
-        replica.recognised_seal.store(seal.number, Ordering::Relaxed);
-    }
-    Ok(())
 }

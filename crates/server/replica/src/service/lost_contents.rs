@@ -92,7 +92,10 @@ async fn read_batch(
     files: &mut Vec<FileEntry>,
     lost: &mut Vec<FileEntry>,
 ) -> Result<Vec<FileEntry>> {
-    let get = |file: FileEntry| async move { (file, replica.store.get(file.content.into()).await) };
+    let Ok(Ok(store)) = timeout(SILENCE_MAX, replica.own_store()).await else {
+        return Err(store_is_down());
+    };
+    let get = |file: FileEntry| async move { (file, store.get(file.content.into()).await) };
     let (mut batch, mut chunks) = (files.split_off(files.len() - batch_length(files)), Vec::new());
     while !batch.is_empty() {
         let permit = budget.fetches(batch.len()).await;

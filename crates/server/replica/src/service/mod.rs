@@ -22,6 +22,7 @@ mod leading;
 mod lost_contents;
 mod member_urls;
 mod objects;
+mod own_store;
 mod pacing;
 mod provider_relay;
 mod purges;

@@ -26,7 +26,7 @@ use trunkline_state::{Tables, Upload, backlog_object, is_retained};
 use trunkline_store::{Area, ReadResult};
 
 use super::views::still_deriving;
-use super::{READ_WAIT_MAX, Replica, disk_error};
+use super::{READ_WAIT_MAX, Replica, disk_error, own_store};
 use crate::state::LiveState;
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -122,7 +122,10 @@ impl Search {
             }
             (Some(_), Some(failure)) => Err(failure),
             (Some(_), None) if self.may_lack_trees => Err(still_deriving(&self.replica)),
-            (Some(id), None) => Err(Error::not_found(format!("there is no object {id}"))),
+            (Some(id), None) => {
+                own_store::confirm_absence(&self.replica).await?;
+                Err(Error::not_found(format!("there is no object {id}")))
+            }
         }
     }
 
@@ -173,7 +176,7 @@ impl Search {
 
     async fn ask_store(&mut self) -> Result<Vec<Object>> {
         let (ids, permit) = fetch_batch(&self.context.budget, &mut self.not_here).await;
-        if let Err(failure) = super::contents::check_store_is_own(&self.replica).await {
+        if let Err(failure) = self.replica.own_store().await {
             self.lacking.extend(ids);
             self.store_failure = Some(failure);
             return Ok(Vec::new());

@@ -170,14 +170,14 @@ async fn blobs_of(replica: &Replica, file: FileEntry) -> Result<Option<Vec<Objec
     let read_held = move |live: &LiveState| Ok(live.unstored(id)?.or(live.staged(id)?.unzip().1));
     let mut list = replica.state.read(read_held).await.map_err(disk_error)?;
     if list.is_none() {
-        list = match replica.store.get(id).await {
+        list = match replica.own_store().await?.get(id).await {
             Err(store::Error::Damaged(_)) => None,
             found => found?,
         };
     }
     if list.is_none() {
         let weeks = replica.state.info().open_weeks();
-        list = replica.store.find_staged(weeks, vec![id]).await?.pop().unzip().1;
+        list = replica.own_store().await?.find_staged(weeks, vec![id]).await?.pop().unzip().1;
     }
     Ok(match list.map(|object| file.open(object.unpack())).transpose()? {
         Some(Content::Chunked(list)) => Some(list.0.iter().map(|chunk| chunk.blob).collect()),

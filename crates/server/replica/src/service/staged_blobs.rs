@@ -110,10 +110,11 @@ async fn verify_staged(
     let mut intact = HashSet::new();
     let read_all = async {
         for (week, mut ids) in by_week {
+            let Ok(store) = replica.own_store().await else { return };
             while !ids.is_empty() {
                 let permit = budget.fetches(ids.len().min(VERIFY_BATCH_BLOBS)).await;
                 let batch = ids.split_off(ids.len() - permit.amount());
-                let search = replica.store.find_staged(std::iter::once(week), batch.clone());
+                let search = store.find_staged(std::iter::once(week), batch.clone());
                 let Ok(found) = search.await else { return };
                 intact.extend(found.iter().map(|(_, object)| object.id()));
                 let lost = batch.into_iter().filter(|id| !intact.contains(id));

@@ -107,7 +107,7 @@ async fn find_intact(
 ) -> HashSet<ObjectId> {
     let mut intact = HashSet::new();
     let read_all = async {
-        while !ids.is_empty() && super::contents::check_store_is_own(replica).await.is_ok() {
+        while !ids.is_empty() && replica.own_store().await.is_ok() {
             let (batch, _permit) = fetch_batch(budget, &mut ids).await;
             let mut answers = replica.store.get_all(batch).flat_map(stream::iter);
             while let Some((id, answer)) = answers.next().await {
