@@ -28,5 +28,5 @@ If the store's earlier cluster has collected the backup's own week, which takes 
 
 ## What is left
 
-Release 0.2.0 writes no marks and ignores claims.
+Release 0.2.0 writes no marks and ignores claims, which [entry 442](442-drafts-beside-an-old-release.md) deals with.
 If the backup's own week is marked, the restored cluster saves new drafts into a marked week. A deletion that was listed before the claim, and is still on its way, can take such a content, but only if the earlier cluster had staged the same bytes in that week.

@@ -22,4 +22,4 @@ They were judged by reasoning, and only the last was built.
 
 ## What is left
 
-Release 0.2.0 writes no marks and ignores claims. The marks are found by a listing, so a listing that omits one leaves that week as it was.
+Release 0.2.0 writes no marks and ignores claims, which [entry 442](442-drafts-beside-an-old-release.md) deals with. The marks are found by a listing, so a listing that omits one leaves that week as it was.

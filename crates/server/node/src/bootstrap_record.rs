@@ -91,6 +91,7 @@ impl BootstrapRecord {
         }
         if is_first {
             for store in &self.stores {
+                patiently(|| store.announce(trunk)).await?;
                 patiently(|| store.reopen_collected_weeks(week)).await?;
             }
         }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use metrics::{counter, gauge};
 use tokio::time::{sleep, timeout};
 use trunkline_consensus::Role;
-use trunkline_state::{Command, STAGING_FEATURE_LEVEL, StateInfo, TICKS_PER_WEEK};
+use trunkline_state::{
+    AUTHORITY_FEATURE_LEVEL, Command, STAGING_FEATURE_LEVEL, StateInfo, TICKS_PER_WEEK,
+};
 
 use crate::service::Replica;
 
@@ -17,7 +19,20 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_collecting(replica: Replica) {
     replica.state.reach(move |info| info.feature_level >= STAGING_FEATURE_LEVEL).await;
-    tokio::join!(count_ticks(&replica), delete_closed_weeks(&replica));
+    tokio::join!(count_ticks(&replica), delete_closed_weeks(&replica), announce(&replica));
+}
+
+/// Tells the other trunks of the blob store that no replica of this one can run release 0.2.0 any more.
+async fn announce(replica: &Replica) {
+    replica.state.reach(|info| info.feature_level >= AUTHORITY_FEATURE_LEVEL).await;
+    let (store, trunk) = (&replica.store, replica.trunk_id());
+    let attempt = async || match store.is_announced(trunk).await? {
+        true => Ok(()),
+        false => store.announce(trunk).await,
+    };
+    while !is_leader(replica) || attempt().await.is_err() {
+        sleep(RETRY_PAUSE_MAX).await;
+    }
 }
 
 fn tick_length(replica: &Replica) -> Duration {

@@ -3,7 +3,7 @@
 mod erasing;
 mod leftovers;
 mod old_revisions;
-mod sharing;
+pub mod sharing;
 
 use std::collections::BTreeSet;
 use std::fs;

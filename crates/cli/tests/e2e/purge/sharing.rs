@@ -296,7 +296,7 @@ fn land_while_a_replica_is_away(cluster: &Cluster, cleaned: &str) {
 }
 
 /// A cluster that is restored from the backup of `first`, into its blob store.
-fn restore_beside(first: &Cluster) -> Cluster {
+pub fn restore_beside(first: &Cluster) -> Cluster {
     restore_beside_with(first, None)
 }
 

@@ -9,7 +9,7 @@ use crate::harness::{Cluster, Running, Sandbox, needs, repository};
 pub struct Version(PathBuf);
 
 impl Version {
-    pub(super) fn newest() -> Self {
+    pub fn newest() -> Self {
         Version(env!("CARGO_BIN_EXE_trunkline").into())
     }
 
@@ -47,7 +47,7 @@ impl Version {
         sandbox.shell(&format!("PATH='{folder}':$PATH\n{script}")).ok()
     }
 
-    pub(super) fn start_cluster(&self, flags: &str) -> Cluster {
+    pub fn start_cluster(&self, flags: &str) -> Cluster {
         self.start_cluster_in(Sandbox::new(), flags)
     }
 
@@ -63,7 +63,7 @@ impl Version {
     }
 
     /// Starts a node that was stopped, and checks that this version now runs it.
-    pub(super) fn start_node(&self, cluster: &Cluster, name: &str) {
+    pub fn start_node(&self, cluster: &Cluster, name: &str) {
         self.shell(cluster, "trunkline up --detach --dir cluster");
         let program = std::fs::read_link(format!("/proc/{}/exe", cluster.node(name).pid.unwrap()));
         assert_eq!(program.unwrap(), Path::canonicalize(&self.0).unwrap());

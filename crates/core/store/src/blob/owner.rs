@@ -18,7 +18,7 @@ use super::{BACKUP_INDEX, BlobStore, Error, FOUNDERS, revocations};
 
 /// One trunk id on each line.
 const CLAIMS: &str = "claims";
-/// Holds an empty value under the id of each restored trunk.
+/// Holds an empty value under the id of each trunk that heeds the claims of others, as release 0.2.0 does not.
 const ANNOUNCED: &str = "announced";
 
 /// Holds an empty value under the number of each week whose deletion has begun.
@@ -59,7 +59,23 @@ impl BlobStore {
         Ok(others)
     }
 
-    /// Adds a trunk to the listings ahead of its first start, so that no concurrent claim can overwrite its own.
+    /// Whether a trunk has been [announced](Self::announce).
+    pub async fn is_announced(&self, trunk: TrunkId) -> Result<bool, Error> {
+        Ok(self.get_named(&format!("{ANNOUNCED}/{trunk}")).await?.is_some())
+    }
+
+    /// Whether a trunk with a claim may run release 0.2.0, which deletes weeks of staging whoever needs them.
+    pub(super) async fn has_heedless_claimant(&self) -> Result<bool, Error> {
+        for trunk in self.claimants().await?.into_keys() {
+            if !self.is_announced(trunk).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Records that a trunk heeds claims. Ahead of its first start, this also keeps a concurrent claim from
+    /// overwriting its own.
     pub async fn announce(&self, trunk: TrunkId) -> Result<(), Error> {
         self.put_named(&format!("{ANNOUNCED}/{trunk}"), Default::default()).await
     }

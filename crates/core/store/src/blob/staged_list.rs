@@ -38,16 +38,20 @@ impl BlobStore {
     /// Whether the store still has each object of that list that has not been purged. Claim the store first.
     ///
     /// An object in a week whose deletion has begun is copied to `week`. If the deletion of `week` has
-    /// begun too, the object gets its permanent key.
+    /// begun too, the object gets its permanent key. Beside a trunk of release 0.2.0, every object does.
     pub async fn secure_staged_list(&self, receipt: &str, week: u64) -> Result<bool, Error> {
         let Some(bytes) = self.get_named(&name_of(receipt, week)).await? else { return Ok(true) };
         let Ok(list) = codec::decode::<StagedList>(&bytes) else { return Ok(false) };
         let purged = self.erased().await;
-        let safe =
-            if self.is_collected(week).await? { Area::Permanent } else { Area::Staging(week) };
+        let is_no_week_safe = self.has_heedless_claimant().await?;
+        let safe = if is_no_week_safe || self.is_collected(week).await? {
+            Area::Permanent
+        } else {
+            Area::Staging(week)
+        };
         for (staged_in, mut ids) in list {
             ids.retain(|id| !purged.covers(*id));
-            let secured = match self.is_collected(staged_in).await? {
+            let secured = match is_no_week_safe || self.is_collected(staged_in).await? {
                 true => self.copy_staged(staged_in, &ids, safe).await?,
                 false => self.list_objects(Section::Staging(staged_in)).await?,
             };

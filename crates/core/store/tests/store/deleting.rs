@@ -183,6 +183,7 @@ async fn a_trunk_that_first_starts_during_a_collection_is_refused_or_keeps_its_d
             let bucket = Arc::new(InMemory::new());
             let (collector, store) =
                 (with_late_deletions(&bucket), BlobStore::behind(vec![bucket]));
+            store.announce(old).await.unwrap();
             store.claim(old).await.unwrap();
             store.stage_all(1, vec![restored.clone()]).await.unwrap();
             store.stage_all(2, vec![object(3)]).await.unwrap();
@@ -215,6 +216,7 @@ async fn a_late_collection_takes_no_content_that_a_new_trunk_has_staged_again_or
     {
         let bucket = Arc::new(InMemory::new());
         let (collector, store) = (with_late_deletions(&bucket), BlobStore::behind(vec![bucket]));
+        store.announce(old).await.unwrap();
         store.claim(old).await.unwrap();
         collector.stage_all(2, vec![sent.clone(), reused.clone()]).await.unwrap();
         let is_staged = async |id| !store.find_staged(2..=3, vec![id]).await.unwrap().is_empty();
