@@ -8,7 +8,7 @@
 
 **Fix.** [Every run saves the renames](../389-a-backup-keeps-a-summary-of-names.md), whatever its token.
 
-One part stays open, as `ops-restore-of-an-old-releases-backup-misses-a-rename`. A cluster of 0.2.0 tells a read token nothing of its audit stream, so its backup is the same whether or not the rename took place. A restore could only doubt every name of every such backup.
+The backup of a cluster of 0.2.0 needed [another fix](ops-restore-of-an-old-releases-backup-misses-a-rename.md).
 
 **Cost.** A read token can learn which names have belonged to one person. Each run reads two rows for each person.
 

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use trunkline_client::Client;
 use trunkline_model::{ContentId, codec};
-use trunkline_protocol::{AuditEvent, Error, HookList, NameSummary};
+use trunkline_protocol::{AuditEvent, AuditKind, Error, HookList, NameSummary, Revocations};
 use trunkline_state::AdminRecord;
 use trunkline_store::BlobStore;
 
@@ -45,11 +45,15 @@ impl AdminPart {
     }
 
     /// Adds the cluster's events up to the number `end`.
+    ///
+    /// The mere start of a restored cluster makes events. If `has_other_writer`, those wait for a further
+    /// event, because with them the cluster beside a trial could not continue the backup.
     pub(crate) async fn add_audit(
         &mut self,
         store: &BlobStore,
         client: &Client,
         end: u64,
+        has_other_writer: bool,
     ) -> Result<(), BackupError> {
         if let Some(&file @ (last, _)) = self.audit.last()
             && (last > end
@@ -60,6 +64,12 @@ impl AdminPart {
         while self.last_audit_event() < end {
             let mut events = client.audit_events(self.last_audit_event() + 1).await?;
             events.retain(|event| event.number <= end);
+            if has_other_writer
+                && events.last().is_some_and(|last| last.number == end)
+                && is_only_a_start(&events)
+            {
+                break;
+            }
             let lags = || Error::unavailable("a node lacks a part of the audit stream; try again");
             let (last, bytes) = (events.last().ok_or_else(lags)?.number, codec::encode(&events));
             let file = (last, hash_of(&bytes));
@@ -83,11 +93,10 @@ impl AdminPart {
     }
 
     /// What a restore learns from the summary beyond this part.
-    pub(crate) fn record_of_names(&self, summary: NameSummary) -> Option<AdminRecord> {
-        let NameSummary { explained_by, renames } = summary;
+    pub(crate) fn record_of_names(&self, summary: NameSummary) -> AdminRecord {
+        let NameSummary { explained_by, renames, doubted } = summary;
         let are_explained = explained_by.is_some_and(|count| count <= self.last_audit_event());
-        (are_explained || !renames.is_empty())
-            .then_some(AdminRecord::Names { renames, are_explained })
+        AdminRecord::Names { renames, are_explained, doubted }
     }
 
     /// All records, in the order in which a restore repeats them.
@@ -108,6 +117,16 @@ impl AdminPart {
             records.push(AdminRecord::Hooks(hooks.read(store).await?));
         }
         Ok(records)
+    }
+}
+
+/// Whether these are the events of a new cluster's first tokens, and of the one that replaces its first admin token.
+fn is_only_a_start(events: &[AuditEvent]) -> bool {
+    let is_founding = |kind: &AuditKind| matches!(kind, AuditKind::TokenCreated { serial, .. } if *serial == Revocations::first_serial(0));
+    match Vec::from_iter(events.iter().map(|it| &it.entry.kind).filter(|it| !is_founding(it)))[..] {
+        [] => true,
+        [AuditKind::TokenCreated { name, .. }] => name == "admin" && events.len() > 1,
+        _ => false,
     }
 }
 

@@ -49,7 +49,7 @@ impl Backup {
         let drafts = (last_event > 0).then_some(DraftsEnd { last_event, week });
         self.restore_tombstones(target, second_store, history).await?;
         let mut admin_records = index.admin.read(&self.store).await?;
-        admin_records.extend(index.names.clone().and_then(|it| index.admin.record_of_names(it)));
+        admin_records.extend(index.names.clone().map(|it| index.admin.record_of_names(it)));
         announce_admin_records(history, admin_records.len())?;
         let mut history = HistoryWriter::begin(history, tip, index.release_event_count(), drafts)?;
         let progress = ProgressCounter::new(tip.seq.0, on_progress);

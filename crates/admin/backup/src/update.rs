@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use trunkline_client::Client;
 use trunkline_model::{DraftEvent, DraftEventKind, ReleaseEvent, Seq};
-use trunkline_protocol::ErrorCode;
+use trunkline_protocol::{ErrorCode, NameSummary};
 use trunkline_state::oldest_live_week;
 
 use crate::chain::{self, ChainEnd};
@@ -118,7 +118,14 @@ impl Backup {
         self.add_lands(&run, head).await?;
         self.add_releases(&run, &release_events).await?;
         if let Some(hooks) = hooks {
-            self.index.admin.add_audit(&self.store, client, position.last_audit_event).await?;
+            let (end, has_other_writer) =
+                (position.last_audit_event, self.index.saved_by.len() > 1);
+            self.index.admin.add_audit(&self.store, client, end, has_other_writer).await?;
+            // A cluster below feature level 6 has no summary, but this run has read its whole stream.
+            let whole = NameSummary { explained_by: Some(end), renames: Vec::new(), doubted: None };
+            let names = self.index.names.get_or_insert(whole);
+            // The events that were left for later concern no person.
+            names.explained_by = names.explained_by.and(Some(self.index.admin.last_audit_event()));
             self.index.admin.set_hooks(&self.store, hooks, self.index.format).await?;
         }
         self.index.save(&self.store).await?;

@@ -158,3 +158,29 @@ fn a_node_that_was_added_to_a_stopped_cluster_gets_its_event_once_the_cluster_ru
         "{events:?}"
     );
 }
+
+#[test]
+fn a_backup_by_a_trial_of_a_restore_does_not_stop_those_of_the_original() {
+    let cluster = Cluster::small();
+    cluster.run("backup backup").ok();
+    let trial = crate::purge::sharing::restore_beside(&cluster);
+    trial.run("cluster status --dir cluster").ok();
+    trial.run(&format!("backup {}", cluster.path("backup").display())).ok();
+    cluster.land("Later", &[("a", "a")]);
+    cluster.shell("trunkline tag create v1 --at 1; trunkline backup backup").ok();
+}
+
+#[test]
+fn a_new_admin_token_from_init_gives_no_other_token_a_second_event() {
+    let cluster = Cluster::small();
+    let before = cluster.audit_events("").len();
+    cluster
+        .shell(
+            "cp cluster/cluster.toml cluster/copy.toml; rm cluster/client.toml
+        trunkline init cluster/copy.toml --dir cluster; trunkline cluster status --dir cluster",
+        )
+        .ok();
+    let events = cluster.audit_events("");
+    let names = Vec::from_iter(events[before..].iter().map(|it| it["name"].as_str().unwrap()));
+    assert!(!names.is_empty() && names.iter().all(|it| it.starts_with("admin")), "{names:?}");
+}

@@ -55,6 +55,9 @@ pub struct NameSummary {
     /// Each former name of each account.
     #[n(1)]
     pub renames: Vec<Rename>,
+    /// The names that an earlier restore has left in doubt, although the audit stream mentions them.
+    #[n(2)]
+    pub doubted: Option<Vec<String>>,
 }
 
 /// A name that an account has had before its newest one.
@@ -69,6 +72,27 @@ pub struct Rename {
     /// The newest name.
     #[n(2)]
     pub newest: String,
+    /// When the account may have voted under the former name, unless that is any time.
+    #[n(3)]
+    pub tenure: Option<Tenure>,
+}
+
+/// The time in which a vote under a name may be that of one account.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Tenure {
+    /// Up to this time, the name was that of an earlier holder.
+    #[n(0)]
+    pub after: Option<Timestamp>,
+    /// When somebody else got the name.
+    #[n(1)]
+    pub until: Option<Timestamp>,
+}
+
+impl Tenure {
+    /// Whether a vote at this time may be the account's.
+    pub fn covers(self, time: Timestamp) -> bool {
+        self.after.is_none_or(|start| start < time) && self.until.is_none_or(|end| time <= end)
+    }
 }
 
 /// What an event records. No kind may hold a token or any other secret.

@@ -35,7 +35,7 @@ pub use admin::{
     AdminReply, AdminRequest, Caller, DiskDetails, DiskInfo, Grant, Issuer, MemberDisk, MemberInfo,
     Revocations, Role, TokenCursor, TokenInfo,
 };
-pub use audit::{AuditEntry, AuditEvent, AuditKind, Identity, NameSummary, Rename};
+pub use audit::{AuditEntry, AuditEvent, AuditKind, Identity, NameSummary, Rename, Tenure};
 pub use draft::{
     Draft, DraftAction, DraftEvents, DraftPage, DraftQuery, DraftSummary, DraftUpdate, LogPosition,
     Need, NeedKind, NewReview, PostedComment, SaveRequest, SubmitRequest, Submitted, Thread,

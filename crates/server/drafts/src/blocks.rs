@@ -8,7 +8,7 @@ use std::io;
 use trunkline_model::{AccountId, Actor, DraftEvent, DraftEventKind, EventNumber, Review, Vote};
 use trunkline_protocol::{Caller, Result};
 use trunkline_state::{
-    DraftRecord, Tables, accounts_at, disk_error, present_names, read_draft_event,
+    DraftRecord, NameHistory, Tables, accounts_at, disk_error, present_names, read_draft_event,
 };
 
 /// A vote, with what is known of who cast it.
@@ -97,4 +97,30 @@ pub(crate) fn follow_renamed_blockers(tables: &dyn Tables, record: &mut DraftRec
         }
     }
     Ok(())
+}
+
+/// The names that a restore has left in doubt, and whose standing blocks name no account.
+pub(crate) fn unknown_blockers(
+    tables: &dyn Tables,
+    record: &DraftRecord,
+) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for Review { actor, .. } in record.reviews.iter().filter(|it| it.vote == Vote::Block) {
+        if !NameHistory::may_be_lost(tables, &actor.name)? {
+            continue;
+        }
+        // A backup's summary names all holders of a name, but a history that is in doubt may lack one.
+        let has_history = NameHistory::read(tables, &actor.name)?.is_some();
+        for number in &record.events {
+            if let Some(vote) = CastVote::of(tables, read_draft_event(tables, *number)?)?
+                && (vote.name(), vote.review.vote) == (&actor.name, Vote::Block)
+                && !vote.is_certain
+                && (has_history || vote.accounts.is_empty())
+            {
+                names.push(actor.name.clone());
+                break;
+            }
+        }
+    }
+    Ok(names)
 }

@@ -7,18 +7,20 @@ use trunkline_policy::{NameOrigin, People, Person};
 use trunkline_protocol::Result;
 use trunkline_state::{DraftRecord, NameHistory, Tables, accounts_of_name, disk_error};
 
+use crate::blocks::unknown_blockers;
 use crate::records::read_existing_version;
 
 pub(crate) fn read_people(tables: &dyn Tables, record: &DraftRecord) -> Result<People> {
     let approvals = record.reviews.iter().filter(|review| review.vote == Vote::Approve);
-    let mut people = People::default();
+    let unknown_blockers = unknown_blockers(tables, record).map_err(disk_error)?;
+    let mut people = People { unknown_blockers, ..People::default() };
     for name in approvals.flat_map(|review| review.actor.names()).chain(&record.authors) {
         let origin = match NameHistory::read(tables, name).map_err(disk_error)? {
+            _ if NameHistory::may_be_lost(tables, name).map_err(disk_error)? => NameOrigin::Lost,
             Some(history) if history.is_self_chosen(tables).map_err(disk_error)? => {
                 NameOrigin::SelfChosen
             }
             Some(_) => NameOrigin::Assigned,
-            None if NameHistory::may_be_lost(tables, name).map_err(disk_error)? => NameOrigin::Lost,
             None => NameOrigin::Token,
         };
         let accounts = Vec::from_iter(accounts_of_name(tables, name).map_err(disk_error)?);

@@ -28,7 +28,7 @@ use trunkline_state::{
     refusal_error,
 };
 
-use crate::blocks::follow_renamed_blockers;
+use crate::blocks::{follow_renamed_blockers, unknown_blockers};
 use crate::conditions::validate_conditions;
 use crate::contents::read_blobs;
 use crate::policy_mistakes;
@@ -80,7 +80,8 @@ impl Judgement {
 }
 
 /// The drafts with the change ids of a direct land, by the place of the changeset in the stack.
-type DraftsOfLand = BTreeMap<usize, DraftRecord>;
+/// Each comes with its [`unknown_blockers`].
+type DraftsOfLand = BTreeMap<usize, (DraftRecord, Vec<String>)>;
 
 /// All that is needed to judge one land, again and again if need be.
 pub struct PolicyGate {
@@ -322,10 +323,10 @@ impl PolicyGate {
         let judge = move |_: &dyn Host, live: &dyn Tables| {
             let mut drafts =
                 if reads_drafts { gate.read_drafts(live)? } else { DraftsOfLand::new() };
-            let drafts_revision =
-                (!drafts.is_empty()).then(|| DraftRecord::joint_revision(drafts.values()));
+            let drafts_revision = (!drafts.is_empty())
+                .then(|| DraftRecord::joint_revision(drafts.values().map(|(draft, _)| draft)));
             // A draft for another branch only shares the id.
-            drafts.retain(|_, draft| draft.branch == gate.branch);
+            drafts.retain(|_, (draft, _)| draft.branch == gate.branch);
             Ok((
                 Judgement { policy_version, drafts_revision, attempt },
                 gate.verdict(&policies, &drafts),
@@ -349,11 +350,14 @@ impl PolicyGate {
     fn read_drafts(&self, live: &dyn Tables) -> Result<DraftsOfLand> {
         let mut drafts = DraftsOfLand::new();
         for (at, subject) in self.subjects.iter().enumerate() {
-            if let Subject::Direct { id, .. } = subject {
-                drafts.extend(DraftRecord::read(live, id).map_err(disk_error)?.map(|it| (at, it)));
+            if let Subject::Direct { id, .. } = subject
+                && let Some(mut draft) = DraftRecord::read(live, id).map_err(disk_error)?
+            {
+                follow_renamed_blockers(live, &mut draft)?;
+                let unknown = unknown_blockers(live, &draft).map_err(disk_error)?;
+                drafts.insert(at, (draft, unknown));
             }
         }
-        drafts.values_mut().try_for_each(|draft| follow_renamed_blockers(live, draft))?;
         Ok(drafts)
     }
 
@@ -389,7 +393,11 @@ impl PolicyGate {
         let needs = self.subjects.iter().enumerate().flat_map(|(at, subject)| {
             let (evidence, exemptions) = match subject {
                 Subject::Direct { is_imported, .. } => (
-                    Evidence::Direct(&self.lander, drafts.get(&at).map_or(&[], |it| &it.reviews)),
+                    Evidence::Direct(
+                        &self.lander,
+                        drafts.get(&at).map_or(&[], |(draft, _)| &draft.reviews),
+                        drafts.get(&at).map_or(&[], |(_, unknown_blockers)| unknown_blockers),
+                    ),
                     Exemptions { policy_files: self.is_admin, imported_policies: *is_imported },
                 ),
                 Subject::Draft(draft) => {

@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let start = Instant::now();
             let needs = black_box(&policies)
                 .govern(&files, Exemptions::default())
-                .needs(&id, Evidence::Direct(&bot, &[]));
+                .needs(&id, Evidence::Direct(&bot, &[], &[]));
             assert!(needs.is_empty());
             start.elapsed()
         };

@@ -13,7 +13,7 @@
 //!
 //! let (id, bob) = (ChangeId::new("fix")?, Actor { name: "bob".into(), acts_for: None });
 //! let files = [TouchedFile::new("search/index.rs".parse()?, Some(120))];
-//! let needs = policies.govern(&files, Exemptions::default()).needs(&id, Evidence::Direct(&bob, &[]));
+//! let needs = policies.govern(&files, Exemptions::default()).needs(&id, Evidence::Direct(&bob, &[], &[]));
 //! assert_eq!(needs[0].who, ["ada"]);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```

@@ -18,8 +18,8 @@ use crate::{Governed, People, TouchedFile, policy_folder};
 #[derive(Clone, Copy)]
 pub enum Evidence<'a> {
     /// The name of the token that lands it without a submit, and the votes on the draft with its
-    /// change id, if there is one. Of those votes, only blocks count.
-    Direct(&'a Actor, &'a [Review]),
+    /// change id, if there is one. Of those votes, only blocks count. Last come its [`People::unknown_blockers`].
+    Direct(&'a Actor, &'a [Review], &'a [String]),
     /// The review of its draft.
     Draft(DraftReview<'a>),
 }
@@ -165,11 +165,9 @@ impl<'a> Governed<'a> {
                 let large = rule.own_files.iter().filter(|file| file.size > Some(bytes_max));
                 lacks.add(Lack::SmallerFile { bytes_max }, large.map(|file| &file.path));
             }
-            let (Evidence::Direct(_, reviews) | Evidence::Draft(DraftReview { reviews, .. })) =
-                evidence;
-            self.blocks(rule, reviews, &mut lacks);
+            self.blocks(rule, evidence, &mut lacks);
             let draft = match evidence {
-                Evidence::Direct(lander, _) if self.may_land_directly(rule, &lander.name) => {
+                Evidence::Direct(lander, ..) if self.may_land_directly(rule, &lander.name) => {
                     continue;
                 }
                 Evidence::Direct(..) => None,
@@ -295,9 +293,13 @@ impl<'a> Governed<'a> {
         }
     }
 
-    fn blocks(&self, rule: &Rule<'a>, reviews: &'a [Review], lacks: &mut Lacks<'a>) {
+    fn blocks(&self, rule: &Rule<'a>, evidence: Evidence<'a>, lacks: &mut Lacks<'a>) {
+        let (reviews, unknown) = match evidence {
+            Evidence::Direct(_, reviews, unknown) => (reviews, unknown),
+            Evidence::Draft(draft) => (draft.reviews, &draft.people.unknown_blockers[..]),
+        };
         for Review { actor, .. } in reviews.iter().filter(|review| review.vote == Vote::Block) {
-            if self.is_owner(rule, &actor.name) {
+            if self.is_owner(rule, &actor.name) || unknown.contains(&actor.name) {
                 lacks.add(Lack::Unblock { owner: &actor.name }, rule.files().map(|it| &it.path));
             }
         }

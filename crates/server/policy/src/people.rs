@@ -37,6 +37,8 @@ pub struct People {
     pub by_name: BTreeMap<String, Person>,
     /// The authors that have saved only as the agents of other authors.
     pub agents: BTreeSet<String>,
+    /// The names on blocks whose accounts a restore has lost. Any owner may have cast such a block.
+    pub unknown_blockers: Vec<String>,
 }
 
 impl People {

@@ -60,7 +60,8 @@ mod tests {
         let exemptions = Exemptions { policy_files: is_administrator, imported_policies: false };
         let (id, bob) =
             (ChangeId::new("fix").unwrap(), Actor { name: "bob".into(), acts_for: None });
-        let needs = policies.govern(&files, exemptions).needs(&id, Evidence::Direct(&bob, &[]));
+        let needs =
+            policies.govern(&files, exemptions).needs(&id, Evidence::Direct(&bob, &[], &[]));
         needs.into_iter().map(|need| need.message).collect()
     }
 

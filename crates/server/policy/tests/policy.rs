@@ -45,7 +45,7 @@ fn judge(policies: &Policies, paths: &str, evidence: Evidence<'_>) -> Vec<String
 }
 
 fn direct(policies: &Policies, name: &str, paths: &str) -> Vec<String> {
-    judge(policies, paths, Evidence::Direct(&actor(name), &[]))
+    judge(policies, paths, Evidence::Direct(&actor(name), &[], &[]))
 }
 
 /// The draft is by `ada`. Its version 3 is a rebase of its version 2.
@@ -191,8 +191,9 @@ fn a_refusal_stays_small_under_policies_that_are_nested_beyond_the_limit() {
         files.push(TouchedFile::new(format!("{folder}/{leaf}/file").parse().unwrap(), None));
     }
     let (id, lander) = (ChangeId::new("id").unwrap(), actor("ada"));
-    let needs =
-        policies.govern(&files, Exemptions::default()).needs(&id, Evidence::Direct(&lander, &[]));
+    let needs = policies
+        .govern(&files, Exemptions::default())
+        .needs(&id, Evidence::Direct(&lander, &[], &[]));
     assert_eq!(needs.len(), 100);
     assert!(needs.iter().all(|need| need.who.len() == 128));
     assert!(needs[0].who.contains(&"leaf-100".into()), "the nearest owners are listed");

@@ -178,7 +178,8 @@ fn execute(
             names::follow(state, &entry)?;
             audit::append(state, *entry);
         }
-        Command::RestoreNames { renames, explained, blockers } => {
+        Command::RestoreNames { renames, explained, blockers, doubted } => {
+            doubted.iter().for_each(|name| crate::name_history::doubt(state, name));
             crate::name_history::mark_restore(state);
             let is_stream_whole = !explained.is_empty();
             for (name, account) in blockers {

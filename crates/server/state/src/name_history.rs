@@ -8,7 +8,7 @@ use std::io;
 
 use minicbor::{Decode, Encode};
 use trunkline_model::{AccountId, ContentId, Credential, Timestamp};
-use trunkline_protocol::{AuditEntry, AuditKind, Identity, NameSummary, Rename};
+use trunkline_protocol::{AuditEntry, AuditKind, Identity, NameSummary, Rename, Tenure};
 
 use crate::names::account_id;
 use crate::tables::{damaged, decode, read};
@@ -20,6 +20,8 @@ use crate::{
 
 const HISTORY_PREFIX: &[u8] = b"name-history/";
 const LOST_PREFIX: &[u8] = b"lost-history/";
+/// Holds a name that may have changed hands after the restored audit stream ends, until it is given out again.
+const DOUBTED_PREFIX: &[u8] = b"doubted-name/";
 /// For a name, the accounts that have had it according to the renames in a backup.
 const RESTORED_PREFIX: &[u8] = b"restored-holders/";
 /// See [`Credential::restored_after`].
@@ -53,6 +55,14 @@ fn restored_key(name: ContentId) -> Vec<u8> {
     [RESTORED_PREFIX, &name.0].concat()
 }
 
+fn doubted_key(name: &str) -> Vec<u8> {
+    [DOUBTED_PREFIX, &hash_of(name).0].concat()
+}
+
+fn tenure_key(name: ContentId, account: AccountId) -> Vec<u8> {
+    [&b"restored-tenure/"[..], &name.0, &account.0].concat()
+}
+
 /// The row holds the name of a binding that a restore has lost, until an administrator names the account again.
 fn lost_binding_key(account: AccountId) -> Vec<u8> {
     [&b"lost-binding/"[..], &account.0].concat()
@@ -70,11 +80,16 @@ fn lost_key(name: &str) -> Vec<u8> {
 }
 
 impl NameHistory {
-    /// Whether a name that has no history here may have had one in the cluster that this one was restored from.
+    /// Whether a name may have had holders that this cluster does not know, in the one that it was restored from.
     /// That matters only where people sign in.
     pub fn may_be_lost(tables: &dyn Tables, name: &str) -> io::Result<bool> {
-        Ok(read(tables, Table::Metadata, &lost_key(name))? == Some(true)
-            && names::has_people(tables)?)
+        let is_doubted = tables.get(Table::Metadata, &doubted_key(name))?.is_some();
+        let is_unknown = match Self::read(tables, name)? {
+            // A history without a holder is that of a trust rule's name.
+            Some(history) => is_doubted && history.last_holder.is_some(),
+            None => is_doubted || read(tables, Table::Metadata, &lost_key(name))? == Some(true),
+        };
+        Ok(is_unknown && names::has_people(tables)?)
     }
 
     /// The result is `None` for a name that only tokens have had.
@@ -91,6 +106,13 @@ impl NameHistory {
     /// When a token or another account got the name, after this account had lost it.
     fn succeeded_at(&self, account: &Identity) -> Option<Timestamp> {
         self.succeeded.iter().flatten().find(|(former, _)| former == account).map(|(_, time)| *time)
+    }
+
+    /// Covers every time for which [`accounts_at`] gives the account.
+    fn tenure(&self, account: &Identity) -> Tenure {
+        let place = self.users.iter().position(|user| user == account).unwrap_or(0);
+        let after = self.users[..place].iter().filter_map(|it| self.succeeded_at(it)).max();
+        Tenure { after, until: self.succeeded_at(account) }
     }
 
     /// The accounts whose holders may have acted under the name.
@@ -134,8 +156,15 @@ pub fn accounts_at(
     let may_be_voter = |it: &Identity| {
         history.succeeded_at(it).is_none_or(|end| time <= end) && Some(account_id(it)) != former
     };
-    let mut accounts = restored_holders(tables, hash_of(name))?;
-    accounts.retain(|it| !history.knows(*it) && Some(*it) != former);
+    let mut accounts = BTreeSet::new();
+    for account in restored_holders(tables, hash_of(name))? {
+        if !history.knows(account)
+            && Some(account) != former
+            && restored_tenure(tables, hash_of(name), account)?.covers(time)
+        {
+            accounts.insert(account);
+        }
+    }
     let first_user = history.users.iter().find(|it| may_be_voter(it));
     let end_of = |it: &Identity| history.succeeded_at(it).map_or((true, time), |end| (false, end));
     let precedes_user = |it: &Identity| first_user.is_none_or(|user| end_of(it) <= end_of(user));
@@ -156,6 +185,10 @@ pub fn accounts_of_name(tables: &dyn Tables, name: &str) -> io::Result<BTreeSet<
 
 fn restored_holders(tables: &dyn Tables, name: ContentId) -> io::Result<BTreeSet<AccountId>> {
     Ok(read(tables, Table::Metadata, &restored_key(name))?.unwrap_or_default())
+}
+
+fn restored_tenure(tables: &dyn Tables, name: ContentId, account: AccountId) -> io::Result<Tenure> {
+    Ok(read(tables, Table::Metadata, &tenure_key(name, account))?.unwrap_or_default())
 }
 
 /// The names by which a policy may mean an account: the one that it has, and one that a restore has taken from it.
@@ -193,28 +226,39 @@ pub fn name_summary(tables: &dyn Tables, info: &StateInfo) -> io::Result<Option<
         return Ok(None);
     }
     let rows = |prefix| tables.scan(Table::Metadata, &KeyRange::prefix(prefix));
-    let mut holdings = BTreeSet::new();
+    let mut holdings = BTreeMap::new();
     for row in rows(HISTORY_PREFIX).chain(rows(RESTORED_PREFIX)) {
         let (key, value) = row?;
         let name =
             ContentId(*key.last_chunk().ok_or_else(|| damaged("a name's key is cut short"))?);
-        let accounts: Vec<AccountId> = match key.starts_with(HISTORY_PREFIX) {
-            true => decode::<NameHistory>(&value)?.holders().iter().map(account_id).collect(),
-            false => decode(&value)?,
+        let mut add = |account, tenure| {
+            // If the history and an earlier backup disagree, any time is possible.
+            let known = holdings.entry((account, name)).or_insert(tenure);
+            if *known != tenure {
+                *known = Tenure::default();
+            }
         };
-        holdings.extend(accounts.into_iter().map(|account| (account, name)));
+        if key.starts_with(HISTORY_PREFIX) {
+            let history: NameHistory = decode(&value)?;
+            history.holders().iter().for_each(|it| add(account_id(it), history.tenure(it)));
+        } else {
+            for account in decode::<Vec<AccountId>>(&value)? {
+                add(account, restored_tenure(tables, name, account)?);
+            }
+        }
     }
     let mut holder_counts = BTreeMap::<_, usize>::new();
-    holdings.iter().for_each(|(_, name)| *holder_counts.entry(*name).or_default() += 1);
+    holdings.keys().for_each(|(_, name)| *holder_counts.entry(*name).or_default() += 1);
     let mut renames = Vec::new();
-    for (account, former) in holdings {
+    for ((account, former), tenure) in holdings {
         let lost: Option<String> = read(tables, Table::Metadata, &lost_binding_key(account))?;
         let newest = lost.or(names::last_name_of_account(tables, account)?);
         // A restore must also know which of a name's several holders has it now.
         let has_shared_name =
             holder_counts[&former] > 1 && !present_names(tables, account)?.is_empty();
         let newest = newest.filter(|newest| hash_of(newest) != former || has_shared_name);
-        renames.extend(newest.map(|newest| Rename { account, former, newest }));
+        let tenure = Some(tenure).filter(|it| *it != Tenure::default());
+        renames.extend(newest.map(|newest| Rename { account, former, newest, tenure }));
     }
     let mut explained_by = info.last_audit_event;
     for row in rows(LOST_PREFIX) {
@@ -223,7 +267,10 @@ pub fn name_summary(tables: &dyn Tables, info: &StateInfo) -> io::Result<Option<
             break;
         }
     }
-    Ok(Some(NameSummary { explained_by, renames }))
+    let doubted: Vec<_> =
+        rows(DOUBTED_PREFIX).map(|row| decode(&row?.1)).collect::<io::Result<_>>()?;
+    let doubted = Some(doubted).filter(|names| !names.is_empty());
+    Ok(Some(NameSummary { explained_by, renames, doubted }))
 }
 
 /// Records what an event adds to the history of a name. `past` has the bindings just after the event, unless it is the newest.
@@ -234,6 +281,11 @@ pub(crate) fn follow(
 ) -> io::Result<()> {
     if state.info.feature_level < AUTHORITY_FEATURE_LEVEL {
         return Ok(());
+    }
+    if let AuditKind::TokenCreated { name, .. } | AuditKind::NameBound { name, .. } = &entry.kind
+        && state.get(Table::Metadata, &doubted_key(name))?.is_some()
+    {
+        state.set(Table::Metadata, &doubted_key(name), None);
     }
     if let AuditKind::TokenCreated { name, .. } = &entry.kind {
         if state.get(Table::Metadata, &lost_key(name))?.is_some() {
@@ -322,7 +374,10 @@ pub(crate) fn add_rename(
     rename: Rename,
     is_stream_whole: bool,
 ) -> io::Result<()> {
-    let Rename { account, former, newest } = rename;
+    let Rename { account, former, newest, tenure } = rename;
+    if let Some(tenure) = tenure {
+        state.put(Table::Metadata, &tenure_key(former, account), &tenure);
+    }
     add_restored_holder(state, former, account, is_stream_whole)?;
     add_restored_holder(state, hash_of(&newest), account, is_stream_whole)?;
     let known = match hash_of(&newest) == former {
@@ -361,6 +416,14 @@ fn add_restored_holder(
     holders.insert(account);
     state.put(Table::Metadata, &restored_key(name), &holders);
     Ok(())
+}
+
+/// Puts a name in doubt, whatever the restored audit stream says of it.
+pub(crate) fn doubt(state: &mut Transaction<'_>, name: &str) {
+    // The cluster's folder signs the tokens of `admin` by itself.
+    if name != "admin" {
+        state.put(Table::Metadata, &doubted_key(name), &name);
+    }
 }
 
 /// Sets the tokens of the restored events apart from later tokens with the same serials.

@@ -58,6 +58,9 @@ pub enum AdminRecord {
         /// Whether the backup's audit stream tells all that the cluster knew of names.
         #[n(1)]
         are_explained: bool,
+        /// See [`trunkline_protocol::NameSummary::doubted`].
+        #[n(2)]
+        doubted: Option<Vec<String>>,
     },
 }
 

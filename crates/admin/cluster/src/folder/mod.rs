@@ -53,6 +53,8 @@ const UNAUDITED_TOKEN: &str = "token.unaudited";
 /// Exists until the audit stream has the tokens with which the trunk began. It holds the first
 /// admin token, if that was replaced in the meantime.
 const UNAUDITED_FOUNDING: &str = "keys/founding.unaudited";
+/// The text of that file if the stream lacks only the admin token that has followed a lost one.
+const ONLY_ADMIN: &str = "only-admin";
 /// Exists from the removal of the bootstrap files until the first admin token is replaced.
 const UNREPLACED_TOKEN: &str = "keys/first-token.unreplaced";
 
@@ -202,7 +204,11 @@ impl ClusterFolder {
             None => keys.further_admin_token(),
         };
         if present.as_ref() != Some(&token) {
-            replace_file(&cluster.dir.join(UNAUDITED_FOUNDING), "")?;
+            let mark = cluster.dir.join(UNAUDITED_FOUNDING);
+            let are_others_audited = !is_new
+                && present.is_none()
+                && fs::read_to_string(&mark).ok().is_none_or(|text| text == ONLY_ADMIN);
+            replace_file(&mark, if are_others_audited { ONLY_ADMIN } else { "" })?;
         }
         let settings = AdminSettings {
             url: Some(cluster.description.client_url()),
@@ -287,7 +293,7 @@ impl ClusterFolder {
     async fn replace_first_admin_token(&self) -> Result<()> {
         let (first, client) =
             (self.admin_token()?, self.client()?.with_deadline(TOKEN_CHECK_TIMEOUT));
-        if self.dir.join(UNAUDITED_FOUNDING).exists() {
+        if fs::read_to_string(self.dir.join(UNAUDITED_FOUNDING)).is_ok_and(|it| it != ONLY_ADMIN) {
             replace_file(&self.dir.join(UNAUDITED_FOUNDING), &first)?;
         }
         let grant =
@@ -340,12 +346,12 @@ impl ClusterFolder {
             .nodes()
             .into_iter()
             .filter_map(|node| fs::read_to_string(node.folder.join("token")).ok());
-        for token in replaced
-            .into_iter()
-            .chain([self.admin_token()?])
-            .chain(of_nodes)
-            .chain(has_web_link.then_some(web))
-        {
+        let mut tokens = vec![self.admin_token()?];
+        if replaced.as_deref() != Some(ONLY_ADMIN) {
+            tokens.splice(..0, replaced);
+            tokens.extend(of_nodes.chain(has_web_link.then_some(web)));
+        }
+        for token in tokens {
             let Caller { grant, expires, .. } = claimed_caller(token.trim())?;
             if self.is_founding_token(&token)? {
                 client.admin(AdminRequest::AuditFoundingToken { grant, expires }).await?;

@@ -535,10 +535,12 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             VoidedEvents {
                 names: Some(NameSummary {
                     explained_by: Some(1),
+                    doubted: None,
                     renames: vec![trunkline_protocol::Rename {
                         account: AccountId([2; 32]),
                         former: ContentId([3; 32]),
                         newest: "ada".into(),
+                        tenure: None,
                     }],
                 }),
                 ..Default::default()

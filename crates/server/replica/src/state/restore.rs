@@ -1,11 +1,11 @@
 //! Fills a new replica's state with a backup's history, before there is a log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use trunkline_consensus::Machine;
-use trunkline_model::{AccountId, DraftEventKind, ReleaseEvent, Vote};
+use trunkline_model::{AccountId, DraftEventKind, ReleaseEvent, Timestamp, Vote};
 use trunkline_state::{
     AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, AdminRecord, Command, DRAFTS_FEATURE_LEVEL,
     EntryHeader, HistoryItem, PURGE_FEATURE_LEVEL, Proposal, RELEASES_FEATURE_LEVEL,
@@ -13,6 +13,9 @@ use trunkline_state::{
 };
 
 use super::State;
+
+/// Two replicas may have dated an audit event and an event of a draft, and their clocks may differ.
+const CLOCK_SLACK_S: i64 = 10 * 60;
 
 impl State {
     /// Replays the history, so that the state has the rows that a log would give.
@@ -26,9 +29,16 @@ impl State {
         }
         let (mut used_names, mut summary) = (BTreeSet::new(), None);
         let mut blockers = BTreeSet::new();
+        let (mut last_acts, mut audit_end) = (BTreeMap::new(), None);
         let note_names = |item: &io::Result<HistoryItem>| {
             used_names.extend(item.iter().flat_map(names_in).flatten().cloned());
             blockers.extend(item.iter().filter_map(blocker_in));
+            if let Ok(item @ HistoryItem::Draft(entry)) = item {
+                for name in names_in(item).into_iter().flatten() {
+                    let last = last_acts.entry(name.clone()).or_insert(entry.event.time);
+                    *last = entry.event.time.max(*last);
+                }
+            }
         };
         let mut history = history.into_iter().inspect(note_names).peekable();
         let is_new_trunk = history.peek().is_none();
@@ -46,13 +56,14 @@ impl State {
                 }
                 HistoryItem::Admin(record) => match *record {
                     AdminRecord::Audit(entry) => {
+                        audit_end = Some(entry.time);
                         self.restore_admin_command(Command::RestoreAuditEvent(entry.into()))?
                     }
                     AdminRecord::Hooks(hooks) => {
                         self.restore_admin_command(Command::RestoreHooks(hooks))?
                     }
-                    AdminRecord::Names { renames, are_explained } => {
-                        summary = Some((renames, are_explained))
+                    AdminRecord::Names { renames, are_explained, doubted } => {
+                        summary = Some((renames, are_explained, doubted.unwrap_or_default()))
                     }
                 },
                 HistoryItem::Tombstone(tombstone) => {
@@ -67,10 +78,12 @@ impl State {
             // Votes must be judged by the names' history from the first request on. The raise derives
             // that history from the audit stream, so it precedes what the backup knows of later times.
             self.restore_command(Command::RaiseFeatureLevel(AUTHORITY_FEATURE_LEVEL))?;
-            let (renames, are_explained) = summary.unwrap_or_default();
+            // Without a summary, nothing tells whether the audit stream is whole.
+            let (renames, are_explained, doubted) = summary
+                .unwrap_or_else(|| (Vec::new(), false, names_active_after(audit_end, last_acts)));
             let explained = used_names.iter().filter(|_| are_explained).cloned().collect();
             let blockers = Vec::from_iter(blockers);
-            self.restore_command(Command::RestoreNames { renames, explained, blockers })?;
+            self.restore_command(Command::RestoreNames { renames, explained, blockers, doubted })?;
             // The backup's audit stream, which says whose these names are, may be missing or behind.
             self.restore_command(Command::HoldNames(Vec::from_iter(used_names)))?;
             self.restore_command(Command::FinishRestore)?;
@@ -114,6 +127,17 @@ impl State {
             _ => Ok(()),
         }
     }
+}
+
+/// A backup without any audit event explains no name, so [`Command::HoldNames`] doubts all of those.
+fn names_active_after(
+    audit_end: Option<Timestamp>,
+    mut last_acts: BTreeMap<String, Timestamp>,
+) -> Vec<String> {
+    last_acts.retain(|_, time| {
+        audit_end.is_some_and(|end| time.0 >= end.0.saturating_sub(CLOCK_SLACK_S))
+    });
+    last_acts.into_keys().collect()
 }
 
 fn blocker_in(item: &HistoryItem) -> Option<(String, AccountId)> {

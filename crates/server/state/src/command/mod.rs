@@ -252,6 +252,9 @@ pub enum Command {
         /// The name and the account on each restored block.
         #[n(2)]
         blockers: Vec<(String, trunkline_model::AccountId)>,
+        /// The names that may have changed hands after the backup's last audit event.
+        #[n(3)]
+        doubted: Vec<String>,
     },
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
