@@ -6,8 +6,10 @@ Tier 2. An independent test of working copies found it.
 
 **Cause.** Only `land` and `pull` looked for such files.
 
-**Fix.** In part. A `submit` that names no draft makes the same check. Other submits need a check on the server, which has not been attempted.
+**Fix.** The server makes the check in every submit, in the queue and in a rebase. It also refuses a draft that adds a file to a folder which the trunk has renamed. A draft that needs nothing else shows the conflict as a need. The client and the server share `folders_moved_with`.
 
-**Cost.** Such a submit confirms the head first if it moves a file.
+**Cost.** If a draft moves a file out of a folder that the trunk has touched, its submit reads the trees of the base and the head. A list reads each ready draft twice.
 
-**Test.** `a_submit_of_a_folders_rename_leaves_no_new_file_behind` in `crates/cli/tests/e2e/working_copy/hidden_work.rs`.
+**Limits.** As with `land`, the check comes just before the proposal, and misses a land in between. The reverse case needs a rename that the trunk's land has recorded.
+
+**Tests.** `a_submit_of_a_folders_rename_leaves_no_new_file_behind` and `the_server_leaves_no_new_file_in_a_renamed_folder` in `crates/cli/tests/e2e/working_copy/hidden_work.rs`.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use trunkline_model::{
     Change, ChangedFiles, ContentId, CrossedLands, FileEntry, FileHistory, FileLife, FileLines,
-    FileTexts, PathVersion, RepoPath, Selection, Seq, follow_file, shared_last_names,
+    FileTexts, PathVersion, RepoPath, Selection, Seq, folders_moved_with, follow_file,
+    shared_last_names,
 };
 use trunkline_protocol::ErrorCode;
 
@@ -284,8 +285,8 @@ impl<'a> Lineage<'a> {
     ) -> Result<BTreeSet<RepoPath>> {
         let (written, mut folders) = (work.written_paths(), BTreeSet::new());
         for (from, to) in work.renames_of_base_files() {
-            let moved = from.parents().take(shared_last_names(&from, &to));
-            folders.extend(moved.filter(|folder| !folder.is_root() && !written.overlaps(folder)));
+            folders
+                .extend(folders_moved_with(&from, &to).filter(|folder| !written.overlaps(folder)));
         }
         let mut left = BTreeSet::new();
         if folders.is_empty() {

@@ -75,7 +75,7 @@ pub use path::{GIT_FOLDER, InvalidPath, Name, RepoPath, shared_prefix_len};
 pub use queue::{Candidate, Ejection, EjectionCause, EntryState, Guard};
 pub use ref_name::{InvalidRefName, RefName};
 pub use release::{Branch, ReleaseEvent, Tag, TagJson};
-pub use renames::{HEADER_BYTES_MAX, RenameSearch, shared_last_names};
+pub use renames::{HEADER_BYTES_MAX, RenameSearch, folders_moved_with, shared_last_names};
 pub use revision::{
     CandidateNumber, InvalidRevision, Layer, Revision, RevisionName, VersionNumber,
 };

@@ -236,6 +236,11 @@ impl FolderMoves {
     }
 }
 
+/// The folders whose rename would explain that a file has moved from one path to another.
+pub fn folders_moved_with(from: &RepoPath, to: &RepoPath) -> impl Iterator<Item = RepoPath> {
+    from.parents().take(shared_last_names(from, to)).filter(|folder| !folder.is_root())
+}
+
 /// How many names two paths have in common at their ends.
 pub fn shared_last_names(one: &RepoPath, other: &RepoPath) -> usize {
     let names = one.elements().rev().zip(other.elements().rev());

@@ -232,6 +232,6 @@ impl<'a> Departures<'a> {
     }
 }
 
-fn changed_files(edits: &[DraftChange]) -> ChangedFiles {
+pub(crate) fn changed_files(edits: &[DraftChange]) -> ChangedFiles {
     ChangedFiles::new(edits.iter().map(|edit| (edit.change.clone(), edit.before)))
 }

@@ -19,6 +19,7 @@ mod line;
 mod lineage;
 mod list;
 mod merge;
+mod moved_folders;
 mod named_paths;
 mod people;
 mod policy_gate;

@@ -12,6 +12,7 @@ use trunkline_state::{
 };
 
 use crate::Host;
+use crate::moved_folders::stranded_files_need;
 use crate::read::names_with;
 use crate::readiness::stack_needs;
 use crate::records::{CHANGE_MEMORY_BYTES, ancestry, read_existing_version, read_record, state_of};
@@ -41,7 +42,7 @@ pub async fn list(
     query: DraftQuery,
 ) -> Result<DraftPage> {
     host.confirm().await?;
-    let budget = context.budget.clone();
+    let (budget, tells_needs) = (context.budget.clone(), query.is_brief != Some(true));
     let list = move |host: &dyn Host, live: &dyn Tables| {
         let (info, (_, policies)) = (host.info(), host.policies());
         let wanted = query.state.unwrap_or(DraftState::Open);
@@ -73,7 +74,14 @@ pub async fn list(
         }
         Ok(DraftPage { drafts, next: None })
     };
-    host.compute(&context.budget, list).await
+    let mut page = host.compute(&context.budget, list).await?;
+    for draft in &mut page.drafts {
+        if tells_needs && draft.state == DraftState::Open && draft.needs.is_empty() {
+            let need = stranded_files_need(host, context, &draft.newest.draft).await;
+            draft.needs.extend(need.map(|need| need.kind));
+        }
+    }
+    Ok(page)
 }
 
 struct Search<'a> {

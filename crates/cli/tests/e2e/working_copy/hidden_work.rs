@@ -230,6 +230,28 @@ fn a_submit_of_a_folders_rename_leaves_no_new_file_behind() {
 }
 
 #[test]
+fn the_server_leaves_no_new_file_in_a_renamed_folder() {
+    let (rename, add) = ("mv old new", "echo c > old/c");
+    for (ours, theirs, codes) in [
+        (rename, add, "3\n3\n"),
+        (add, rename, "3\n3\n"),
+        ("mkdir new; mv old/a new", add, "0\n"),
+        (add, "rm -r old", "0\n"),
+    ] {
+        let rebase = if codes == "0\n" {
+            ""
+        } else {
+            "code draft rebase d1; trunkline draft show d1 | grep -c 'renamed folder' >/dev/null"
+        };
+        let script = format!(
+            "set -e; {ours}; quietly draft save -m Ours; elsewhere '{theirs}'; cd ..; code submit d1; {rebase}"
+        );
+        let cluster = Kind::Plain.in_new_cluster("mkdir old; echo a > old/a; echo b > old/b");
+        assert_eq!(printed(&cluster, &script), codes, "{ours} against {theirs}");
+    }
+}
+
+#[test]
 fn two_new_files_are_joined_under_the_union_driver() {
     let cluster = Kind::Plain.in_new_cluster("echo 'news merge=union' > .gitattributes");
     let script = "set -e; elsewhere 'echo theirs > news'; echo ours > news; code pull; cat news";
