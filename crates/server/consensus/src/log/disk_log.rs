@@ -35,6 +35,8 @@ const VERSION_AT: usize = 53;
 /// it finds, such as one that a full disk has left.
 const VERSION_WITH_ALIGNMENT: [u8; 8] = 2u64.to_be_bytes();
 const INDEX_BYTES: usize = size_of::<u64>();
+/// This file is in the log's folder for as long as the log is being deleted.
+const DISCARD_MARK_NAME: &str = "discarding";
 
 /// `raft-engine` stores protobuf messages; ours is the index followed by the entry.
 struct IndexedBytes;
@@ -92,7 +94,7 @@ impl DiskLog {
     /// Whether a log makes files with this name in its folder.
     pub fn is_own_file(path: &Path) -> bool {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        ["LOCK", "damaged"].contains(&&*name)
+        ["LOCK", replay_panic::MARK_NAME, DISCARD_MARK_NAME].contains(&&*name)
             || [".raftlog", ".rewrite", ".raftlog.reserved"].iter().any(|end| name.ends_with(end))
     }
 
@@ -142,7 +144,7 @@ impl DiskLog {
 #[async_trait]
 impl LogStore for DiskLog {
     async fn open(&self) -> io::Result<Option<StoredLog>> {
-        self.reopen(|_| Ok(())).await?;
+        self.reopen(finish_discarding).await?;
         self.with_engine(|engine| {
             Ok(engine.get(HEADER_GROUP, HEADER_KEY).map(|header| StoredLog {
                 header: header.into(),
@@ -294,6 +296,11 @@ fn open_engine(folder: &Path, adjust: fn(&mut raft_engine::Config)) -> io::Resul
     replay_panic::guard(folder, || Engine::open(config).map_err(to_io_error))
 }
 
+/// Deletes the rest of a log whose deletion was interrupted.
+fn finish_discarding(folder: &Path) -> io::Result<()> {
+    if folder.join(DISCARD_MARK_NAME).try_exists()? { discard_files(folder) } else { Ok(()) }
+}
+
 /// Deletes the log inside its folder, which may be a mount point or a symbolic link.
 fn discard_files(folder: &Path) -> io::Result<()> {
     let renamed = folder.with_extension("discarded");
@@ -303,8 +310,8 @@ fn discard_files(folder: &Path) -> io::Result<()> {
     if !folder.exists() {
         return Ok(());
     }
-    // Half a log must never pass for a whole one, so it counts as damaged until all of it has gone.
-    let (mark, handle) = (folder.join(replay_panic::MARK_NAME), fs::File::open(folder)?);
+    // Half a log must never pass for a whole one, so the mark stays until all of it has gone.
+    let (mark, handle) = (folder.join(DISCARD_MARK_NAME), fs::File::open(folder)?);
     fs::File::create(&mark)?;
     handle.sync_all()?;
     for entry in fs::read_dir(folder)? {

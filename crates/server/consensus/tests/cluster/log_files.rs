@@ -178,6 +178,21 @@ async fn discarding_a_log_keeps_the_other_files_in_its_folder() {
 }
 
 #[tokio::test]
+async fn an_interrupted_discard_leaves_no_log_and_no_damage() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("log");
+    write_history(&folder).await;
+    let obstacle = folder.join("obstacle.raftlog");
+    fs::create_dir_all(obstacle.join("inside")).unwrap();
+    DiskLog::new(&folder).discard().await.unwrap_err();
+    fs::remove_dir_all(obstacle).unwrap();
+
+    assert!(DiskLog::new(&folder).open().await.unwrap().is_none());
+    write_history(&folder).await;
+    assert!(read_back(&folder).await.unwrap() > 0);
+}
+
+#[tokio::test]
 async fn erasing_leaves_only_the_live_entries_in_the_files() {
     let folder = tempfile::tempdir().unwrap();
     let log = DiskLog::new(folder.path().join("log"));
