@@ -71,6 +71,10 @@ section "What holds today", and leave the rest.
 | 406 | [406. A vote without an account may have several](406-a-vote-without-an-account-may-have-several.md) |
 | 410 | [Replacing a file without freeing it](410-replacing-a-file-without-freeing-it.md) |
 | 408 | [A retired bucket stays retired](408-a-retired-bucket-stays-retired.md) |
+| 413 | [A bucket's seal is read back before it is required](413-a-buckets-seal-is-read-back.md) |
+| 427 | [A commit of an amended draft may only repeat its land](427-a-drafts-commit-may-only-repeat-its-land.md) |
+| 441 | [441. A restore doubts what its backup cannot show](441-a-restore-doubts-what-its-backup-cannot-show.md) |
+| 442 | [442. Drafts beside a trunk of release 0.2.0](442-drafts-beside-an-old-release.md) |
 
 ## Release 0.2.0
 

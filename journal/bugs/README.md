@@ -6,6 +6,18 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A second try from a topic branch was refused](git-second-try-from-the-topic-branch-is-refused.md)
+- [A topic landed what an amend without a change id had taken out](git-topic-lands-what-was-taken-out-without-the-hook.md)
+- [A replica that was killed as its rebuild began reported a damaged log](log-kill-as-a-rebuild-begins-reports-damage.md)
+- [A cluster of 0.2.0 deleted a restored cluster's draft](mix-old-cluster-deletes-a-restored-clusters-draft.md)
+- [A rename after a restore ended a block from release 0.2.0](mix-rename-after-a-restore-ends-an-older-block.md)
+- [A restore gave a lifted block to its name's former holder](mix-restore-gives-a-lifted-block-to-a-names-former-holder.md)
+- [A foreign bucket could vouch for a content that the real one had lost](ops-foreign-bucket-vouches-for-a-lost-content.md)
+- [`init` gave a node's first token a second audit event](ops-init-repeats-the-events-of-first-tokens.md)
+- [An older copy of the only bucket passed for it](ops-older-copy-of-the-only-bucket-passes-for-it.md)
+- [The restore of an old cluster's backup missed a rename](ops-restore-of-an-old-releases-backup-misses-a-rename.md)
+- [A leader with an old configuration takes an emptied second bucket back (open)](ops-stale-leader-takes-an-emptied-bucket-back.md)
+- [A trial cluster's backup stopped those of the original](ops-trial-backup-stops-the-originals-backups.md)
 - [The random day's test took words behind a binary patch for lost](model-takes-words-behind-a-binary-patch-for-lost.md)
 - [A replica believed what it read from a foreign or retired bucket](ops-submit-through-a-replica-with-a-foreign-bucket-loses-its-file.md)
 - [A commit with the date and subject of another was refused](git-commit-with-the-date-and-subject-of-another-is-refused.md)
