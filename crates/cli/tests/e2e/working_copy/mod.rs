@@ -1,5 +1,6 @@
 //! Working in checkouts and mounts.
 
+mod aborting;
 mod attributes;
 mod drafts;
 mod git_habits;

@@ -313,6 +313,10 @@ impl WorkingCopy<'_> {
         if changes_rules {
             self.note_change_of_rules(command, &mut transaction)?;
         }
+        for (path, aside) in planned.move_back.iter().filter(|(path, _)| wanted.get(path).is_none())
+        {
+            self.note_ignored_files_moving(aside, path);
+        }
         self.note_outcome(command, &mut transaction, &planned, number);
 
         let Transaction { before, after, base_changes, purged, drafts, dismissed, .. } =

@@ -217,8 +217,8 @@ impl WorkingCopy<'_> {
     fn untracked_files_merged_by(&self, number: u64, going_back: &Transaction) -> Result<Outcomes> {
         let head = &self.state.head;
         let mut files = Outcomes::new();
-        for edit in head.read(&self.disk.state_folder(), number)?.equal_ignored.unwrap_or_default()
-        {
+        let operation = head.read(&self.disk.state_folder(), number)?;
+        for edit in operation.equal_ignored.unwrap_or_default() {
             files
                 .extend((self.disk.file(&edit.path)? == edit.new).then_some((edit.path, edit.new)));
         }
@@ -227,6 +227,12 @@ impl WorkingCopy<'_> {
         }
         let mut merge = head.read(&self.disk.state_folder(), number + 1)?;
         let mut met = merge.before.work.held.pop().unwrap_or_default();
+        // Where the operation brought a conflict, the file that was there is waiting behind it.
+        let waiting = merge.after.work.uncommitted().flatten().filter(|(path, edit)| {
+            let mut planned = operation.after.work.layers().filter_map(|layer| layer.get(*path));
+            edit.is_waiting && edit.old.is_none() && !planned.any(|it| it == *edit)
+        });
+        met.extend(waiting.map(|(path, edit)| (path.clone(), edit.clone())));
         let conflicts = merge.after.work.conflicts();
         let base = self.bases(going_back, met.keys())?.new;
         let restored = going_back.after.work.shown(&base);
@@ -387,7 +393,7 @@ impl WorkingCopy<'_> {
 
     /// Gives the untracked files of these conflicts their names back, where the transaction makes room.
     /// `shelve` moves them aside if they are in the way of the base's files.
-    fn move_back_asides(&mut self, transaction: &mut Transaction, mut asides: Layer) -> Result<()> {
+    fn move_back_asides(&self, transaction: &mut Transaction, mut asides: Layer) -> Result<()> {
         let pairs = Vec::from_iter(
             asides.keys().filter_map(|it| Some((name_before_aside(it)?, it.clone()))),
         );
@@ -410,7 +416,6 @@ impl WorkingCopy<'_> {
                 && !after.occupies(&aside)
             {
                 asides.remove(&aside);
-                self.note_ignored_files_moving(&aside, &path);
                 transaction.disk_move.move_back.push((path, aside));
             }
         }
