@@ -6,6 +6,8 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [`pull --abort` makes a hidden file count as new](abort-makes-a-hidden-file-count.md)
+- [`pull --abort` removes an ignored file that waits behind a conflict](abort-removes-an-ignored-file-behind-a-conflict.md)
 - [A second try from a topic branch was refused](git-second-try-from-the-topic-branch-is-refused.md)
 - [A topic landed what an amend without a change id had taken out](git-topic-lands-what-was-taken-out-without-the-hook.md)
 - [A replica that was killed as its rebuild began reported a damaged log](log-kill-as-a-rebuild-begins-reports-damage.md)

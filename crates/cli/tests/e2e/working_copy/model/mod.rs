@@ -226,8 +226,12 @@ impl Day {
         loop {
             let seen = Seen::now(&self.cluster);
             // A late edit also waits for a conflict in an earlier uncommitted edit of its file.
-            let may_wait = seen.has_waiting_edits && !self.late_word.is_subset(&seen.words);
-            if !seen.is_stopped && !may_wait {
+            let may_wait = !seen.waiting_edits.is_empty() && !self.late_word.is_subset(&seen.words);
+            // So does a new file whose folder has taken the place of a conflicted file.
+            let mut folders =
+                seen.waiting_edits.iter().flat_map(|it| Path::new(it).ancestors().skip(1));
+            let lacks_room = folders.any(|it| seen.conflicts.contains(it.to_str().unwrap()));
+            if !seen.is_stopped && !may_wait && !lacks_room {
                 return seen;
             }
             if !seen.conflicts.is_empty() {
@@ -615,6 +619,17 @@ impl Day {
         }
         log(format!("resolve {:?}", seen.conflicts));
         self.cluster.run_in("work", "resolve .").ok();
+        // Beside an uncommitted file, a commit's conflicted file that is gone must be resolved by name.
+        let is_there = |path: &&String| seen.files.contains_key(Path::new(path));
+        let mut others = seen.uncommitted.keys().filter(|it| !seen.conflicts.contains(*it));
+        if seen.is_stopped && others.any(|it| is_there(&it)) {
+            for path in seen.conflicts.iter().filter(|it| !is_there(it)) {
+                let now = Seen::now(&self.cluster);
+                if now.conflicts.contains(path) && !now.files.contains_key(Path::new(path)) {
+                    self.cluster.run_in("work", &format!("resolve {path}")).ok();
+                }
+            }
+        }
     }
 }
 

@@ -59,8 +59,8 @@ pub struct Seen {
     pub is_pulling: bool,
     /// Whether that pull has stopped at a commit, so that later work is out of the files.
     pub is_stopped: bool,
-    /// Whether that pull has set an uncommitted edit aside until a conflict is resolved.
-    pub has_waiting_edits: bool,
+    /// The paths of the uncommitted edits that the pull has set aside until a conflict is resolved.
+    pub waiting_edits: Vec<String>,
     waiting_count: usize,
 }
 
@@ -80,6 +80,7 @@ impl Seen {
         assert_eq!(listed, uncommitted.keys().cloned().collect(), "status and diff differ");
         let copies = cluster.path("work/.trunkline/displaced");
         let files = snapshot(&cluster.path("work"));
+        let set_aside = status["unfinished_pull"]["set_aside"].as_array();
         Seen {
             base: status["base"].as_u64().unwrap(),
             selection: ask("paths")["paths"].as_array().unwrap().iter().map(text).collect(),
@@ -93,7 +94,7 @@ impl Seen {
             resolved: each("resolved").map(text).collect(),
             is_pulling: !status["unfinished_pull"].is_null(),
             is_stopped: !status["unfinished_pull"]["stopped_at"].is_null(),
-            has_waiting_edits: !status["unfinished_pull"]["set_aside"][0].is_null(),
+            waiting_edits: set_aside.into_iter().flatten().map(text).collect(),
             waiting_count: status["unfinished_pull"]["waiting_count"].as_u64().unwrap_or(0)
                 as usize,
         }
