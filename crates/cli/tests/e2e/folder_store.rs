@@ -160,8 +160,11 @@ pub fn cluster_with_two_stores(replicas: usize) -> Cluster {
     for number in 1..=replicas {
         cluster.configure(&format!("replica-{number}"), "stored_keep_s", 0);
     }
+    let seals = || cluster.shell("find cluster/blobs/founders -name 'seal-*' | sort").ok();
+    let older_seals = seals();
     cluster.restart();
     wait_for_status(&cluster, "Both blob stores are up. Every content is in both");
+    wait_until("the new leader has sealed the first store", || seals() != older_seals);
     cluster
 }
 
