@@ -191,6 +191,7 @@ async fn a_trunk_that_first_starts_during_a_collection_is_refused_or_keeps_its_d
             store.put_staged_list("receipt", week, &list).await.unwrap();
             let start = async {
                 sleep(Duration::from_millis(start_at_ms)).await;
+                store.announce(new).await.unwrap();
                 store.claim(new).await.unwrap();
                 let has_started = store.secure_staged_list("receipt", week).await.unwrap();
                 store.stage_all(week, vec![saved.clone()]).await.unwrap();
@@ -222,6 +223,7 @@ async fn a_late_collection_takes_no_content_that_a_new_trunk_has_staged_again_or
         let is_staged = async |id| !store.find_staged(2..=3, vec![id]).await.unwrap().is_empty();
         let start = async {
             sleep(Duration::from_millis(start_at_ms)).await;
+            store.announce(new).await.unwrap();
             store.claim(new).await.unwrap();
             store.reopen_collected_weeks(week).await.unwrap();
             store.stage_all(week, vec![sent.clone()]).await.unwrap();
