@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A stalled backup by 0.2.0 changes what a version over a number means (open)](mix-stalled-old-backup-changes-a-version-over-a-number.md)
 - [`pull --abort` makes a hidden file count as new](abort-makes-a-hidden-file-count.md)
 - [`pull --abort` removes an ignored file that waits behind a conflict](abort-removes-an-ignored-file-behind-a-conflict.md)
 - [A second try from a topic branch was refused](git-second-try-from-the-topic-branch-is-refused.md)
