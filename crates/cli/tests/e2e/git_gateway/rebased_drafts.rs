@@ -403,3 +403,17 @@ fn a_land_with_the_date_of_its_first_version_is_reviewed_again_beneath_a_fix() {
         git cherry-pick HEAD^; save b 1; review";
     cluster.in_app(script).ok();
 }
+
+#[test]
+fn a_clone_of_a_folder_does_not_land_its_half_of_a_fetched_draft() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let save = "trunkline checkout bob; cd bob; echo 1 > app/half; echo 1 > outside
+        trunkline commit -m Both; trunkline draft save";
+    cluster.shell(save).ok();
+    cluster.in_app("git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD").ok();
+    for push in ["git push", "git push origin HEAD:refs/for/main"] {
+        expect_refusal(cluster.in_app(push), "outside this clone's folder");
+    }
+    cluster.in_app("git commit -q --amend --no-edit --reset-author; git push").ok();
+}

@@ -67,7 +67,7 @@ impl PushInProgress<'_> {
                 self.check_may_replace(draft, commit, replaceable)?;
                 self.check_keeps_stack(draft, commit, &saved_ids).await?;
             } else {
-                self.check_hides_no_draft(commit).await?;
+                self.check_is_one_whole_draft(commit).await?;
             }
         }
         let stack = pairs().map(|(commit, target)| commit.changeset(target.id.clone())).collect();

@@ -33,7 +33,7 @@ impl PushInProgress<'_> {
     ) -> Result<()> {
         if let Some(pushed) = self.chain.commits.last().filter(|_| !is_for_review) {
             self.check_version_is_known(pushed).await?;
-            self.check_hides_no_draft(pushed).await?;
+            self.check_is_one_whole_draft(pushed).await?;
         }
         // A push for review may name such a commit, which then starts a new draft.
         let count = self.chain.commits.len().saturating_sub(is_for_review.into());

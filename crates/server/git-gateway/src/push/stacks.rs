@@ -101,8 +101,10 @@ impl PushInProgress<'_> {
         Ok(())
     }
 
-    /// Refuses the fetched commit of a stacked draft while it holds changes of the drafts beneath it.
-    pub(super) async fn check_hides_no_draft(&self, commit: &PushedCommit) -> Result<()> {
+    /// Refuses the fetched commit of a draft if it holds changes of the drafts beneath it, or lacks
+    /// the draft's changes outside this clone's folder.
+    pub(super) async fn check_is_one_whole_draft(&self, commit: &PushedCommit) -> Result<()> {
+        let (client, folder) = (&self.payer.client, self.repository.name.folder());
         // Of several versions that were saved within one second, the commit may stand for any.
         for version in self.fetched_versions(commit).await? {
             if let Some(number) = self.hidden_version(commit, &version).await?
@@ -113,6 +115,18 @@ impl PushInProgress<'_> {
                      and has not landed; take those changes out, or make the commit your own with \
                      `git commit --amend --reset-author`",
                     commit.id
+                )));
+            }
+            if !folder.is_root()
+                && let files = files_of(client, version.number).await?
+                && let Some(path) = files.keys().filter(|path| !folder.covers(path)).min()
+                && self.find(commit.id).await?.is_none()
+            {
+                return Err(Error::invalid(format!(
+                    "commit {} lacks the change that version {} makes to {path:?}, which is outside \
+                     this clone's folder; use `trunkline submit` or a clone of the whole trunk, or \
+                     make this part your own with `git commit --amend --reset-author`",
+                    commit.id, version.number
                 )));
             }
         }
