@@ -32,3 +32,7 @@ That let a commit through whose address was replaced, so [the search covers all 
 
 Release 0.2.0 gave a draft's commit exactly the form of a land's. If a restore loses both, the two cannot be told apart, and users must be able to push lost lands again
 (`git-push-lands-an-unmarked-draft-that-a-restore-has-lost`). An unmarked commit with a future date is also still missed after both a restore and a rebase.
+
+The second option was built later: a push refused every lower commit with a date in UTC and no address. The lost draft then stayed off the trunk.
+But the same push was also refused if the draft had landed before the restore, which breaks the documented way to push lost lands again. So the rule was not kept.
+The two commits differed only in the committer, because another person had submitted the draft. That does not help: authors submit their own drafts, and a rebase replaces the committer.
