@@ -9,7 +9,6 @@ mod drafts;
 mod foreign_commits;
 mod land;
 mod old_objects;
-mod old_versions;
 mod outer_rules;
 mod releases;
 mod renames;
