@@ -7,7 +7,6 @@ story is in that decision.
 ## Found in release 0.2.0 and since
 
 - [A push from a clone of a folder landed half of a draft](git-push-from-a-folder-lands-half-of-a-draft.md)
-- [A push landed the rest of a draft from before the upgrade](git-push-lands-the-rest-of-a-draft-from-before-the-upgrade.md)
 - [A stalled backup by 0.2.0 changes what a version over a number means (open)](mix-stalled-old-backup-changes-a-version-over-a-number.md)
 - [`pull --abort` makes a hidden file count as new](abort-makes-a-hidden-file-count.md)
 - [`pull --abort` removes an ignored file that waits behind a conflict](abort-removes-an-ignored-file-behind-a-conflict.md)
