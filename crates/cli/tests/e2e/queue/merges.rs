@@ -155,6 +155,26 @@ fn an_entry_whose_content_is_purged_leaves_the_queue_and_holds_up_nobody() {
 }
 
 #[test]
+fn the_purge_of_a_merged_file_cancels_no_submit_behind_it() {
+    let cluster = Cluster::small();
+    let team = with_lock(&cluster, "merge = ['*.lock']");
+    team.prepare("leak", &[("app.lock", &edited("a"))]);
+    team.prepare("next", &[("next", "1")]);
+    team.land_outside(&[("app.lock", &edited("i"))]);
+    team.enqueue(&["leak"]);
+    let own = team.candidate("leak");
+    cluster.run(&format!("purge app.lock --at {own} --reason leak")).ok();
+    team.enqueue(&["next"]);
+    let behind = team.candidate("next");
+    team.ada.get(&format!("/v1/file/{behind}/app.lock")).refused(410, "purged");
+    team.ci.check("leak", "test", &own, true).ok();
+    team.candidate_after("next", &behind);
+    team.report("next", true);
+    assert_eq!(team.landed("next"), 3);
+    assert_eq!(cat(&cluster, "head", "app.lock"), edited("i"));
+}
+
+#[test]
 fn the_servers_rebases_of_a_shared_parent_end_no_waiting_submit() {
     let cluster = Cluster::small();
     let files =

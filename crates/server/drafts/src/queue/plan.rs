@@ -171,7 +171,7 @@ async fn read_chain(
 impl Planned {
     /// Lets all that the candidate contains live as long as the candidate, which is five weeks from now.
     pub(super) async fn keep_parts(&self, host: &dyn Host, context: &RequestContext) -> Result<()> {
-        let Candidate { versions, merged, week, .. } = self.candidate.clone();
+        let Candidate { versions, mut merged, week, .. } = self.candidate.clone();
         let read = move |host: &dyn Host, live: &dyn Tables| {
             // A version can be read only as long as its parents can, even if those are no parts.
             let mut parts = BTreeMap::new();
@@ -191,7 +191,10 @@ impl Planned {
             Err(error) if error.code == ErrorCode::Stale => return Err(keeps_changing()),
             outcome => outcome?,
         }
-        // An entry ahead may have staged its merged files in an earlier week.
+        // An entry ahead may have staged its merged files in an earlier week. If one of those has
+        // been purged since, that ends only the submit of that entry.
+        let revocations = host.logged_revocations();
+        merged.retain(|change| !revocations.1.covers_file(change.file));
         let Some(top) = self.merged.changesets.last().filter(|_| !merged.is_empty()) else {
             return Ok(());
         };
