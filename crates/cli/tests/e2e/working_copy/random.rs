@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use serde_json::json;
 
 use super::{Kind, kill_daemon};
 use crate::harness::Cluster;
@@ -208,7 +209,7 @@ fn land_and_compare(cluster: &Cluster, name: &str, expected: &Path, round: usize
         fs::write(root.join("round"), round.to_string()).unwrap();
     }
     cluster.run_in(name, "land -m Round").ok();
-    assert_eq!(cluster.run_in(name, "status --json").json()["changes"], serde_json::json!([]));
+    assert_eq!(cluster.run_in(name, "status --json").json()["changes"], json!([]));
     Kind::Plain.make(cluster, "landed");
     assert_same(&cluster.path("landed"), expected);
     cluster.run("release landed").ok();
@@ -226,6 +227,27 @@ fn has_lines_in_order(text: &[u8], wanted: &[u8]) -> bool {
     let mut lines = text.split(|byte| *byte == b'\n');
     let wanted = wanted.strip_suffix(b"\n").unwrap_or(wanted);
     wanted.split(|byte| *byte == b'\n').all(|wanted| lines.any(|line| line == wanted))
+}
+
+/// Resolves the conflicts of a stopped pull as they are. A conflicted file that is gone may have been
+/// renamed, so `resolve` accepts its deletion only by name. It must accept all else as part of `.`.
+fn keep_every_conflict(cluster: &Cluster, name: &str) {
+    let resolve = |path: &str| {
+        let command = format!("resolve --json --keep-markers {path}");
+        cluster.run_in(name, &command).json()["resolved"].take()
+    };
+    if resolve(".") != json!([]) {
+        return;
+    }
+    let status = cluster.run_in(name, "status --json").json();
+    let left: Vec<String> = serde_json::from_value(status["conflicts"].clone()).unwrap();
+    for path in &left {
+        let found = cluster.path(name).join(path).symlink_metadata();
+        assert!(!found.is_ok_and(|it| !it.is_dir()), "`resolve .` has skipped {path}: {status}");
+    }
+    // One resolution may bring on the next conflict, which the pull has yet to report.
+    let resolved = resolve(&left[0]);
+    assert!(resolved.as_array().unwrap().contains(&json!(left[0])), "{resolved} in {status}");
 }
 
 /// Whatever two people do at once, a pull keeps every uncommitted file that it does not merge,
@@ -276,7 +298,7 @@ fn any_work_can_be_pulled_over_and_landed() {
                 let read =
                     |line: &str| std::fs::read(cluster.path(name).join(line.trim_start())).ok();
                 conflicted_texts.extend(pull.to_string().lines().filter_map(read));
-                keep_markers(name);
+                keep_every_conflict(&cluster, name);
                 pull = cluster.run_in(name, "pull --continue");
                 said += &pull.to_string();
             }
