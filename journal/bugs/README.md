@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [The files of the user's own land were reported as left behind](wc-own-land-is-left-behind-by-a-later-move.md)
 - [The purge of a merged file cancelled the submits behind it](draft-purge-of-a-merged-file-cancels-the-submits-behind-it.md)
 - [A push from a clone of a folder landed half of a draft](git-push-from-a-folder-lands-half-of-a-draft.md)
 - [A stalled backup by 0.2.0 changes what a version over a number means (open)](mix-stalled-old-backup-changes-a-version-over-a-number.md)

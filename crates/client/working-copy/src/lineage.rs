@@ -15,7 +15,7 @@ use crate::error::{Error, Result};
 use crate::files::FileList;
 use crate::host::{WorkingCopyHost, edits_between};
 use crate::mix_up::{is_mixed_up, run_blocking};
-use crate::work::{Commit, Departures, Edit, Work, changed_files};
+use crate::work::{Commit, Departures, Edit, Outcomes, Work, changed_files};
 
 /// How many lands of a file's history are asked for at a time.
 const HISTORY_PAGE_LANDS: u32 = 100;
@@ -277,13 +277,22 @@ impl<'a> Lineage<'a> {
 
     /// The files `within` some paths that the land `new` has and `old` lacks, in the folders that `work`
     /// moves away. Each gets an empty edit in the layer that moves its folder, to carry its conflict.
+    ///
+    /// The work was written on top of the files that are `taken_out`: those of the user's own commits
+    /// which have landed since `old`.
     pub(crate) fn mark_left_behind(
         &self,
         work: &mut Work,
+        taken_out: &Outcomes,
         (old, new): (Seq, Seq),
         within: &Selection,
     ) -> Result<BTreeSet<RepoPath>> {
-        let (written, mut folders) = (work.written_paths(), BTreeSet::new());
+        let (mut own, mut folders) = (work.paths(), BTreeSet::new());
+        let kept = taken_out.iter().filter(|(path, file)| file.is_some() && !own.contains(*path));
+        let written = work.written_paths();
+        let written =
+            Selection::from_iter(kept.map(|(path, _)| path).chain(written.paths()).cloned());
+        own.extend(taken_out.keys().cloned());
         for (from, to) in work.renames_of_base_files() {
             folders
                 .extend(folders_moved_with(&from, &to).filter(|folder| !written.overlaps(folder)));
@@ -293,7 +302,6 @@ impl<'a> Lineage<'a> {
             return Ok(left);
         }
         let mut added = edits_between(self.host, old, new, &folders.iter().cloned().collect())?;
-        let own = work.paths();
         added.retain(|it| it.old.is_none() && !own.contains(&it.path) && within.covers(&it.path));
         for folder in folders {
             if !added.iter().any(|edit| folder.covers(&edit.path)) {

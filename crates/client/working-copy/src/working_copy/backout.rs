@@ -14,7 +14,9 @@ use crate::host::edits_between;
 use crate::lineage::Lineage;
 use crate::renames;
 use crate::state::Command;
-use crate::work::{Commit, Departures, Renames, TrunkMoves, Work, layer_of, renames_among};
+use crate::work::{
+    Commit, Departures, Outcomes, Renames, TrunkMoves, Work, layer_of, renames_among,
+};
 
 impl WorkingCopy<'_> {
     /// Adds a local commit that undoes the land `seq`, merged with whatever has changed since. If that
@@ -80,7 +82,12 @@ impl WorkingCopy<'_> {
         let mut work = Work { edits: layer_of(steps), ..Work::default() };
         self.record_renames(&mut work.edits);
         let (lineage, range) = (Lineage::new(&self.contents), (written_on, self.origin().base));
-        let left_behind = lineage.mark_left_behind(&mut work, range, &Selection::everything())?;
+        let left_behind = lineage.mark_left_behind(
+            &mut work,
+            &Outcomes::new(),
+            range,
+            &Selection::everything(),
+        )?;
         self.select(&left_behind.iter().cloned().collect())?;
         moves.stranded.extend(left_behind);
         let mut transaction = self.begin()?;

@@ -21,7 +21,7 @@ use crate::lineage::Lineage;
 use crate::parallel;
 use crate::state::file::{encode, read_cache};
 use crate::state::{Command, LandConditions, LandStatus, SentLand};
-use crate::work::Work;
+use crate::work::{Outcomes, Work};
 
 const SENT_MESSAGES: &str = "sent-messages";
 
@@ -121,7 +121,8 @@ impl WorkingCopy<'_> {
         if head <= origin.base {
             return Ok(());
         }
-        let left = lineage.mark_left_behind(&mut work, (origin.base, head), &origin.selection)?;
+        let (taken_out, range) = (Outcomes::new(), (origin.base, head));
+        let left = lineage.mark_left_behind(&mut work, &taken_out, range, &origin.selection)?;
         if left.is_empty() {
             return Ok(());
         }

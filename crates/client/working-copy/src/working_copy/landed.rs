@@ -186,6 +186,9 @@ impl WorkingCopy<'_> {
         let (mut remainders, mut replaced) = (BTreeSet::new(), Vec::new());
         let new_base = self.bases(transaction, [])?.new;
         let mut work = std::mem::take(&mut transaction.after.work);
+        for commit in work.stack.iter().filter(|commit| lands.contains_key(&commit.change_id)) {
+            transaction.taken_out.extend(commit.edits.iter().map(|it| (it.0.clone(), it.1.new)));
+        }
         let merger =
             self.work_merger(transaction).for_work_written_on(transaction.after.origin.base);
         for index in (0..work.stack.len()).rev() {

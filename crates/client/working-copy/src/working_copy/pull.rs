@@ -185,7 +185,8 @@ impl WorkingCopy<'_> {
         let (work, origin) = (&mut transaction.after.work, &transaction.after.origin);
         if old_base < origin.base {
             let (lineage, range) = (Lineage::new(&self.contents), (old_base, origin.base));
-            moves.stranded.extend(lineage.mark_left_behind(work, range, &origin.selection)?);
+            let (taken_out, within) = (&transaction.taken_out, &origin.selection);
+            moves.stranded.extend(lineage.mark_left_behind(work, taken_out, range, within)?);
         }
         moves.followed = self.follow_trunk_renames(transaction, old_base, &moves.departures)?;
         self.replay_with(transaction, &moves, |merger| merger.for_work_written_on(old_base))?;

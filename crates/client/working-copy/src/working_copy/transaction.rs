@@ -47,6 +47,8 @@ pub(super) struct Transaction {
     pub(super) changes_outer_rules: bool,
     /// The parts of the move that do not follow from the views.
     pub(super) disk_move: DiskMove,
+    /// The files of the commits that have been taken out of the work, because they have landed.
+    pub(super) taken_out: Outcomes,
     /// The records of drafts that take effect along with the commits that they describe.
     pub(super) drafts: DraftRecords,
     /// The notes of vanished files that the command has dropped.
@@ -72,6 +74,7 @@ impl Transaction {
             ignored,
             untracked,
             purged: Vec::new(),
+            taken_out: Outcomes::new(),
             drafts: DraftRecords::new(),
             dismissed: BTreeMap::new(),
             changes_outer_rules,

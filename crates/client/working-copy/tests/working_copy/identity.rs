@@ -347,6 +347,30 @@ fn the_trunks_new_file_in_a_folder_that_we_move_is_a_conflict_until_it_moves_too
 }
 
 #[test]
+fn the_files_of_our_own_land_are_not_left_behind_by_a_later_move() {
+    let sandbox = Sandbox::new(&[("old/main", "main\n")]);
+    sandbox.write("old/added", "added\n");
+    sandbox.commit("Add");
+    rename(&sandbox, "old/main", "new/main");
+    sandbox.trunk.land_texts(&[("old/theirs", Some("theirs\n"), None)]);
+    // The folder keeps a file of ours, so it has not moved.
+    assert_eq!(sandbox.open().land(None).unwrap().base_move.unwrap(), []);
+    sandbox.open().land(Some("Move")).unwrap();
+    assert_eq!(sandbox.trunk.texts_at(Seq(4)), sandbox.texts());
+}
+
+#[test]
+fn a_file_that_our_own_land_deletes_does_not_keep_its_folder_in_place() {
+    let sandbox = Sandbox::new(&[("old/main", "main\n"), ("old/unused", "unused\n")]);
+    fs::remove_file(sandbox.path("old/unused")).unwrap();
+    sandbox.commit("Delete");
+    rename(&sandbox, "old", "new");
+    sandbox.trunk.land_texts(&[("old/theirs", Some("theirs\n"), None)]);
+    let conflicts = sandbox.open().land(None).unwrap().base_move.unwrap();
+    assert_eq!(conflicts, ["old/theirs".parse().unwrap()]);
+}
+
+#[test]
 fn the_backout_of_a_folders_rename_leaves_no_later_file_behind() {
     let sandbox = Sandbox::new(&[("old/main", "main\n")]);
     land_rename(&sandbox, "old/main", "new/main");
