@@ -196,7 +196,11 @@ impl fmt::Display for Step {
                 return node.token_name().map_or(Ok(()), revoke);
             }
             Step::CopySearchList(node) => {
-                return write!(f, "On {}: copy in {}.", node.host.0, node.search_list().display());
+                let (host, list) = (&node.host.0, node.search_list());
+                return match list.exists() {
+                    true => write!(f, "On {host}: copy in {}.", list.display()),
+                    false => write!(f, "On {host}: delete the copy of {}.", list.display()),
+                };
             }
             Step::Start(node) => (node, "start it"),
             Step::StartEmpty(node, Replacement::StopOldLast) => (

@@ -241,6 +241,16 @@ fn init_prepares_folders_that_run_wherever_they_are_copied() {
 }
 
 #[test]
+fn the_removal_of_the_last_search_node_asks_to_delete_the_list_of_those_nodes() {
+    let cluster = Cluster::with("--replicas 1 --caches 1 --git-gateways 0");
+    // Without its manifest, the folder describes nodes that the operator runs.
+    cluster.shell("cp -r cluster admin; rm admin/cluster.json").ok();
+    let steps = cluster.run("cluster remove-search-node search-1 --dir admin").ok();
+    assert_eq!(steps.matches(": delete the copy of ").count(), 2, "{steps}");
+    assert!(!steps.contains("copy in"), "{steps}");
+}
+
+#[test]
 fn the_example_description_is_accepted() {
     let sandbox = Sandbox::new();
     sandbox.write("cluster.toml", fs::read(repository().join("deploy/cluster.toml")).unwrap());
