@@ -23,6 +23,7 @@ They were judged by reasoning, and only the last was built.
 
 Those contents never expire, even if the old cluster was gone all along. The first start copies the contents of all restored drafts.
 
-## What is left
+## A wrong guess
 
-From the code, a purge in the cluster of 0.2.0 still erases its content for both clusters.
+We suspected that a purge in the cluster of 0.2.0 erases its content for both clusters. It does not: that release finds the restored trunk among the store's founders, and waits for it.
+On real processes, the restored cluster kept its small files, a draft and the shared chunks of a large file, whether it ran or was stopped during the purge. After a purge between `restore` and the first start, that start was refused.

@@ -6,6 +6,9 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A finished purge waits again just after an upgrade (open)](mix-finished-purge-waits-again-after-an-upgrade.md)
+- [Removing the last search node asked to copy a deleted file](ops-removing-the-last-search-node-asks-to-copy-a-deleted-file.md)
+- [A trial cluster that has been used takes over the real cluster's backup (open)](ops-used-trial-cluster-takes-over-the-backup.md)
 - [The files of the user's own land were reported as left behind](wc-own-land-is-left-behind-by-a-later-move.md)
 - [The purge of a merged file cancelled the submits behind it](draft-purge-of-a-merged-file-cancels-the-submits-behind-it.md)
 - [A push from a clone of a folder landed half of a draft](git-push-from-a-folder-lands-half-of-a-draft.md)
