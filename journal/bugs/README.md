@@ -6,6 +6,8 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [`land` takes an uncommitted file out of the folder without naming it](land-sets-a-file-aside-without-a-word.md)
+- [A revert of another file hides a new file of a moved folder](revert-elsewhere-hides-a-file-of-a-moved-folder.md)
 - [A finished purge waits again just after an upgrade (open)](mix-finished-purge-waits-again-after-an-upgrade.md)
 - [Removing the last search node asked to copy a deleted file](ops-removing-the-last-search-node-asks-to-copy-a-deleted-file.md)
 - [A trial cluster that has been used takes over the real cluster's backup (open)](ops-used-trial-cluster-takes-over-the-backup.md)

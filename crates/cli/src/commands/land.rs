@@ -86,6 +86,7 @@ pub fn run(context: &Context, args: Args) -> Result {
         })?;
     // The land has happened, so a failure to give this warning must not hide its number.
     let _ = current.note_hidden_files(&working_copy);
+    let set_aside = Vec::from_iter(working_copy.waiting_paths().into_iter().cloned());
     drop(working_copy);
     // Moving the base fails if the mount's process has died. A restarted mount can finish the move.
     match base_move.map_err(CommandError::from).or_else(|cause| current.finish_land().ok_or(cause))
@@ -100,6 +101,8 @@ pub fn run(context: &Context, args: Args) -> Result {
             "warning: the stack has landed, but the working copy is still on its old base; run `trunkline pull`: {cause}"
         )),
     }
+    let title = "Your edits to these files are set aside until you resolve the conflicts:";
+    let _ = current.note_paths(title, &set_aside);
     let (first, land) =
         (Seq(seq.0 + 1 - commit_count as u64), NamedRevision::new(seq, branch.as_ref()));
     let seq = land.text();

@@ -355,3 +355,14 @@ fn a_missing_file_blocks_release_until_its_name_is_tracked_or_untracked_for_good
         );
     }
 }
+
+#[test]
+fn a_revert_elsewhere_leaves_the_new_files_of_a_moved_folder_in_doubt() {
+    let files = "echo /app/key > .gitignore; mkdir app; seq 9 > app/main; echo a > other";
+    let script = "set -e; echo secret > app/key; mv app new; echo b > other; quietly revert other
+        code land -m Move; grep -c 'new/key counts as new' ../said
+        quietly revert app; rm new/main; code land -m Move; grep -c 'nothing has changed' ../said";
+    for kind in Kind::all() {
+        assert_eq!(printed(&kind.in_new_cluster(files), script), "1\n1\n1\n1\n");
+    }
+}

@@ -64,3 +64,13 @@ fn a_write_through_a_file_that_was_open_during_a_pull_is_kept() {
         assert_eq!(printed(&cluster, script), expected, "{kind:?}");
     }
 }
+
+#[test]
+fn a_land_names_the_uncommitted_file_that_it_sets_aside() {
+    let cluster = Kind::Plain.in_new_cluster("mkdir app; seq 9 > app/main; echo a > other");
+    let script = "set -e; echo b > other; quietly commit -m Other; rm -r app; echo mine > app
+        elsewhere 'echo 10 >> app/main'; quietly land; grep -A 1 'set aside' ../said
+        rm app/main; quietly resolve app/main; cat app";
+    let warning = "Your edits to these files are set aside until you resolve the conflicts:";
+    assert_eq!(printed(&cluster, script), format!("{warning}\n  app\nmine\n"));
+}

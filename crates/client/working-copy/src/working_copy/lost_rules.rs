@@ -72,7 +72,15 @@ impl WorkingCopy<'_> {
         if (writes_rules || !before.keys().all(stays))
             && after.values().any(|edit| edit.old.is_none())
         {
-            let uncovered = self.uncovered_by(file_edits(before))?;
+            let mut uncovered = self.uncovered_by(file_edits(before))?;
+            // If edits only go away, the working files can tell already which moves will still show.
+            let only_removes_edits = !writes_rules
+                && transaction.after.work.is_settled()
+                && after.iter().all(|(path, edit)| before.get(path) == Some(edit));
+            if only_removes_edits && !uncovered.is_empty() {
+                let in_doubt = BTreeSet::from_iter(self.uncovered_by(file_edits(after))?);
+                uncovered.retain(|path| !in_doubt.contains(path));
+            }
             self.state.head.formerly_ignored.extend(uncovered.into_iter().filter(stays));
         }
         Ok(())

@@ -61,6 +61,9 @@ struct Day {
     /// The words of the binary files that commits hold, by the commit's id and the path. No patch
     /// shows them, and the user may have moved the working file since.
     committed_binary_files: BTreeMap<(String, String), Words>,
+    /// The files that the move of a folder has taken from under a rule, as far as `status` has said
+    /// so before a command. They are listed without any `~local` in their names.
+    uncovered: BTreeSet<PathBuf>,
 }
 
 /// The day's story is shown if the test fails.
@@ -81,6 +84,10 @@ fn without_markers(text: &str) -> String {
 
 fn is_moved_aside(path: &Path) -> bool {
     path.to_str().unwrap().contains("~local")
+}
+
+fn before_moving_aside(path: &Path) -> PathBuf {
+    path.iter().map(|name| name.to_str().unwrap().split("~local").next().unwrap()).collect()
 }
 
 impl Day {
@@ -227,11 +234,7 @@ impl Day {
             let seen = Seen::now(&self.cluster);
             // A late edit also waits for a conflict in an earlier uncommitted edit of its file.
             let may_wait = !seen.waiting_edits.is_empty() && !self.late_word.is_subset(&seen.words);
-            // So does a new file whose folder has taken the place of a conflicted file.
-            let mut folders =
-                seen.waiting_edits.iter().flat_map(|it| Path::new(it).ancestors().skip(1));
-            let lacks_room = folders.any(|it| seen.conflicts.contains(it.to_str().unwrap()));
-            if !seen.is_stopped && !may_wait && !lacks_room {
+            if !seen.is_stopped && !may_wait && !seen.lacks_room() {
                 return seen;
             }
             if !seen.conflicts.is_empty() {
@@ -242,8 +245,11 @@ impl Day {
             }
             self.note_choices(&seen);
             self.resolve(&seen);
-            let run = self.cluster.run_in("work", "pull --continue");
-            assert!([0, 3].contains(&run.code()), "{run}");
+            // A land can set edits aside too, and `resolve` alone brings those back.
+            if seen.is_pulling {
+                let run = self.cluster.run_in("work", "pull --continue");
+                assert!([0, 3].contains(&run.code()), "{run}");
+            }
         }
     }
 
@@ -294,7 +300,6 @@ impl Day {
         let (said, files) = (run.to_string(), snapshot(&self.cluster.path(folder)));
         let changes = patches(&self.cluster.run_in(folder, "diff --json").json()["changes"]);
         let is_file = |path| files.get(Path::new(path)).is_some_and(|held| held.0 != "folder");
-        let fits_rule = |path: &str| path.split(['/', '~']).any(|name| name == NAMES[3]);
         let moves = said.lines().filter_map(|line| line.strip_prefix("- "));
         let moves = Vec::from_iter(moves.filter(|line| !line.starts_with("and ")));
         assert!(!moves.is_empty(), "{run}");
@@ -310,7 +315,7 @@ impl Day {
             // A secret that has moved may have been copied back, so its old name can be a file.
             assert_eq!(is_file(changed), has_left_rule, "{run}");
             assert!(has_left_rule || is_file(ignored), "{run}");
-            assert!(fits_rule(ignored), "{run}");
+            assert!(self.has_had_a_rule(Path::new(ignored)), "{run}");
         }
     }
 
@@ -326,6 +331,7 @@ impl Day {
         if run.to_string().contains(DOUBTFUL_MOVES) {
             self.check_doubtful_moves("work", run);
         }
+        self.uncovered.extend(before.uncovered.iter().map(|path| before_moving_aside(path)));
         let after = self.replay_all_commits();
         self.committed_binary_files.extend(after.committed_binary_files());
         let (verb, is_done) = (command.split(' ').next().unwrap(), run.code() == 0);
@@ -537,15 +543,21 @@ impl Day {
             assert!(
                 may_be_ignored
                     || is_listed == (ours != theirs)
-                    || is_new && self.is_hidden_aside(path),
+                    || is_new && self.stays_hidden(path),
                 "{path:?} holds {ours:?}, and the base {theirs:?}"
             );
         }
     }
 
-    /// Whether this is an ignored file that was moved aside, and `status` says that it stays hidden.
-    fn is_hidden_aside(&self, path: &Path) -> bool {
-        path.iter().any(|name| name.to_str().unwrap().starts_with("o~local")) && {
+    /// Whether the rule fits this file, or did so until the file was moved aside or its folder moved.
+    fn has_had_a_rule(&self, path: &Path) -> bool {
+        let former = before_moving_aside(path);
+        former.iter().any(|name| name == NAMES[3]) || self.uncovered.contains(&former)
+    }
+
+    /// Whether this file has lost its rule, and `status` says that it stays hidden.
+    fn stays_hidden(&self, path: &Path) -> bool {
+        self.has_had_a_rule(path) && {
             let status = self.cluster.run_in("work", "status").to_string();
             let warning = status.split_once("stay hidden:\n").unwrap_or_default().1;
             // A long list is cut short.
@@ -651,6 +663,7 @@ fn work_for_a_day(kind: Kind) {
         late_word,
         has_chosen_own_version,
         committed_binary_files,
+        uncovered: BTreeSet::new(),
     };
     day.cluster.land("Start", &[("a/a", "w-a\n"), ("b/b", "w-b\n")]);
     day.trunk_at(1);

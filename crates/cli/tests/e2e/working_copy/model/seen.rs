@@ -1,7 +1,7 @@
 //! All that a working copy's files and commands show at one moment.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
@@ -59,16 +59,23 @@ pub struct Seen {
     pub is_pulling: bool,
     /// Whether that pull has stopped at a commit, so that later work is out of the files.
     pub is_stopped: bool,
-    /// The paths of the uncommitted edits that the pull has set aside until a conflict is resolved.
+    /// The paths of the edits that a command has set aside until a conflict is resolved.
     pub waiting_edits: Vec<String>,
     waiting_count: usize,
+    /// The new files of which `status` warns that a rule hid them until their folder moved.
+    pub uncovered: Vec<PathBuf>,
 }
 
 impl Seen {
     pub fn now(cluster: &Cluster) -> Self {
         let ask = |command: &str| cluster.run_in("work", &format!("{command} --json")).json();
         // This first, since it finishes a command that was killed.
-        let status = ask("status");
+        let run = cluster.run_in("work", "status --json");
+        let (warnings, status) = (run.to_string(), run.json());
+        let uncovered = warnings.lines().filter_map(|line| {
+            let (path, _) = line.split_once(" counts as new, but was ignored as ")?;
+            path.strip_prefix("warning: ").map(PathBuf::from)
+        });
         let each = |field: &str| status[field].as_array().unwrap().iter();
         let commit = |commit: &Value| {
             let id = text(&commit["change_id"]);
@@ -80,7 +87,6 @@ impl Seen {
         assert_eq!(listed, uncommitted.keys().cloned().collect(), "status and diff differ");
         let copies = cluster.path("work/.trunkline/displaced");
         let files = snapshot(&cluster.path("work"));
-        let set_aside = status["unfinished_pull"]["set_aside"].as_array();
         Seen {
             base: status["base"].as_u64().unwrap(),
             selection: ask("paths")["paths"].as_array().unwrap().iter().map(text).collect(),
@@ -94,14 +100,23 @@ impl Seen {
             resolved: each("resolved").map(text).collect(),
             is_pulling: !status["unfinished_pull"].is_null(),
             is_stopped: !status["unfinished_pull"]["stopped_at"].is_null(),
-            waiting_edits: set_aside.into_iter().flatten().map(text).collect(),
+            waiting_edits: each("set_aside").map(text).collect(),
             waiting_count: status["unfinished_pull"]["waiting_count"].as_u64().unwrap_or(0)
                 as usize,
+            uncovered: uncovered.collect(),
         }
     }
 
     pub fn holds(&self, path: &Path) -> bool {
         self.selection.iter().any(|top| path.starts_with(top))
+    }
+
+    /// Whether an edit is set aside because a conflicted file is above or beneath its path.
+    pub fn lacks_room(&self) -> bool {
+        let is_inside = |inner, outer| inner != outer && Path::new(inner).starts_with(outer);
+        self.waiting_edits.iter().any(|edit| {
+            self.conflicts.iter().any(|file| is_inside(edit, file) || is_inside(file, edit))
+        })
     }
 
     /// The commits that are not waiting for a stopped pull.
