@@ -256,6 +256,18 @@ mod tests {
     }
 
     #[test]
+    fn a_page_that_ends_with_an_outer_file_does_not_hide_the_next_one() {
+        let paths = ["a/a/rules", "a/rules", "rules"];
+        let changes = paths.map(|path| Change::write(path.parse().unwrap(), file(0)));
+        let mut nodes = Nodes::new();
+        let view =
+            View::new(Seq(1), Default::default(), checkpoint(&mut nodes, None, &changes), []);
+        let (selection, name) = (vec!["a/a/a".parse().unwrap()].into(), Name::new("rules").ok());
+        let (files, _) = list_with_outer(&nodes, &piece_cache(), &view, &selection, 1, name);
+        assert_eq!(files, net_changes(&changes));
+    }
+
+    #[test]
     fn a_later_manifest_reads_only_the_folders_that_changed_or_are_large() {
         let (mut nodes, pieces, all) = (Nodes::new(), piece_cache(), Selection::everything());
         let write = |number: usize, version| {

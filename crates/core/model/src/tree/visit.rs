@@ -55,15 +55,16 @@ pub(crate) fn visit(
     };
     let overlay = overlay.iter().rev().filter(is_wanted).map(Cow::Borrowed).collect();
     let mut visit = Visit { walk, visitor, overlay, after: after.as_bytes(), path: Vec::new() };
+    // The folders above the cursor may have outer files after it. If such a folder has a selected path
+    // that an earlier page has passed, it has the last such path too.
+    let passed = selection.paths().partition_point(|path| path < after && !path.covers(after));
+    let first = passed.saturating_sub(usize::from(outer_name.is_some()));
     let (folders, outer_files) = Default::default();
     let mut finder = PathFinder { root, previous: &[], folders, outer_name, outer_files };
-    for selected in selection.paths() {
+    for selected in &selection.paths()[first..] {
         selected.as_bytes().clone_into(&mut visit.path);
         if visit.is_done() {
             return;
-        }
-        if visit.is_behind_cursor() {
-            continue;
         }
         let item = finder.find(visit.walk, selected.as_bytes());
         for outer in finder.outer_files.drain(..) {
