@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [`pull --abort` removes a file that has begun to count since it was moved aside](abort-removes-a-file-that-counts-since-it-was-moved-aside.md)
 - [A manifest could lack a file of the folders above its paths](manifest-page-hides-an-outer-file.md)
 - [`land` takes an uncommitted file out of the folder without naming it](land-sets-a-file-aside-without-a-word.md)
 - [A revert of another file hides a new file of a moved folder](revert-elsewhere-hides-a-file-of-a-moved-folder.md)

@@ -48,3 +48,7 @@ Now, in a conflict without markers at a path that the tip lacks, the user may al
 Four losses were planted in the working copy, all without a report. A file that could not be merged took the trunk's version, or kept the user's. A renamed file kept the user's version if it could not be merged, or always. With and without the new rule, exactly the same days failed: 6 of 100, 2 of 100, 1 of 500 and 16 of 100. With the third loss, the new model also failed on the day that had prompted the change. That needed one extra random draw in place of the one for the missing conflict, so that the rest of the day stayed the same.
 
 **Cost.** None.
+
+**Later corrections.** Sweeps of the real program for release 0.3.0 found these further gaps in the model. The seeds are those of the days that failed.
+
+- A backout took back a rename, and a commit had since replaced the renamed file by a binary one (overlay, 2687682830939535161). The conflict was reported at the old name, and the commit still had the binary file. This now counts as a conflict between two of the user's own versions, if the newest commit deletes a file that an earlier commit has written. The words that leave the files must still be in a commit.

@@ -1,6 +1,6 @@
 //! Going back from a pull that has met ignored files.
 
-use super::Kind;
+use super::{Kind, printed};
 use crate::harness::Cluster;
 
 const WAYS_BACK: [&str; 2] = ["pull --abort", "undo"];
@@ -42,5 +42,24 @@ fn an_ignored_file_comes_back_from_behind_the_conflict_of_a_commit() {
         cluster.write("work/env", "secret\n");
         cluster.land("Edit", &[("env", "shared\nedited\n")]);
         assert_secret_comes_back(&cluster, way_back, "work/env");
+    }
+}
+
+#[test]
+fn a_file_that_counts_since_it_was_moved_aside_moves_back() {
+    for (ours, theirs) in [("env", "env/theirs"), ("keys/env", "keys")] {
+        for kind in Kind::all() {
+            let cluster = kind.in_new_cluster("echo a > a");
+            let script = format!(
+                "set -e; mkdir -p $(dirname {ours}); echo mine > {ours}
+                elsewhere 'echo env > .gitignore'; quietly pull
+                echo ours > a; quietly commit -m Ours
+                elsewhere 'echo theirs > a; rm .gitignore; mkdir -p $(dirname {theirs}); touch {theirs}'
+                code pull; quietly pull --abort; cat {ours}; ls
+                quietly status; grep -A 1 'now hides' ../said | tail -n 1"
+            );
+            let top = ours.split('/').next().unwrap();
+            assert_eq!(printed(&cluster, &script), format!("3\nmine\na\n{top}\n  {ours}\n"));
+        }
     }
 }

@@ -319,6 +319,10 @@ impl WorkingCopy<'_> {
         for (path, aside) in planned.move_back.iter().filter(|(path, _)| wanted.get(path).is_none())
         {
             self.note_ignored_files_moving(aside, path);
+            // These files count now, so `release` must keep them if a rule hides their old names.
+            for file in transaction.untracked.keys().filter(|file| aside.covers(file)) {
+                self.state.head.newly_ignored.insert(file.moved_with(aside, path)?);
+            }
         }
         self.note_outcome(command, &mut transaction, &planned, number);
 

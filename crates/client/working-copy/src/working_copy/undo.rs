@@ -12,7 +12,7 @@ use crate::error::{Error, LaterChange, Result};
 use crate::files::{FileEdit, FileList, Rename, is_aside_name, name_before_aside};
 use crate::lineage::Lineage;
 use crate::state::{Command, Layout, LogEntry, Operation, Origin, Shelf, View};
-use crate::work::{Departures, Edit, Layer, Outcomes, TrunkMoves, fold, layer_of};
+use crate::work::{Departures, Edit, Layer, Outcomes, TrunkMoves, Work, fold, layer_of};
 
 impl WorkingCopy<'_> {
     /// The operations that can be gone back to, oldest first.
@@ -198,18 +198,47 @@ impl WorkingCopy<'_> {
         let late = late.map(|(path, edit)| (path.clone(), edit.clone())).collect();
         fold(&mut transaction.after.work.edits, late);
 
+        self.keep_files_that_move_back(&mut transaction, &pull.after.work)?;
+
         // `release` removes the log, so what the user has written since the pull gets a copy that stops it.
         let pulled = pull.after.work.layers().chain(transaction.after.work.layers()).flatten();
         let known = HashSet::<_>::from_iter(pulled.filter_map(|(_, edit)| edit.new));
         for (path, edit) in transaction.before.work.layers().flatten() {
             if let Some(file) =
                 edit.new.filter(|file| !known.contains(file) && self.contents.is_local(file))
+                && !(is_aside_name(path) && transaction.untracked.get(path) == Some(&edit.new))
             {
                 self.copy_displaced(transaction.after.origin.base, "aborted", path, file)?;
             }
         }
         keep_shelves(&mut transaction, number);
         self.finish(Command::Restore(number), transaction)
+    }
+
+    /// An ignored file may have begun to count since it was moved aside. The `abort` must then move it
+    /// back with the others, and not remove it as a part of the `pulled` work.
+    fn keep_files_that_move_back(&self, abort: &mut Transaction, pulled: &Work) -> Result<()> {
+        if abort.disk_move.move_back.is_empty() {
+            return Ok(());
+        }
+        let (bases, pulled) = (self.bases(abort, [])?, pulled.paths());
+        let (shown, restored) =
+            (abort.before.work.shown(&bases.old), abort.after.work.shown(&bases.new));
+        let added = abort.before.work.uncommitted().flatten().filter(|(path, edit)| {
+            edit.old.is_none() && shown.get(path).is_some() && !pulled.contains(*path)
+        });
+        for (path, _) in added {
+            let mut old_name = path.clone();
+            for (from, aside) in abort.disk_move.move_back.iter().rev() {
+                if aside.covers(&old_name) {
+                    old_name = old_name.moved_with(aside, from)?;
+                }
+            }
+            if old_name != *path && restored.get(&old_name).is_none() {
+                abort.untracked.insert(path.clone(), shown.get(path));
+            }
+        }
+        Ok(())
     }
 
     /// The files that the move of operation `number` has met, but that the view to which we are `going_back`

@@ -124,6 +124,13 @@ impl Seen {
         &self.commits[..self.commits.len() - self.waiting_count]
     }
 
+    /// Whether the newest commit deletes a file that an earlier commit has written.
+    pub fn newest_commit_deletes_own_file(&self) -> bool {
+        let Some(((_, newest), earlier)) = self.commits.split_last() else { return false };
+        let mut deleted = newest.iter().filter(|(_, patch)| deletes(patch));
+        deleted.any(|(path, _)| earlier.iter().any(|(_, patches)| patches.contains_key(path)))
+    }
+
     /// Whether the working file at `path` has one of `words`.
     pub fn has_any(&self, path: &str, words: &Words) -> bool {
         let file = self.files.get(Path::new(path));
