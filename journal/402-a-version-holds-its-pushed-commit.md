@@ -25,6 +25,6 @@ A commit with another change id passes if it shares no path with the versions th
 
 The pushed commit itself is no exception. A plain `git push` names nothing, and each commit is promised to land at most once. A push for review may still start a new draft from it.
 
-## What has no fix
+## Drafts from release 0.2.0
 
-Release 0.2.0 kept nothing of a pushed commit but its message and files. Without a change id, the rest of such a commit cannot be told from a new commit with the same subject.
+Release 0.2.0 kept nothing of a pushed commit but its message and files. Without a change id, the rest of such a commit [is found by its subject, date and edits](bugs/git-push-lands-the-rest-of-a-draft-from-before-the-upgrade.md).

@@ -8,7 +8,7 @@ Tier 1.
 
 **Cause.** A backup held no record of a push.
 
-**Fix.** [Each version holds the hash of its pushed commit](../402-a-version-holds-its-pushed-commit.md), and a push looks at every draft of a commit. A commit without a change id that was pushed under 0.2.0 is still missed (`git-push-lands-the-rest-of-a-draft-from-before-the-upgrade`).
+**Fix.** [Each version holds the hash of its pushed commit](../402-a-version-holds-its-pushed-commit.md), and a push looks at every draft of a commit. A commit without a change id that was pushed under 0.2.0 [is found by its subject and edits](git-push-lands-the-rest-of-a-draft-from-before-the-upgrade.md).
 
 **Cost.** One row for each pushed version, and about two calls for each pushed commit with a change id.
 

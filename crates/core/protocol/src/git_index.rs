@@ -157,9 +157,22 @@ pub struct VersionSearch {
     /// The latest such time.
     #[n(3)]
     pub latest: Timestamp,
+    /// Asks instead for the versions that release 0.2.0 has saved with any of these short subjects
+    /// since about `earliest`. Those versions hold no hash of the commit that was pushed for them.
+    #[n(4)]
+    pub pushed_subjects: Option<Vec<String>>,
 }
 
 impl VersionSearch {
+    /// Each replica dates the versions that it saves, so their times can be out of order by this much.
+    pub const CLOCK_SKEW_SECONDS: i64 = 900;
+
+    /// The start of a message's subject, which is short enough to be sent for every commit of a push.
+    pub fn short_subject_of(message: &str) -> &str {
+        let subject = Self::subject_of(message);
+        &subject[..subject.floor_char_boundary(80)]
+    }
+
     /// The subject of a message. Git may strip the white space around it.
     pub fn subject_of(message: &str) -> &str {
         message.trim_start().lines().next().unwrap_or_default().trim_end()

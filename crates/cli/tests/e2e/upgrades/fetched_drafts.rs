@@ -74,3 +74,31 @@ fn a_drafts_commit_keeps_its_id_when_the_gateway_is_upgraded_last() {
     cluster.shell("cd work; echo 2 > app/a; trunkline draft save").ok();
     assert!(served("d2").contains("d2@draft"));
 }
+
+#[test]
+fn a_push_does_not_land_the_rest_of_a_commit_that_was_reviewed_before_the_upgrade() {
+    let Some(old) = Version::of_commit("128a5779") else { return };
+    let cluster = for_git(old.start_cluster("--replicas 1 --caches 1"));
+    wait_until("the old level is in force", || {
+        cluster.run("cluster status --json").json()["feature_level"] == 5
+    });
+    cluster.clone_app();
+    let review = "git switch -qc namesake; save other 2; git commit -q --amend -m Work
+        git switch -q main; echo 1 > stray; save feature 1; git commit -q --amend -m Work
+        git push -q origin HEAD:refs/for/main";
+    cluster.in_app(review).ok();
+
+    old.shell(&cluster, "trunkline down --dir cluster");
+    Version::newest().start_node(&cluster, "git-1");
+    cluster.wait_for_newest_feature_level();
+    wait_until("the gateway serves", || cluster.in_app("git fetch").code() == 0);
+    let amend = "trunkline checkout bob; cd bob; trunkline draft take d1; rm app/stray
+        trunkline draft save; trunkline submit d2";
+    cluster.shell(amend).ok();
+    expect_refusal(
+        cluster.in_app("git pull -q --rebase; git push"),
+        "has landed with other changes",
+    );
+    // This commit has the draft's subject, and is older than the draft, but holds none of its edits.
+    cluster.in_app("git switch -q namesake; git push origin HEAD:main").ok();
+}

@@ -523,6 +523,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 subject: "b".into(),
                 earliest: Timestamp(1),
                 latest: Timestamp(2),
+                pushed_subjects: None,
             }),
         ),
         message("GitIndexRequest::KnownBoundaries", GitIndexRequest::KnownBoundaries("a".into())),

@@ -40,9 +40,10 @@ impl PushInProgress<'_> {
         let hashes =
             Vec::from_iter(self.chain.commits[..count].iter().map(|it| it.parsed().lasting_id()));
         let pushes = &self.pushed_versions(&hashes).await?;
+        let old = &self.find_old_versions(&self.chain.commits[..count]).await?;
         stream::iter(0..count)
             .map(|place| {
-                self.check_is_no_leftover(&self.chain.commits[place], pushes, is_for_review)
+                self.check_is_no_leftover(&self.chain.commits[place], pushes, old, is_for_review)
             })
             .buffered(FILE_LISTS_AT_ONCE)
             .try_collect::<()>()
@@ -95,12 +96,14 @@ impl PushInProgress<'_> {
         &self,
         commit: &PushedCommit,
         pushes: &PushedVersions,
+        old: &[DraftVersion],
         is_for_review: bool,
     ) -> Result<()> {
         let (client, parsed) = (&self.payer.client, commit.parsed());
         let pushed = pushes.get(&parsed.lasting_id()).cloned().unwrap_or_default();
         let mut drafts = self.drafts_of_change_id(commit).await?;
-        for &number in &pushed {
+        let related = &pushed | &self.old_versions_of(commit, old).await?;
+        for &number in &related {
             let is_known = drafts.iter().flat_map(|it| &it.versions).any(|it| it.number == number);
             if !is_known
                 && let Some(version) = find_version(client, number).await?
@@ -113,9 +116,9 @@ impl PushInProgress<'_> {
         // Without a change id, an amend starts another draft. A commit on top of its namesake is no amend.
         let unlanded = drafts.iter().filter(|it| it.seq.is_none()).flat_map(|it| &it.versions);
         let namesakes = Vec::from_iter(unlanded.filter(|it| {
-            pushed.contains(&it.number)
+            related.contains(&it.number)
                 && it.base.branch() == self.branch_number()
-                && it.parent.is_none_or(|parent| !pushed.contains(&parent))
+                && it.parent.is_none_or(|parent| !related.contains(&parent))
         }));
         for draft in &drafts {
             let Some(seq) = draft.seq.filter(|seq| seq.branch() == self.branch_number()) else {
@@ -218,7 +221,13 @@ impl PushInProgress<'_> {
             _ => time,
         };
         let subject = VersionSearch::subject_of(&commit.message).to_owned();
-        let search = VersionSearch { author: author.to_owned(), subject, earliest, latest: time };
+        let search = VersionSearch {
+            author: author.to_owned(),
+            subject,
+            earliest,
+            latest: time,
+            pushed_subjects: None,
+        };
         let hash = id_across_rebases(&parsed);
         let (found, records) = try_join!(
             self.payer.ask_git_index(GitIndexRequest::FindVersions(search)),

@@ -9,6 +9,7 @@ mod drafts;
 mod foreign_commits;
 mod land;
 mod old_objects;
+mod old_versions;
 mod outer_rules;
 mod releases;
 mod renames;

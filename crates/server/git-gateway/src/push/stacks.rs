@@ -21,7 +21,7 @@ use super::land::PushInProgress;
 use crate::limits::{COMPARED_LINES_MAX, COMPARISON_BYTES, STACK_COMPARED_BYTES_MAX};
 
 /// What each changed path holds afterwards.
-type Files = HashMap<RepoPath, Option<FileEntry>>;
+pub(super) type Files = HashMap<RepoPath, Option<FileEntry>>;
 
 /// A version that lies beneath another.
 struct LowerVersion {
@@ -146,7 +146,7 @@ impl PushInProgress<'_> {
         Ok(beneath.iter().find(is_touched).map(|lower| lower.number))
     }
 
-    async fn file_in_parent(
+    pub(super) async fn file_in_parent(
         &self,
         commit: &PushedCommit,
         path: &RepoPath,
@@ -161,7 +161,7 @@ impl PushInProgress<'_> {
 
     /// Whether a commit's change includes the edit by which a version turns its base's file into `edited`.
     /// In doubt it does.
-    async fn has_edit(
+    pub(super) async fn has_edit(
         &self,
         commit: &PushedCommit,
         change: &Change,
@@ -369,7 +369,7 @@ pub(super) async fn may_change_any(
 }
 
 /// An expired version has no files left.
-async fn files_of(client: &Client, number: VersionNumber) -> Result<Files> {
+pub(super) async fn files_of(client: &Client, number: VersionNumber) -> Result<Files> {
     match client.draft_changes(number).await {
         Err(error) if error.code == ErrorCode::NotFound => Ok(Files::new()),
         changes => Ok(changes?.into_iter().map(|it| (it.change.path, it.change.file)).collect()),

@@ -1,5 +1,6 @@
 //! Keeps the Git index, from which a new gateway starts.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use trunkline_admission::Budget;
@@ -21,8 +22,6 @@ use crate::state::LiveState;
 
 /// A list of commits ends once it has this size. One more commit may add as much again.
 const REPLY_BYTES: usize = 1 << 20;
-/// Each replica dates the versions that it saves, so their times can be out of order by this much.
-const CLOCK_SKEW_SECONDS: i64 = 900;
 
 pub(super) async fn answer(
     replica: &Replica,
@@ -123,7 +122,7 @@ fn find_versions(
     search: &VersionSearch,
     budget: &Budget,
 ) -> Result<Vec<VersionNumber>> {
-    let start = search.earliest.0.saturating_sub(CLOCK_SKEW_SECONDS);
+    let start = search.earliest.0.saturating_sub(VersionSearch::CLOCK_SKEW_SECONDS);
     // The numbers have gaps, so each step of this binary search takes the next version that exists.
     let (mut low, mut high) = (u64::MIN, u64::MAX);
     while low < high {
@@ -133,14 +132,26 @@ fn find_versions(
             _ => high = middle,
         }
     }
+    let subjects = search.pushed_subjects.as_ref();
+    let subjects = subjects.map(|all| BTreeSet::from_iter(all.iter().map(String::as_str)));
     let mut found = Vec::new();
     for version in versions_from(live, VersionNumber(low)) {
         budget.check_cancelled()?;
         let version = version.map_err(disk_error)?;
-        if version.time.0 > search.latest.0.saturating_add(CLOCK_SKEW_SECONDS)
-            || found.len() == GitIndexRequest::LAYER_OBJECTS_MAX
-        {
+        let is_too_late = match subjects {
+            Some(_) => version.marks_git_commit.is_some() || version.pushed_commit.is_some(),
+            None => {
+                version.time.0 > search.latest.0.saturating_add(VersionSearch::CLOCK_SKEW_SECONDS)
+            }
+        };
+        if is_too_late || found.len() == GitIndexRequest::LAYER_OBJECTS_MAX {
             break;
+        }
+        if let Some(subjects) = &subjects {
+            if subjects.contains(VersionSearch::short_subject_of(&version.message)) {
+                found.push(version.number);
+            }
+            continue;
         }
         let subject = VersionSearch::subject_of(&version.message);
         if (search.earliest..=search.latest).contains(&version.time)
