@@ -18,7 +18,7 @@ The gateway told them apart by the author's date, so a later date landed withdra
 | Compare the added and removed lines | Chosen. The rest of a draft consists of edits that the land lacks |
 
 One comparison of dates remains, and it can only refuse. A commit that repeats the land, shares only its change id, and is older than the land
-is what a pull keeps of a draft that was merged and backed out. With a later date, it cannot be told from a cherry-pick of the land by its edits.
+is what a pull keeps of a draft that was merged and backed out. With a later date, it cannot be told from a cherry-pick of the land by its edits, [only by its author](466-what-a-pull-keeps-of-a-reverted-draft.md).
 
 An unrelated commit without a change id, but with the author, date and subject of an amended draft, is still refused. Letting it pass for having other paths
 would also pass the rest of a draft that was rebased across a rename.

@@ -75,6 +75,8 @@ section "What holds today", and leave the rest.
 | 427 | [A commit of an amended draft may only repeat its land](427-a-drafts-commit-may-only-repeat-its-land.md) |
 | 441 | [441. A restore doubts what its backup cannot show](441-a-restore-doubts-what-its-backup-cannot-show.md) |
 | 442 | [442. Drafts beside a trunk of release 0.2.0](442-drafts-beside-an-old-release.md) |
+| 465 | [An amend that lands outside its draft](465-an-amend-that-lands-outside-its-draft.md) |
+| 466 | [What a pull keeps of a reverted draft](466-what-a-pull-keeps-of-a-reverted-draft.md) |
 
 ## Release 0.2.0
 

@@ -6,6 +6,12 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [An old topic landed a rebased and reverted draft again](git-old-topic-lands-a-rebased-and-reverted-draft-again.md)
+- [A push landed a backed-out draft again if its commit had a later date](git-push-lands-a-reworded-backed-out-draft-again.md)
+- [A push landed the rest of a draft from before the upgrade](git-push-lands-the-rest-of-a-draft-from-before-the-upgrade.md)
+- [The second try of a draft that only moves lines was refused](git-second-try-of-a-draft-that-moves-lines-is-refused.md)
+- [A topic landed what a directly pushed amend had taken out](git-topic-lands-what-a-directly-pushed-amend-took-out.md)
+- [A topic landed what a reworded amend had taken out](git-topic-lands-what-a-reworded-amend-took-out.md)
 - [`pull --abort` removes a file that has begun to count since it was moved aside](abort-removes-a-file-that-counts-since-it-was-moved-aside.md)
 - [A manifest could lack a file of the folders above its paths](manifest-page-hides-an-outer-file.md)
 - [`land` takes an uncommitted file out of the folder without naming it](land-sets-a-file-aside-without-a-word.md)

@@ -110,7 +110,11 @@ impl<'a> GitCommit<'a> {
     /// The hash of the author, the author's date and the subject, which a rebase keeps. Drafts
     /// store it, so it can never change.
     pub fn lasting_id(&self) -> GitId {
-        let message = self.message();
+        self.lasting_id_with(&self.message())
+    }
+
+    /// The [lasting id](Self::lasting_id) that the commit would have with another message.
+    pub fn lasting_id_with(&self, message: &str) -> GitId {
         let subject = message.trim_start().lines().next().unwrap_or_default().trim_end();
         let hash = blake3::hash(&[self.author_line(), subject.as_bytes()].concat());
         GitId(*hash.as_bytes().first_chunk().expect("a hash is longer than a Git id"))

@@ -1,7 +1,7 @@
 //! A push does not land the fetched commit of a draft, whatever a rebase has made of that commit.
 
 use super::{expect_refusal, small_cluster};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Run};
 
 fn build_on(cluster: &Cluster, version: &str) {
     let fetch =
@@ -416,4 +416,106 @@ fn a_clone_of_a_folder_does_not_land_its_half_of_a_fetched_draft() {
         expect_refusal(cluster.in_app(push), "outside this clone's folder");
     }
     cluster.in_app("git commit -q --amend --no-edit --reset-author; git push").ok();
+}
+
+/// A clone whose file `a` has 30 lines. The function runs a script in it that can call `review`.
+fn with_long_file(cluster: &Cluster) -> impl Fn(&str) -> Run {
+    cluster.clone_app();
+    cluster.in_app(r#"save a "$(seq 30)"; git push -q"#).ok();
+    |script| {
+        cluster.in_app(&format!("review() {{ git push -q origin HEAD:refs/for/main; }}\n{script}"))
+    }
+}
+
+#[test]
+fn a_topic_does_not_land_what_an_amend_took_out_that_has_landed_outside_its_draft() {
+    let (amend, push) = ("git commit -qa --amend", "git push -q origin HEAD:main");
+    let fetch = "git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD";
+    for (hook, land_less) in [
+        ("true", format!("rm stray; {amend} --no-edit; {push}")),
+        ("true", format!("rm stray; git mv feature renamed; {amend} --no-edit; {push}")),
+        ("true", format!("rm stray; {amend} -m Better; {push}")),
+        ("true", format!("rm stray; {amend} -m Better; review; trunkline submit d2")),
+        ("true", format!("{fetch}; rm stray; {amend} --no-edit; {push}")),
+        ("trunkline git-hook", format!("rm stray; {amend} --no-edit --date 2090-01-01; {push}")),
+        ("trunkline git-hook", format!("rm stray; {amend} -m Better; review; trunkline submit d2")),
+    ] {
+        let cluster = small_cluster();
+        let run = with_long_file(&cluster);
+        run(&format!(
+            "{hook}; echo secret > stray; save feature 1; review; git switch -qc less; {land_less}
+            git switch -q main; save next 1; git pull -q --rebase; test -f stray"
+        ))
+        .ok();
+        expect_refusal(run("git push"), "has landed with other changes");
+        run("git rebase -q --onto origin/main HEAD^; git push").ok();
+    }
+}
+
+#[test]
+fn a_reviewed_stack_from_one_second_is_pushed_to_the_trunk_in_any_order() {
+    let cluster = small_cluster();
+    let run = with_long_file(&cluster);
+    run("export GIT_AUTHOR_DATE=2020-01-01T00:00:00Z
+        for n in 1 2 3 4; do sed -i s/^$((5 * n))$/edit$n/ a; git commit -qam Part$((n / 2)); git tag t$n; done
+        review; git reset -q --hard origin/main")
+    .ok();
+    for part in [2, 1, 4, 3] {
+        run(&format!("git cherry-pick t{part}; git push")).ok();
+    }
+}
+
+#[test]
+fn an_old_topic_does_not_land_a_rebased_and_reverted_draft_again() {
+    let keep = "true";
+    let redate = "git commit -q --amend --no-edit --date 2090-01-01T00:00:00";
+    for (hook, land, rewrite) in [
+        ("true", "git cherry-pick topic; review; trunkline submit d2", keep),
+        ("trunkline git-hook", "git cherry-pick topic; review; trunkline submit d2", keep),
+        ("trunkline git-hook", "trunkline draft rebase d1; trunkline submit d2", redate),
+        ("true", "git cherry-pick topic; git push -q", keep),
+    ] {
+        let cluster = small_cluster();
+        let run = with_long_file(&cluster);
+        run(&format!(
+            "{hook}; git switch -qc topic; sed -i s/^15$/stray/ a; git commit -qam Feature; review
+            git switch -q main; sed -i s/^13$/other/ a; git commit -qam Other; git push -q; {land}
+            git pull -q --rebase; git revert --no-edit HEAD; git push -q
+            git switch -q topic; {rewrite}; save next 1; git pull -q --rebase origin main; grep stray a"
+        ))
+        .ok();
+        expect_refusal(run("git push origin HEAD:main"), "has landed with other changes");
+        if land.contains("submit") {
+            run("git switch -q main; git cherry-pick HEAD^; git push").ok();
+        }
+    }
+}
+
+#[test]
+fn a_draft_that_was_rebased_over_a_distant_edit_is_tried_again() {
+    for land in ["review; trunkline submit d2", "git push -q"] {
+        let cluster = small_cluster();
+        let run = with_long_file(&cluster);
+        run(&format!(
+            "trunkline git-hook; git switch -qc topic; sed -i s/^25$/new/ a; git commit -qam Feature; review
+            git switch -q main; sed -i s/^3$/other/ a; git commit -qam Other; git push -q
+            git cherry-pick topic; {land}; git pull -q --rebase; git revert --no-edit HEAD; git push -q"
+        ))
+        .ok();
+        run("git cherry-pick topic; git push").ok();
+    }
+}
+
+#[test]
+fn a_reverted_draft_that_only_moves_lines_is_tried_again() {
+    let cluster = small_cluster();
+    let run = with_long_file(&cluster);
+    run(r#"trunkline git-hook; save a "$(seq 32)"; review
+        (echo 2; echo 1; seq 3 30) > a; git commit -qa --amend --no-edit; review; trunkline submit d2
+        git pull -q --rebase; git tag land; git revert --no-edit HEAD
+        sed -i s/^15$/other/ a; git commit -qam Other; git push -q"#)
+    .ok();
+    let other_move = "sed -i '20{h;d};21G' a; git commit -qa -C land; git push";
+    expect_refusal(run(other_move), "has landed with other changes");
+    run("git reset -q --hard HEAD^; git cherry-pick land; git push").ok();
 }

@@ -14,8 +14,8 @@ use trunkline_git_format::request::RefUpdate;
 use trunkline_git_format::tree::{Entry, EntryKind, GitTree};
 use trunkline_git_format::{GitId, GitKind, Malformed};
 use trunkline_model::{
-    Change, ChangeId, Changes, ContentId, FileEntry, LandCost, Mode, Name, Object, RepoPath,
-    VersionNumber, pack_content,
+    Change, ChangeId, Changes, ContentId, FileEntry, Header, LandCost, Mode, Name, Object,
+    RepoPath, VersionNumber, pack_content,
 };
 use trunkline_protocol::{Error, NewChangeset, Result};
 
@@ -78,6 +78,11 @@ impl PushedCommit {
         self.parsed().author_line().starts_with(start.as_bytes())
     }
 
+    /// Whether the author and the date are those of the commit that the gateway derives from this header.
+    pub(super) fn has_author_of(&self, header: &Header) -> bool {
+        self.has_author(&header.author) && self.parsed().author_time() == Some(header.time)
+    }
+
     pub(super) fn changeset(&self, change_id: ChangeId) -> NewChangeset {
         NewChangeset {
             change_id,
@@ -111,12 +116,17 @@ pub(super) fn is_plain(file: &FileEntry) -> bool {
 }
 
 /// Jujutsu's change id, or else Gerrit's.
-fn change_id<'a>(commit: &'a GitCommit<'_>, message: &'a str) -> Option<&'a [u8]> {
-    let trailer = message.lines().rev().find_map(|line| {
+pub(super) fn change_id<'a>(commit: &'a GitCommit<'_>, message: &'a str) -> Option<&'a [u8]> {
+    commit.header(b"change-id").or(change_id_line(message))
+}
+
+/// The id in a message's last `Change-Id:` line.
+pub(super) fn change_id_line(message: &str) -> Option<&[u8]> {
+    message.lines().rev().find_map(|line| {
         let (key, value) = line.split_once(':')?;
-        Some(value.trim()).filter(|id| key.eq_ignore_ascii_case("Change-Id") && !id.is_empty())
-    });
-    commit.header(b"change-id").or(trailer.map(str::as_bytes))
+        Some(value.trim().as_bytes())
+            .filter(|id| key.eq_ignore_ascii_case("Change-Id") && !id.is_empty())
+    })
 }
 
 /// Why a pack was not read.

@@ -5,15 +5,17 @@
 //! are read. The commit of a draft [names its version](crate::layers::marked_version).
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::fmt::Display;
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use trunkline_client::Client;
 use trunkline_git_format::GitId;
-use trunkline_model::{ChangesDigest, DraftState, DraftVersion, Layer, VersionNumber, codec};
+use trunkline_model::{ChangesDigest, DraftState, DraftVersion, Layer, Seq, VersionNumber, codec};
 use trunkline_protocol::{
     Error, ErrorCode, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
 };
 
+use super::amends::ReviewedCommit;
 use super::commits::PushedCommit;
 use super::land::PushInProgress;
 use super::stacks::may_change_any;
@@ -41,13 +43,18 @@ impl PushInProgress<'_> {
             Vec::from_iter(self.chain.commits[..count].iter().map(|it| it.parsed().lasting_id()));
         let pushes = &self.pushed_versions(&hashes).await?;
         let old = &self.find_old_versions(&self.chain.commits[..count]).await?;
-        stream::iter(0..count)
+        let reviewed: Vec<_> = stream::iter(0..count)
             .map(|place| {
                 self.check_is_no_leftover(&self.chain.commits[place], pushes, old, is_for_review)
             })
             .buffered(FILE_LISTS_AT_ONCE)
-            .try_collect::<()>()
+            .try_collect()
             .await?;
+        // A push for review lands nothing, and would have to read the lands of every rebase.
+        if !is_for_review {
+            let reviewed = reviewed.into_iter().filter(|it| !it.unlanded.is_empty());
+            self.check_amends(&Vec::from_iter(reviewed)).await?;
+        }
         let Some((_, beneath @ [_, ..])) = self.chain.commits.split_last() else { return Ok(()) };
         let ids = Vec::from_iter(beneath.iter().map(|commit| commit.id));
         let (records, base) = (&self.payer.find_layer_objects(&ids).await?, self.base().await?.0);
@@ -92,13 +99,13 @@ impl PushInProgress<'_> {
     /// If a draft was amended or merged before it landed, `git pull --rebase` keeps its earlier
     /// commits, with all that was taken out of the draft or has been backed out since.
     /// So a commit with the change id or the hash of such a draft may only repeat its land.
-    async fn check_is_no_leftover(
+    async fn check_is_no_leftover<'a>(
         &self,
-        commit: &PushedCommit,
+        commit: &'a PushedCommit,
         pushes: &PushedVersions,
         old: &[DraftVersion],
         is_for_review: bool,
-    ) -> Result<()> {
+    ) -> Result<ReviewedCommit<'a>> {
         let (client, parsed) = (&self.payer.client, commit.parsed());
         let pushed = pushes.get(&parsed.lasting_id()).cloned().unwrap_or_default();
         let mut drafts = self.drafts_of_change_id(commit).await?;
@@ -113,11 +120,12 @@ impl PushInProgress<'_> {
                 drafts.push(client.draft(version.draft).await?);
             }
         }
-        // Without a change id, an amend starts another draft. A commit on top of its namesake is no amend.
         let unlanded = drafts.iter().filter(|it| it.seq.is_none()).flat_map(|it| &it.versions);
-        let namesakes = Vec::from_iter(unlanded.filter(|it| {
+        let unlanded =
+            Vec::from_iter(unlanded.filter(|it| it.base.branch() == self.branch_number()).cloned());
+        // Without a change id, an amend starts another draft. A commit on top of its namesake is no amend.
+        let namesakes = Vec::from_iter(unlanded.iter().filter(|it| {
             related.contains(&it.number)
-                && it.base.branch() == self.branch_number()
                 && it.parent.is_none_or(|parent| !related.contains(&parent))
         }));
         for draft in &drafts {
@@ -125,32 +133,59 @@ impl PushInProgress<'_> {
                 continue;
             };
             let landed = draft.newest();
-            let was_amended = draft.versions.iter().any(|it| it.digest != landed.digest)
-                || namesakes
-                    .iter()
-                    .any(|it| it.number < landed.number && it.digest != landed.digest);
-            if !was_amended {
+            let earlier = draft.versions.iter().chain(namesakes.iter().copied());
+            let mut earlier = Vec::from_iter(
+                earlier.filter(|it| it.number < landed.number && it.digest != landed.digest),
+            );
+            if earlier.is_empty() {
                 continue;
             }
             let own =
                 Vec::from_iter(draft.versions.iter().filter(|it| pushed.contains(&it.number)));
-            let may_be_second_try = match own.is_empty() {
+            let header = summary(client, seq).await?.header;
+            let may_be_second_try = if own.is_empty() {
                 // A cherry-pick of the land has the draft's change id too, but never an earlier date.
-                true => Some(summary(client, seq).await?.header.time) <= parsed.author_time(),
+                earlier.retain(|_| !commit.has_author_of(&header));
+                Some(header.time) <= parsed.author_time()
+            } else {
                 // A pull drops a commit that has landed as it was pushed, so the user has brought it back.
-                false => own.iter().any(|it| it.digest == landed.digest),
+                earlier.retain(|it| pushed.contains(&it.number));
+                own.iter().any(|it| it.digest == landed.digest)
             };
-            if may_be_second_try && self.repeats_land(commit, seq, landed.base).await? {
+            if may_be_second_try && self.is_second_try(commit, seq, &earlier).await? {
                 continue;
             }
             let has_new_draft = is_for_review
                 && (self.draft_of(commit, self.base().await?.0).await?)
                     .is_some_and(|it| it.seq.is_none());
             if !has_new_draft && self.find(commit.id).await?.is_none() {
-                return Err(is_left_over(commit.id, landed.number));
+                return Err(is_left_over(commit.id, format_args!("version {}", landed.number)));
             }
         }
-        Ok(())
+        Ok(ReviewedCommit {
+            commit,
+            unlanded,
+            lands: drafts.iter().filter_map(|it| it.seq).collect(),
+        })
+    }
+
+    /// Whether the commit repeats the land, and is not what a pull has kept of an `earlier` version.
+    async fn is_second_try(
+        &self,
+        commit: &PushedCommit,
+        land: Seq,
+        earlier: &[&DraftVersion],
+    ) -> Result<bool> {
+        let landed = self.landed_files(land).await?;
+        if !self.repeats_land(commit, land, &landed).await? {
+            return Ok(false);
+        }
+        for version in earlier {
+            if self.likeness(version, land, &landed).await?.may_outlast_a_pull() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The records by which a later push knows that these fetched drafts have landed on the trunk.
@@ -310,9 +345,9 @@ fn id_of_landed_mark(number: VersionNumber, changes: ChangesDigest) -> GitId {
     GitId(*hash.as_bytes().first_chunk().expect("a hash is longer than a Git id"))
 }
 
-fn is_left_over(id: GitId, landed: VersionNumber) -> Error {
+pub(super) fn is_left_over(id: GitId, landed: impl Display) -> Error {
     Error::invalid(format!(
-        "the draft of commit {id} has landed with other changes, as version {landed}; drop that \
+        "the draft of commit {id} has landed with other changes, as {landed}; drop that \
          commit with `git rebase -i`, or commit its changes afresh, as with `git reset --soft HEAD^` \
          and `git commit`"
     ))

@@ -4,6 +4,7 @@
 //! The gateway does not advertise any branch for a push. If it did, Git itself would refuse every push
 //! that is behind the head, and the land rule would never get to rebase one.
 
+mod amends;
 mod commits;
 mod drafts;
 mod foreign_commits;

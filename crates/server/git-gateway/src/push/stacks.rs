@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
+use std::iter;
 use std::num::Wrapping;
 use std::ops::Range;
 
@@ -184,17 +185,21 @@ impl PushInProgress<'_> {
         Ok(edited == pushed || self.compare(files, repeats_edit).await?.unwrap_or(true))
     }
 
-    /// Whether the commit makes all edits that a land has made to `base` in this clone's folder, and
-    /// no others. In doubt it does not.
+    /// What a land has changed in this clone's folder.
+    pub(super) async fn landed_files(&self, land: Seq) -> Result<Files> {
+        let folder = self.repository.name.folder();
+        let changes = self.payer.client.changes(land).await?.into_iter();
+        Ok(changes.filter(|it| folder.covers(&it.path)).map(|it| (it.path, it.file)).collect())
+    }
+
+    /// Whether the commit makes all edits by which a land has left the files `landed`, and no others.
+    /// In doubt it does not.
     pub(super) async fn repeats_land(
         &self,
         commit: &PushedCommit,
         land: Seq,
-        base: Seq,
+        landed: &Files,
     ) -> Result<bool> {
-        let (client, folder) = (&self.payer.client, self.repository.name.folder());
-        let changes = client.changes(land).await?.into_iter().map(|it| (it.path, it.file));
-        let landed = Files::from_iter(changes.filter(|(path, _)| folder.covers(path)));
         let paths = commit.paths();
         if paths.len() != landed.len() || paths.iter().any(|path| !landed.contains_key(*path)) {
             return Ok(false);
@@ -204,11 +209,11 @@ impl PushInProgress<'_> {
             if edited == pushed {
                 continue;
             }
-            let original = client.find_file(base, &change.path).await?;
+            let original = self.payer.client.find_file(Seq(land.0 - 1), &change.path).await?;
             let files =
                 [original, edited, self.file_in_parent(commit, &change.path).await?, pushed];
             if edited.map(|it| it.mode) != pushed.map(|it| it.mode)
-                || self.compare(files, is_same_edit).await? != Some(true)
+                || self.compare(files, |texts| Some(is_same_edit(texts))).await? != Some(true)
             {
                 return Ok(false);
             }
@@ -217,11 +222,11 @@ impl PushInProgress<'_> {
     }
 
     /// Gives the files' contents to `judge`. The result is `None` if they are too large or are gone.
-    async fn compare(
+    pub(super) async fn compare<T: Send + 'static>(
         &self,
         files: [Option<FileEntry>; 4],
-        judge: fn(&[Vec<u8>; 4]) -> Option<bool>,
-    ) -> Result<Option<bool>> {
+        judge: fn(&[Vec<u8>; 4]) -> Option<T>,
+    ) -> Result<Option<T>> {
         let bytes: u64 = files.iter().flatten().map(|file| file.size).sum();
         if bytes > STACK_COMPARED_BYTES_MAX {
             return Ok(None);
@@ -248,20 +253,41 @@ impl PushInProgress<'_> {
 }
 
 /// The texts are a file before and after each of two edits. Tells whether both add and remove the same
-/// lines. The result is `None` if the first edit only moves lines.
-fn is_same_edit(texts: &[Vec<u8>; 4]) -> Option<bool> {
+/// lines. Edits that only move lines must give them the same neighbours.
+pub(super) fn is_same_edit(texts: &[Vec<u8>; 4]) -> bool {
+    match edit_hashes::<1>(texts) {
+        [0, 0] => matches!(edit_hashes::<2>(texts), [first, second] if first == second),
+        [first, second] => first == second,
+    }
+}
+
+/// Whether two edits are the same, and so are the lines around them. Git compares three lines on each
+/// side, but may place an edit a few lines away if lines repeat. So this compares seven.
+pub(super) fn has_same_context(texts: &[Vec<u8>; 4]) -> bool {
+    let [first, second] = edit_hashes::<8>(texts);
+    first == second
+}
+
+/// For each of two edits, a hash of the runs of `LINES` lines that it adds and removes.
+fn edit_hashes<const LINES: usize>(texts: &[Vec<u8>; 4]) -> [u64; 2] {
     let hasher = RandomState::new();
     let [base, edited, parent, pushed] = texts.each_ref().map(|text| {
-        let lines = text.split_inclusive(|byte| *byte == b'\n');
-        lines.map(|line| Wrapping(hasher.hash_one(line))).sum::<Wrapping<u64>>()
+        let lines = text.split_inclusive(|byte| *byte == b'\n').map(|line| hasher.hash_one(line));
+        let mut run = [0; LINES];
+        let runs = lines.chain(iter::repeat_n(0, LINES - 1)).map(|line| {
+            run.rotate_left(1);
+            run[LINES - 1] = line;
+            Wrapping(hasher.hash_one(run))
+        });
+        runs.sum::<Wrapping<u64>>()
     });
-    (edited != base).then_some(edited - base == pushed - parent)
+    [(edited - base).0, (pushed - parent).0]
 }
 
 /// The texts are a file before and after an edit, and before and after a commit. Tells whether the commit
 /// adds or removes over half of the edit's lines that its parent lacks. The result is `None` if the
 /// edit has too many lines.
-fn repeats_edit(texts: &[Vec<u8>; 4]) -> Option<bool> {
+pub(super) fn repeats_edit(texts: &[Vec<u8>; 4]) -> Option<bool> {
     let is_lacking = |[base, edited, parent, _]: &&[u32; 4]| edited.cmp(base) == edited.cmp(parent);
     let is_repeated =
         |[_, edited, parent, pushed]: &&[u32; 4]| edited.cmp(parent) == pushed.cmp(parent);
