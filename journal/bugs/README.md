@@ -6,6 +6,8 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [`resolve .` skips a hidden file that was moved aside](resolve-of-a-folder-skips-a-hidden-file-that-was-moved-aside.md)
+- [A second `drop` beside a conflict keeps no copy of the committed version](second-drop-beside-a-conflict-keeps-no-copy.md)
 - [An old topic landed a rebased and reverted draft again](git-old-topic-lands-a-rebased-and-reverted-draft-again.md)
 - [A push landed a backed-out draft again if its commit had a later date](git-push-lands-a-reworded-backed-out-draft-again.md)
 - [A push landed the rest of a draft from before the upgrade](git-push-lands-the-rest-of-a-draft-from-before-the-upgrade.md)

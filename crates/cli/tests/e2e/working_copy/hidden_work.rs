@@ -366,3 +366,12 @@ fn a_revert_elsewhere_leaves_the_new_files_of_a_moved_folder_in_doubt() {
         assert_eq!(printed(&kind.in_new_cluster(files), script), "1\n1\n1\n1\n");
     }
 }
+
+#[test]
+fn resolving_a_folder_keeps_an_ignored_file_that_was_moved_aside() {
+    let cluster = Kind::Plain.in_new_cluster("echo /env > .gitignore");
+    let script = "set -e; echo secret > env
+        elsewhere 'mkdir env; touch env/theirs; trunkline track env > /dev/null'
+        code pull; trunkline resolve .; code pull --continue; code land -m Ours; cat env~local";
+    assert_eq!(printed(&cluster, script), "3\nResolved 1 conflict.\n0\n1\nsecret\n");
+}

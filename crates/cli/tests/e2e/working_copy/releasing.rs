@@ -559,3 +559,13 @@ fn a_release_removes_nothing_if_its_list_of_files_does_not_fit_on_the_disk() {
     let shown = cluster.finish(cluster.command("unshare").args(["--mount", "bash", "-c", script]));
     assert_eq!(shown.ok(), "not landed\nno room\nold\nReleased\n");
 }
+
+#[test]
+fn a_second_drop_beside_a_conflict_copies_the_version_that_it_gives_up() {
+    let cluster = Kind::Plain.in_new_cluster("echo old > a; echo old > b");
+    let script = "set -e; echo first > a; quietly commit -m First
+        echo second > a; quietly commit -m Second
+        echo ours > b; elsewhere 'echo theirs > b'; quietly shelve; quietly pull; code unshelve
+        quietly drop; quietly drop; cat a .trunkline/displaced/*/*-dropped/a";
+    assert_eq!(super::printed(&cluster, script), "3\nsecond\nfirst\n");
+}

@@ -122,7 +122,8 @@ impl WorkingCopy<'_> {
         self.replay(&mut transaction)?;
         // `release` removes the log, so a committed version that the file no longer holds gets a copy.
         for change in commit.changes.iter() {
-            let is_edited = transaction.before.work.edits.contains_key(&change.path);
+            let is_edited =
+                transaction.before.work.uncommitted().any(|it| it.contains_key(&change.path));
             if let Some(file) = change.file.filter(|file| is_edited && self.contents.is_local(file))
             {
                 let folder = format!("{}-dropped", short_id(&commit));

@@ -271,7 +271,8 @@ impl WorkingCopy<'_> {
         for (path, edit) in work.layers().flatten().filter(is_gone) {
             let old = earlier.get(path).and_then(|it| it.new).or(edit.files().last());
             edits.extend(old.map(|_| (path, FileEdit { path: path.clone(), old, new: None })));
-            paths.push(path);
+            // A hidden file that was moved aside only seems gone, because the snapshot leaves it out.
+            paths.extend((!edit.is_untracked_aside()).then_some(path));
         }
         let mut moves =
             moved_under_the_same_name(&self.disk, &transaction.ignored, paths.into_iter());
