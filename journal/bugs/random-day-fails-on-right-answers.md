@@ -52,3 +52,5 @@ Four losses were planted in the working copy, all without a report. A file that 
 **Later corrections.** Sweeps of the real program for release 0.3.0 found these further gaps in the model. The seeds are those of the days that failed.
 
 - A backout took back a rename, and a commit had since replaced the renamed file by a binary one (overlay, 2687682830939535161). The conflict was reported at the old name, and the commit still had the binary file. This now counts as a conflict between two of the user's own versions, if the newest commit deletes a file that an earlier commit has written. The words that leave the files must still be in a commit.
+- A conflicted file was gone, and a folder had taken its name (overlay, 4499170238738866108). The model never confirmed the deletion by name, and looped. It now names each conflicted file that is gone and that `resolve .` has skipped.
+- A pull was refused because such a deletion was not confirmed, and the model tried to abort that pull (plain, 3261616005203826109). It now checks that refusal like any other.

@@ -42,6 +42,7 @@ const REFUSALS: [&str; 9] = [
     DOUBTFUL_MOVES,
 ];
 const DOUBTFUL_MOVES: &str = "Error: these files seem to have moved across an ignore rule";
+const UNCLEAR_RENAMES: &str = "Error: cannot tell whether these are conflicted files";
 const UNKNOWN_PATH: &str = "Error: there is no file or folder";
 const RENAMED_ONTO_ANOTHER: &str = "Error: a file of that land has been renamed to ";
 
@@ -172,6 +173,7 @@ impl Day {
         let run = self.cluster.run_in("work", command);
         let may_abort = command == "pull"
             && run.code() == 3
+            && !run.to_string().contains(UNCLEAR_RENAMES)
             && before.conflicts.is_empty()
             && !before.is_pulling
             && before.resolved.is_empty();
@@ -632,17 +634,14 @@ impl Day {
             fs::write(self.work.join(path), without_markers(&text)).unwrap();
         }
         log(format!("resolve {:?}", seen.conflicts));
-        self.cluster.run_in("work", "resolve .").ok();
-        // Beside an uncommitted file, a commit's conflicted file that is gone must be resolved by name.
-        let is_there = |path: &&String| seen.files.contains_key(Path::new(path));
-        let mut others = seen.uncommitted.keys().filter(|it| !seen.conflicts.contains(*it));
-        if seen.is_stopped && others.any(|it| is_there(&it)) {
-            for path in seen.conflicts.iter().filter(|it| !is_there(it)) {
-                let now = Seen::now(&self.cluster);
-                if now.conflicts.contains(path) && !now.files.contains_key(Path::new(path)) {
-                    self.cluster.run_in("work", &format!("resolve {path}")).ok();
-                }
-            }
+        let answer = self.cluster.run_in("work", "resolve . --json").json();
+        // A conflicted file that is gone must be resolved by name if it may have become another file.
+        let is_skipped =
+            |path: &&String| !answer["resolved"].as_array().unwrap().iter().any(|it| it == *path);
+        let is_gone =
+            |path: &&String| seen.files.get(Path::new(path)).is_none_or(|held| held.0 == "folder");
+        for path in seen.conflicts.iter().filter(is_skipped).filter(is_gone) {
+            self.cluster.run_in("work", &format!("resolve {path}")).ok();
         }
     }
 }
