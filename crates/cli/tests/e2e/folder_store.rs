@@ -172,6 +172,22 @@ fn wait_for_status(cluster: &Cluster, text: &str) {
     wait_until(text, || cluster.run("cluster status").ok().contains(text));
 }
 
+/// A draft's content gets such a key in a store that a cluster of release 0.2.0 has used.
+#[test]
+fn a_land_relies_on_no_permanent_key_that_only_one_of_two_stores_has() {
+    let cluster = cluster_with_two_stores(1);
+    let (admin, text) = (crate::review::Person::admin(&cluster), "the draft's text");
+    admin.save("fix", &[("b", text)]);
+    cluster.wait_until_only_stored(1);
+    let object = &pack_content(text.as_bytes(), Mode::File).1[0];
+    let [first, second] = ["cluster/blobs", "second"]
+        .map(|it| crate::backups::object_file(&cluster, it, object.id()));
+    fs::create_dir_all(first.parent().unwrap()).unwrap();
+    fs::write(first, object.packed()).unwrap();
+    admin.submit("fix").ok();
+    wait_until("the second store has the landed content", || second.exists());
+}
+
 #[test]
 fn a_deposed_leader_no_longer_reports_two_copies() {
     let cluster = cluster_with_two_stores(3);

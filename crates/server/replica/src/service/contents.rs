@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use trunkline_admission::Budget;
@@ -20,10 +21,12 @@ use trunkline_state::{
     StateInfo, Upload, UploadNumber, UploadReceipt, UploadStatus, Week, backlog_object,
     unstored_object, uploaded_object,
 };
+use trunkline_store::Area;
 
 use super::lost_contents::find_lost;
 use super::staged_blobs::{forget_staged, fresh_blob_size};
 use super::{Replica, disk_error, waivers};
+use crate::read_back;
 use crate::state::LiveState;
 
 /// A few bytes can unpack to a megabyte, so the work of verifying needs a bound of its own.
@@ -33,10 +36,16 @@ const PLAIN_BYTES_MAX: usize = 4 << 30;
 pub(super) const LOGGED_OBJECT_BYTES_MAX: usize = 2 << 20;
 /// A land is answered within seconds even if the store hangs. What was found by then is remembered.
 pub(super) const STORE_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// One of two stores that is slower than this counts as lacking what the other has delivered.
+const SECOND_COPY_WAIT: Duration = Duration::from_secs(1);
 /// Contents move between uploads, staging and the permanent keys in batches of about this size.
 pub(super) const MOVE_BATCH_BYTES: usize = 8 << 20;
 /// Bounds the time of a batch of small contents, so that a request can report its progress in time.
 const STORE_BATCH_OBJECTS: usize = 512;
+
+/// A content that is not durable enough for a land, with the week in which it is staged. Without a
+/// week, only one of two stores has its permanent key.
+pub(super) type FoundContent = (Option<Week>, Object);
 
 /// What an object adds to a log entry.
 pub(super) fn logged_bytes(object: &Object) -> usize {
@@ -263,22 +272,22 @@ impl Contents {
         self.size_bytes
     }
 
-    /// Searches staging and the permanent keys until nothing is sought, or until it has found staged contents.
-    /// It returns those with their weeks, and the caller must make them as durable as it needs them.
+    /// Searches staging and the permanent keys until nothing is sought, or until it has found contents
+    /// on which a land cannot rely. It returns those, and the caller must make them as durable as it needs them.
     /// The chunks of the lists that were found are sought next.
     pub(super) async fn find_in_store(
         &mut self,
         replica: &Replica,
         budget: &Budget,
-    ) -> Result<Vec<(Week, Object)>> {
+    ) -> Result<Vec<FoundContent>> {
         if !self.to_waive.is_empty() {
             Box::pin(waivers::admit(replica, budget, self.to_waive.clone())).await?;
             self.waived.append(&mut self.to_waive);
             return Ok(Vec::new());
         }
         let mut files = std::mem::take(&mut self.sought);
-        let mut staged = Vec::new();
-        while !files.is_empty() && staged.is_empty() {
+        let (mut staged, mut single_copies) = (Vec::new(), Vec::new());
+        while !files.is_empty() && staged.is_empty() && single_copies.is_empty() {
             let permit = budget.fetches(batch_length(&files)).await;
             let mut batch = files.split_off(files.len() - permit.amount());
             let ids = content_ids(&batch);
@@ -288,7 +297,8 @@ impl Contents {
             };
             staged = replica.compute(budget, read_held).await?;
             self.accept_staged(&mut batch, &staged)?;
-            let (mut missing, mut absence) = self.read_from_store(replica, batch).await?;
+            let (mut missing, mut absence) =
+                self.read_from_store(replica, batch, &mut single_copies).await?;
             let weeks = replica.state.info().open_weeks();
             let search = replica.store.search_staging(weeks, content_ids(&missing));
             let answers = timeout(STORE_SILENCE_MAX, search).await.map_err(|_| silent_store())?;
@@ -326,7 +336,8 @@ impl Contents {
             }
         }
         self.sought.append(&mut files);
-        Ok(staged)
+        let staged = staged.into_iter().map(|(week, object)| (Some(week), object));
+        Ok(staged.chain(single_copies.into_iter().map(|object| (None, object))).collect())
     }
 
     /// Takes the files whose contents are among `staged` out of `files`.
@@ -341,11 +352,12 @@ impl Contents {
     }
 
     /// Returns the files whose contents have no permanent key in the blob store, and an error if that is
-    /// not certain because one of two stores is down.
+    /// not certain because one of two stores is down. A content that one of two stores may lack goes to `single_copies`.
     async fn read_from_store(
         &mut self,
         replica: &Replica,
         files: Vec<FileEntry>,
+        single_copies: &mut Vec<Object>,
     ) -> Result<(Vec<FileEntry>, Result<()>)> {
         if !files.is_empty() {
             replica.own_store().await?;
@@ -354,11 +366,16 @@ impl Contents {
             |file: FileEntry| async move { (file, replica.store.get(file.content.into()).await) };
         let mut answers = stream::iter(files).map(get).buffer_unordered(replica.store.reads_max());
         let (mut missing, mut absence) = (Vec::new(), Ok(()));
+        let (has_two_stores, mut found) = (replica.store.each().len() > 1, Vec::new());
         while let Some((file, answer)) =
             timeout(STORE_SILENCE_MAX, answers.next()).await.map_err(|_| silent_store())?
         {
             let is_lost = self.lost.contains(&file.content.into());
             match answer {
+                Ok(Some(object)) if has_two_stores => {
+                    self.accept(file, &object)?;
+                    found.push(object);
+                }
                 Ok(Some(object)) => {
                     remember_stored(replica, &object);
                     self.accept(file, &object)?;
@@ -370,6 +387,13 @@ impl Contents {
                     absence = Err(doubt.into());
                 }
                 Err(failure) => return Err(failure.into()),
+            }
+        }
+        let lacking = lacking_in_any_store(replica, &found).await;
+        for object in found {
+            match lacking.contains(&object.id()) {
+                true => single_copies.push(object),
+                false => remember_stored(replica, &object),
             }
         }
         Ok((missing, absence))
@@ -412,6 +436,23 @@ impl Contents {
     pub(super) fn are_all_found(&self) -> bool {
         self.sought.is_empty()
     }
+}
+
+/// A permanent key that no land has caused may be in only one store. Another trunk may have written it,
+/// or the week of a draft may have been reopened there.
+async fn lacking_in_any_store(replica: &Replica, objects: &[Object]) -> HashSet<ObjectId> {
+    if objects.is_empty() {
+        return HashSet::new();
+    }
+    let ids = &Vec::from_iter(objects.iter().map(Object::id));
+    let ask = |store| async move {
+        let search = read_back::find_lost(&store, Area::Permanent, ids.clone());
+        match timeout(SECOND_COPY_WAIT, search).await {
+            Ok(Ok(lost)) => lost,
+            _ => ids.clone(),
+        }
+    };
+    join_all(replica.store.each().into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 fn content_ids(files: &[FileEntry]) -> Vec<ObjectId> {

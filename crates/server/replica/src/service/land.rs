@@ -16,11 +16,11 @@ use trunkline_model::{ChangesetId, Extensions, Header, LandCost, Object, Seq, co
 use trunkline_protocol::{Authorship, Caller, Error, ErrorCode, LandRequest, NewChangeset, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, Week, changeset_id_at,
+    Command, InlineObject, LandEntries, Outcome, Proposal, Refusal, changeset_id_at,
 };
 
 use super::check_batches::{compute_in_batch, may_share_batch};
-use super::contents::{Contents, MOVE_BATCH_BYTES};
+use super::contents::{Contents, FoundContent, MOVE_BATCH_BYTES};
 use super::pacing::{charge_until_caught_up, propose_verdict};
 use super::quota::QuotaCharge;
 use super::staging::{self, CopyProgress};
@@ -50,8 +50,8 @@ struct Candidate {
 }
 
 impl Candidate {
-    /// Decides how contents that are only staged become durable for good.
-    fn add_staged(&mut self, staged: Vec<(Week, Object)>, limits: &Limits) {
+    /// Decides how contents that are only staged, or in only one store, become durable for good.
+    fn add_staged(&mut self, staged: Vec<FoundContent>, limits: &Limits) {
         let objects = staged.into_iter().map(|(_, object)| object).collect();
         // Uploads that take half of their room are moved to staging. A larger land would push its
         // own contents out of the log again, and never have all of them there.
@@ -258,7 +258,7 @@ async fn find_in_store_or_refuse(
     budget: &Budget,
     candidate: &mut Candidate,
     base: Seq,
-) -> Result<Vec<(Week, Object)>> {
+) -> Result<Vec<FoundContent>> {
     // A land whose base is beyond the head must stay out of the log. A late duplicate of the entry
     // could be accepted once that base exists.
     let live = replica.state.live().map_err(disk_error)?;

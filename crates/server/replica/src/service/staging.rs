@@ -13,7 +13,9 @@ use trunkline_protocol::{Error, NewChangeset, PackedObject, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{Command, Refusal, Week};
 
-use super::contents::{Contents, LOGGED_OBJECT_BYTES_MAX, MOVE_BATCH_BYTES, remember_stored};
+use super::contents::{
+    Contents, FoundContent, LOGGED_OBJECT_BYTES_MAX, MOVE_BATCH_BYTES, remember_stored,
+};
 use super::staged_blobs::{find_fresh, is_fresh, remember_staged};
 use super::{Replica, disk_error, uploads};
 use crate::state::{LiveState, refusal_error};
@@ -39,7 +41,7 @@ impl CopyProgress {
         CopyProgress { started: Instant::now(), copied_bytes: 0 }
     }
 
-    pub(super) fn add(&mut self, staged: &[(Week, Object)]) {
+    pub(super) fn add(&mut self, staged: &[FoundContent]) {
         self.copied_bytes += staged.iter().map(|(_, it)| it.packed().len() as u64).sum::<u64>();
     }
 
@@ -137,9 +139,9 @@ pub(super) async fn stage(
         let staged = contents.find_in_store(replica, budget).await?;
         progress.add(&staged);
         for (staged_in, object) in staged {
-            match is_fresh(staged_in, week) {
-                true => remember_staged(replica, staged_in, &object),
-                false => contents.add_inline(vec![object]),
+            match staged_in.filter(|staged_in| is_fresh(*staged_in, week)) {
+                Some(staged_in) => remember_staged(replica, staged_in, &object),
+                None => contents.add_inline(vec![object]),
             }
         }
     }
