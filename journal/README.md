@@ -77,6 +77,7 @@ section "What holds today", and leave the rest.
 | 442 | [442. Drafts beside a trunk of release 0.2.0](442-drafts-beside-an-old-release.md) |
 | 465 | [An amend that lands outside its draft](465-an-amend-that-lands-outside-its-draft.md) |
 | 466 | [What a pull keeps of a reverted draft](466-what-a-pull-keeps-of-a-reverted-draft.md) |
+| 470 | [470. A doubted block stays doubted](470-a-doubted-block-stays-doubted.md) |
 
 ## Release 0.2.0
 

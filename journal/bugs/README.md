@@ -6,6 +6,11 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A landed draft had one copy after a restore](mix-landed-draft-has-one-copy-after-a-restore.md)
+- [The later backup of an old cluster did not count](mix-later-backup-of-an-old-cluster-does-not-count.md)
+- [A block from release 0.2.0 still ended after a restore and a rename](mix-old-block-ends-after-a-restore-and-a-rename.md)
+- [An accepted loss of data skipped audit events if `client.toml` was lost](ops-accepted-data-loss-without-client-settings-skips-audit-events.md)
+- [A restored cluster's backup lacked audit events](ops-restored-clusters-backup-lacks-audit-events.md)
 - [`resolve .` skips a hidden file that was moved aside](resolve-of-a-folder-skips-a-hidden-file-that-was-moved-aside.md)
 - [A second `drop` beside a conflict keeps no copy of the committed version](second-drop-beside-a-conflict-keeps-no-copy.md)
 - [An old topic landed a rebased and reverted draft again](git-old-topic-lands-a-rebased-and-reverted-draft-again.md)

@@ -46,14 +46,14 @@ impl AdminPart {
 
     /// Adds the cluster's events up to the number `end`.
     ///
-    /// The mere start of a restored cluster makes events. If `has_other_writer`, those wait for a further
+    /// The mere start of a restored cluster makes events. If `may_be_trial`, those wait for a further
     /// event, because with them the cluster beside a trial could not continue the backup.
     pub(crate) async fn add_audit(
         &mut self,
         store: &BlobStore,
         client: &Client,
         end: u64,
-        has_other_writer: bool,
+        may_be_trial: bool,
     ) -> Result<(), BackupError> {
         if let Some(&file @ (last, _)) = self.audit.last()
             && (last > end
@@ -64,7 +64,7 @@ impl AdminPart {
         while self.last_audit_event() < end {
             let mut events = client.audit_events(self.last_audit_event() + 1).await?;
             events.retain(|event| event.number <= end);
-            if has_other_writer
+            if may_be_trial
                 && events.last().is_some_and(|last| last.number == end)
                 && is_only_a_start(&events)
             {
@@ -94,9 +94,9 @@ impl AdminPart {
 
     /// What a restore learns from the summary beyond this part.
     pub(crate) fn record_of_names(&self, summary: NameSummary) -> AdminRecord {
-        let NameSummary { explained_by, renames, doubted } = summary;
+        let NameSummary { explained_by, renames, doubted, doubted_blocks } = summary;
         let are_explained = explained_by.is_some_and(|count| count <= self.last_audit_event());
-        AdminRecord::Names { renames, are_explained, doubted }
+        AdminRecord::Names { renames, are_explained, doubted, doubted_blocks }
     }
 
     /// All records, in the order in which a restore repeats them.

@@ -64,6 +64,8 @@ pub(crate) struct Index {
     pub(crate) names: Option<NameSummary>,
     /// The trunks whose runs have saved an index, in the order of their first runs. Release 0.2.0 leaves them out.
     pub(crate) saved_by: Vec<TrunkId>,
+    /// The last trunk that has added a land or an event, if that is known.
+    pub(crate) extended_by: Option<TrunkId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,6 +94,8 @@ struct IndexFields {
     names: Option<NameSummary>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     saved_by: Vec<TrunkId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    extended_by: Option<TrunkId>,
 }
 
 /// How far an index has come. No number of a feed falls while the log grows, so the later of two
@@ -177,6 +181,7 @@ impl IndexCopy {
             revocation_serials,
             names,
             saved_by,
+            extended_by,
         } = IndexFields::deserialize(value).map_err(malformed)?;
         if format > 2 && drafts.is_none() {
             return Err(damaged(name, "it lacks the list of drafts"));
@@ -198,6 +203,7 @@ impl IndexCopy {
             revocation_serials,
             names,
             saved_by,
+            extended_by,
         };
         Ok(IndexCopy { index, checksum })
     }
@@ -238,6 +244,7 @@ impl Index {
             revocation_serials: None,
             names: None,
             saved_by: Vec::new(),
+            extended_by: None,
         }
     }
 
@@ -293,8 +300,12 @@ impl Index {
         };
         match (first, second) {
             (Ok(_), Err(newer @ BackupError::Format(_))) => Err(newer),
-            // A run that was interrupted between its two writes leaves the second copy further.
-            (Ok(_), Ok(Some(second))) if second.index.position() > name.position => {
+            // A run that was interrupted between its two writes leaves the second copy further. Before
+            // format 6, two runs can end at one position, and only the second copy tells which was later.
+            (Ok(_), Ok(Some(second)))
+                if second.index.position() > name.position
+                    || second.name().is_some_and(|it| it.position == name.position) =>
+            {
                 Ok((second.index, None))
             }
             (Ok(first), Ok(None)) => Ok((first, Some(format!("{} is missing", Backup::INDEX)))),
@@ -331,6 +342,7 @@ impl Index {
             revocation_serials: self.revocation_serials.clone(),
             names: self.names.clone(),
             saved_by: self.saved_by.clone(),
+            extended_by: self.extended_by,
         };
         let fields = serde_json::to_string(&fields).expect("the index serialises into memory");
         let covered = fields.strip_prefix('{').expect("a struct is a JSON object");

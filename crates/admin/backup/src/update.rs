@@ -113,16 +113,31 @@ impl Backup {
             Run { client, content_client, branches: BranchNames::default(), standings, progress };
         run.branches.follow(&release_events);
         self.retry_lost(&run).await?;
+        if head > start.seq
+            || drafts_end.last_event > self.draft_event_count()
+            || release_events.len() as u64 > self.index.release_event_count()
+        {
+            self.index.extended_by = Some(client.trunk());
+        }
         // The drafts come first, because their contents expire.
         self.add_drafts(&run, drafts_end).await?;
         self.add_lands(&run, head).await?;
         self.add_releases(&run, &release_events).await?;
         if let Some(hooks) = hooks {
-            let (end, has_other_writer) =
-                (position.last_audit_event, self.index.saved_by.len() > 1);
-            self.index.admin.add_audit(&self.store, client, end, has_other_writer).await?;
+            let end = position.last_audit_event;
+            let may_be_trial =
+                self.index.saved_by.len() > 1 && self.index.extended_by != Some(client.trunk());
+            self.index.admin.add_audit(&self.store, client, end, may_be_trial).await?;
+            if self.index.admin.last_audit_event() > audit_events {
+                self.index.extended_by = Some(client.trunk());
+            }
             // A cluster below feature level 6 has no summary, but this run has read its whole stream.
-            let whole = NameSummary { explained_by: Some(end), renames: Vec::new(), doubted: None };
+            let whole = NameSummary {
+                explained_by: Some(end),
+                renames: Vec::new(),
+                doubted: None,
+                doubted_blocks: None,
+            };
             let names = self.index.names.get_or_insert(whole);
             // The events that were left for later concern no person.
             names.explained_by = names.explained_by.and(Some(self.index.admin.last_audit_event()));

@@ -171,6 +171,24 @@ fn a_backup_by_a_trial_of_a_restore_does_not_stop_those_of_the_original() {
 }
 
 #[test]
+fn a_restored_cluster_that_has_saved_a_land_also_saves_the_events_of_its_first_tokens() {
+    let cluster = Cluster::small();
+    cluster.run("backup backup").ok();
+    let cluster = crate::backups::destroy_and_restore(cluster, "backup");
+    cluster.land("Later", &[("a", "a")]);
+    let before = cluster.audit_events("");
+    cluster.run("backup backup").ok();
+    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let saved = second();
+    wait_until("the next cluster's first tokens get a later time", || second() > saved);
+    assert!(
+        crate::backups::destroy_and_restore(cluster, "backup")
+            .audit_events("")
+            .starts_with(&before)
+    );
+}
+
+#[test]
 fn a_new_admin_token_from_init_gives_no_other_token_a_second_event() {
     let cluster = Cluster::small();
     let before = cluster.audit_events("").len();
@@ -183,4 +201,26 @@ fn a_new_admin_token_from_init_gives_no_other_token_a_second_event() {
     let events = cluster.audit_events("");
     let names = Vec::from_iter(events[before..].iter().map(|it| it["name"].as_str().unwrap()));
     assert!(!names.is_empty() && names.iter().all(|it| it.starts_with("admin")), "{names:?}");
+}
+
+#[test]
+fn a_loss_of_data_leaves_every_new_token_to_be_reported_although_the_folder_has_lost_its_settings()
+{
+    let cluster = Cluster::with("--caches 1 --git-gateways 0");
+    let mark = "keys/founding.unaudited";
+    wait_until("the first tokens have their events", || {
+        let _ = cluster.run("cluster status --dir cluster");
+        !cluster.path("cluster").join(mark).exists()
+    });
+    cluster.stop_the_survivor_at(cluster.land("First", &[("a", "a")]));
+    for name in ["replica-2", "replica-3"] {
+        cluster.stop(name, rustix::process::Signal::KILL);
+    }
+    let _survivor = cluster.start_alone("replica-1");
+    // Without its manifest, the folder describes nodes that the operator runs.
+    cluster.shell("rm cluster/client.toml; mv cluster/cluster.json manifest").ok();
+    let accepted = cluster.run("cluster accept-data-loss --yes --dir cluster");
+    cluster.shell("mv manifest cluster/cluster.json").ok();
+    accepted.ok();
+    assert_ne!(cluster.read(&format!("cluster/{mark}")), "only-admin");
 }

@@ -58,6 +58,9 @@ pub struct NameSummary {
     /// The names that an earlier restore has left in doubt, although the audit stream mentions them.
     #[n(2)]
     pub doubted: Option<Vec<String>>,
+    /// The numbers of the drafts' events with a block whose giver an earlier restore could not be sure of.
+    #[n(3)]
+    pub doubted_blocks: Option<Vec<u64>>,
 }
 
 /// A name that an account has had before its newest one.

@@ -8,7 +8,8 @@ use std::io;
 use trunkline_model::{AccountId, Actor, DraftEvent, DraftEventKind, EventNumber, Review, Vote};
 use trunkline_protocol::{Caller, Result};
 use trunkline_state::{
-    DraftRecord, NameHistory, Tables, accounts_at, disk_error, present_names, read_draft_event,
+    DraftRecord, NameHistory, Tables, accounts_at, disk_error, is_doubted_block, present_names,
+    read_draft_event,
 };
 
 /// A vote, with what is known of who cast it.
@@ -99,12 +100,44 @@ pub(crate) fn follow_renamed_blockers(tables: &dyn Tables, record: &mut DraftRec
     Ok(())
 }
 
-/// The names that a restore has left in doubt, and whose standing blocks name no account.
+/// The names under which a block stands whose giver a restore could not be sure of. Such a block passes to
+/// the next holder of its name, who can withdraw it.
+fn holders_of_doubted_blocks(tables: &dyn Tables, record: &DraftRecord) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for (at, &number) in record.events.iter().enumerate() {
+        if !is_doubted_block(tables, number)? {
+            continue;
+        }
+        let mut votes = Vec::new();
+        for number in &record.events[at..] {
+            votes.extend(CastVote::of(tables, read_draft_event(tables, *number)?)?);
+        }
+        let Some((block, later)) = votes.split_first() else { continue };
+        let (mut holders, mut is_replaced) =
+            (Vec::new(), later.iter().any(|it| it.name() == block.name()));
+        for &account in &block.accounts {
+            match later.iter().any(|vote| vote.replaces(block, account)) {
+                true => is_replaced = true,
+                false => holders.extend(present_names(tables, account)?),
+            }
+        }
+        if holders.is_empty() && !is_replaced {
+            holders.push(block.name().clone());
+        }
+        names.extend(holders);
+    }
+    Ok(names)
+}
+
+/// The names whose standing blocks any owner may have cast, for all that a restore has left known.
 pub(crate) fn unknown_blockers(
     tables: &dyn Tables,
     record: &DraftRecord,
 ) -> io::Result<Vec<String>> {
-    let mut names = Vec::new();
+    if record.blockers().next().is_none() {
+        return Ok(Vec::new());
+    }
+    let mut names = holders_of_doubted_blocks(tables, record)?;
     for Review { actor, .. } in record.reviews.iter().filter(|it| it.vote == Vote::Block) {
         if !NameHistory::may_be_lost(tables, &actor.name)? {
             continue;

@@ -190,6 +190,9 @@ fn execute(
                 .into_iter()
                 .try_for_each(|it| crate::name_history::add_rename(state, it, is_stream_whole))?
         }
+        Command::DoubtBlocks(events) => {
+            events.into_iter().for_each(|it| crate::name_history::doubt_block(state, it))
+        }
         Command::HoldNames(used) => {
             used.iter().try_for_each(|name| crate::name_history::add_restored(state, name))?
         }

@@ -105,7 +105,9 @@ pub use info::{
 };
 pub use limits::{BRANCH_WEIGHT_MAX, ENTRY_BYTES, PAGE_CHANGES_MAX, TICKS_PER_WEEK};
 pub use memory::MemoryTables;
-pub use name_history::{NameHistory, accounts_at, accounts_of_name, name_summary, present_names};
+pub use name_history::{
+    NameHistory, accounts_at, accounts_of_name, is_doubted_block, name_summary, present_names,
+};
 pub use names::{
     has_people, is_name_free, is_name_of_person, name_last_given, name_of_person, names_of_people,
 };

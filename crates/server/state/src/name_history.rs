@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use minicbor::{Decode, Encode};
-use trunkline_model::{AccountId, ContentId, Credential, Timestamp};
+use trunkline_model::{AccountId, ContentId, Credential, EventNumber, Timestamp};
 use trunkline_protocol::{AuditEntry, AuditKind, Identity, NameSummary, Rename, Tenure};
 
 use crate::names::account_id;
@@ -22,6 +22,8 @@ const HISTORY_PREFIX: &[u8] = b"name-history/";
 const LOST_PREFIX: &[u8] = b"lost-history/";
 /// Holds a name that may have changed hands after the restored audit stream ends, until it is given out again.
 const DOUBTED_PREFIX: &[u8] = b"doubted-name/";
+/// Holds the event of a restored block that names no account, and whose giver may have another name by now.
+const DOUBTED_BLOCK_PREFIX: &[u8] = b"doubted-block/";
 /// For a name, the accounts that have had it according to the renames in a backup.
 const RESTORED_PREFIX: &[u8] = b"restored-holders/";
 /// See [`Credential::restored_after`].
@@ -57,6 +59,10 @@ fn restored_key(name: ContentId) -> Vec<u8> {
 
 fn doubted_key(name: &str) -> Vec<u8> {
     [DOUBTED_PREFIX, &hash_of(name).0].concat()
+}
+
+fn doubted_block_key(event: EventNumber) -> Vec<u8> {
+    [DOUBTED_BLOCK_PREFIX, &event.to_be_bytes()].concat()
 }
 
 fn tenure_key(name: ContentId, account: AccountId) -> Vec<u8> {
@@ -270,7 +276,10 @@ pub fn name_summary(tables: &dyn Tables, info: &StateInfo) -> io::Result<Option<
     let doubted: Vec<_> =
         rows(DOUBTED_PREFIX).map(|row| decode(&row?.1)).collect::<io::Result<_>>()?;
     let doubted = Some(doubted).filter(|names| !names.is_empty());
-    Ok(Some(NameSummary { explained_by, renames, doubted }))
+    let blocks: Vec<_> =
+        rows(DOUBTED_BLOCK_PREFIX).map(|row| decode(&row?.1)).collect::<io::Result<_>>()?;
+    let doubted_blocks = Some(blocks).filter(|events| !events.is_empty());
+    Ok(Some(NameSummary { explained_by, renames, doubted, doubted_blocks }))
 }
 
 /// Records what an event adds to the history of a name. `past` has the bindings just after the event, unless it is the newest.
@@ -424,6 +433,16 @@ pub(crate) fn doubt(state: &mut Transaction<'_>, name: &str) {
     if name != "admin" {
         state.put(Table::Metadata, &doubted_key(name), &name);
     }
+}
+
+pub(crate) fn doubt_block(state: &mut Transaction<'_>, event: EventNumber) {
+    state.put(Table::Metadata, &doubted_block_key(event), &event);
+}
+
+/// Whether any owner may have cast the block in this event. No later use of its name can tell.
+pub fn is_doubted_block(tables: &dyn Tables, event: EventNumber) -> io::Result<bool> {
+    Ok(tables.get(Table::Metadata, &doubted_block_key(event))?.is_some()
+        && names::has_people(tables)?)
 }
 
 /// Sets the tokens of the restored events apart from later tokens with the same serials.

@@ -61,6 +61,9 @@ pub enum AdminRecord {
         /// See [`trunkline_protocol::NameSummary::doubted`].
         #[n(2)]
         doubted: Option<Vec<String>>,
+        /// See [`trunkline_protocol::NameSummary::doubted_blocks`].
+        #[n(3)]
+        doubted_blocks: Option<Vec<u64>>,
     },
 }
 

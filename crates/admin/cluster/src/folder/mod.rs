@@ -251,6 +251,8 @@ impl ClusterFolder {
         self.nodes().iter().try_for_each(|node| node.set_lost_disks(&[]))?;
         Succession { earlier_trunks, survivor: Some(survivor.into()) }
             .write(&self.dir.join(KEYS))?;
+        // Every node gets a new token, even if the folder has lost the administrator's.
+        replace_file(&self.dir.join(UNAUDITED_FOUNDING), "")?;
         Ok(Self::write(&self.dir, self.description.clone())?.keys()?.trunk())
     }
 

@@ -434,6 +434,46 @@ fn a_block_whose_account_a_restore_has_lost_holds_until_its_name_is_given_out() 
 }
 
 #[test]
+fn a_block_whose_account_a_restore_has_lost_outlasts_the_passing_of_its_name_to_another_person() {
+    let Some((cluster, _provider)) = start_oldest() else { return };
+    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
+    signed_in(&cluster, "1", "sam").vote("fix", &version, "block");
+    upgrade(&cluster);
+    let cluster = restore_a_readers_backup(cluster);
+    cluster
+        .shell("trunkline token bind king --subject 1; trunkline token bind sam --subject 2")
+        .ok();
+    list_owner(&cluster, "king");
+    assert_eq!(Person::named(&cluster, "pat").submit("fix").needs(), ["unblock of a from sam"]);
+
+    cluster.run("backup safe").ok();
+    let cluster = restore(cluster);
+    let (sam, pat) = (signed_in(&cluster, "2", "sam"), Person::named(&cluster, "pat"));
+    assert_eq!(pat.submit("fix").needs(), ["unblock of a from sam"]);
+    assert_eq!(sam.vote("fix", &version, "withdraw"), NONE);
+    pat.submit("fix").ok();
+}
+
+#[test]
+fn the_later_of_two_runs_at_one_position_counts_in_the_backup_of_an_old_cluster() {
+    let (Some((cluster, _provider)), Some(old)) = (start_oldest(), Version::oldest()) else {
+        return;
+    };
+    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+    let (ada, bob) = (signed_in(&cluster, "1", "ada"), signed_in(&cluster, "2", "bob"));
+    assert!(is_approved("fix", &ada, &[&bob]));
+    // A run deletes the earlier index unless that has the greater checksum.
+    let do_both_stay = (0..60).any(|_| {
+        old.shell(&cluster, "rm -rf safe; trunkline backup safe");
+        cluster.shell("trunkline backup safe >&2; ls safe/index").ok().lines().count() == 2
+    });
+    assert!(do_both_stay);
+    let cluster = restore(cluster);
+    signed_in(&cluster, "9", "newcomer");
+    Person::admin(&cluster).submit("fix").ok();
+}
+
+#[test]
 fn a_restore_gives_no_block_to_an_account_that_had_lost_the_name_by_then() {
     let Some((cluster, _provider)) = start_oldest() else { return };
     signed_in(&cluster, "1", "sam");

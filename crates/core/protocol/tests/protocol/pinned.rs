@@ -559,6 +559,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                 names: Some(NameSummary {
                     explained_by: Some(1),
                     doubted: None,
+                    doubted_blocks: None,
                     renames: vec![trunkline_protocol::Rename {
                         account: AccountId([2; 32]),
                         former: ContentId([3; 32]),

@@ -5,11 +5,11 @@ use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use trunkline_consensus::Machine;
-use trunkline_model::{AccountId, DraftEventKind, ReleaseEvent, Timestamp, Vote};
+use trunkline_model::{AccountId, DraftEvent, DraftEventKind, ReleaseEvent, Timestamp, Vote};
 use trunkline_state::{
     AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, AdminRecord, Command, DRAFTS_FEATURE_LEVEL,
     EntryHeader, HistoryItem, PURGE_FEATURE_LEVEL, Proposal, RELEASES_FEATURE_LEVEL,
-    ReleaseHistoryEntry, TICKS_PER_WEEK, changeset_id_at,
+    ReleaseHistoryEntry, TICKS_PER_WEEK, accounts_at, changeset_id_at,
 };
 
 use super::State;
@@ -28,11 +28,13 @@ impl State {
             return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
         }
         let (mut used_names, mut summary) = (BTreeSet::new(), None);
-        let mut blockers = BTreeSet::new();
+        let (mut blockers, mut old_blocks, mut doubted_blocks) =
+            (BTreeSet::new(), Vec::new(), Vec::new());
         let (mut last_acts, mut audit_end) = (BTreeMap::new(), None);
         let note_names = |item: &io::Result<HistoryItem>| {
             used_names.extend(item.iter().flat_map(names_in).flatten().cloned());
             blockers.extend(item.iter().filter_map(blocker_in));
+            old_blocks.extend(item.iter().filter_map(old_block_in).cloned());
             if let Ok(item @ HistoryItem::Draft(entry)) = item {
                 for name in names_in(item).into_iter().flatten() {
                     let last = last_acts.entry(name.clone()).or_insert(entry.event.time);
@@ -62,7 +64,13 @@ impl State {
                     AdminRecord::Hooks(hooks) => {
                         self.restore_admin_command(Command::RestoreHooks(hooks))?
                     }
-                    AdminRecord::Names { renames, are_explained, doubted } => {
+                    AdminRecord::Names {
+                        renames,
+                        are_explained,
+                        doubted,
+                        doubted_blocks: blocks,
+                    } => {
+                        doubted_blocks = blocks.unwrap_or_default();
                         summary = Some((renames, are_explained, doubted.unwrap_or_default()))
                     }
                 },
@@ -79,11 +87,20 @@ impl State {
             // that history from the audit stream, so it precedes what the backup knows of later times.
             self.restore_command(Command::RaiseFeatureLevel(AUTHORITY_FEATURE_LEVEL))?;
             // Without a summary, nothing tells whether the audit stream is whole.
+            let has_summary = summary.is_some();
             let (renames, are_explained, doubted) = summary
                 .unwrap_or_else(|| (Vec::new(), false, names_active_after(audit_end, last_acts)));
             let explained = used_names.iter().filter(|_| are_explained).cloned().collect();
             let blockers = Vec::from_iter(blockers);
             self.restore_command(Command::RestoreNames { renames, explained, blockers, doubted })?;
+            for DraftEvent { number, actor, time, .. } in old_blocks {
+                // A summary has every rename, but only the audit stream says who had the other names.
+                let is_known = are_explained
+                    || has_summary
+                        && !accounts_at(&*self.live()?, &actor.name, time, None)?.is_empty();
+                doubted_blocks.extend((!is_known).then_some(number));
+            }
+            self.restore_command(Command::DoubtBlocks(doubted_blocks))?;
             // The backup's audit stream, which says whose these names are, may be missing or behind.
             self.restore_command(Command::HoldNames(Vec::from_iter(used_names)))?;
             self.restore_command(Command::FinishRestore)?;
@@ -145,6 +162,13 @@ fn blocker_in(item: &HistoryItem) -> Option<(String, AccountId)> {
     let account = entry.event.credential.as_ref()?.account?;
     (entry.event.kind == DraftEventKind::Voted { vote: Vote::Block })
         .then(|| (entry.event.actor.name.clone(), account))
+}
+
+/// A block from before feature level 6 says only under which name it was cast.
+fn old_block_in(item: &HistoryItem) -> Option<&DraftEvent> {
+    let HistoryItem::Draft(entry) = item else { return None };
+    let is_block = entry.event.kind == DraftEventKind::Voted { vote: Vote::Block };
+    (is_block && entry.event.credential.is_none()).then_some(&entry.event)
 }
 
 /// The names on the token that caused an item. An imported author had no token.

@@ -256,6 +256,9 @@ pub enum Command {
         #[n(3)]
         doubted: Vec<String>,
     },
+    /// Lets the blocks in these restored events count as an owner's. It is applied directly, and never enters the log.
+    #[n(137)]
+    DoubtBlocks(#[n(0)] Vec<u64>),
     /// Adds to the quota that an account has used. A duplicate finds its id, and changes nothing.
     #[n(40)]
     RecordQuotaUse {
@@ -628,6 +631,7 @@ impl Command {
             | Command::RecordProvider => crate::AUTHORITY_FEATURE_LEVEL,
             Command::Audited { .. }
             | Command::RestoreAuditEvent(_)
+            | Command::DoubtBlocks(_)
             | Command::RestoreNames { .. } => crate::AUDIT_FEATURE_LEVEL,
             Command::RecordToken(_) => TOKEN_LIST_FEATURE_LEVEL,
             Command::RecordQuotaUse { .. } => SHARED_QUOTA_FEATURE_LEVEL,
