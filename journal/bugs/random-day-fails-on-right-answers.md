@@ -54,3 +54,4 @@ Four losses were planted in the working copy, all without a report. A file that 
 - A backout took back a rename, and a commit had since replaced the renamed file by a binary one (overlay, 2687682830939535161). The conflict was reported at the old name, and the commit still had the binary file. This now counts as a conflict between two of the user's own versions, if the newest commit deletes a file that an earlier commit has written. The words that leave the files must still be in a commit.
 - A conflicted file was gone, and a folder had taken its name (overlay, 4499170238738866108). The model never confirmed the deletion by name, and looped. It now names each conflicted file that is gone and that `resolve .` has skipped.
 - A pull was refused because such a deletion was not confirmed, and the model tried to abort that pull (plain, 3261616005203826109). It now checks that refusal like any other.
+- Two of the user's versions of a binary file met in a commit above the lowest conflict (overlay, 17488193661466958361). The model looked for the older version only in the commits up to that conflict, but a pull replays all of them.

@@ -418,12 +418,13 @@ impl Day {
         self.maybe_resolve(&after);
     }
 
-    /// Whether an unmerged conflict is at a path that a replayed commit or a late edit has
+    /// Whether an unmerged conflict is at a path that a commit beneath it or a late edit has
     /// written too. That happens when the trunk renames one of the user's files onto another. A
     /// backout may also take a file that a commit has written back to its old name.
     fn opposes_own_versions(&self, seen: &Seen) -> bool {
+        // A commit's patch leaves out the edits that conflict or wait.
         let is_written = |path: &&String| {
-            seen.replayed_commits().iter().any(|(_, patches)| patches.contains_key(*path))
+            seen.commits.iter().any(|(_, patches)| patches.contains_key(*path))
                 || seen.has_any(path, &self.late_word)
                 || !seen.is_pulling && seen.is_new(path) && seen.newest_commit_deletes_own_file()
         };

@@ -61,7 +61,6 @@ pub struct Seen {
     pub is_stopped: bool,
     /// The paths of the edits that a command has set aside until a conflict is resolved.
     pub waiting_edits: Vec<String>,
-    waiting_count: usize,
     /// The new files of which `status` warns that a rule hid them until their folder moved.
     pub uncovered: Vec<PathBuf>,
 }
@@ -101,8 +100,6 @@ impl Seen {
             is_pulling: !status["unfinished_pull"].is_null(),
             is_stopped: !status["unfinished_pull"]["stopped_at"].is_null(),
             waiting_edits: each("set_aside").map(text).collect(),
-            waiting_count: status["unfinished_pull"]["waiting_count"].as_u64().unwrap_or(0)
-                as usize,
             uncovered: uncovered.collect(),
         }
     }
@@ -117,11 +114,6 @@ impl Seen {
         self.waiting_edits.iter().any(|edit| {
             self.conflicts.iter().any(|file| is_inside(edit, file) || is_inside(file, edit))
         })
-    }
-
-    /// The commits that are not waiting for a stopped pull.
-    pub fn replayed_commits(&self) -> &[(String, Patches)] {
-        &self.commits[..self.commits.len() - self.waiting_count]
     }
 
     /// Whether the newest commit deletes a file that an earlier commit has written.
