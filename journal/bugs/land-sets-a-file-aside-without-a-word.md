@@ -10,7 +10,7 @@
 
 The model test had three gaps here. It read the waiting edits only from an unfinished pull, and a land leaves none. It knew that a file waits beneath a conflicted file, but not above one. And it always ran `pull --continue` after `resolve`.
 
-**Fix:** `land` lists the files that are set aside. The model reads `set_aside` at the top of `status --json`, and resolves a conflict that is above or beneath a waiting edit. It still demands that every word is back in the files afterwards.
+**Fix:** `land` lists the files that are set aside. The model reads `set_aside` at the top of `status --json`, and resolves a conflict that is above or beneath a waiting edit. It still demands that every word is back in the files afterwards. It expects `drop` to be refused meanwhile only during a pull, as before.
 
 **Cost:** None.
 

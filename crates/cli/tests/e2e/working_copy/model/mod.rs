@@ -240,7 +240,9 @@ impl Day {
                 return seen;
             }
             if !seen.conflicts.is_empty() {
-                let command = ["land", "land -m Ours", "commit -m Ours", "pull", "drop"];
+                // Outside a pull, `drop` is a way to take back a backout that conflicts.
+                let last = if seen.is_pulling { "drop" } else { "commit -m Ours" };
+                let command = ["land", "land -m Ours", "commit -m Ours", "pull", last];
                 let refused =
                     self.cluster.run_in("work", command.choose(&mut self.hands.random).unwrap());
                 assert_eq!(refused.code(), 3, "{refused}");
