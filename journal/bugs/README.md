@@ -6,6 +6,8 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A push from a clone of a folder landed a draft without the one beneath](git-push-from-a-folder-lands-a-draft-without-the-one-beneath.md)
+- [A push from a clone of a folder landed half of a candidate](git-push-from-a-folder-lands-half-of-a-candidate.md)
 - [A landed draft had one copy after a restore](mix-landed-draft-has-one-copy-after-a-restore.md)
 - [The later backup of an old cluster did not count](mix-later-backup-of-an-old-cluster-does-not-count.md)
 - [A block from release 0.2.0 still ended after a restore and a rename](mix-old-block-ends-after-a-restore-and-a-rename.md)

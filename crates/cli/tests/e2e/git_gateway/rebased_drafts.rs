@@ -519,3 +519,17 @@ fn a_reverted_draft_that_only_moves_lines_is_tried_again() {
     expect_refusal(run(other_move), "has landed with other changes");
     run("git reset -q --hard HEAD^; git cherry-pick land; git push").ok();
 }
+
+#[test]
+fn a_clone_of_a_folder_does_not_land_a_fetched_draft_without_the_one_beneath() {
+    let cluster = small_cluster();
+    cluster.clone_app();
+    let save = "trunkline checkout bob; cd bob; echo 1 > outside; trunkline commit -m Lower
+        echo 1 > app/upper; trunkline commit -m Upper; trunkline draft save";
+    cluster.shell(save).ok();
+    cluster.in_app("git fetch -q origin refs/drafts/d2; git reset -q --hard FETCH_HEAD").ok();
+    for push in ["git push", "git push origin HEAD:refs/for/main"] {
+        expect_refusal(cluster.in_app(push), "outside this clone's folder");
+    }
+    cluster.in_app("trunkline submit d1; git push").ok();
+}

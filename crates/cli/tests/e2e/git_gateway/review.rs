@@ -199,6 +199,27 @@ fn a_commit_whose_draft_id_would_name_a_version_gets_the_next_id() {
 }
 
 #[test]
+fn a_clone_of_a_folder_does_not_push_a_candidate() {
+    let cluster = small_cluster();
+    let files = [("POLICY", &*crate::queue::policy("")), ("app/old", "1")];
+    let team = crate::queue::Team::start(&cluster, &files);
+    team.prepare("both", &[("app/half", "1"), ("beside", "1")]);
+    team.land_outside(&[("app/later", "1")]);
+    team.enqueue(&["both"]);
+    let fetch = format!(
+        "git clone -q $GIT/trunk.git:/app.git; cd app
+        git fetch -q origin refs/candidates/{}; git reset -q --hard FETCH_HEAD",
+        team.candidate("both")
+    );
+    cluster.shell(&fetch).ok();
+    let review = "git push origin HEAD:refs/for/main";
+    for push in ["git push", review] {
+        expect_refusal(cluster.in_app(push), "outside this clone's folder");
+    }
+    cluster.in_app(&format!("git commit -q --amend --no-edit --reset-author; {review}")).ok();
+}
+
+#[test]
 fn git_fetches_a_candidate_as_one_commit_on_its_base() {
     let cluster = small_cluster();
     let files = [("POLICY", &*crate::queue::policy("")), ("app/gone", "1")];

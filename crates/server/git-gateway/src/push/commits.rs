@@ -21,7 +21,7 @@ use trunkline_protocol::{Error, NewChangeset, Result};
 
 use super::foreign_commits::{builds_on_layer, builds_on_other_branch};
 use super::renames::{self, Unpaired};
-use crate::layers::marked_version;
+use crate::layers::{CANDIDATE_AUTHOR, CANDIDATE_TITLE, marked_version};
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
@@ -81,6 +81,11 @@ impl PushedCommit {
     /// Whether the author and the date are those of the commit that the gateway derives from this header.
     pub(super) fn has_author_of(&self, header: &Header) -> bool {
         self.has_author(&header.author) && self.parsed().author_time() == Some(header.time)
+    }
+
+    /// Whether this is the commit of a candidate, even after a rebase.
+    pub(super) fn is_candidate(&self) -> bool {
+        self.has_author(CANDIDATE_AUTHOR) && self.message.starts_with(CANDIDATE_TITLE)
     }
 
     pub(super) fn changeset(&self, change_id: ChangeId) -> NewChangeset {

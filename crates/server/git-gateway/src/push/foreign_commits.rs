@@ -20,7 +20,6 @@ use super::commits::PushedCommit;
 use super::land::PushInProgress;
 use super::stacks::may_change_any;
 use crate::layer_objects::id_across_rebases;
-use crate::layers::{CANDIDATE_AUTHOR, CANDIDATE_TITLE};
 use crate::limits::FILE_LISTS_AT_ONCE;
 use crate::trunk::summary;
 
@@ -221,8 +220,7 @@ impl PushInProgress<'_> {
             let Some(version) = version else { return Ok(true) };
             return Ok(!self.is_copy_of_land(commit, &version).await?);
         }
-        Ok(commit.has_author(CANDIDATE_AUTHOR) && commit.message.starts_with(CANDIDATE_TITLE)
-            || !self.fetched_versions(commit).await?.is_empty())
+        Ok(commit.is_candidate() || !self.fetched_versions(commit).await?.is_empty())
     }
 
     /// The versions of drafts whose commit this is, even after a rebase.

@@ -47,8 +47,7 @@ impl PushInProgress<'_> {
         let (newest, replaced) = (draft.newest(), draft.newest().number);
         let own = files_of(client, replaced).await?;
         let beneath = lower_versions(client, newest, saved).await?;
-        let open = beneath.iter().filter(|lower| lower.is_open).flat_map(|it| it.unlanded.keys());
-        if let Some(path) = own.keys().chain(open).filter(|path| !folder.covers(path)).min() {
+        if let Some(path) = path_outside(&folder, &own, &beneath) {
             return Err(Error::invalid(format!(
                 "version {replaced} brings a change of {path:?}, which is outside this clone's \
                  folder and would be dropped; continue the draft in a clone of the whole trunk, \
@@ -103,9 +102,17 @@ impl PushInProgress<'_> {
     }
 
     /// Refuses the fetched commit of a draft if it holds changes of the drafts beneath it, or lacks
-    /// the draft's changes outside this clone's folder.
+    /// changes of either outside this clone's folder. A candidate may hold drafts of any folder.
     pub(super) async fn check_is_one_whole_draft(&self, commit: &PushedCommit) -> Result<()> {
         let (client, folder) = (&self.payer.client, self.repository.name.folder());
+        if !folder.is_root() && commit.is_candidate() && self.find(commit.id).await?.is_none() {
+            return Err(Error::invalid(format!(
+                "commit {} is a candidate of the queue, and lacks all its changes outside this clone's \
+                 folder; let the queue land it, or make this part your own with \
+                 `git commit --amend --reset-author`",
+                commit.id
+            )));
+        }
         // Of several versions that were saved within one second, the commit may stand for any.
         for version in self.fetched_versions(commit).await? {
             if let Some(number) = self.hidden_version(commit, &version).await?
@@ -120,11 +127,12 @@ impl PushInProgress<'_> {
             }
             if !folder.is_root()
                 && let files = files_of(client, version.number).await?
-                && let Some(path) = files.keys().filter(|path| !folder.covers(path)).min()
+                && let beneath = lower_versions(client, &version, &[]).await?
+                && let Some(path) = path_outside(&folder, &files, &beneath)
                 && self.find(commit.id).await?.is_none()
             {
                 return Err(Error::invalid(format!(
-                    "commit {} lacks the change that version {} makes to {path:?}, which is outside \
+                    "commit {} lacks the change that version {} brings to {path:?}, which is outside \
                      this clone's folder; use `trunkline submit` or a clone of the whole trunk, or \
                      make this part your own with `git commit --amend --reset-author`",
                     commit.id, version.number
@@ -343,6 +351,16 @@ fn count_edited(
 fn count_lines(message: &str, subject: &str) -> usize {
     let starts = message.lines().filter_map(|line| line.trim_end().strip_suffix(subject));
     starts.filter(|start| !subject.is_empty() && !start.contains(char::is_alphanumeric)).count()
+}
+
+/// A path outside the folder that a version changes, or an open draft beneath it.
+fn path_outside<'a>(
+    folder: &RepoPath,
+    own: &'a Files,
+    beneath: &'a [LowerVersion],
+) -> Option<&'a RepoPath> {
+    let open = beneath.iter().filter(|lower| lower.is_open).flat_map(|it| it.unlanded.keys());
+    own.keys().chain(open).filter(|path| !folder.covers(path)).min()
 }
 
 /// The versions beneath `top`. They end before a draft in `saved`, which is checked in its own turn.
