@@ -78,6 +78,9 @@ pub struct Rename {
     /// When the account may have voted under the former name, unless that is any time.
     #[n(3)]
     pub tenure: Option<Tenure>,
+    /// Set if the cluster knows this from an earlier restore, so that its audit stream cannot refute it.
+    #[n(4)]
+    pub is_restored: Option<bool>,
 }
 
 /// The time in which a vote under a name may be that of one account.

@@ -264,7 +264,14 @@ pub fn name_summary(tables: &dyn Tables, info: &StateInfo) -> io::Result<Option<
             holder_counts[&former] > 1 && !present_names(tables, account)?.is_empty();
         let newest = newest.filter(|newest| hash_of(newest) != former || has_shared_name);
         let tenure = Some(tenure).filter(|it| *it != Tenure::default());
-        renames.extend(newest.map(|newest| Rename { account, former, newest, tenure }));
+        let is_restored = restored_holders(tables, former)?.contains(&account).then_some(true);
+        renames.extend(newest.map(|newest| Rename {
+            account,
+            former,
+            newest,
+            tenure,
+            is_restored,
+        }));
     }
     let mut explained_by = info.last_audit_event;
     for row in rows(LOST_PREFIX) {
@@ -383,7 +390,8 @@ pub(crate) fn add_rename(
     rename: Rename,
     is_stream_whole: bool,
 ) -> io::Result<()> {
-    let Rename { account, former, newest, tenure } = rename;
+    let Rename { account, former, newest, tenure, is_restored } = rename;
+    let is_stream_whole = is_stream_whole && is_restored.is_none();
     if let Some(tenure) = tenure {
         state.put(Table::Metadata, &tenure_key(former, account), &tenure);
     }

@@ -364,6 +364,29 @@ fn a_block_outlasts_a_restore_after_its_name_was_given_away_and_back() {
     assert_eq!(Person::named(&cluster, "pat").submit("fix").needs(), ["unblock of a from sam"]);
 }
 
+#[test]
+fn a_second_restore_keeps_a_holder_whom_the_audit_stream_shows_as_a_corrected_mistake() {
+    let Some((sandbox, _provider)) = super::sandbox_with_provider(&super::people::settings("12h"))
+    else {
+        return;
+    };
+    let cluster = Cluster::in_sandbox(sandbox, "--sign-in sign-in.toml --replicas 1 --caches 1");
+    crate::review::evidence::wait_for_strict_rules(&cluster);
+    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+    for binding in ["king --subject 1", "king --subject 2", "ada --subject 1"] {
+        cluster.run(&format!("token bind {binding}")).ok();
+    }
+    let own = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
+    cluster.shell("trunkline backup safe; trunkline token bind king --subject 1").ok();
+    signed_in(&cluster, "1", "ada").vote("own", &own, "approve");
+    let cluster = restore_a_readers_backup(cluster);
+    Person::admin(&cluster).submit("own").refused(409, "policy");
+    cluster.run("backup safe").ok();
+    let cluster = restore(cluster);
+    signed_in(&cluster, "9", "newcomer");
+    Person::admin(&cluster).submit("own").refused(409, "policy");
+}
+
 fn start_oldest() -> Option<(Cluster, crate::harness::Running)> {
     let (sandbox, provider) = super::sandbox_with_provider(&super::people::settings("12h"))?;
     let flags = "--sign-in sign-in.toml --replicas 1 --caches 1";

@@ -565,6 +565,7 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
                         former: ContentId([3; 32]),
                         newest: "ada".into(),
                         tenure: None,
+                        is_restored: None,
                     }],
                 }),
                 ..Default::default()
