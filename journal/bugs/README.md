@@ -6,6 +6,8 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A content that another cluster had stored got no second copy](ops-content-that-another-cluster-stored-gets-no-second-copy.md)
+- [A second restore counted an author's own approval](ops-second-restore-counts-an-authors-own-approval.md)
 - [A push from a clone of a folder landed a draft without the one beneath](git-push-from-a-folder-lands-a-draft-without-the-one-beneath.md)
 - [A push from a clone of a folder landed half of a candidate](git-push-from-a-folder-lands-half-of-a-candidate.md)
 - [A landed draft had one copy after a restore](mix-landed-draft-has-one-copy-after-a-restore.md)
