@@ -6,6 +6,9 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [The hint for a renamed folder named a rebase that fails](draft-hint-for-a-renamed-folder-names-a-rebase-that-fails.md)
+- [A submit left a file behind in a folder that its landed parent had made](draft-submit-strands-a-file-in-a-folder-that-its-landed-parent-made.md)
+- [An ignored file landed after it had waited behind a conflict](wc-ignored-secret-lands-after-it-has-waited-behind-a-conflict.md)
 - [A content that another cluster had stored got no second copy](ops-content-that-another-cluster-stored-gets-no-second-copy.md)
 - [A second restore counted an author's own approval](ops-second-restore-counts-an-authors-own-approval.md)
 - [A push from a clone of a folder landed a draft without the one beneath](git-push-from-a-folder-lands-a-draft-without-the-one-beneath.md)

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use trunkline_model::{ChangeId, PathEntry, RepoPath, TreeSource, View, folders_moved_with};
 use trunkline_policy::paths_need;
-use trunkline_protocol::{Error, Need, NeedKind, Result};
+use trunkline_protocol::{Error, ErrorCode, Need, NeedKind, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
     LandRecord, PathConflict, Tables, Tip, disk_error, files_beneath, touched_since,
@@ -16,7 +16,7 @@ use trunkline_state::{
 use crate::Host;
 use crate::base_tree::{find_all, with_changes};
 use crate::departures::changed_files;
-use crate::records::{ancestry, read_changes};
+use crate::records::{ancestry, read_changes, read_record};
 use crate::stack::{LoadedVersion, Stack};
 
 /// Fails with `conflict` if landing the drafts would leave a new file in a folder that has moved.
@@ -54,15 +54,18 @@ pub(crate) async fn refuse_stranded_files(
     let read = move |_: &dyn Host, live: &dyn Tables| {
         let mut edits = Vec::new();
         for version in ancestry(live, Some(number))? {
-            edits.extend(read_changes(live, &own_budget, &version)?);
+            let has_landed = read_record(live, &version.draft)?.landed_as.is_some();
+            let changes = read_changes(live, &own_budget, &version)?;
+            edits.extend(changes.into_iter().map(|edit| (edit.change, has_landed)));
         }
         Ok(edits)
     };
     let written = host.compute(budget, read).await?;
     let (base, head) = (host.trunk_view(budget, base).await?, host.trunk_view(budget, head).await?);
-    let written = Vec::from_iter(written.iter().map(|edit| &edit.change));
-    let intended = with_changes(&base, written.iter().copied());
-    let kept = with_changes(&base, written.iter().copied().filter(|it| it.file.is_none()));
+    let intended = with_changes(&base, written.iter().map(|(change, _)| change));
+    // The files that the trunk has had, and that the drafts do not delete.
+    let kept = written.iter().filter(|(change, has_landed)| *has_landed || change.file.is_none());
+    let kept = with_changes(&base, kept.map(|(change, _)| change));
     let remaining = with_changes(
         &head,
         drafts
@@ -78,8 +81,9 @@ pub(crate) async fn refuse_stranded_files(
     }
     let message = "since the draft's base, one side has renamed a folder and the other has added a \
                    file to it; take the draft into a working copy, pull, move the file and save again";
-    let conflict = Error::conflict(folders.into_iter().map(|it| (it.path, it.touched_by)));
-    Err(Error { message: message.into(), ..conflict })
+    // A conflict that names lands would tell the caller that a rebase may help.
+    let paths = folders.into_iter().map(|it| it.path).collect();
+    Err(Error { paths, ..Error::new(ErrorCode::Conflict, message) })
 }
 
 /// The need that stands for such a conflict. A draft must stay readable while its trees are not, so
@@ -99,7 +103,7 @@ pub(crate) async fn stranded_files_need(
     let drafts = Vec::from_iter(&stack.drafts);
     let error = Box::pin(refuse_stranded_files(host, context, &drafts)).await.err()?;
     let what = "a pull in a working copy, because a renamed folder has a new file";
-    (error.code == trunkline_protocol::ErrorCode::Conflict)
+    (error.code == ErrorCode::Conflict)
         .then(|| paths_need(NeedKind::Rebase, id, error.paths.iter(), what))
 }
 

@@ -252,6 +252,36 @@ fn the_server_leaves_no_new_file_in_a_renamed_folder() {
 }
 
 #[test]
+fn the_server_leaves_no_new_file_in_a_renamed_folder_that_a_landed_parent_made() {
+    let cluster = Kind::Plain.in_new_cluster("echo a > a");
+    let script = "set -e; mkdir old; seq 20 > old/a; quietly commit -m Lower; echo b > old/b
+        quietly draft save -m Upper; quietly submit d1; elsewhere 'mv old new'; cd ..; code submit d2
+        trunkline submit d2 2>&1 | grep -c 'draft rebase' || true";
+    assert_eq!(printed(&cluster, script), "3\n0\n");
+}
+
+#[test]
+fn an_ignored_file_that_waited_behind_a_conflict_does_not_land() {
+    let ending = "rm env; quietly pull --continue";
+    for ending in [
+        ending,
+        "rm env",
+        "rm env; quietly resolve env",
+        &format!("quietly shelve; code unshelve > /dev/null; {ending}"),
+        "elsewhere 'rm env; : > .gitignore'; rm env; quietly pull",
+    ] {
+        let cluster = Kind::Plain.in_new_cluster(
+            "echo shared > env; echo env > .gitignore; seq 3 > code; trunkline track env",
+        );
+        let script = format!(
+            "set -e; rm env; quietly commit -m Untrack; echo secret > env; elsewhere 'echo edited >> env'
+            code pull; {ending}; echo 4 >> code; quietly land -m Code; cat env; trunkline ls | grep -c env || true"
+        );
+        assert_eq!(printed(&cluster, &script), "3\nsecret\n0\n", "{ending}");
+    }
+}
+
+#[test]
 fn two_new_files_are_joined_under_the_union_driver() {
     let cluster = Kind::Plain.in_new_cluster("echo 'news merge=union' > .gitattributes");
     let script = "set -e; elsewhere 'echo theirs > news'; echo ours > news; code pull; cat news";

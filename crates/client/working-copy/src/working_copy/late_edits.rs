@@ -246,7 +246,12 @@ impl WorkingCopy<'_> {
                 transaction.after.work.uncommitted().filter_map(|it| it.get(&late.path));
             edits.any(|edit| edit.is_waiting && edit.new == late.new)
         };
-        self.just_set_aside.extend(late_edits.into_iter().filter(waits).map(|edit| edit.path));
+        late_edits.retain(waits);
+        // A later command may remove the rule while the file is away.
+        let untracked = late_edits.iter().filter(|edit| edit.old.is_none()).map(|edit| &edit.path);
+        let (hidden, _) = self.ignored_among(untracked).unwrap_or_default();
+        self.state.head.formerly_ignored.extend(hidden);
+        self.just_set_aside.extend(late_edits.into_iter().map(|edit| edit.path));
         self.append(Command::LateEdits, transaction)
     }
 

@@ -155,8 +155,14 @@ impl WorkingCopy<'_> {
             (before.work.tree_after(&bases.old, before.work.stack.len()), before.work.conflicts());
         let new_tip = after.work.tree_after(&bases.new, after.work.stack.len());
         let uncommitted = after.work.uncommitted().flatten().filter(|(_, edit)| edit.new.is_some());
+        // A new file that has only waited behind a conflict was never a part of it.
+        let has_waited = |path: &RepoPath| {
+            let newest = before.work.uncommitted().filter_map(|layer| layer.get(path)).last();
+            newest.is_some_and(|edit| edit.is_waiting && edit.old.is_none())
+        };
         let is_leaving = |path: &&RepoPath| {
             new_tip.get(path).is_none()
+                && !has_waited(path)
                 && (old_tip.get(path).is_some() || conflicts.contains_key(path))
         };
         let leaving = uncommitted.map(|(path, _)| path).filter(is_leaving);
