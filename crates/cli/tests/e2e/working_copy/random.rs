@@ -273,7 +273,12 @@ fn any_work_can_be_pulled_over_and_landed() {
         work(&["theirs".to_owned()], 60);
         cluster.write("theirs/round", "theirs");
         keep_markers("theirs");
-        cluster.run_in("theirs", "land -m Theirs").ok();
+        let land = cluster.run_in("theirs", "land --json -m Theirs").json();
+        let new_marker = format!(">>>>>>> theirs (land {} ", land["seq"].as_u64().unwrap());
+        let count_new_markers = |text: &[u8]| {
+            let lines = text.split(|byte| *byte == b'\n');
+            lines.filter(|line| line.starts_with(new_marker.as_bytes())).count()
+        };
         for _ in 0..2 {
             work(&names, 25);
             for name in &names {
@@ -323,9 +328,10 @@ fn any_work_can_be_pulled_over_and_landed() {
                 first_line.starts_with(b"<<<<<<< ours")
                     && text[first_line.len()..].starts_with(&held.1)
             };
-            // A file may have conflicted under an earlier name. The markers that one stop has kept get more
-            // markers between them at the next.
+            // A file may have conflicted under an earlier name, which only its markers show. The markers
+            // that one stop has kept get more markers between them at the next.
             let is_kept = |(now, it): (&PathBuf, &(&str, Vec<u8>))| {
+                let stops = stops.max(count_new_markers(&it.1));
                 (it == held
                     || (stops > 0 || conflicted_texts.contains(&it.1)) && is_enclosed(&it.1)
                     || stops > 1 && has_lines_in_order(&it.1, &held.1)
