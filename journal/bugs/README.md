@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [`append-line` joined its line to a last line without an end](use-append-line-joins-a-last-line-without-an-end.md)
 - [The hint for a renamed folder named a rebase that fails](draft-hint-for-a-renamed-folder-names-a-rebase-that-fails.md)
 - [A submit left a file behind in a folder that its landed parent had made](draft-submit-strands-a-file-in-a-folder-that-its-landed-parent-made.md)
 - [An ignored file landed after it had waited behind a conflict](wc-ignored-secret-lands-after-it-has-waited-behind-a-conflict.md)

@@ -13,3 +13,5 @@ This covers `land`, a `pull` after a submit, and `unshelve`.
 **Cost.** None.
 
 **Tests.** `the_files_of_our_own_land_are_not_left_behind_by_a_later_move` and `a_file_that_our_own_land_deletes_does_not_keep_its_folder_in_place` in `crates/client/working-copy/tests/working_copy/identity.rs`.
+
+An independent test of the clients met the same fault in plain use: after the submit of a lower draft, a pull called that draft's file left behind.

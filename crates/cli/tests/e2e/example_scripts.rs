@@ -113,6 +113,14 @@ fn the_curl_script_keeps_a_files_mode_and_bytes() {
     assert_eq!(cluster.run("cat bin/run --json").json()["mode"], "exec");
 }
 
+#[test]
+fn the_curl_script_ends_a_last_line_that_has_no_end() {
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("list", "one\ntwo")]);
+    cluster.finish(example(&cluster, "append-line").args(["list", "three"])).ok();
+    assert_eq!(cluster.run("cat list").ok(), "one\ntwo\nthree\n");
+}
+
 /// Relays connections to a node, and breaks each after 20,000 bytes of answers. Gives its URL.
 fn link_that_breaks_downloads(node_url: &str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
