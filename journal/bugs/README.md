@@ -118,7 +118,7 @@ story is in that decision.
 - [The cleaned copy of a purged file exited 75 while a replica or a store was down](wc-cleaned-copy-gives-up-before-its-waiver.md)
 - [A committed file was lost when it followed its renamed folder](wc-committed-file-is-lost-when-it-follows-its-renamed-folder.md)
 - [A conflict of a whole file undid a colleague's `chmod`](wc-conflict-of-a-whole-file-undoes-a-colleagues-chmod.md)
-- [A delayed land outlives its window if the clock is ahead](wc-delayed-land-outlives-its-window-if-the-clock-is-ahead.md)
+- [A delayed land outlived its window if the clock was ahead](wc-delayed-land-outlives-its-window-if-the-clock-is-ahead.md)
 - [Deleting a tracked file made its ignored namesake block a release](wc-deleting-a-tracked-file-makes-its-ignored-namesake-block-release.md)
 - [A secret landed after a pull had brought the same move](wc-ignored-secret-lands-after-a-pull-brings-the-same-move.md)
 - [A moved secret landed if it was copied back and edited](wc-ignored-secret-lands-if-it-is-copied-back-and-edited.md)

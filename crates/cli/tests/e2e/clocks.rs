@@ -7,12 +7,12 @@ use crate::harness::{Cluster, Sandbox, needs, wait_until};
 
 const MONTH_S: i64 = 30 * 86_400;
 
-fn set_clock(cluster: &Cluster, pid: i64, offset_s: i64) {
+pub fn set_clock(cluster: &Cluster, pid: i64, offset_s: i64) {
     cluster.shell(&format!("ln -sfn -- {offset_s} clocks/{pid}")).ok();
 }
 
 /// A cluster whose processes obey [`set_clock`].
-fn with_clocks(flags: &str) -> Cluster {
+pub fn with_clocks(flags: &str) -> Cluster {
     let mut sandbox = Sandbox::new();
     sandbox.write("clocks/clocks.c", include_str!("clocks.c"));
     sandbox.shell("cd clocks && cc -shared -fPIC -o clocks.so clocks.c").ok();

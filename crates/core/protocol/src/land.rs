@@ -38,30 +38,46 @@ pub struct LandRequest {
 impl LandRequest {
     /// The most paths that a land may assert to be unchanged.
     pub const UNCHANGED_MAX: usize = 1000;
+    /// A [window](Self::arrival_window_ms) that holds no time.
+    pub const CLOSED_WINDOW: [u64; 2] = [1, 0];
+    /// Tells a [`Self::clock_query`] from a withdrawal, even if an older node has dropped its window.
+    const CLOCK_QUERY_ID: RetryId = RetryId([0; 16]);
 
     /// A request with an empty stack withdraws the land that has the same `retry_id`. The answer is the
     /// number 0 if no copy of that land can enter the log any more, whichever token has sent it. That
     /// needs a [secret](RetryId::is_secret) id and feature level 6. Otherwise the answer is `invalid`.
     pub fn withdrawn_attempt(&self) -> Option<RetryId> {
-        self.retry_id.filter(|_| self.stack.is_empty())
+        self.retry_id.filter(|_| self.stack.is_empty() && !self.is_clock_query())
     }
 
-    /// This machine's time, as a [window](Self::arrival_window_ms) counts it.
-    pub fn clock_ms() -> u64 {
-        std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    /// A request that only asks for a replica's time. Its stack is empty, so every release refuses it
+    /// as `invalid`. The refusal [states the time](Error::clock_s), unless a node has dropped the window.
+    pub fn clock_query() -> Self {
+        LandRequest {
+            retry_id: Some(Self::CLOCK_QUERY_ID),
+            arrival_window_ms: Some(Self::CLOSED_WINDOW),
+            ..Self::default()
+        }
+    }
+
+    /// Whether this is a [`Self::clock_query`].
+    pub fn is_clock_query(&self) -> bool {
+        self.stack.is_empty() && self.retry_id == Some(Self::CLOCK_QUERY_ID)
     }
 
     /// Refuses a copy that arrives outside its [window](Self::arrival_window_ms).
     pub fn check_arrival(&self) -> Result<()> {
-        let now_ms = Self::clock_ms();
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         if self.arrival_window_ms.is_none_or(|[first, last]| (first..=last).contains(&now_ms)) {
             return Ok(());
         }
-        let message = "the land was held up on its way, or the clocks differ; send it again";
-        Err(Error {
-            clock_s: NonZeroU32::new((now_ms / 1000) as u32),
-            ..Error::unavailable(message)
-        })
+        let refusal = match self.is_clock_query() {
+            true => Error::invalid("the request only asks for the time"),
+            false => Error::unavailable(
+                "the land was held up on its way, or the clocks differ; send it again",
+            ),
+        };
+        Err(Error { clock_s: NonZeroU32::new((now_ms / 1000) as u32), ..refusal })
     }
 
     /// About how much memory its lists take, beside the texts and contents that they hold.

@@ -8,6 +8,7 @@ use std::thread;
 use super::interrupted::{killer, was_killed};
 use super::landed::commit_count;
 use super::{Kind, printed};
+use crate::clocks::{set_clock, with_clocks};
 use crate::harness::{Cluster, needs, wait_until};
 use crate::review::Person;
 
@@ -296,20 +297,36 @@ fn relay_that_holds_a_land(node: String) -> (String, mpsc::Receiver<(TcpStream, 
 
 #[test]
 fn a_delayed_request_does_not_land_what_was_amended_out_offline() {
-    let cluster = Kind::Plain.in_new_cluster(FILES);
+    amend_offline_beside_a_delayed_request(&Kind::Plain.in_new_cluster(FILES));
+}
+
+#[test]
+fn a_delayed_request_expires_although_the_users_clock_is_ahead() {
+    if !needs::programs(&["cc"]) {
+        return;
+    }
+    let cluster = with_clocks("--replicas 1");
+    let script = format!("set -e; trunkline checkout work --method plain; cd work; {FILES}");
+    cluster.shell(&format!("{script}; trunkline land -m Files")).ok();
+    // By the user's clock, the window would be open just when the amendment has ended.
+    set_clock(&cluster, cluster.node("replica-1").pid.unwrap().into(), -7);
+    amend_offline_beside_a_delayed_request(&cluster);
+}
+
+fn amend_offline_beside_a_delayed_request(cluster: &Cluster) {
     let node = cluster.node("replica-1").url.replace("http://", "");
     let (url, held) = relay_that_holds_a_land(node);
     let start = format!(
         "echo new > a; echo key > secret; quietly commit -m Delayed
         trunkline land --url {url} > /dev/null 2>&1 & echo $!"
     );
-    let land = printed(&cluster, &start);
+    let land = printed(cluster, &start);
     let (mut link, request) = held.recv().unwrap();
     let refusing = tokio::net::TcpSocket::new_v4().unwrap();
     refusing.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let offline = refusing.local_addr().unwrap();
     let amend = format!("rm secret; quietly commit --amend --url http://{offline}");
-    printed(&cluster, &format!("kill -9 {}; {amend}", land.trim()));
+    printed(cluster, &format!("kill -9 {}; {amend}", land.trim()));
     let verdicts = || {
         let metrics = String::from_utf8(cluster.get("replica-1", "/metrics").body).unwrap();
         String::from_iter(metrics.lines().filter(|it| it.starts_with("trunkline_lands_total")))

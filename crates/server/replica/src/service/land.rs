@@ -106,6 +106,11 @@ pub(super) async fn land(
     request: LandRequest,
     drafts: Vec<Arc<ReviewedVersion>>,
 ) -> Result<Seq> {
+    if request.is_clock_query() {
+        // The refusal is the answer, and does not count as a land's verdict.
+        replica.check_ready()?;
+        request.check_arrival()?;
+    }
     if let Some(retry_id) = request.withdrawn_attempt() {
         replica.check_ready()?;
         if Box::pin(withdraw_land(replica, context, retry_id)).await? {
