@@ -72,7 +72,7 @@ story is in that decision.
 - [A release called a landed file missing](wc-release-calls-a-landed-file-missing.md)
 - [A release deleted a renamed file after its untracking was undone](wc-release-deletes-a-renamed-file-after-its-untracking-is-undone.md)
 - [A secret landed after an undo to before its track](wc-secret-lands-after-undo-to-before-its-track.md)
-- [A secret that a revert has spared lands when its folder moves](wc-secret-that-a-revert-spared-lands-when-its-folder-moves.md)
+- [A secret that a revert had spared landed when its folder moved](wc-secret-that-a-revert-spared-lands-when-its-folder-moves.md)
 - [A shelve hid a new file beside a copied one](wc-shelve-hides-a-new-file-beside-a-copied-one.md)
 - [The undo of a revert left new files hidden](wc-undo-of-a-revert-leaves-new-files-hidden.md)
 - [Taking back an undo to a track wrote conflict markers](wc-undo-of-undo-to-a-track-writes-conflict-markers.md)

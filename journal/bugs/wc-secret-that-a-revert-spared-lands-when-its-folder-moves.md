@@ -1,4 +1,4 @@
-# A secret that a revert has spared lands when its folder moves
+# A secret that a revert had spared landed when its folder moved
 
 Tier 1. An independent test of working copies found it.
 
@@ -6,6 +6,8 @@ Tier 1. An independent test of working copies found it.
 
 **Cause.** The file is hidden by its exact path, and no tracked file shows the second move.
 
-**Fix.** None has been built yet. A new namesake of a hidden file that has gone missing could count as a doubtful move. Not sparing the file would [delete it](wc-revert-deletes-an-ignored-file-whose-folder-has-moved.md).
+**Fix.** Each scan and each operation [records the identities of ignored entries](../420-identities-of-ignored-files.md). A commit refuses a new file that has left a recorded path.
 
-**Test.** `tools/cases/wc-secret-that-a-revert-spared-lands-when-its-folder-moves.py` still shows the bug.
+**Cost.** A scan makes one more `statx` call for each topmost ignored entry and each folder above a new file.
+
+**Test.** `a_secret_that_a_command_has_seen_is_recognized_without_a_renamed_file` in `crates/cli/tests/e2e/working_copy/hidden_work.rs`.

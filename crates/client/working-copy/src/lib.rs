@@ -17,6 +17,7 @@
 //! | `working_copy` | The commands: commit, land, save and take drafts, pull, resolve and release |
 //! | `disk_move` | Moves the working files from one tree to another |
 //! | `scan`, `merge`, `renames`, `lineage`, `patch` | Compare the working files with a tree, and files with each other |
+//! | `seen_ignored` | Recognizes an ignored file or folder after a move |
 //! | `moves` | Finds the moves that cross an ignore rule, and those of submodule links |
 //! | `held_open` | Replaced files that a program may still write to |
 //! | `staging` | The new files of a move, and the record of which steps were made |
@@ -54,6 +55,7 @@ mod patch;
 mod private_files;
 mod renames;
 mod scan;
+mod seen_ignored;
 mod staging;
 mod state;
 mod work;

@@ -14,7 +14,7 @@ use trunkline_model::{BLOB_BYTES_MAX, Mode, RepoPath, shared_last_names};
 use crate::disk::{Disk, DiskEntry, Stat, folders_above};
 use crate::error::{DoubtfulMove, Result};
 use crate::files::{FileEdit, Rename};
-use crate::host::WorkingCopyHost;
+use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
 use crate::limits::COMPARED_FILES_MAX;
 
@@ -86,7 +86,7 @@ impl MoveSearch<'_> {
     }
 
     /// The edited files whose old versions resemble an added file of the same name, and not their own
-    /// new versions.
+    /// new versions, or whose folders have been replaced.
     fn moved_and_replaced(&self) -> Vec<Rename> {
         let written = self.edits.iter().filter(|edit| edit.new.is_some());
         let kinds =
@@ -97,8 +97,26 @@ impl MoveSearch<'_> {
             ..edit.clone()
         };
         let mut moves = (self.find_renames)(&Vec::from_iter(namesakes.map(as_moved)));
-        moves.retain(|moved| !self.is_only_copied(moved));
+        let touched = LazyCell::new(|| self.mount.map(|mount| mount.touched()));
+        let has_new_folder = |(from, to): &Rename| {
+            let (Some(old), Some(new)) = (from.parent(), to.parent()) else { return false };
+            match &*touched {
+                // A mount counts a folder as touched as a whole only if the user has made it.
+                Some(Ok(ChangedPaths::Within(touched))) => touched.covers(&old),
+                _ => self.is_younger(&old, &new),
+            }
+        };
+        moves.retain(|moved| has_new_folder(moved) || !self.is_only_copied(moved));
         moves
+    }
+
+    /// Whether the folder `old` may have been made after the folder `new`, as it is if it has taken the
+    /// place of `new`.
+    fn is_younger(&self, old: &RepoPath, new: &RepoPath) -> bool {
+        let birth_ns = |path| Some(self.disk.inode_and_birth_ns(path)?.1);
+        !old.is_root()
+            && !new.is_root()
+            && birth_ns(old).zip(birth_ns(new)).is_none_or(|(old, new)| old >= new)
     }
 
     /// Whether the edited file `from` still resembles its old version.

@@ -195,6 +195,57 @@ fn a_moved_secret_stays_hidden_when_the_signs_of_its_move_go() {
 }
 
 #[test]
+fn a_secret_that_a_command_has_seen_is_recognized_without_a_renamed_file() {
+    for kind in [Kind::Plain, Kind::Mount] {
+        for steps in [
+            "mv app service; quietly revert --all; mv service new",
+            "quietly status; mkdir new; mv app/key new; quietly status",
+        ] {
+            let files = "echo /app/key > .gitignore; mkdir app; seq 20 > app/main";
+            let script = format!(
+                "set -e; echo secret > app/key; {steps}; echo 1 > other
+                code land -m Other; code commit -m Meant new/key"
+            );
+            assert_eq!(printed(&kind.in_new_cluster(files), &script), "1\n0\n", "{steps}");
+        }
+    }
+}
+
+#[test]
+fn a_moved_secret_is_in_doubt_although_its_folder_has_a_similar_successor() {
+    for kind in Kind::all() {
+        let files = "echo /app/key > .gitignore; mkdir app; seq 20 > app/main";
+        let script = "set -e; echo secret > app/key; mv app new; mkdir app; seq 19 > app/main
+            code land -m Rewrite; code commit -m Meant new/key";
+        assert_eq!(printed(&kind.in_new_cluster(files), script), "1\n0\n");
+    }
+}
+
+#[test]
+fn a_recognized_secret_stays_hidden_if_it_is_saved_anew_after_a_revert() {
+    let files = "echo /app/key > .gitignore; mkdir app; seq 20 > app/main";
+    let script =
+        "set -e; echo secret > app/key; quietly status; mv app new; quietly revert new/main
+        sed -i s/secret/other/ new/key; quietly land -m Delete; cd ..; code cat new/key";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster(files), script), "1\n");
+}
+
+#[test]
+fn a_file_is_not_in_doubt_only_because_it_resembles_one_that_was_ignored() {
+    for kind in [Kind::Plain, Kind::Mount] {
+        let files = r"printf '/app/key\n/out\n*.part\n' > .gitignore; mkdir app; seq 20 > app/main";
+        let script = "set -e
+            echo 1 > data.part; quietly status; mv data.part data; quietly land -m Renamed
+            echo 2 > app/key; quietly status; mkdir copy; cp -p app/key copy; quietly land -m Copied
+            rm app/key; mkdir later; echo 33 > later/key; quietly land -m Namesake
+            mkdir out; echo 4 > out/a; quietly status; mv out kept; quietly commit -m Meant kept/a
+            echo 5 > kept/b; quietly land -m Confirmed
+            mkdir b; cp app/main b; echo 21 >> app/main; echo 6 > b/key; code land -m Add";
+        assert_eq!(printed(&kind.in_new_cluster(files), script), "0\n");
+    }
+}
+
+#[test]
 fn a_moved_file_with_a_rewritten_end_leaves_no_edit_to_its_successor() {
     let script = "set -e; elsewhere '(seq 14; seq 31 36; echo 21) > past; (seq 4; seq 41 50) > now'
         sed -i s/^2$/edit/ now; code pull";

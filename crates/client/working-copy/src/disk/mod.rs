@@ -110,12 +110,22 @@ impl Disk {
 
     /// How many names a file has, and when it was created, if the file system records that.
     pub(crate) fn links_and_birth_ns(&self, path: &RepoPath) -> Option<(u32, Option<i128>)> {
+        self.stat_with_birth_ns(path).map(|(stat, birth_ns)| (stat.stx_nlink, birth_ns))
+    }
+
+    /// The inode number and birth time of a file or folder, if the file system records both.
+    pub(crate) fn inode_and_birth_ns(&self, path: &RepoPath) -> Option<(u64, i128)> {
+        let (stat, birth_ns) = self.stat_with_birth_ns(path)?;
+        Some((stat.stx_ino, birth_ns?))
+    }
+
+    fn stat_with_birth_ns(&self, path: &RepoPath) -> Option<(fs::Statx, Option<i128>)> {
         let (folder, name) = self.open_parent(path).ok()??;
-        let wanted = StatxFlags::NLINK | StatxFlags::BTIME;
+        let wanted = StatxFlags::INO | StatxFlags::NLINK | StatxFlags::BTIME;
         let stat =
             fs::statx(&folder.fd, name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW, wanted).ok()?;
         let has_birth = stat.stx_mask & StatxFlags::BTIME.bits() != 0 && stat.stx_btime.tv_sec > 0;
-        Some((stat.stx_nlink, has_birth.then(|| ns(stat.stx_btime))))
+        Some((stat, has_birth.then(|| ns(stat.stx_btime))))
     }
 
     /// Whether the root is a FUSE mount whose server still answers.

@@ -78,7 +78,10 @@ impl WorkingCopy<'_> {
                 && transaction.after.work.is_settled()
                 && after.iter().all(|(path, edit)| before.get(path) == Some(edit));
             if only_removes_edits && !uncovered.is_empty() {
-                let in_doubt = BTreeSet::from_iter(self.uncovered_by(file_edits(after))?);
+                // A file's identity does not count here, because the next save may change it.
+                let left = Differences { edits: file_edits(after), ..Differences::default() };
+                let moves = self.moves_that_edits_show(&left, 0)?;
+                let in_doubt = BTreeSet::from_iter(moves.iter().map(|it| it.changed_path()));
                 uncovered.retain(|path| !in_doubt.contains(path));
             }
             self.state.head.formerly_ignored.extend(uncovered.into_iter().filter(stays));

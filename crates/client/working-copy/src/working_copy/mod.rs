@@ -50,6 +50,7 @@ use crate::merge::Merger;
 use crate::moves::MoveSearch;
 use crate::renames;
 use crate::scan::{Differences, compare};
+use crate::seen_ignored::SeenIgnored;
 use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
 use crate::work::{Outcomes, short_id};
 
@@ -300,6 +301,20 @@ impl<'a> WorkingCopy<'a> {
         found: &Differences,
         ignored_files_max: usize,
     ) -> Result<Vec<DoubtfulMove>> {
+        let mut moves = self.moves_that_edits_show(found, ignored_files_max)?;
+        let known = BTreeSet::from_iter(moves.iter().map(|moved| moved.changed_path().clone()));
+        let recognized = self.seen_ignored().uncovered_files(&found.edits);
+        moves.extend(recognized.into_iter().filter(|moved| !known.contains(moved.changed_path())));
+        // The user has already asked for such a new file.
+        moves.retain(|moved| !self.state.view.tracked.contains(moved.changed_path()));
+        Ok(moves)
+    }
+
+    fn moves_that_edits_show(
+        &self,
+        found: &Differences,
+        ignored_files_max: usize,
+    ) -> Result<Vec<DoubtfulMove>> {
         let search = MoveSearch {
             disk: &self.disk,
             ignores: self.ignores(),
@@ -312,10 +327,7 @@ impl<'a> WorkingCopy<'a> {
                 renames::as_pairs(self.search_renames_without_waiting(edits).guess())
             },
         };
-        let mut moves = search.doubtful_moves()?;
-        // The user has already asked for such a new file.
-        moves.retain(|moved| !self.state.view.tracked.contains(moved.changed_path()));
-        Ok(moves)
+        search.doubtful_moves()
     }
 
     /// Fails if a selected change may come from a move across an ignore rule, unless it is selected
@@ -363,12 +375,19 @@ impl<'a> WorkingCopy<'a> {
     }
 
     fn differences(&self, selection: &Selection) -> Result<Differences> {
-        self.differences_where(&self.host.touched()?, selection, self.ignores())
+        let found = self.differences_where(&self.host.touched()?, selection, self.ignores())?;
+        let is_complete = selection.covers(&RepoPath::root()) && !found.lacks_rules;
+        self.seen_ignored().note_scan(&found.ignored, is_complete.then_some(&found.edits));
+        Ok(found)
     }
 
     fn ignores(&self) -> Ignores<'_> {
         Ignores::new(&self.disk, &self.state.head.origin, Some(self.host))
             .hiding(Some(&self.state.head.formerly_ignored))
+    }
+
+    fn seen_ignored(&self) -> SeenIgnored<'_> {
+        SeenIgnored::load(&self.disk, self.origin().layout)
     }
 
     fn differences_where(

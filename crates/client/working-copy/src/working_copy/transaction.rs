@@ -328,6 +328,13 @@ impl WorkingCopy<'_> {
 
         let Transaction { before, after, base_changes, purged, drafts, dismissed, .. } =
             transaction;
+        let is_committed = |(path, edit): &(&RepoPath, &Edit)| {
+            matches!(command, Command::Commit | Command::Amend)
+                && edit.old.is_none()
+                && !after.work.edits.contains_key(*path)
+        };
+        let committed = before.work.edits.iter().filter(is_committed);
+        let committed = Vec::from_iter(committed.map(|(path, _)| path.clone()));
         let replaced_drafts = self.replace_draft_records(drafts);
         let asides = planned.asides.clone();
         let is_needed = changes_rules
@@ -354,6 +361,8 @@ impl WorkingCopy<'_> {
             if is_mount { Vec::new() } else { base_changes },
         )?;
         self.listed = (!is_mount).then_some(bases.new).map(Into::into).unwrap_or_default();
+        let committed = Vec::from_iter(&committed);
+        self.seen_ignored().note_operation(&self.state.head.formerly_ignored, &committed);
         self.just_left_out.extend(purged);
         notices.into_iter().for_each(|notice| self.host.tell(notice));
         self.owes_snapshot = false;

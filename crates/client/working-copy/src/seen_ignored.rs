@@ -1,0 +1,127 @@
+//! Recognizes an ignored file or folder after it has moved to a place where no rule hides it.
+//!
+//! Each scan records the identities of the topmost ignored entries. The record is a cache: without it,
+//! only the tracked files of a folder show that the folder has moved.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fs;
+
+use trunkline_model::RepoPath;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::disk::{Disk, DiskEntry, folders_above};
+use crate::error::DoubtfulMove;
+use crate::files::FileEdit;
+use crate::state::Layout;
+use crate::state::file::{encode, read_cache};
+
+const RECORD_FILE: &str = "seen-ignored";
+
+/// An inode number and a birth time, or else a hash of the name and size, and an mtime.
+type Identity = (u64, i64);
+
+/// A file or folder, and a path at which it was ignored. Copies and links may share an identity.
+type Entry = (Identity, RepoPath);
+
+/// The paths at which files and folders were last seen to be ignored.
+pub(crate) struct SeenIgnored<'a> {
+    disk: &'a Disk,
+    layout: Layout,
+    entries: BTreeSet<Entry>,
+}
+
+impl<'a> SeenIgnored<'a> {
+    pub(crate) fn load(disk: &'a Disk, layout: Layout) -> Self {
+        let entries = read_cache(&disk.state_folder().join(RECORD_FILE)).unwrap_or_default();
+        SeenIgnored { disk, layout, entries }
+    }
+
+    /// Records the `ignored` entries of a scan. If that scan has found `all_edits`, this also forgets
+    /// each other entry, unless it has become a new file or holds one.
+    pub(crate) fn note_scan(self, ignored: &[RepoPath], all_edits: Option<&[FileEdit]>) {
+        let kept = match all_edits {
+            Some(edits) => self.moved_entries(&added(edits)).into_values().cloned().collect(),
+            None => self.entries.clone(),
+        };
+        self.save(kept, ignored);
+    }
+
+    /// Records the files that an operation keeps `hidden`, since the user may move them before the next
+    /// scan. Forgets the moves that the user has confirmed by committing the new files `confirmed`.
+    pub(crate) fn note_operation(self, hidden: &BTreeSet<RepoPath>, confirmed: &[&RepoPath]) {
+        let mut kept = self.entries.clone();
+        for entry in self.moved_entries(confirmed).into_values() {
+            kept.remove(entry);
+        }
+        self.save(kept, hidden);
+    }
+
+    /// The new files among `edits` that were ignored at other paths.
+    pub(crate) fn uncovered_files(&self, edits: &[FileEdit]) -> Vec<DoubtfulMove> {
+        let added = added(edits);
+        let moved = self.moved_entries(&added);
+        let move_of = |path: &RepoPath| {
+            let mut entries = std::iter::once(path.clone()).chain(path.parents());
+            let from = entries.find_map(|it| path.moved_with(&it, &moved.get(&it)?.1).ok())?;
+            Some(DoubtfulMove::NoLongerIgnored { from, to: path.clone() })
+        };
+        added.into_iter().filter_map(move_of).collect()
+    }
+
+    fn save<'p>(&self, mut all: BTreeSet<Entry>, more: impl IntoIterator<Item = &'p RepoPath>) {
+        all.extend(more.into_iter().filter_map(|it| Some((self.identity(it)?, it.clone()))));
+        if all != self.entries {
+            let path = self.disk.state_folder().join(RECORD_FILE);
+            let next = path.with_extension("next");
+            // Failures are ignored, so that `status` works in a folder that cannot be written.
+            let _ = fs::write(&next, encode(&all)).and_then(|()| fs::rename(&next, &path));
+        }
+    }
+
+    /// The entries that have moved to one of the new `files`, or to a folder above one.
+    fn moved_entries(&self, files: &[&RepoPath]) -> BTreeMap<RepoPath, &Entry> {
+        if self.entries.is_empty() || files.is_empty() {
+            return BTreeMap::new();
+        }
+        // Renaming a file is how tools finish a download or a save, and how users stop ignoring it.
+        let names = HashSet::<_>::from_iter(self.entries.iter().map(|(_, path)| path.name()));
+        let namesakes = files.iter().filter(|path| names.contains(&path.name()));
+        let moved_files = namesakes.filter_map(|&path| {
+            Some((path.clone(), self.entry_moved_to(path, |old| old.name() == path.name())?))
+        });
+        let moved_folders = folders_above(files.iter().copied()).into_iter().filter_map(|path| {
+            let entry = self.entry_moved_to(&path, |_| true)?;
+            Some((path, entry))
+        });
+        moved_files.chain(moved_folders).collect()
+    }
+
+    fn entry_moved_to(&self, path: &RepoPath, fits: impl Fn(&RepoPath) -> bool) -> Option<&Entry> {
+        let identity = self.identity(path)?;
+        // Such an entry has stayed in its place, and the user has removed its rule.
+        if self.entries.contains(&(identity, path.clone())) {
+            return None;
+        }
+        let alike = self.entries.range((identity, RepoPath::root())..);
+        let mut alike = alike.take_while(|(other, _)| *other == identity);
+        alike.find(|(_, old)| fits(old) && self.identity(old) != Some(identity))
+    }
+
+    fn identity(&self, path: &RepoPath) -> Option<Identity> {
+        // A mount numbers its inodes anew at each start, and other file systems reuse their numbers.
+        if self.layout == Layout::Checkout
+            && let Some((inode, birth_ns)) = self.disk.inode_and_birth_ns(path)
+        {
+            return Some((inode, birth_ns as i64));
+        }
+        let (size, mtime_ns) = match self.disk.stat(path).ok()?? {
+            DiskEntry::File(stat) => (stat.size, stat.mtime_ns),
+            _ => (u64::MAX, self.disk.folder(path).ok()??.mtime_ns()?),
+        };
+        Some((xxh3_64_with_seed(path.name()?.as_bytes(), size), mtime_ns as i64))
+    }
+}
+
+fn added(edits: &[FileEdit]) -> Vec<&RepoPath> {
+    edits.iter().filter(|edit| edit.old.is_none()).map(|edit| &edit.path).collect()
+}
