@@ -188,6 +188,24 @@ fn start_draft_runner(cluster: &Cluster, job: &str) -> Runner {
 const POLICY_WITH_CHECK: (&str, &str) = ("app/POLICY", "[check.test]\nby = 'ci'\n");
 
 #[test]
+fn the_runners_go_on_after_a_job_that_deletes_the_state_folder() {
+    const JOB: &str = "rm -r .trunkline && chmod a-w app";
+    let cluster = Cluster::small();
+    cluster.land("Start", &[("app/code", "good")]);
+    cluster.land("Policy", &[POLICY_WITH_CHECK]);
+    cluster.write("lands/tested", "0");
+    let runner = Runner::start(example(&cluster, "ci-runner").args(["lands", JOB, "app/"]));
+    assert_eq!([runner.0.next_line(), runner.0.next_line()], ["1 passed", "2 passed"]);
+
+    let save = "echo $n > app/new; trunkline draft save -m Draft";
+    let drafts = format!("for n in 1 2; do trunkline checkout $n; (cd $n; {save}); done");
+    cluster.shell(&format!("set -e; {drafts}")).ok();
+    let runner = start_draft_runner(&cluster, JOB);
+    assert_eq!([runner.0.next_line(), runner.0.next_line()], ["d1 pass", "d2 pass"]);
+    cluster.shell("chmod -R u+w lands ci").ok();
+}
+
+#[test]
 fn the_draft_runner_tests_candidates_and_skips_those_that_are_replaced() {
     let cluster = Cluster::small();
     let team = crate::queue::Team::start(&cluster, &[("POLICY", &crate::queue::policy(""))]);
