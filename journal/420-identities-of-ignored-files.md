@@ -27,6 +27,7 @@ The record is a cache beside the state, so the state's format is unchanged and `
 - It missed a secret that no command had seen. So the search by renames now also counts a similar successor as a move if its folder is new. In a checkout, that folder is no older than the moved one. A mount knows which folders the user has made.
 
 The random test of a day's work took every hidden file to have the name of its one rule. A command may hide an uncovered file at any path, so the test now follows such files by the warnings of `status`.
+That test also took the old name of an uncovered file to have no change. With the seed 3011289009922589042, a pull put another file there, and the refusal was still right. The test now requires that the uncovered file has none of that other file's words.
 
 ## What remains
 

@@ -78,6 +78,8 @@ section "What holds today", and leave the rest.
 | 465 | [An amend that lands outside its draft](465-an-amend-that-lands-outside-its-draft.md) |
 | 466 | [What a pull keeps of a reverted draft](466-what-a-pull-keeps-of-a-reverted-draft.md) |
 | 470 | [470. A doubted block stays doubted](470-a-doubted-block-stays-doubted.md) |
+| 420 | [420. Recognizing an ignored file after a move](420-identities-of-ignored-files.md) |
+| 425 | [425. A land's window goes by a replica's clock](425-a-lands-window-goes-by-a-replicas-clock.md) |
 
 ## Release 0.2.0
 

@@ -6,6 +6,8 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A job that deleted `.trunkline` stopped the example runners](job-that-deletes-the-state-folder-stops-a-runner.md)
+- [A secret landed if its moved folder had a similar successor](wc-ignored-secret-lands-if-its-moved-folder-has-a-similar-successor.md)
 - [`append-line` joined its line to a last line without an end](use-append-line-joins-a-last-line-without-an-end.md)
 - [The hint for a renamed folder named a rebase that fails](draft-hint-for-a-renamed-folder-names-a-rebase-that-fails.md)
 - [A submit left a file behind in a folder that its landed parent had made](draft-submit-strands-a-file-in-a-folder-that-its-landed-parent-made.md)

@@ -60,10 +60,14 @@ impl<'a> SeenIgnored<'a> {
     pub(crate) fn uncovered_files(&self, edits: &[FileEdit]) -> Vec<DoubtfulMove> {
         let added = added(edits);
         let moved = self.moved_entries(&added);
+        let tracked = edits.iter().filter(|edit| edit.old.is_some());
+        let tracked = HashSet::<_>::from_iter(tracked.map(|edit| &edit.path));
         let move_of = |path: &RepoPath| {
             let mut entries = std::iter::once(path.clone()).chain(path.parents());
             let from = entries.find_map(|it| path.moved_with(&it, &moved.get(&it)?.1).ok())?;
-            Some(DoubtfulMove::NoLongerIgnored { from, to: path.clone() })
+            // A pull may have put a tracked file into the folder since it was recorded.
+            (moved.contains_key(path) || !tracked.contains(&from))
+                .then(|| DoubtfulMove::NoLongerIgnored { from, to: path.clone() })
         };
         added.into_iter().filter_map(move_of).collect()
     }

@@ -315,7 +315,12 @@ impl Day {
                 }
                 _ => panic!("{run}"),
             };
-            assert!(changes.contains_key(changed) && !changes.contains_key(ignored), "{run}");
+            assert!(changes.contains_key(changed), "{run}");
+            // Another file may have taken a moved secret's old name, but must not pass for that secret.
+            if let Some(patch) = changes.get(ignored) {
+                let is_other = signed([patch], '-').is_disjoint(&signed([&changes[changed]], '+'));
+                assert!(has_left_rule && is_other, "{run}");
+            }
             // A secret that has moved may have been copied back, so its old name can be a file.
             assert_eq!(is_file(changed), has_left_rule, "{run}");
             assert!(has_left_rule || is_file(ignored), "{run}");
