@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A conflict marker named a land from before the base](wc-marker-names-a-land-from-before-the-base.md)
 - [A job that deleted `.trunkline` stopped the example runners](job-that-deletes-the-state-folder-stops-a-runner.md)
 - [A secret landed if its moved folder had a similar successor](wc-ignored-secret-lands-if-its-moved-folder-has-a-similar-successor.md)
 - [`append-line` joined its line to a last line without an end](use-append-line-joins-a-last-line-without-an-end.md)

@@ -180,10 +180,15 @@ impl WorkMerger<'_> {
                 format!("{line} {} and the commits beneath", text(self.new_base)),
             ];
         }
-        let path = self.names_in_base.get(path).unwrap_or(path);
-        let history =
-            self.working_copy.host.history(path, self.new_base, LABEL_LANDS_MAX as u32 + 1);
-        let history = history.unwrap_or_default();
+        let (host, limit) = (self.working_copy.host, LABEL_LANDS_MAX as u32 + 1);
+        let history_of = |name| host.history(name, self.new_base, limit).unwrap_or_default();
+        let has_news = |lands: &Vec<PathRevision>| lands.iter().any(|it| it.summary.seq > since);
+        let old_name = self.names_in_base.get(path);
+        let mut history = history_of(old_name.unwrap_or(path));
+        // The trunk may have left our renamed file alone, and put another under its new name.
+        if old_name.is_some() && !has_news(&history) {
+            history = Some(history_of(path)).filter(has_news).unwrap_or(history);
+        }
         let Some(PathRevision { summary: newest, .. }) = history.first() else {
             return [ours.to_owned(), format!("{line} {}", text(self.new_base))];
         };

@@ -347,6 +347,17 @@ fn the_trunks_new_file_in_a_folder_that_we_move_is_a_conflict_until_it_moves_too
 }
 
 #[test]
+fn a_marker_names_the_land_that_took_the_new_name_of_our_file() {
+    let sandbox = Sandbox::new(&[("a", "ours\n")]);
+    rename(&sandbox, "a", "b");
+    sandbox.commit("Move");
+    sandbox.trunk.land_texts(&[("b", Some("theirs\n"), None)]);
+    sandbox.open().pull().unwrap();
+    let text = &sandbox.texts()["b"];
+    assert!(text.contains(">>>>>>> theirs (land 2 "), "{text}");
+}
+
+#[test]
 fn the_files_of_our_own_land_are_not_left_behind_by_a_later_move() {
     let sandbox = Sandbox::new(&[("old/main", "main\n")]);
     sandbox.write("old/added", "added\n");
