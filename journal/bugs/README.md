@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [An overlay forgot a deletion that had followed the trunk's rename](wc-overlay-forgets-a-deletion-that-followed-a-rename.md)
 - [A conflict marker named a land from before the base](wc-marker-names-a-land-from-before-the-base.md)
 - [A job that deleted `.trunkline` stopped the example runners](job-that-deletes-the-state-folder-stops-a-runner.md)
 - [A secret landed if its moved folder had a similar successor](wc-ignored-secret-lands-if-its-moved-folder-has-a-similar-successor.md)

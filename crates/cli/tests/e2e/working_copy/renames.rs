@@ -41,6 +41,16 @@ fn our_edits_follow_the_trunks_renames() {
 }
 
 #[test]
+fn our_deletion_lands_after_it_has_followed_a_file_into_an_untouched_folder() {
+    let script = r"
+        rm link; elsewhere 'mv link old/link'; trunkline pull >/dev/null 2>&1; trunkline resolve old/link
+        trunkline pull --continue; trunkline status; trunkline land -m Delete; trunkline ls old
+    ";
+    let said = in_every_kind(&format!("{FILES}; ln -s c link"), script);
+    assert!(said.contains("  deleted  old/link\nLanded as 3.\n"), "{said}");
+}
+
+#[test]
 fn the_trunks_edits_follow_our_renames() {
     assert_snapshot!(in_every_kind(FILES, r"
         mv old between; mv c d; sed -i s/25/ours/ d; trunkline commit -m First

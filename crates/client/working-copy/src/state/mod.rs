@@ -319,6 +319,17 @@ impl State {
         paths.paths().iter().chain(beneath_edits.flat_map(work::Layer::keys)).cloned().collect()
     }
 
+    /// Where the working files may differ from the tip, if only these paths have been `touched`.
+    ///
+    /// An overlay keeps no trace of a deleted file that it never held. A pull makes such a deletion when
+    /// it follows the trunk's rename of a deleted file.
+    pub(crate) fn roots_to_scan(&self, touched: &Selection) -> Selection {
+        let is_checkout = self.head.origin.layout == Layout::Checkout;
+        let deleted = self.view.work.edits.iter().filter(|(_, it)| is_checkout && it.new.is_none());
+        let paths = touched.paths().iter().chain(deleted.map(|(path, _)| path));
+        self.with_stack_paths(&paths.cloned().collect())
+    }
+
     /// The files outside the tip that count as changes even if a rule ignores them.
     pub(crate) fn force_tracked(&self) -> BTreeSet<RepoPath> {
         let conflicts = self.view.work.conflicts().into_iter();

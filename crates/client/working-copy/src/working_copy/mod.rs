@@ -131,7 +131,7 @@ pub fn has_unlanded_work(root: &Path, touched: &ChangedPaths) -> Result<bool> {
         return Ok(true);
     }
     let base = state.head.base.load(&disk.state_folder())?;
-    let roots = state.with_stack_paths(&touched.roots(&disk, &base)?);
+    let roots = state.roots_to_scan(&touched.roots(&disk, &base)?);
     let ignores = Ignores::new(&disk, &state.head.origin, None);
     Ok(!compare(&state, &disk, base, &roots, ignores, None)?.is_empty())
 }
@@ -398,7 +398,7 @@ impl<'a> WorkingCopy<'a> {
     ) -> Result<Differences> {
         let listed = self.listed_base()?;
         let roots = touched.roots(&self.disk, listed.as_deref().unwrap_or(&FileList::default()))?;
-        let roots = self.state.with_stack_paths(&roots);
+        let roots = self.state.roots_to_scan(&roots);
         // These roots are not cut down to the selection, because a selected path may lie inside a
         // submodule link, and the scan must see the link.
         let near = roots.paths().iter().filter(|root| selection.overlaps(root));
