@@ -6,6 +6,9 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [An older bucket cancelled a waiting submit](draft-older-bucket-cancels-a-waiting-submit.md)
+- [A purge was done while an older bucket stood in](ops-purge-is-done-while-an-older-bucket-stands-in.md)
+- [A revocation beside an older bucket never reached the real one](ops-revocation-beside-an-older-bucket-never-reaches-the-real-one.md)
 - [An overlay forgot a deletion that had followed the trunk's rename](wc-overlay-forgets-a-deletion-that-followed-a-rename.md)
 - [A conflict marker named a land from before the base](wc-marker-names-a-land-from-before-the-base.md)
 - [A job that deleted `.trunkline` stopped the example runners](job-that-deletes-the-state-folder-stops-a-runner.md)

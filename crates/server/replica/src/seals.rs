@@ -202,7 +202,7 @@ pub(crate) async fn require_round(replica: &Replica, number: u64) -> bool {
     }
 }
 
-fn has_only_a_bucket(replica: &Replica) -> bool {
+pub(crate) fn has_only_a_bucket(replica: &Replica) -> bool {
     matches!(&replica.store.each()[..], [only] if !only.is_folder())
 }
 

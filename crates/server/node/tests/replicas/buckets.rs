@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use trunkline_model::{Mode, ObjectId, pack_content};
+use trunkline_model::{Mode, ObjectId, Seq, pack_content};
 use trunkline_protocol::{AdminRequest, ErrorCode, ObjectRequester};
 use trunkline_store::{BlobStore, Config};
 
@@ -357,4 +357,75 @@ async fn a_foreign_bucket_does_not_vouch_for_a_content_that_the_real_one_has_los
     change.objects.clear();
     let refusal = cluster.only(0).with_deadline(Duration::from_secs(5)).land(change).await;
     assert!(refusal.is_err(), "the land names a content that its cluster lacks");
+}
+
+#[tokio::test]
+async fn a_purge_beside_an_older_copy_of_the_bucket_waits_for_the_real_one() {
+    let bucket = Bucket::default();
+    let cluster = cluster_on(&bucket).await;
+    let secret = BlobStore::key(land(&cluster, "secret").await);
+    cluster.client.land(request("removal", 2, &[("secret", "harmless")])).await.unwrap();
+    let (real, _) = go_back(&cluster, &bucket).await;
+    assert!(real.contains_key(&secret));
+
+    let (client, path) = (cluster.client.with_deadline(Duration::from_secs(2)), "secret".parse());
+    let status = async || trunkline_purge::status(&cluster.client).await.unwrap().pop();
+    until(async || {
+        let purge = trunkline_purge::purge(&client, path.as_ref().unwrap(), Seq(2).into(), "leak");
+        assert!(purge.await.is_err(), "only the copy has the tombstone");
+        status().await
+    })
+    .await;
+    until(async || {
+        let status = status().await?;
+        assert!(!status.done, "the real bucket has the secret");
+        status.problem.filter(|problem| problem.contains("older copy"))
+    })
+    .await;
+    assert!(!bucket.copy().contains_key(&secret));
+
+    bucket.replace_with(real);
+    until(async || status().await.filter(|status| status.done)).await;
+    assert!(!bucket.copy().contains_key(&secret));
+}
+
+#[tokio::test]
+async fn a_revocation_beside_an_older_copy_of_the_bucket_reaches_the_real_one() {
+    let bucket = Bucket::default();
+    let cluster = cluster_on(&bucket).await;
+    let (real, _) = go_back(&cluster, &bucket).await;
+    let revocation = || AdminRequest::RevokeToken { name: "ada".into() };
+    let is_copy = |key: &str, name: &[u8]| key.starts_with("revocations/") && name == b"ada";
+    let client = cluster.client.with_deadline(Duration::from_secs(2));
+    let refusal = async || client.admin(revocation()).await.err().expect("only the copy has it");
+    until(async || refusal().await.message.contains("older copy").then_some(())).await;
+    bucket.wait_for(is_copy).await;
+
+    bucket.replace_with(real);
+    bucket.wait_for(is_copy).await;
+    cluster.client.admin(revocation()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_content_that_an_older_bucket_lacks_is_absent_only_once_that_bucket_is_accepted() {
+    let bucket = Bucket::default();
+    let cluster = cluster_on(&bucket).await;
+    let (_, lacking) = go_back(&cluster, &bucket).await;
+    // Only the real bucket has this staged content.
+    let mut change = request("staged", 0, &[("staged", format!("after {lacking}"))]);
+    let objects = std::mem::take(&mut change.objects);
+    let client = cluster.client.with_deadline(Duration::from_secs(2));
+    until(async || {
+        let refusal = client.land(change.clone()).await.unwrap_err();
+        assert!(refusal.is_retryable(), "{refusal}");
+        refusal.needs_contents
+    })
+    .await;
+
+    let seal = missing_seal(&cluster).await;
+    bucket.0.lock().unwrap().insert(seal, Vec::new());
+    let refusal = cluster.client.land(change.clone()).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Invalid, "{refusal}");
+    change.objects = objects;
+    cluster.client.land(change).await.unwrap();
 }

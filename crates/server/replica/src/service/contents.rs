@@ -25,9 +25,9 @@ use trunkline_store::Area;
 
 use super::lost_contents::find_lost;
 use super::staged_blobs::{forget_staged, fresh_blob_size};
-use super::{Replica, disk_error, waivers};
-use crate::read_back;
+use super::{Replica, disk_error, own_store, waivers};
 use crate::state::LiveState;
+use crate::{read_back, seals};
 
 /// A few bytes can unpack to a megabyte, so the work of verifying needs a bound of its own.
 const PLAIN_BYTES_MAX: usize = 4 << 30;
@@ -287,6 +287,7 @@ impl Contents {
         }
         let mut files = std::mem::take(&mut self.sought);
         let (mut staged, mut single_copies) = (Vec::new(), Vec::new());
+        let mut is_second_look = false;
         while !files.is_empty() && staged.is_empty() && single_copies.is_empty() {
             let permit = budget.fetches(batch_length(&files)).await;
             let mut batch = files.split_off(files.len() - permit.amount());
@@ -313,12 +314,20 @@ impl Contents {
             staged.extend(found);
             // One missing content refuses the land, so the search ends with the batch that lacks it.
             if let Some(FileEntry { content, .. }) = missing.first() {
-                permit.release_with_penalty(missing.len());
                 // Uploads drop a purged chunk until it is waived, so it is not in the store that is down.
                 let unused = replica.used_chunks.others_in(&replica.state.tombstones());
-                if !missing.iter().all(|file| unused.contains(&file.content.into())) {
-                    absence?;
+                if missing.iter().all(|file| unused.contains(&file.content.into())) {
+                    absence = Ok(());
+                } else if absence.is_ok() && seals::has_only_a_bucket(replica) {
+                    absence = own_store::confirm_absence(replica).await;
+                    // The real bucket may have replaced an older copy between the search and the check.
+                    if absence.is_ok() && !std::mem::replace(&mut is_second_look, true) {
+                        files.append(&mut missing);
+                        continue;
+                    }
                 }
+                permit.release_with_penalty(missing.len());
+                absence?;
                 missing.iter().for_each(|file| forget_staged(replica, file.content.into()));
                 return Err(match self.lost.contains(&(*content).into()) {
                     true => Error::lost_content(*content),

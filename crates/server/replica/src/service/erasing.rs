@@ -11,6 +11,7 @@ use trunkline_protocol::Result;
 use trunkline_state::{Command, PurgeTotals, disk_error};
 
 use super::informed_nodes::own_token;
+use super::own_store::on_current_bucket;
 use super::{Replica, log_error, purges, stored_revocations};
 use crate::state::LiveState;
 
@@ -90,7 +91,7 @@ async fn erase_and_report(replica: &Replica) -> Result<PurgeTotals> {
     let own_disk = erase_own_disk(replica).await;
     let tombstones = replica.state.tombstones();
     request_if_older(replica).await;
-    stored_revocations::copies(replica).erase(&tombstones).await?;
+    on_current_bucket(replica, stored_revocations::copies(replica).erase(&tombstones)).await?;
     let erased = own_disk?;
     purges::record_report(replica, own_token(replica), erased).await.map(|()| erased)
 }

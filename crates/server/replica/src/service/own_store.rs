@@ -8,6 +8,7 @@ use trunkline_store::{self as store, BlobStore};
 
 use super::Replica;
 use super::contents::{STORE_SILENCE_MAX, silent_store};
+use crate::seals::has_only_a_bucket;
 
 impl Replica {
     /// The blob store, for reading contents. What a retired or foreign bucket holds, or lacks, says
@@ -27,6 +28,35 @@ impl Replica {
 pub(super) async fn confirm_absence(replica: &Replica) -> Result<()> {
     let seal = replica.state.info().seal;
     in_time(replica.store.check_is_no_older_copy(replica.trunk_id(), seal)).await
+}
+
+/// Runs requests on whose outcome the cluster will rely, and fails if an older copy of the only bucket has
+/// answered them. The caller then does what it does while the store is down.
+///
+/// The copy gets the requests all the same, because it is being read and may yet be accepted. The bucket
+/// may be swapped in either direction meanwhile, so it is checked before and after.
+pub(super) async fn on_current_bucket<T>(
+    replica: &Replica,
+    requests: impl Future<Output = Result<T, store::Error>>,
+) -> Result<T, store::Error> {
+    let check = || async {
+        if !has_only_a_bucket(replica) {
+            return Ok(());
+        }
+        let seal = replica.state.info().seal;
+        Box::pin(replica.store.check_is_no_older_copy(replica.trunk_id(), seal)).await
+    };
+    match check().await {
+        Ok(()) => {
+            let outcome = requests.await?;
+            check().await.map(|()| outcome)
+        }
+        Err(older_copy @ store::Error::Config(_)) => {
+            requests.await.ok();
+            Err(older_copy)
+        }
+        Err(failure) => Err(failure),
+    }
 }
 
 fn in_time(

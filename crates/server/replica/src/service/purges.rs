@@ -17,6 +17,7 @@ use trunkline_state::{
 };
 
 use super::informed_nodes::{REPLICA_PREFIX, list_uninformed, match_members};
+use super::own_store::on_current_bucket;
 use super::{Replica, audit, stored_revocations};
 use crate::state::LiveState;
 
@@ -77,7 +78,8 @@ pub(super) async fn answer(
         PurgeRequest::ForgetTrunk(trunk) => {
             let kind = AuditKind::TrunkForgotten { trunk: trunk.to_string() };
             audit::propose(replica, context.caller(), kind, Command::Noop).await?;
-            stored_revocations::copies(replica).mark_as_gone(trunk).await?;
+            let copies = stored_revocations::copies(replica);
+            on_current_bucket(replica, copies.mark_as_gone(trunk)).await?;
             Ok(AdminReply::Purges(Vec::new()))
         }
     }
@@ -160,7 +162,8 @@ async fn record(
     replica.confirm().await?;
     // Another request may have logged the tombstone first.
     if let Some(tombstone) = replica.state.tombstones().get(content) {
-        stored_revocations::copies(replica).put_tombstone(tombstone).await.map_err(|cause| {
+        let copies = stored_revocations::copies(replica);
+        on_current_bucket(replica, copies.put_tombstone(tombstone)).await.map_err(|cause| {
             Error::unavailable(format!(
                 "the content is purged, but a restore or a loss of data could still undo that, \
                  because the blob store has failed ({cause}); see `trunkline purge status`"

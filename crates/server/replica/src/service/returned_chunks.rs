@@ -22,6 +22,7 @@ use trunkline_store as store;
 
 use super::Replica;
 use super::informed_nodes::own_token;
+use super::own_store::confirm_absence;
 use super::purges::{RECORDS_BYTES_MAX, REPETITION_FEATURE_LEVEL, SCAN_ROWS};
 use super::waivers::StoreKey;
 use crate::state::LiveState;
@@ -178,6 +179,9 @@ async fn blobs_of(replica: &Replica, file: FileEntry) -> Result<Option<Vec<Objec
     if list.is_none() {
         let weeks = replica.state.info().open_weeks();
         list = replica.own_store().await?.find_staged(weeks, vec![id]).await?.pop().unzip().1;
+    }
+    if list.is_none() {
+        confirm_absence(replica).await?;
     }
     Ok(match list.map(|object| file.open(object.unpack())).transpose()? {
         Some(Content::Chunked(list)) => Some(list.0.iter().map(|chunk| chunk.blob).collect()),

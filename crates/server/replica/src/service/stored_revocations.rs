@@ -4,12 +4,14 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use tokio::time::timeout;
 use trunkline_protocol::{Error, Result};
 use trunkline_store::{self as store, BlobStore, StoredRevocations};
 
 use super::Replica;
+use super::own_store::on_current_bucket;
 use crate::write_behind::until_done;
 
 /// How long a replica waits for a majority before it asks the blob store instead.
@@ -23,7 +25,7 @@ pub(super) fn copies(replica: &Replica) -> StoredRevocations {
 /// Stores the copy of a revocation that the log holds already.
 pub(super) async fn store(replica: &Replica, name: String, through: u64) -> Result<()> {
     let pair = replica.state.info().store_pair;
-    copies(replica).put(name, through, pair).await.map_err(|cause| {
+    on_current_bucket(replica, copies(replica).put(name, through, pair)).await.map_err(|cause| {
         Error::unavailable(format!(
             "the name is revoked, but a node that is cut off cannot learn of that, because the blob store has \
              failed ({cause}); revoke it again"
@@ -34,7 +36,8 @@ pub(super) async fn store(replica: &Replica, name: String, through: u64) -> Resu
 /// Gives one store the revocations that it lacks, such as those that only a lost store had taken.
 pub(crate) async fn fill(replica: &Replica, store: &BlobStore) -> Result<(), store::Error> {
     let known = replica.state.progress().revocations;
-    StoredRevocations::new(store.clone(), replica.key.trunk()).put_missing(&known).await
+    let copies = StoredRevocations::new(store.clone(), replica.key.trunk());
+    on_current_bucket(replica, copies.put_missing(&known)).await
 }
 
 /// The leader's part. It fills each store by itself, for as long as it is polled.
@@ -59,8 +62,9 @@ pub(super) async fn keep_current(replica: Replica) {
             continue;
         }
         let known = replica.state.progress().revocations;
-        if let Ok(Ok(missing)) = timeout(STORE_WAIT, copies.read_missing(&known)).await {
-            lease.learn(&missing);
+        // The revocations in an older copy of the bucket are true, but they may not be all.
+        let learn = copies.read_missing(&known).map_ok(|missing| lease.learn(&missing));
+        if let Ok(Ok(_)) = timeout(STORE_WAIT, on_current_bucket(&replica, learn)).await {
             lease.renew(asked_at);
         }
     }
