@@ -81,6 +81,7 @@ section "What holds today", and leave the rest.
 | 420 | [420. Recognizing an ignored file after a move](420-identities-of-ignored-files.md) |
 | 425 | [425. A land's window goes by a replica's clock](425-a-lands-window-goes-by-a-replicas-clock.md) |
 | 480 | [An older copy of the only bucket counts as a store that is down](480-an-older-bucket-counts-as-down.md) |
+| 475 | [475. Finding a renamed folder at a bounded cost](475-finding-a-renamed-folder-at-a-bounded-cost.md) |
 
 ## Release 0.2.0
 

@@ -6,6 +6,10 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A draft in many deleted folders stopped every list of drafts](draft-in-many-deleted-folders-stops-every-list-of-drafts.md)
+- [A list of drafts beside a deep draft took gigabytes](draft-list-beside-a-deep-draft-takes-gigabytes.md)
+- [A submit left a file behind in a folder that had moved in two lands](draft-submit-strands-a-file-if-a-folder-moved-in-two-lands.md)
+- [Two submits that land together leave a file in a renamed folder](draft-submits-that-land-together-strand-a-file-in-a-renamed-folder.md)
 - [An older bucket cancelled a waiting submit](draft-older-bucket-cancels-a-waiting-submit.md)
 - [A purge was done while an older bucket stood in](ops-purge-is-done-while-an-older-bucket-stands-in.md)
 - [A revocation beside an older bucket never reached the real one](ops-revocation-beside-an-older-bucket-never-reaches-the-real-one.md)

@@ -232,6 +232,6 @@ impl<'a> Departures<'a> {
     }
 }
 
-pub(crate) fn changed_files(edits: &[DraftChange]) -> ChangedFiles {
+fn changed_files(edits: &[DraftChange]) -> ChangedFiles {
     ChangedFiles::new(edits.iter().map(|edit| (edit.change.clone(), edit.before)))
 }

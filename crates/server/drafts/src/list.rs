@@ -67,18 +67,25 @@ pub async fn list(
             if beneath.as_ref().is_some_and(|lower| newest < lower.versions[0]) {
                 break;
             }
-            drafts.extend(search.summary_if_wanted(&id, beneath.as_ref())?);
+            drafts.extend(search.summary_if_wanted(&id, beneath.as_ref())?.map(|it| (newest, it)));
             if drafts.len() == PAGE_DRAFTS_MAX || search.work >= work_max {
-                return Ok(DraftPage { drafts, next: Some(newest) });
+                return Ok((drafts, Some(newest)));
             }
         }
-        Ok(DraftPage { drafts, next: None })
+        Ok((drafts, None))
     };
-    let mut page = host.compute(&context.budget, list).await?;
-    for draft in &mut page.drafts {
+    let (found, next) = host.compute(&context.budget, list).await?;
+    let (mut page, mut work) = (DraftPage { drafts: Vec::new(), next }, 0);
+    let count = found.len();
+    for (newest, mut draft) in found {
         if tells_needs && draft.state == DraftState::Open && draft.needs.is_empty() {
-            let need = stranded_files_need(host, context, &draft.newest.draft).await;
+            let need = stranded_files_need(host, context, &draft.newest.draft, &mut work).await;
             draft.needs.extend(need.map(|need| need.kind));
+        }
+        page.drafts.push(draft);
+        if work >= PAGE_WORK_MAX && page.drafts.len() < count {
+            page.next = Some(newest);
+            break;
         }
     }
     Ok(page)

@@ -87,7 +87,7 @@ pub(crate) async fn as_known(
     };
     let mut draft = host.compute(&context.budget, read).await?;
     if draft.state == DraftState::Open && draft.needs.is_empty() {
-        draft.needs.extend(stranded_files_need(host, context, &draft.id).await);
+        draft.needs.extend(stranded_files_need(host, context, &draft.id, &mut 0).await);
     }
     Ok(draft)
 }

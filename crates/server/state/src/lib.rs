@@ -98,7 +98,7 @@ pub use history::{LandRecord, changes_starting_with, find_change};
 pub use history_scan::scan_lands;
 pub use hook_holders::is_hook_holder;
 pub use hooks::{HOOKS_FEATURE_LEVEL, HookCommand, next_position, read_hooks};
-pub use index::{files_beneath, last_write, touched_since};
+pub use index::{emptied_folder_above, files_beneath, last_touch, last_write, touched_since};
 pub use info::{
     Backlog, BatchNumber, DraftTotals, RetainedNumber, RetainedTotals, StateInfo, UploadNumber,
     UploadTotals,

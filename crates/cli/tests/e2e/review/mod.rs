@@ -6,6 +6,7 @@ mod drafts;
 pub mod evidence;
 mod hostile;
 pub mod lost_data;
+mod moved_folders;
 mod named_paths;
 mod names;
 mod outcomes;

@@ -312,6 +312,42 @@ fn the_server_leaves_no_new_file_in_a_renamed_folder_that_a_landed_parent_made()
 }
 
 #[test]
+fn the_server_leaves_no_new_file_in_a_folder_that_has_moved_in_several_lands() {
+    let moved = "mkdir new; mv src/old/a new";
+    for (steps, code) in [
+        ([moved, "rm -r src"].as_slice(), "3\n"),
+        (&["mv src/old/a src/old/z", "mkdir new; mv src/old/z new", "rm -r src"], "3\n"),
+        (&[moved, "seq 7 > src/old/b"], "0\n"),
+        (&["rm src/old/a", "rm -r src"], "0\n"),
+    ] {
+        for at in ["head", "release"] {
+            let cluster = Kind::Plain
+                .in_new_cluster("mkdir -p src/old; seq 20 > src/old/a; echo b > src/old/b");
+            let lands = steps.join("; quietly land -m Step; ");
+            let script = format!(
+                "set -e; cd ..; quietly branch create release
+                for name in ours theirs; do quietly checkout $name --at {at} --method plain; done
+                cd ours; echo c > src/old/c; quietly draft save -m Add
+                cd ../theirs; {lands}; quietly land -m Step; cd ..; code submit d1"
+            );
+            assert_eq!(printed(&cluster, &script), code, "{steps:?} at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_submit_finds_the_topmost_folder_that_it_renames() {
+    let first_land = "mkdir -p a/b/c/d; seq 20 > a/b/c/d/f; echo stays > a/b/g";
+    for (theirs, code) in [("a/b/c/new", "3\n"), ("a/b/c/d/new", "3\n"), ("a/b/new", "0\n")] {
+        let script = format!(
+            "set -e; mkdir -p x/b; mv a/b/c x/b; quietly draft save -m Move
+            elsewhere 'echo new > {theirs}'; cd ..; code submit d1"
+        );
+        assert_eq!(printed(&Kind::Plain.in_new_cluster(first_land), &script), code, "{theirs}");
+    }
+}
+
+#[test]
 fn an_ignored_file_that_waited_behind_a_conflict_does_not_land() {
     let ending = "rm env; quietly pull --continue";
     for ending in [
