@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A pull left a file behind in a folder that a landed commit had made](draft-submit-strands-a-file-in-a-folder-that-its-parent-made.md)
 - [A draft in many deleted folders stopped every list of drafts](draft-in-many-deleted-folders-stops-every-list-of-drafts.md)
 - [A list of drafts beside a deep draft took gigabytes](draft-list-beside-a-deep-draft-takes-gigabytes.md)
 - [A submit left a file behind in a folder that had moved in two lands](draft-submit-strands-a-file-if-a-folder-moved-in-two-lands.md)

@@ -348,6 +348,17 @@ fn a_submit_finds_the_topmost_folder_that_it_renames() {
 }
 
 #[test]
+fn a_pull_leaves_no_new_file_in_a_renamed_folder_that_a_landed_commit_made() {
+    for (theirs, code) in [("mv old new", "3\n"), ("rm -r old", "0\n")] {
+        let script = format!(
+            "set -e; mkdir old; seq 20 > old/a; quietly commit -m Lower; echo b > old/b
+            quietly draft save -m Upper; (cd ..; quietly submit d1); elsewhere '{theirs}'; code pull"
+        );
+        assert_eq!(printed(&Kind::Plain.in_new_cluster("echo a > a"), &script), code, "{theirs}");
+    }
+}
+
+#[test]
 fn an_ignored_file_that_waited_behind_a_conflict_does_not_land() {
     let ending = "rm env; quietly pull --continue";
     for ending in [

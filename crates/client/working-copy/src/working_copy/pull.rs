@@ -241,8 +241,20 @@ impl WorkingCopy<'_> {
         };
         let added =
             work.first_edits().filter(|(path, it)| it.old.is_none() && written.covers(path));
-        moves.stranded =
-            lineage.stranded(added.map(|(path, _)| path), &[old_base, new_base], stays)?;
+        let added = Vec::from_iter(added.map(|(path, _)| path));
+        moves.stranded = lineage.stranded(added.iter().copied(), &[old_base, new_base], stays)?;
+        // The old base lacks a folder that a landed commit has made, so that is followed from its land.
+        for land in landed.values().filter(|land| old_base < land.seq && land.seq < new_base) {
+            let files = land.landed.iter().filter(|(_, file)| file.is_some());
+            let entered = folders_above(files.map(|(path, _)| path));
+            let stays = |folder: &RepoPath| {
+                !entered.contains(folder)
+                    || base.has_folder(folder)
+                    || left_by_user.contains(folder)
+            };
+            let route = [land.seq, new_base];
+            moves.stranded.extend(lineage.stranded(added.iter().copied(), &route, stays)?);
+        }
         Ok(moves)
     }
 
