@@ -424,6 +424,45 @@ fn a_deleted_tracked_file_is_not_taken_for_a_namesake_that_has_never_moved() {
 }
 
 #[test]
+fn a_secret_that_was_taken_for_a_missing_file_stays_hidden_without_its_rule() {
+    for step in [
+        "echo example > key; quietly track key; rm key",
+        "cp app/key key; quietly track key; rm key",
+        "echo example > key; quietly track key; quietly revert key",
+    ] {
+        let files = "echo key > .gitignore; mkdir app; seq 9 > app/main";
+        let script = format!(
+            "set -e; echo secret > app/key; {step}; touch app/new; quietly land -m Add
+            elsewhere 'echo log > .gitignore'; trunkline pull 2>&1 | grep -c app/key
+            echo 10 >> app/main; quietly land -m Edit; cd ..; code cat app/key; code release work"
+        );
+        assert_eq!(printed(&Kind::Plain.in_new_cluster(files), &script), "1\n1\n1\n", "{step}");
+    }
+}
+
+#[test]
+fn a_secret_that_has_met_a_shelved_file_stays_hidden_without_its_rule() {
+    let script = "set -e; echo example > key; quietly shelve; elsewhere 'echo key > .gitignore'
+        quietly pull; echo secret > key; code unshelve; quietly undo; cat key
+        elsewhere 'echo log > .gitignore'; quietly pull; touch other; quietly land -m Other
+        cd ..; code cat key";
+    assert_eq!(printed(&Kind::Plain.in_new_cluster("echo a > a"), script), "3\nsecret\n1\n");
+}
+
+#[test]
+fn an_ignored_folder_stays_hidden_when_an_edited_file_takes_its_name() {
+    for kind in Kind::all() {
+        let files = "echo /env > .gitignore; mkdir tools; seq 20 > tools/env";
+        let script = "set -e; mkdir env; echo secret > env/key; echo 21 >> tools/env
+            elsewhere 'mv tools/env env; echo /venv > .gitignore'; code pull
+            quietly pull --abort; cat env/key; code pull; quietly resolve .; quietly land -m Edit
+            cat env~local/key; cd ..; code cat env~local/key";
+        let shown = printed(&kind.in_new_cluster(files), script);
+        assert_eq!(shown, "3\nsecret\n3\nsecret\n1\n", "{kind:?}");
+    }
+}
+
+#[test]
 fn going_back_to_before_a_track_leaves_the_file_ignored_and_as_it_is() {
     for kind in Kind::all() {
         let script = "set -e; echo 1 > key; quietly track key

@@ -217,6 +217,10 @@ pub(crate) struct Head {
     /// time stamp, in nanoseconds, of the last operation that saw it.
     #[n(13)]
     pub(crate) vanished: Option<BTreeMap<RepoPath, i64>>,
+    /// Ignored files that may be new files of the user's, and may as well be secrets that never counted.
+    /// `release` keeps them, but they stay hidden if a command removes their rule.
+    #[n(14)]
+    pub(crate) possibly_new: Option<BTreeSet<RepoPath>>,
 }
 
 /// Changes to the working files that are recorded before they are made.

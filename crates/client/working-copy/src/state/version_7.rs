@@ -289,6 +289,7 @@ impl StoredState {
             has_lost_base: self.lost_base_id.is_some(),
             substitute_base: None,
             vanished: None,
+            possibly_new: None,
         };
         (
             head,

@@ -43,6 +43,12 @@ impl WorkingCopy<'_> {
             let added = uncommitted.filter(|(_, edit)| edit.old.is_none());
             let mut added = Vec::from_iter(added.map(|(path, _)| path.clone()));
             added.retain(|path| !self.is_kept_hidden(path));
+            // An ignored file may have such a name, and comes back if the command is undone.
+            let ignored = Selection::from(transaction.ignored.clone());
+            let is_taken =
+                |path: &RepoPath| ignored.covers(path) && !matches!(self.disk.stat(path), Ok(None));
+            let (taken, added): (Vec<_>, Vec<_>) = added.into_iter().partition(is_taken);
+            self.note_possibly_new(taken);
             self.state.head.newly_ignored.extend(added);
             // If a rule hid the new name of a renamed file, only its deletion would land.
             for mut layer in transaction.after.work.uncommitted().cloned() {
@@ -140,9 +146,9 @@ impl WorkingCopy<'_> {
         let counted = Selection::from_iter(counted.cloned());
         let (mixed, mut hidden): (Vec<_>, Vec<_>) =
             ignored.into_iter().partition(|path| counted.overlaps(path));
-        hidden.extend(
-            self.files_within(mixed, None)?.into_iter().filter(|path| !counted.covers(path)),
-        );
+        // A file that counts may have the name of an ignored folder, whose files do not count.
+        let files = self.files_within(mixed, None)?.into_iter();
+        hidden.extend(files.filter(|path| counted.paths().binary_search(path).is_err()));
         self.state.head.formerly_ignored.extend(hidden);
         Ok(())
     }
@@ -172,10 +178,12 @@ impl WorkingCopy<'_> {
             }
             self.state.head.formerly_ignored = files;
         }
-        if let Ok(files) = self.newly_ignored()
+        if let Ok(mut files) = self.hidden_new_files()
             && self.state.view.work.is_settled()
         {
-            self.state.head.newly_ignored = files.into_iter().collect();
+            self.retain_newly_ignored(|path| files.binary_search(path).is_ok());
+            files.retain(|path| !self.state.head.newly_ignored.contains(path));
+            self.note_possibly_new(files);
         }
     }
 

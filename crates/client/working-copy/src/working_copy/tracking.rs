@@ -60,7 +60,7 @@ impl WorkingCopy<'_> {
         let left = self.follow_hidden_files()?;
         let mut paths = self.newly_ignored()?;
         paths.retain(|path| selection.covers(path));
-        self.state.head.newly_ignored.retain(|path| !selection.covers(path));
+        self.retain_newly_ignored(|path| !selection.covers(path));
         let dismissed = self.dismiss_vanished(|path| selection.covers(path));
         paths.extend(dismissed.keys().cloned());
         let mut transaction = Transaction { dismissed, ..self.begin()? };
@@ -105,8 +105,28 @@ impl WorkingCopy<'_> {
         hidden.retain(|path| ignored.covers(path) && !in_snapshot.contains(path));
         undo.before.work.edits.extend(self.snapshot_of_hidden(&hidden)?);
         hidden.retain(|path| !undo.after.tracked.contains(path));
-        self.state.head.newly_ignored.extend(hidden);
+        self.note_possibly_new(hidden);
         Ok(())
+    }
+
+    /// Notes, in memory, ignored files that are not known to have counted.
+    pub(super) fn note_possibly_new(&mut self, files: Vec<RepoPath>) {
+        if !files.is_empty() {
+            self.state.head.possibly_new.get_or_insert_default().extend(files);
+        }
+    }
+
+    /// Forgets, in memory, the other newly ignored and possibly new files.
+    pub(super) fn retain_newly_ignored(&mut self, stays: impl Fn(&RepoPath) -> bool) {
+        let head = &mut self.state.head;
+        head.newly_ignored.retain(&stays);
+        head.possibly_new.iter_mut().for_each(|files| files.retain(&stays));
+        head.possibly_new.take_if(|files| files.is_empty());
+    }
+
+    /// The files that have been noted as newly ignored or as possibly new.
+    fn noted_as_new(&self) -> impl Iterator<Item = &RepoPath> {
+        self.state.head.newly_ignored.iter().chain(self.state.head.possibly_new.iter().flatten())
     }
 
     fn add_to_snapshot(&self, transaction: &mut Transaction, hidden: &[RepoPath]) -> Result<()> {
@@ -195,7 +215,7 @@ impl WorkingCopy<'_> {
 
     /// Looks for the tracked and the newly ignored files that have left their names since the last operation.
     fn missing_files(&self) -> Result<MissingFiles> {
-        let noted = self.state.view.tracked.iter().chain(&self.state.head.newly_ignored);
+        let noted = self.state.view.tracked.iter().chain(self.noted_as_new());
         let is_gone =
             |path: &&RepoPath| matches!(self.disk.stat(path), Ok(None | Some(DiskEntry::Folder)));
         let old_names = BTreeSet::from_iter(noted.filter(is_gone).cloned());
@@ -245,9 +265,9 @@ impl WorkingCopy<'_> {
     /// Notes what has become of such files, in memory, before their old names are forgotten. Gives those.
     pub(super) fn follow_hidden_files(&mut self) -> Result<BTreeSet<RepoPath>> {
         let MissingFiles { old_names, new_names, mut vanished } = self.missing_files()?;
+        self.retain_newly_ignored(|path| !old_names.contains(path));
+        self.note_possibly_new(new_names);
         let head = &mut self.state.head;
-        head.newly_ignored.retain(|path| !old_names.contains(path));
-        head.newly_ignored.extend(new_names);
         vanished.extend(head.vanished.take().into_iter().flatten());
         head.vanished = Some(vanished).filter(|it| !it.is_empty());
         Ok(old_names)
@@ -288,9 +308,19 @@ impl WorkingCopy<'_> {
     /// moved. They do not land, but `release` keeps them until the user has tracked,
     /// untracked or removed them.
     pub fn newly_ignored(&self) -> Result<Vec<RepoPath>> {
+        let mut files = self.hidden_new_files()?;
+        // A possibly new file that has lost its rule is reported as such.
+        files.retain(|path| {
+            self.state.head.newly_ignored.contains(path) || !self.is_kept_hidden(path)
+        });
+        Ok(files)
+    }
+
+    /// The newly ignored and the possibly new files that are still there and hidden.
+    pub(super) fn hidden_new_files(&self) -> Result<Vec<RepoPath>> {
         let mut present = Vec::new();
         let moved = self.missing_files()?.new_names.into_iter();
-        for path in BTreeSet::from_iter(moved.chain(self.state.head.newly_ignored.clone())) {
+        for path in BTreeSet::from_iter(moved.chain(self.noted_as_new().cloned())) {
             if let Some(DiskEntry::File(_)) = self.disk.stat(&path)? {
                 present.push(path);
             }
