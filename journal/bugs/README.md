@@ -6,6 +6,9 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [An ignored folder counted when an edited file was renamed onto it](wc-ignored-folder-counts-when-an-edited-file-is-renamed-onto-it.md)
+- [An ignored secret landed after its tracked namesake was deleted](wc-ignored-secret-lands-after-its-tracked-namesake-is-deleted.md)
+- [A reattached mount made a conflict of an ignored secret](wc-reattached-mount-makes-a-conflict-of-an-ignored-secret.md)
 - [A pull left a file behind in a folder that a landed commit had made](draft-submit-strands-a-file-in-a-folder-that-its-parent-made.md)
 - [A draft in many deleted folders stopped every list of drafts](draft-in-many-deleted-folders-stops-every-list-of-drafts.md)
 - [A list of drafts beside a deep draft took gigabytes](draft-list-beside-a-deep-draft-takes-gigabytes.md)

@@ -61,6 +61,10 @@ pub fn run(context: &Context, args: Args) -> Result {
     };
     current.note_followed(&working_copy);
     current.note_displaced(working_copy.just_displaced());
+    if args.reattach && outcome.is_err() {
+        // A mount's work has been replayed before the pull, and its conflicts make that fail.
+        let _ = current.note_hidden_files(&working_copy);
+    }
     let Some(PullOutcome { seq, file_count, landed_draft_count, landed_copy_count, unresolved }) =
         outcome?
     else {

@@ -147,17 +147,31 @@ fn a_file_that_a_lost_rule_may_have_hidden_stays_hidden() {
 }
 
 #[test]
+fn a_reattached_mount_keeps_a_file_hidden_that_a_lost_rule_may_have_hidden() {
+    if Kind::Mount.is_possible() {
+        let before = "back_up; elsewhere 'echo .env > .gitignore'; quietly pull
+            echo secret > app/.env; mv app/main app/moved";
+        let cluster = restored_after(Kind::Mount, before);
+        let reattached = cluster.run_in("work", "pull --reattach");
+        assert!(reattached.to_string().contains("stay hidden:\n  app/.env"), "{reattached}");
+        let after = "set -e; code resolve . > /dev/null; quietly land -m Move; cd ..
+            code cat app/.env; code release work; trunkline cat app/moved | wc -l";
+        assert_eq!(printed(&cluster, after), "1\n1\n20\n");
+    }
+}
+
+#[test]
 fn a_reattached_mount_does_not_add_a_landed_file_that_has_been_deleted() {
     if Kind::Mount.is_possible() {
         let before = "umask 002; echo old > debug; quietly land -m Add; back_up
             elsewhere 'touch lost'; quietly pull; echo new > unseen";
         let cluster = restored_after(Kind::Mount, before);
         elsewhere(&cluster, "rm debug");
-        assert_eq!(cluster.run_in("work", "pull --reattach").code(), 3);
-        assert_eq!(
-            printed(&cluster, "quietly resolve unseen; quietly land -m Add; ls"),
-            "app\nunseen\n"
-        );
+        let reattached = cluster.run_in("work", "pull --reattach");
+        assert!(reattached.to_string().contains("stay hidden:\n  unseen"), "{reattached}");
+        let script = "trunkline diff --name-only; quietly track unseen; quietly land -m Add; ls
+            cd ..; trunkline cat unseen";
+        assert_eq!(printed(&cluster, script), "app\nunseen\nnew\n");
     }
 }
 

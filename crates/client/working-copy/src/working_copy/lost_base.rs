@@ -7,7 +7,7 @@
 //! which gives it the right version of every file without local work. Its work is then replayed. The
 //! logged edits name their ancestors. Any other file conflicts if the trunk's differs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use trunkline_model::{ChangeId, FileChange, FileEntry, Mode, RepoPath, Selection, Seq, TrunkId};
@@ -105,7 +105,23 @@ impl WorkingCopy<'_> {
             return Ok(());
         }
         let ancestors = self.seen_ancestors()?;
-        let (mut transaction, mut seen) = (self.begin()?, BTreeSet::new());
+        let landed = self.landed_from_here()?;
+        let mut found = self.differences(&Selection::everything())?;
+        // A rule of the lost base may have hidden any new file that no command has seen.
+        let mut known = self.state.view.work.paths();
+        known.extend(ancestors.keys().cloned());
+        known.extend(self.renames(&found.edits).into_iter().map(|(_, to)| to));
+        let landed_contents =
+            HashSet::<_>::from_iter(landed.iter().map(|(path, file)| (path, *file)));
+        let hidden = found.edits.extract_if(.., |FileEdit { path, old, new }| {
+            old.is_none()
+                && !known.contains(path)
+                && new.is_none_or(|file| !landed_contents.contains(&(path, file)))
+        });
+        found.ignored.extend(hidden.map(|edit| edit.path));
+        let mut transaction = self.begin_with(found, &Vec::new().into())?;
+        transaction.changes_outer_rules = true;
+        let mut seen = BTreeSet::new();
         let view = &mut transaction.after;
         let known_count = view.work.stack.len() + view.work.held.len();
         for (index, layer) in view.work.layers_mut().enumerate() {
@@ -124,11 +140,11 @@ impl WorkingCopy<'_> {
             }
         }
         view.lacks_old_files = false;
-        // The lost base may have had such a file, or a rule that hid it.
+        // The lost base may have had such a file.
         let mut doubtful = self.unlogged_edits(&transaction, |edit| edit.old.is_none());
         doubtful.retain(|path| !ancestors.contains_key(path));
         // A file that has landed from here is no work, although it may have stayed in the upper layer.
-        for (path, file) in self.landed_from_here()? {
+        for (path, file) in landed {
             let edits = &mut transaction.after.work.edits;
             if doubtful.binary_search(&path).is_ok()
                 && edits.get(&path).is_some_and(|it| it.new == Some(file))
