@@ -6,6 +6,8 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [A slow second store delayed a submit of many files](log-slow-second-store-delays-a-submit-of-many-files.md)
+- [`verify` of 0.2.0 called an upgraded cluster damaged](mix-old-verify-calls-an-upgraded-cluster-damaged.md)
 - [An ignored folder counted when an edited file was renamed onto it](wc-ignored-folder-counts-when-an-edited-file-is-renamed-onto-it.md)
 - [An ignored secret landed after its tracked namesake was deleted](wc-ignored-secret-lands-after-its-tracked-namesake-is-deleted.md)
 - [A reattached mount made a conflict of an ignored secret](wc-reattached-mount-makes-a-conflict-of-an-ignored-secret.md)

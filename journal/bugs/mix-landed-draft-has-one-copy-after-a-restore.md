@@ -9,6 +9,6 @@ Any key that another trunk had written into one store could mislead a land or a 
 
 **Fix.** If a land or a save finds a permanent key of which the replica has no record, it asks both stores. Unless both deliver the content within a second, it goes through the log like a staged one.
 
-**Cost.** With two stores, each such content takes two more reads. Contents that have landed, or that are only staged, take none.
+**Cost.** With two stores, each such content takes two more reads. Contents that have landed on the trunk, or that are only staged, take none.
 
 **Test.** `a_land_relies_on_no_permanent_key_that_only_one_of_two_stores_has`.

@@ -551,9 +551,6 @@ pub struct DraftEvents {
     /// without a start.
     #[n(5)]
     pub was_restored: Option<bool>,
-    /// The cluster's feature level, if there are events and no replica or regional cache runs release 0.2.0.
-    #[n(6)]
-    pub level_of_all_nodes: Option<u32>,
 }
 
 /// One page of the votes and check results that no longer count, because their token was revoked.

@@ -17,7 +17,6 @@ use trunkline_state::{
 use crate::Host;
 use crate::moved_folders::stranded_files_need;
 use crate::queue::entry_status;
-use crate::queue::trees::are_new_fields_known;
 use crate::readiness::stack_needs;
 use crate::records::{READ_WAIT_MAX, read_existing_version, read_record, state_of};
 use crate::stack::LoadedVersion;
@@ -203,7 +202,7 @@ pub async fn events(
         host.confirm().await?;
         return Ok(no_events(from));
     };
-    let read = move |host: &dyn Host, live: &dyn Tables| {
+    let read = move |_: &dyn Host, live: &dyn Tables| {
         let (mut events, mut bytes) = (Vec::new(), 0);
         for number in from..=info.last_draft_event().min(from + EVENTS_AT_ONCE - 1) {
             let event = read_draft_event(live, number).map_err(disk_error)?;
@@ -213,21 +212,12 @@ pub async fn events(
                 break;
             }
         }
-        let level_of_all_nodes =
-            are_new_fields_known(host, live)?.then(|| host.info().feature_level);
-        let next = from + events.len() as u64;
-        Ok(DraftEvents { events, level_of_all_nodes, ..no_events(next) })
+        Ok(DraftEvents { next: from + events.len() as u64, events, week: None, was_restored: None })
     };
     host.compute(&context.budget, read).await
 }
 
 /// The answer to a reader who has come to the end of the feed, and will go on at `next`.
 fn no_events(next: EventNumber) -> DraftEvents {
-    DraftEvents {
-        events: Vec::new(),
-        next,
-        week: None,
-        was_restored: None,
-        level_of_all_nodes: None,
-    }
+    DraftEvents { events: Vec::new(), next, week: None, was_restored: None }
 }

@@ -44,7 +44,6 @@ const BYTES_PER_REQUESTED_ID: usize = 128;
 pub(crate) fn routes(app: &Arc<App>) -> Router {
     let manifests = ManifestQueue::new();
     let (same_queue, node) = (manifests.clone(), app.service.clone());
-    let same_node = node.clone();
     Routes { app, router: Router::new() }
         .call(RoutePolicy::STATUS, |repo, StatusCall| async move { Ok(repo.status()) })
         .call(RoutePolicy::READ.prompt(), |repo, HeadCall(min, freshness)| async move {
@@ -163,8 +162,8 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         .write(RoutePolicy::READ, |node, context, DraftChangesCall(number, after)| async move {
             node.draft_changes(&context, number, after).await
         })
-        .with_versions(RoutePolicy::WATCH, move |repo, versions, call| {
-            draft_events(same_node.clone(), repo, versions, call)
+        .write(RoutePolicy::WATCH, |node, context, call: DraftEventsCall| async move {
+            node.draft_events(&context, call.from).await
         })
         .write(RoutePolicy::READ, |node, context, ContentRulesCall(folders)| async move {
             node.content_rules(&context, folders).await
@@ -202,24 +201,14 @@ async fn overlay(repo: Repo, OverlayCall(layer, over): OverlayCall) -> Result<Bo
 async fn voided_events(
     node: Arc<dyn Service>,
     repo: Repo,
-    versions: CallerVersions,
+    CallerVersions(versions): CallerVersions,
     VoidedEventsCall(after): VoidedEventsCall,
 ) -> Result<Body> {
     let page = node.voided_events(repo.context(), after).await?;
-    versions.check_can_back_up(page.position.as_ref().map(|it| it.feature_level))?;
-    Ok(page.encode().into())
-}
-
-/// Also stops a backup by release 0.2.0 that began before the upgrade had ended. In that release, only
-/// backups and regional caches ask for events.
-async fn draft_events(
-    node: Arc<dyn Service>,
-    repo: Repo,
-    versions: CallerVersions,
-    call: DraftEventsCall,
-) -> Result<Body> {
-    let page = node.draft_events(repo.context(), call.from).await?;
-    versions.check_can_back_up(page.level_of_all_nodes)?;
+    if let (Some(position), Some(versions)) = (&page.position, versions) {
+        VersionRange::parse(versions.to_str().unwrap_or_default())?
+            .check_can_back_up(position.feature_level)?;
+    }
     Ok(page.encode().into())
 }
 
@@ -260,13 +249,6 @@ fn framed(frames: Stream<Bytes>) -> Body {
 
 /// The request's [`VERSION_HEADER`].
 struct CallerVersions(Option<HeaderValue>);
-
-impl CallerVersions {
-    fn check_can_back_up(&self, feature_level: Option<u32>) -> Result<()> {
-        let (Some(header), Some(level)) = (&self.0, feature_level) else { return Ok(()) };
-        VersionRange::parse(header.to_str().unwrap_or_default())?.check_can_back_up(level)
-    }
-}
 
 impl<S: Sync> FromRequestParts<S> for CallerVersions {
     type Rejection = Infallible;

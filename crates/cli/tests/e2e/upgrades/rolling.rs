@@ -247,32 +247,17 @@ fn an_old_job_is_refused_by_an_upgraded_cluster_and_a_new_job_continues_its_back
     assert_eq!(cluster.purge("large", 1), first);
 }
 
-/// No signal can hold a job between two of its calls, so this test makes the job's later call itself.
+/// It reads the drafts with the same calls as a backup.
 #[test]
-fn an_old_job_that_began_before_the_upgrade_gets_no_events_that_it_would_change() {
+fn an_old_verify_finds_an_upgraded_cluster_sound() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
+    let cluster = old.start_cluster("--replicas 1 --caches 0 --git-gateways 0");
     Person::admin(&cluster).save("fix", &[("a", "1")]);
-    cluster.write("call", [0x82, 0x01, 0xf5]);
-    let body = format!("@{}", cluster.path("call").display());
-    let ask_as_old_job = |node| {
-        let arguments = ["--header", "trunkline-wire: 5-6", "--data-binary", &body];
-        cluster.curl(node, "/rpc/draft-events", &arguments)
-    };
-    let is_refused = |node| {
-        String::from_utf8_lossy(&ask_as_old_job(node).body).contains("machine that runs `backup`")
-    };
     cluster.stop("replica-1", Signal::TERM);
     new.start_node(&cluster, "replica-1");
     crate::review::evidence::wait_for_strict_rules(&cluster);
-    // An old cache makes the same call for the runners that follow the drafts.
-    wait_until("the old cache relays events", || ask_as_old_job("cache-1").status == 200);
-    cluster.stop("cache-1", Signal::TERM);
-    new.start_node(&cluster, "cache-1");
-    for node in ["replica-1", "cache-1"] {
-        wait_until("the old job is refused", || is_refused(node));
-    }
-    new.shell(&cluster, "trunkline backup safe");
+    cluster.land("After", &[("b", "1")]);
+    old.shell(&cluster, "trunkline verify");
 }
 
 #[test]

@@ -443,33 +443,11 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
         message("DraftChangesReply", Page { items: changes, next: Some(path()) }),
         message(
             "DraftEvents",
-            DraftEvents {
-                events: events.into(),
-                next: 2,
-                week: None,
-                was_restored: None,
-                level_of_all_nodes: None,
-            },
+            DraftEvents { events: events.into(), next: 2, week: None, was_restored: None },
         ),
         message(
             "DraftEvents with a week",
-            DraftEvents {
-                events: vec![],
-                next: 2,
-                week: Some(3),
-                was_restored: None,
-                level_of_all_nodes: None,
-            },
-        ),
-        message(
-            "DraftEvents with a level",
-            DraftEvents {
-                events: vec![],
-                next: 2,
-                week: None,
-                was_restored: None,
-                level_of_all_nodes: Some(6),
-            },
+            DraftEvents { events: vec![], next: 2, week: Some(3), was_restored: None },
         ),
         message(
             "GitHeadOffer",
@@ -717,13 +695,8 @@ fn queue_samples() -> Vec<Sample> {
         time: Timestamp(3),
         kind,
     };
-    let events = DraftEvents {
-        events: kinds.map(event).into(),
-        next: 9,
-        week: None,
-        was_restored: None,
-        level_of_all_nodes: None,
-    };
+    let events =
+        DraftEvents { events: kinds.map(event).into(), next: 9, week: None, was_restored: None };
     vec![
         message("QueueQuery", QueueQuery { path: path(), after: Some(4), limit: Some(5) }),
         message("SearchRequest", search_request()),

@@ -21,7 +21,7 @@ use trunkline_state::{
     StateInfo, Upload, UploadNumber, UploadReceipt, UploadStatus, Week, backlog_object,
     unstored_object, uploaded_object,
 };
-use trunkline_store::Area;
+use trunkline_store::{Area, BlobStore};
 
 use super::lost_contents::find_lost;
 use super::staged_blobs::{forget_staged, fresh_blob_size};
@@ -112,6 +112,7 @@ pub(super) struct Contents {
     /// The chunks that were once purged. They are sought only after they have moved to `waived`.
     to_waive: BTreeSet<ObjectId>,
     waived: BTreeSet<ObjectId>,
+    copies: CopyCheck,
 }
 
 impl Contents {
@@ -398,7 +399,8 @@ impl Contents {
                 Err(failure) => return Err(failure.into()),
             }
         }
-        let lacking = lacking_in_any_store(replica, &found).await;
+        let ids = Vec::from_iter(found.iter().map(Object::id));
+        let lacking = self.copies.lacking_in_any(&replica.store, &ids).await;
         for object in found {
             match lacking.contains(&object.id()) {
                 true => single_copies.push(object),
@@ -447,21 +449,31 @@ impl Contents {
     }
 }
 
+/// Asks whether both stores have the contents that one request has found under their permanent keys.
+///
 /// A permanent key that no land has caused may be in only one store. Another trunk may have written it,
 /// or the week of a draft may have been reopened there.
-async fn lacking_in_any_store(replica: &Replica, objects: &[Object]) -> HashSet<ObjectId> {
-    if objects.is_empty() {
-        return HashSet::new();
-    }
-    let ids = &Vec::from_iter(objects.iter().map(Object::id));
-    let ask = |store| async move {
-        let search = read_back::find_lost(&store, Area::Permanent, ids.clone());
-        match timeout(SECOND_COPY_WAIT, search).await {
-            Ok(Ok(lost)) => lost,
-            _ => ids.clone(),
+#[derive(Default)]
+struct CopyCheck {
+    /// A store was slow or failed. It counts as lacking the later batches too, or each would wait for it.
+    has_given_up: bool,
+}
+
+impl CopyCheck {
+    async fn lacking_in_any(&mut self, stores: &BlobStore, ids: &[ObjectId]) -> HashSet<ObjectId> {
+        if !ids.is_empty() && !self.has_given_up {
+            let ask = |store| async move {
+                let search = read_back::find_lost(&store, Area::Permanent, ids.to_vec());
+                timeout(SECOND_COPY_WAIT, search).await.ok()?.ok()
+            };
+            let answers = join_all(stores.each().into_iter().map(ask)).await;
+            match answers.into_iter().collect::<Option<Vec<_>>>() {
+                Some(lost) => return lost.into_iter().flatten().collect(),
+                None => self.has_given_up = true,
+            }
         }
-    };
-    join_all(replica.store.each().into_iter().map(ask)).await.into_iter().flatten().collect()
+        ids.iter().copied().collect()
+    }
 }
 
 fn content_ids(files: &[FileEntry]) -> Vec<ObjectId> {
@@ -496,4 +508,34 @@ fn is_plain_blob(file: &FileEntry, blob_size: Option<u32>) -> bool {
 
 fn names_a_commit(content: &Content) -> bool {
     matches!(content, Content::Whole(id) if is_git_commit_id(id))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use trunkline_store::{Config, S3Config};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_waits_only_once_for_a_silent_store() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let secret = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&secret, "secret").unwrap();
+        let config = Config::S3(S3Config {
+            endpoints: vec![format!("http://{}", silent.local_addr().unwrap())],
+            bucket: "silent".into(),
+            region: "here".into(),
+            access_key_id: Some("key".into()),
+            secret_key_file: Some(secret.path().into()),
+            allow_http: true,
+            atomic_puts: true,
+            checksums: false,
+            requests_max: 1,
+        });
+        let (store, mut check) = (BlobStore::open(&config).unwrap(), CopyCheck::default());
+        let [first, second] = [1, 2].map(|byte| [ObjectId([byte; 32])]);
+        assert_eq!(check.lacking_in_any(&store, &first).await, first.into());
+        assert_eq!(check.lacking_in_any(&store, &second).now_or_never(), Some(second.into()));
+    }
 }
