@@ -3,6 +3,9 @@
 Before a push lands a commit whose draft has not landed, the gateway reads the lands since that draft's base. If one of them is an amend of the commit, the commit [may only repeat that land](427-a-drafts-commit-may-only-repeat-its-land.md).
 
 A land is an amend if it has the commit's change id, or the mark of one of its versions. It is also one if it has the commit's author and date, and shares an edit with a version.
+Without a change id, a pushed land with the commit's author, date and subject need not share an edit.
+
+An amend replaces its commit. So unless the change id or the mark says otherwise, the land of a version that lies above or beneath the commit's version is no amend.
 
 ## The problem
 
@@ -27,8 +30,10 @@ One took a land with all of a version's edits for an amend, although nothing was
 ## The limits
 
 A push for review is not checked, because it lands nothing, and every rebased stack would have to read the lands that it was rebased over. The rest then shows as a version of the open draft.
-A commit that has been reviewed just as it is passes, so a change that was split can land in parts.
+A commit that has been reviewed with just its present edits passes, so a change that was split can land in parts.
 
 A commit that was never pushed for review has no draft, and is treated as any Git server would treat it. An amend that keeps neither the change id nor the author's date is a new commit.
 
-Each commit is compared with each land that has its author and date. In a stack of 100 commits with one date and one file, of which 50 had landed, the push of the rest took 66 s with a debug build on a busy machine.
+If two commits on separate branches have one author, date and subject, share no edit, and were both reviewed, they count as unrelated. A script that bumps each package on its own branch makes such commits. So does an amend that moves the whole fix to another file, and that amend is missed.
+
+The commits of a stack that have one date and one subject are each compared with each of that stack's lands.

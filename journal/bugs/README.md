@@ -6,6 +6,12 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [The push of a scripted stack's rest was very slow](git-push-of-a-scripted-stacks-rest-is-very-slow.md)
+- [The reviewed half of a split was refused after a rebase](git-reviewed-half-of-a-split-is-refused-after-a-rebase.md)
+- [A scripted commit was refused if a sibling added the same line](git-scripted-commit-is-refused-if-a-sibling-added-the-same-line.md)
+- [A scripted commit was refused if a sibling wrote the same text](git-scripted-commit-is-refused-if-a-sibling-wrote-the-same-text.md)
+- [A topic landed what an amend with a rename had taken out](git-topic-lands-what-an-amend-with-a-rename-took-out.md)
+- [A topic landed what an amend with more lines had taken out](git-topic-lands-what-an-amend-with-more-lines-took-out.md)
 - [A slow second store delayed a submit of many files](log-slow-second-store-delays-a-submit-of-many-files.md)
 - [`verify` of 0.2.0 called an upgraded cluster damaged](mix-old-verify-calls-an-upgraded-cluster-damaged.md)
 - [An ignored folder counted when an edited file was renamed onto it](wc-ignored-folder-counts-when-an-edited-file-is-renamed-onto-it.md)

@@ -453,6 +453,58 @@ fn a_topic_does_not_land_what_an_amend_took_out_that_has_landed_outside_its_draf
 }
 
 #[test]
+fn a_topic_does_not_land_what_an_amend_took_out_that_has_added_lines_or_renamed_a_file() {
+    let amend = "git commit -qa --amend";
+    for change in [
+        format!("seq 40 41 >> a; {amend} -m Better"),
+        format!("git mv a renamed; {amend} --no-edit"),
+        format!("git mv a renamed; {amend} --no-edit; review"),
+    ] {
+        let cluster = small_cluster();
+        let run = with_long_file(&cluster);
+        run(&format!(
+            "sed -i s/^5$/five/ a; save stray secret; review
+            git switch -qc less; rm stray; {change}; git push -q origin HEAD:main
+            git switch -q main; save next 1; git pull -q --rebase; test -f stray"
+        ))
+        .ok();
+        expect_refusal(run("git push"), "has landed with other changes");
+    }
+}
+
+#[test]
+fn the_land_of_a_commit_from_the_same_second_and_stack_is_no_amend() {
+    let inline = "for n in 5 25; do sed -i ${n}ainline a; git commit -qam Line$n; done";
+    let bump = "for p in p q r; do echo 2 > $p; git add $p; git commit -qm Bump; done";
+    for (commit, land) in [
+        (inline, "trunkline submit d1"),
+        (inline, "git push -q origin HEAD^:refs/heads/main"),
+        (bump, "git push -q origin HEAD^:refs/heads/main"),
+    ] {
+        let cluster = small_cluster();
+        with_long_file(&cluster)(&format!(
+            "export GIT_AUTHOR_DATE=2020-01-01T00:00:00Z
+            {commit}; review; {land}; git pull -q --rebase; git push"
+        ))
+        .ok();
+    }
+}
+
+#[test]
+fn the_reviewed_half_of_a_split_lands_after_a_rebase() {
+    let cluster = small_cluster();
+    let run = with_long_file(&cluster);
+    run(
+        r"sed -i s/^5$/five/ a; save b 1 $'Feature\n\nChange-Id: I0123456789'; review; git tag whole
+        git reset -q HEAD^; git add b; git commit -q -C whole; git commit -q --amend -m Prepare
+        git commit -qa -C whole; review; git tag half; trunkline submit d2
+        git fetch -q; git reset -q --hard origin/main; sed -i s/^28$/other/ a; git commit -qam Other
+        git push -q; git cherry-pick half; git push",
+    )
+    .ok();
+}
+
+#[test]
 fn a_reviewed_stack_from_one_second_is_pushed_to_the_trunk_in_any_order() {
     let cluster = small_cluster();
     let run = with_long_file(&cluster);

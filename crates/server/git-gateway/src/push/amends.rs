@@ -4,15 +4,16 @@
 //! The first draft then knows nothing of the land. So the lands since that draft's base are read, which
 //! needs no record that a restore could lose.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_git_format::commit::GitCommit;
-use trunkline_model::{DraftChange, DraftVersion, Extensions, Seq};
+use trunkline_model::{DraftChange, DraftVersion, Extensions, Seq, VersionNumber};
 use trunkline_protocol::{ErrorCode, Freshness, LogRequest, Result, Summary, VersionSearch};
 
 use super::commits::{PushedCommit, change_id, change_id_line};
-use super::foreign_commits::is_left_over;
+use super::foreign_commits::{find_version, is_left_over};
 use super::land::PushInProgress;
 use super::stacks::{Files, has_same_context, is_same_edit, repeats_edit};
 use crate::layers::marked_version;
@@ -26,6 +27,9 @@ pub(super) struct ReviewedCommit<'a> {
     /// The lands of the others.
     pub(super) lands: Vec<Seq>,
 }
+
+/// The version that lies directly beneath each version. It always has a lower number.
+type Parents = BTreeMap<VersionNumber, Option<VersionNumber>>;
 
 /// How much a land has in common with a version, from least to most.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +59,7 @@ impl PushInProgress<'_> {
         let bases = commits.iter().flat_map(|it| &it.unlanded).map(|version| version.base);
         let Some(oldest) = bases.min() else { return Ok(()) };
         let mut from = client.head_above(oldest, Freshness::Confirmed).await?;
+        let parents = if from > oldest { self.parents(commits).await? } else { Parents::new() };
         while from > oldest {
             let limit = (from.0 - oldest.0).min(LOG_PAGE_LANDS[1].into()) as u32;
             // A restored replica has no history of a folder at first, and a few lands need none.
@@ -64,7 +69,7 @@ impl PushInProgress<'_> {
             let Some(last) = page.last() else { break };
             from = Seq(last.seq.0 - 1);
             stream::iter(0..page.len())
-                .map(|place| self.check_land(&page[place], commits))
+                .map(|place| self.check_land(&page[place], commits, &parents))
                 .buffered(FILE_LISTS_AT_ONCE)
                 .try_collect::<()>()
                 .await?;
@@ -72,8 +77,27 @@ impl PushInProgress<'_> {
         Ok(())
     }
 
+    /// Covers the commits' versions and all versions beneath them.
+    async fn parents(&self, commits: &[ReviewedCommit<'_>]) -> Result<Parents> {
+        let versions = commits.iter().flat_map(|it| &it.unlanded);
+        let mut parents = Parents::from_iter(versions.map(|it| (it.number, it.parent)));
+        let mut wanted = Vec::from_iter(parents.values().flatten().copied());
+        while let Some(number) = wanted.pop() {
+            if let Entry::Vacant(entry) = parents.entry(number) {
+                let version = find_version(&self.payer.client, number).await?;
+                wanted.extend(*entry.insert(version.and_then(|it| it.parent)));
+            }
+        }
+        Ok(parents)
+    }
+
     /// Refuses each commit of which this land is an amend, unless it is a second try of the land.
-    async fn check_land(&self, land: &Summary, commits: &[ReviewedCommit<'_>]) -> Result<()> {
+    async fn check_land(
+        &self,
+        land: &Summary,
+        commits: &[ReviewedCommit<'_>],
+        parents: &Parents,
+    ) -> Result<()> {
         let (client, header) = (&self.payer.client, &land.header);
         let carried = header.extensions.get(Extensions::GIT_COMMIT);
         let carried = carried.and_then(|raw| GitCommit::parse(raw).ok());
@@ -87,34 +111,59 @@ impl PushInProgress<'_> {
                 draft => landed_versions = draft?.versions,
             }
         }
-        let (mut landed, mut known) = (None, HashMap::new());
+        let (mut landed, mut known, mut sources) = (None, HashMap::new(), None);
         for reviewed in commits.iter().filter(|it| !it.lands.contains(&land.seq)) {
             let Some(least) =
                 likeness_of_an_amend(reviewed, land, carried.as_ref(), &landed_versions)
             else {
                 continue;
             };
+            let commit = reviewed.commit;
+            let versions = Vec::from_iter(reviewed.unlanded.iter().filter(|it| it.base < land.seq));
             let landed = match &landed {
                 Some(files) => files,
                 None => landed.insert(self.landed_files(land.seq).await?),
             };
-            let (commit, mut amended) = (reviewed.commit, Vec::new());
-            let digest = commit.changes.digest();
-            for version in reviewed.unlanded.iter().filter(|it| it.base < land.seq) {
+            // An amend replaces its commit, so the land of another commit of the same stack is none.
+            let mut siblings = HashSet::new();
+            if least == Likeness::SomeEdits {
+                let sources = match &sources {
+                    Some(numbers) => numbers,
+                    None => sources.insert(self.sources(carried.as_ref(), &landed_versions).await?),
+                };
+                if !versions.iter().any(|it| sources.contains(&it.number)) {
+                    siblings = stacked_with(sources, parents);
+                }
+            }
+            let mut compared = Vec::new();
+            for version in versions.iter().filter(|it| !siblings.contains(&it.number)) {
                 let likeness = match known.get(&version.number) {
                     Some(likeness) => *likeness,
                     None => self.likeness(version, land.seq, landed).await?,
                 };
                 known.insert(version.number, likeness);
-                if likeness < least && version.digest == digest {
-                    // The commit has been reviewed as it is, as after a split.
-                    amended.clear();
-                    break;
-                }
-                amended
-                    .extend(Some(likeness).filter(|it| (least..Likeness::WholePatch).contains(it)));
+                compared.push((version.number, likeness));
             }
+            let is_recognized = compared.iter().any(|it| it.1 >= least);
+            if least == Likeness::Content {
+                // The subject is the same, so only the edits tell which version has landed.
+                let copies = compared.iter().filter(|it| it.1 >= Likeness::AllEdits);
+                siblings = stacked_with(&copies.map(|it| it.0).collect(), parents);
+                compared.retain(|it| !siblings.contains(&it.0));
+            }
+            // A push with the commit's author, date and subject need not share an edit with it.
+            let is_namesake =
+                least == Likeness::Content && carried.is_some() && commit.change_id.is_none();
+            compared.retain(|it| it.1 < Likeness::WholePatch && (is_namesake || it.1 >= least));
+            let amended = Vec::from_iter(compared.iter().map(|it| it.1));
             if amended.is_empty() {
+                continue;
+            }
+            let unrelated = Vec::from_iter(versions.iter().copied().filter(|it| {
+                siblings.contains(&it.number) || is_recognized && known[&it.number] < least
+            }));
+            if self.repeats_any(commit, &unrelated).await? {
+                // The commit has been reviewed as it is, as after a split.
                 continue;
             }
             let is_leftover = if self.repeats_land(commit, land.seq, landed).await? {
@@ -128,6 +177,45 @@ impl PushInProgress<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The versions that were saved for the commit which a land carries, or else those of its draft.
+    async fn sources(
+        &self,
+        carried: Option<&GitCommit<'_>>,
+        landed_versions: &[DraftVersion],
+    ) -> Result<HashSet<VersionNumber>> {
+        Ok(match carried.map(GitCommit::lasting_id) {
+            Some(hash) => self.pushed_versions(&[hash]).await?.into_values().flatten().collect(),
+            None => landed_versions.iter().map(|it| it.number).collect(),
+        })
+    }
+
+    /// Whether the commit makes all edits of one of the versions, and no others. In doubt it does not.
+    async fn repeats_any(&self, commit: &PushedCommit, versions: &[&DraftVersion]) -> Result<bool> {
+        let digest = commit.changes.digest();
+        if versions.iter().any(|it| it.digest == digest) {
+            return Ok(true);
+        }
+        'versions: for version in versions {
+            let changes = match self.payer.client.draft_changes(version.number).await {
+                Err(error) if error.code == ErrorCode::NotFound => continue,
+                changes => changes?,
+            };
+            let paths = changes.iter().map(|it| &it.change.path);
+            if !paths.eq(commit.changes.iter().map(|it| &it.path)) {
+                continue;
+            }
+            for (saved, pushed) in changes.iter().zip(commit.changes.iter()) {
+                let parent = self.file_in_parent(commit, &pushed.path).await?;
+                let files = [saved.before, saved.change.file, parent, pushed.file];
+                if !self.are_same_edits(files).await? {
+                    continue 'versions;
+                }
+            }
+            return Ok(true);
+        }
+        Ok(false)
     }
 
     async fn has_edit_of_land(
@@ -194,13 +282,37 @@ impl PushInProgress<'_> {
         if (replaced, file) == (*before, change.file) {
             return Ok(Some(Likeness::WholePatch));
         }
-        let found = self.compare([replaced, file, *before, change.file], likeness_of_texts).await?;
+        let mut found =
+            self.compare([replaced, file, *before, change.file], likeness_of_texts).await?;
+        // An amend may add more lines than the version had.
+        if found == Some(Likeness::Nothing)
+            && self.compare([*before, change.file, replaced, file], repeats_edit).await?
+                == Some(true)
+        {
+            found = Some(Likeness::SomeEdits);
+        }
         let most = match file.map(|it| it.mode) == change.file.map(|it| it.mode) {
             true => Likeness::WholePatch,
             false => Likeness::SomeEdits,
         };
         Ok(Some(found.unwrap_or(Likeness::Unknown).min(most)))
     }
+}
+
+/// The versions that lie above or beneath one of these.
+fn stacked_with(versions: &HashSet<VersionNumber>, parents: &Parents) -> HashSet<VersionNumber> {
+    let (mut above, mut beneath) = (HashSet::new(), HashSet::new());
+    for (number, parent) in parents {
+        if parent.is_some_and(|it| versions.contains(&it) || above.contains(&it)) {
+            above.insert(*number);
+        }
+    }
+    for (number, parent) in parents.iter().rev() {
+        if versions.contains(number) || beneath.contains(number) {
+            beneath.extend(*parent);
+        }
+    }
+    &above | &beneath
 }
 
 /// The texts are a file before and after a land, and before and after a version.

@@ -84,7 +84,7 @@ impl PushInProgress<'_> {
     }
 
     /// The versions that are recorded for these hashes of pushed commits.
-    async fn pushed_versions(&self, hashes: &[GitId]) -> Result<PushedVersions> {
+    pub(super) async fn pushed_versions(&self, hashes: &[GitId]) -> Result<PushedVersions> {
         let distinct = Vec::from_iter(hashes.iter().copied().collect::<HashSet<_>>());
         let mut versions = PushedVersions::new();
         for record in self.payer.find_layer_objects(&distinct).await? {

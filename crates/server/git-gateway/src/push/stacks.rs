@@ -220,13 +220,19 @@ impl PushInProgress<'_> {
             let original = self.payer.client.find_file(Seq(land.0 - 1), &change.path).await?;
             let files =
                 [original, edited, self.file_in_parent(commit, &change.path).await?, pushed];
-            if edited.map(|it| it.mode) != pushed.map(|it| it.mode)
-                || self.compare(files, |texts| Some(is_same_edit(texts))).await? != Some(true)
-            {
+            if !self.are_same_edits(files).await? {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// The files are those before and after each of two edits. In doubt the edits differ.
+    pub(super) async fn are_same_edits(&self, files: [Option<FileEntry>; 4]) -> Result<bool> {
+        let [_, first, _, second] = files;
+        Ok(first == second
+            || first.map(|it| it.mode) == second.map(|it| it.mode)
+                && self.compare(files, |texts| Some(is_same_edit(texts))).await? == Some(true))
     }
 
     /// Gives the files' contents to `judge`. The result is `None` if they are too large or are gone.
