@@ -6,6 +6,9 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [The slower of two backups dropped a rename](ops-slower-of-two-backups-drops-a-rename.md)
+- [A token holder's block ended after a restore and a rename](ops-token-holders-block-ends-after-a-restore-and-a-rename.md)
+- [An unused trial takes over an older backup (open)](ops-unused-trial-takes-over-an-older-backup.md)
 - [The push of a scripted stack's rest was very slow](git-push-of-a-scripted-stacks-rest-is-very-slow.md)
 - [The reviewed half of a split was refused after a rebase](git-reviewed-half-of-a-split-is-refused-after-a-rebase.md)
 - [A scripted commit was refused if a sibling added the same line](git-scripted-commit-is-refused-if-a-sibling-added-the-same-line.md)

@@ -106,9 +106,10 @@ struct Position {
     event: EventNumber,
     release_event: u64,
     week: Week,
-    audit_event: u64,
-    /// Lets the later run count if only a revocation, a repair or a hook's progress lies between two.
+    /// Lets the later run count if only a rename, a revocation, a repair or a hook's progress lies between two.
     generation: u64,
+    /// Comes last, because a run with a `read` token cannot raise it.
+    audit_event: u64,
 }
 
 /// The name of a file in the folder `index`. It leaves out the zeros with which a position ends after the week.
@@ -316,6 +317,14 @@ impl Index {
                 Ok((second.index, Some(why)))
             }
             (Err(error), _) => Err(error),
+        }
+    }
+
+    /// Two runs that overlap start from one generation. The one that has seen the longer audit stream in the
+    /// cluster must end with the higher one, whether or not its token may read that stream.
+    pub(crate) fn advance_generation(&mut self, audit_events_of_cluster: u64) {
+        if self.format == FORMAT {
+            self.generation = self.generation.saturating_add(audit_events_of_cluster);
         }
     }
 

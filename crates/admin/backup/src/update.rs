@@ -143,6 +143,7 @@ impl Backup {
             names.explained_by = names.explained_by.and(Some(self.index.admin.last_audit_event()));
             self.index.admin.set_hooks(&self.store, hooks, self.index.format).await?;
         }
+        self.index.advance_generation(position.last_audit_event);
         self.index.save(&self.store).await?;
         // An index that is further has a week at least as late, so none needs what had expired by this one.
         let expired_stay = match self.draft_event_count() {

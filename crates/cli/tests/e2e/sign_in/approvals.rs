@@ -478,6 +478,48 @@ fn a_block_whose_account_a_restore_has_lost_outlasts_the_passing_of_its_name_to_
 }
 
 #[test]
+fn a_token_holders_block_outlasts_a_restore_and_the_passing_of_its_name_to_another_person() {
+    let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
+    Person::named(&cluster, "sam").vote("fix", &version, "block");
+    cluster.run("token bind sam --subject 1").ok();
+    let cluster = restore_a_readers_backup(cluster);
+    cluster
+        .shell("trunkline token bind king --subject 1; trunkline token bind sam --subject 2")
+        .ok();
+    list_owner(&cluster, "king");
+    let pat = Person::named(&cluster, "pat");
+    assert_eq!(pat.submit("fix").needs(), ["unblock of a from sam"]);
+    assert_eq!(signed_in(&cluster, "2", "sam").vote("fix", &version, "withdraw"), NONE);
+    pat.submit("fix").ok();
+}
+
+#[test]
+fn a_slow_backup_that_ends_last_does_not_drop_the_rename_that_a_later_one_has_saved() {
+    for role in ["admin", "read"] {
+        let Some((cluster, _provider)) = start_with_lifetime("12h") else { return };
+        cluster.land("Rules", &[("POLICY", "approvals = 1")]);
+        cluster.run("token bind ada --subject 1").ok();
+        let version = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
+        Person::named(&cluster, "king").vote("own", &version, "approve");
+        let (slow, _) = cluster.created_token(&format!("--name slow --role {role}"));
+        let (fast, _) = cluster.created_token("--name fast --role read");
+        // The slow run works on a copy, so that its writes can arrive last.
+        let runs = format!(
+            "set -e; export TRUNKLINE_TOKEN={fast}; trunkline backup safe; cp -R safe late
+            TRUNKLINE_TOKEN={slow} trunkline backup late"
+        );
+        cluster.shell(&runs).ok();
+        cluster.run("token bind king --subject 1").ok();
+        cluster
+            .shell(&format!("TRUNKLINE_TOKEN={fast} trunkline backup safe && cp -Rf late/. safe"))
+            .ok();
+        let cluster = restore(cluster);
+        Person::admin(&cluster).submit("own").refused(409, "policy");
+    }
+}
+
+#[test]
 fn the_later_of_two_runs_at_one_position_counts_in_the_backup_of_an_old_cluster() {
     let (Some((cluster, _provider)), Some(old)) = (start_oldest(), Version::oldest()) else {
         return;

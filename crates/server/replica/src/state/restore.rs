@@ -28,13 +28,13 @@ impl State {
             return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
         }
         let (mut used_names, mut summary) = (BTreeSet::new(), None);
-        let (mut blockers, mut old_blocks, mut doubted_blocks) =
+        let (mut blockers, mut unsure_blocks, mut doubted_blocks) =
             (BTreeSet::new(), Vec::new(), Vec::new());
         let (mut last_acts, mut audit_end) = (BTreeMap::new(), None);
         let note_names = |item: &io::Result<HistoryItem>| {
             used_names.extend(item.iter().flat_map(names_in).flatten().cloned());
             blockers.extend(item.iter().filter_map(blocker_in));
-            old_blocks.extend(item.iter().filter_map(old_block_in).cloned());
+            unsure_blocks.extend(item.iter().filter_map(block_without_account_in).cloned());
             if let Ok(item @ HistoryItem::Draft(entry)) = item {
                 for name in names_in(item).into_iter().flatten() {
                     let last = last_acts.entry(name.clone()).or_insert(entry.event.time);
@@ -93,7 +93,7 @@ impl State {
             let explained = used_names.iter().filter(|_| are_explained).cloned().collect();
             let blockers = Vec::from_iter(blockers);
             self.restore_command(Command::RestoreNames { renames, explained, blockers, doubted })?;
-            for DraftEvent { number, actor, time, .. } in old_blocks {
+            for DraftEvent { number, actor, time, .. } in unsure_blocks {
                 // A summary has every rename, but only the audit stream says who had the other names.
                 let is_known = are_explained
                     || has_summary
@@ -164,11 +164,11 @@ fn blocker_in(item: &HistoryItem) -> Option<(String, AccountId)> {
         .then(|| (entry.event.actor.name.clone(), account))
 }
 
-/// A block from before feature level 6 says only under which name it was cast.
-fn old_block_in(item: &HistoryItem) -> Option<&DraftEvent> {
+/// A token's block, or one from before feature level 6, says only under which name it was cast.
+fn block_without_account_in(item: &HistoryItem) -> Option<&DraftEvent> {
     let HistoryItem::Draft(entry) = item else { return None };
     let is_block = entry.event.kind == DraftEventKind::Voted { vote: Vote::Block };
-    (is_block && entry.event.credential.is_none()).then_some(&entry.event)
+    (is_block && blocker_in(item).is_none()).then_some(&entry.event)
 }
 
 /// The names on the token that caused an item. An imported author had no token.
