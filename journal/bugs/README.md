@@ -6,6 +6,7 @@ story is in that decision.
 
 ## Found in release 0.2.0 and since
 
+- [An empty folder that replaced a store during a comparison was refused](log-folder-replaced-during-a-comparison-is-refused.md)
 - [The slower of two backups dropped a rename](ops-slower-of-two-backups-drops-a-rename.md)
 - [A token holder's block ended after a restore and a rename](ops-token-holders-block-ends-after-a-restore-and-a-rename.md)
 - [An unused trial takes over an older backup (open)](ops-unused-trial-takes-over-an-older-backup.md)

@@ -242,6 +242,10 @@ async fn copy_records(replica: &Replica, pair: &Pair) -> Result<()> {
         let (first, second) =
             try_join(pair[0].list_named(&folder), pair[1].list_named(&folder)).await?;
         for (source, target, names) in differences(pair, [first, second]) {
+            if kind == FOUNDERS && !names.is_empty() {
+                // An empty folder may have replaced the target since the check above.
+                seals::seal_if_new(replica, target).await?;
+            }
             // An older pointer in the place of a lost one would hide the loss.
             for name in names.into_iter().filter(|name| !POINTERS.contains(&name.as_str())) {
                 let name = format!("{folder}/{name}");
