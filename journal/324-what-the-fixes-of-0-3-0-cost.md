@@ -56,3 +56,21 @@ These runs had the same two workloads, on another machine of the same kind. No j
 | Worst land | 95.9, 76.5, 83.8 | **107.3**, 74.3, 87.0 |
 
 The first run is an outlier again, so the cause is probably a cold machine. Job times fell from run to run, and the candidate always ran second, so the burst shows no gain.
+
+## Commit bdf5a5e5
+
+These runs had the same two workloads, after one untimed run of each commit. No job was wrong or failed. "Land" means the workload `lands`.
+
+| Measurement, ms | 0.2.0 | bdf5a5e5 |
+|---|---|---|
+| Job p50 | 2,583, 3,336, 2,218 | 1,653, 1,916, 1,679 |
+| Job p99 | 6,137, 8,482, 5,962 | 4,714, 5,623, 5,229 |
+| Worst job | 7,797, 9,093, 7,610 | 6,284, 6,115, 5,579 |
+| Land p99 during the burst | 2,285, 4,351, 2,375 | 1,278, 1,211, 806 |
+| The land that starts the burst | 5.7, 4.8, 7.3 | **12.6, 9.5, 20.4** |
+| Land p50 | 4.0, 4.5, 3.8 | 4.2, 4.0, 3.6 |
+| Land p99 | 18.0, 19.0, 17.9 | 17.2, **20.7**, 15.9 |
+| Worst land | 88, 85, 78 | **96, 108**, 77 |
+
+The candidate always ran second, so its shorter jobs prove no gain. The land that starts the burst is one sample in each run.
+These workloads do not measure the round trip that a working copy's land now makes for a replica's clock.
