@@ -268,11 +268,23 @@ impl Client {
             if encoded.is_large() && backoff.failures == 0 {
                 backoff.reset();
             }
-            match backoff.after(&error) {
+            let next_start = backoff.after(&error);
+            // With nowhere else to go, a single missed probe is too little to give a node up.
+            let is_alive = |node: &Arc<Node>| {
+                node.health() != Health::Down || node.silence() < backoff.deadline() / 2
+            };
+            let pending = (0..busy.len()).find(|at| busy[*at] && is_alive(&self.nodes[*at]));
+            match next_start {
                 Some(when) if when <= Instant::now() => (start_at, is_due) = (None, true),
                 Some(when) => start_at = Some(when),
                 None if error.code == ErrorCode::Unsupported && encoded.has_fallback => {
                     return Err(error);
+                }
+                // During an upgrade, the node that supports the call may merely be slow.
+                None if error.code == ErrorCode::Unsupported
+                    && let Some(at) = pending =>
+                {
+                    (newest, start_at) = (at, None);
                 }
                 // An earlier attempt may have taken effect, or its node may support the call once it is
                 // back. So the refusal must not look final.
@@ -286,18 +298,11 @@ impl Client {
                 None if error.made_progress == Some(true) || is_for_the_sender(&error) => {
                     return Err(error);
                 }
-                // The deadline only ends new attempts. One that a live node is working on may still succeed,
-                // and with nowhere else to go, a single missed probe is too little to give that node up.
-                None => {
-                    let is_alive = |node: &Arc<Node>| {
-                        node.health() != Health::Down || node.silence() < backoff.deadline() / 2
-                    };
-                    let is_pending = |at: &usize| busy[*at] && is_alive(&self.nodes[*at]);
-                    match (0..busy.len()).find(is_pending).filter(|_| backoff.is_over()) {
-                        Some(at) => (newest, start_at) = (at, None),
-                        None => return Err(best_error.unwrap_or(error)),
-                    }
-                }
+                // The deadline only ends new attempts. One that a live node is working on may still succeed.
+                None => match pending.filter(|_| backoff.is_over()) {
+                    Some(at) => (newest, start_at) = (at, None),
+                    None => return Err(best_error.unwrap_or(error)),
+                },
             }
         }
     }

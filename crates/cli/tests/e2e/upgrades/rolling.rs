@@ -357,4 +357,13 @@ fn a_backup_takes_no_record_from_an_old_cache_beside_a_new_one() {
     for run in 0..12 {
         assert_eq!(drafts_through(&format!("safe-{run}"), &["cache-1", "cache-2"]), whole);
     }
+    // The old cache's refusal must not end a call that the new one is only slow to answer.
+    cluster.signal("cache-1", Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            cluster.signal("cache-1", Signal::CONT);
+        });
+        assert_eq!(drafts_through("after-a-pause", &["cache-1", "cache-2"]), whole);
+    });
 }

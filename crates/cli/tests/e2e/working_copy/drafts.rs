@@ -189,7 +189,12 @@ fn a_waiting_submit_lands_when_the_last_need_is_met() {
         following
     };
     let following = follow();
-    run("echo newer > b; as ada draft save").ok();
+    // The save first cancels the submit, and a look before its second step would report only that.
+    let follower = following.child.id();
+    run(&format!(
+        "kill -STOP {follower}; echo newer > b; as ada draft save && kill -CONT {follower}"
+    ))
+    .ok();
     assert!(following.next_line().contains(r#""error":"stale""#));
     let following = follow();
     run(&format!("as bob review d2 --approve; as ci check {id} test --at d2 --pass")).ok();
