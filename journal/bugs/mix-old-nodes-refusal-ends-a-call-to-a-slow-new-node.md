@@ -11,3 +11,5 @@
 **Cost.** If the only new node hangs, the error comes after at least half of the call's deadline.
 
 **Test.** `a_backup_takes_no_record_from_an_old_cache_beside_a_new_one` now pauses the new cache for a second.
+
+**What stays open.** If the new cache already counts as down when a call begins, the call goes only to the old one, and is refused (`mix-backup-is-refused-while-the-only-new-cache-pauses`). A first form of the test showed that in about half of its runs.
