@@ -7,6 +7,7 @@ story is in that decision.
 ## Found in release 0.2.0 and since
 
 - [An old node's refusal ended a call that a new node was still working on](mix-old-nodes-refusal-ends-a-call-to-a-slow-new-node.md)
+- [The random day took a waiting ignored file for lost](model-takes-a-waiting-ignored-file-for-lost.md)
 - [An empty folder that replaced a store during a comparison was refused](log-folder-replaced-during-a-comparison-is-refused.md)
 - [The slower of two backups dropped a rename](ops-slower-of-two-backups-drops-a-rename.md)
 - [A token holder's block ended after a restore and a rename](ops-token-holders-block-ends-after-a-restore-and-a-rename.md)

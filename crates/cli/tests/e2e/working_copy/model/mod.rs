@@ -19,8 +19,9 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use rand::Rng;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use super::Kind;
 use super::interrupted::{CALLS, has_reported_conflicts, killer};
@@ -92,6 +93,24 @@ fn before_moving_aside(path: &Path) -> PathBuf {
 }
 
 impl Day {
+    fn new(random: StdRng) -> Self {
+        let (cluster, hands) = (Cluster::small(), Hands { random, word_count: 0 });
+        let work = cluster.path("work");
+        let (landed, discarded, late_word, has_chosen_own_version, committed_binary_files) =
+            Default::default();
+        Day {
+            cluster,
+            work,
+            hands,
+            landed,
+            discarded,
+            late_word,
+            has_chosen_own_version,
+            committed_binary_files,
+            uncovered: BTreeSet::new(),
+        }
+    }
+
     fn step(&mut self) {
         let random = &mut self.hands.random;
         let (choice, folder) = (random.random_range(0..106), NAMES.choose(random).unwrap());
@@ -229,13 +248,26 @@ impl Day {
         texts.filter(was_ignored).collect()
     }
 
+    /// Whether a file that was ignored before the command is set aside with words that never landed.
+    /// A pull treats such a file as a late edit if it brings a conflict to that path.
+    fn has_set_ignored_file_aside(&self, before: &Seen, seen: &Seen) -> bool {
+        let missing = &(&before.words - &seen.words) - &self.landed;
+        let was_untracked = |path: &String| {
+            let in_base = || self.cluster.run(&format!("cat {path} --at {}", before.base));
+            before.is_deleted(path)
+                || !before.since_base.contains_key(path) && in_base().code() != 0
+        };
+        seen.waiting_edits.iter().any(|path| before.has_any(path, &missing) && was_untracked(path))
+    }
+
     /// Resolves and continues until the pull has replayed every commit, and gives the result.
     /// Until then, later commits and some edits are not in the files.
-    fn replay_all_commits(&mut self) -> Seen {
+    fn replay_all_commits(&mut self, before: &Seen) -> Seen {
         loop {
             let seen = Seen::now(&self.cluster);
             // A late edit also waits for a conflict in an earlier uncommitted edit of its file.
-            let may_wait = !seen.waiting_edits.is_empty() && !self.late_word.is_subset(&seen.words);
+            let may_wait = !seen.waiting_edits.is_empty() && !self.late_word.is_subset(&seen.words)
+                || self.has_set_ignored_file_aside(before, &seen);
             if !seen.is_stopped && !may_wait && !seen.lacks_room() {
                 return seen;
             }
@@ -341,7 +373,7 @@ impl Day {
             self.check_doubtful_moves("work", run);
         }
         self.uncovered.extend(before.uncovered.iter().map(|path| before_moving_aside(path)));
-        let after = self.replay_all_commits();
+        let after = self.replay_all_commits(before);
         self.committed_binary_files.extend(after.committed_binary_files());
         let (verb, is_done) = (command.split(' ').next().unwrap(), run.code() == 0);
         let vanished = &before.words - &after.words;
@@ -659,21 +691,7 @@ fn work_for_a_day(kind: Kind) {
         return;
     }
     let _reminder = SeedReminder;
-    let (cluster, hands) = (Cluster::small(), Hands { random: random(), word_count: 0 });
-    let work = cluster.path("work");
-    let (landed, discarded, late_word, has_chosen_own_version, committed_binary_files) =
-        Default::default();
-    let mut day = Day {
-        cluster,
-        work,
-        hands,
-        landed,
-        discarded,
-        late_word,
-        has_chosen_own_version,
-        committed_binary_files,
-        uncovered: BTreeSet::new(),
-    };
+    let mut day = Day::new(random());
     day.cluster.land("Start", &[("a/a", "w-a\n"), ("b/b", "w-b\n")]);
     day.trunk_at(1);
     day.colleague(30);
@@ -703,6 +721,26 @@ fn a_commit_keeps_the_words_that_a_pulled_binary_file_hides_from_its_patch() {
     assert_eq!(cluster.run("cat b --at 3").output.stdout, b"w-1\nw-2\nw-3\n");
     assert_eq!(cluster.run("cat b --at 4").output.stdout, b"w-1\nw-2\n");
     assert_eq!(cluster.read("work/b"), "w-1\n");
+}
+
+#[test]
+fn an_ignored_file_that_waits_for_a_pulled_conflict_comes_back() {
+    for kind in Kind::all() {
+        let mut day = Day::new(StdRng::seed_from_u64(0));
+        day.cluster.land("Start", &[(".gitignore", "o\n"), ("a", "w-a\n")]);
+        kind.make(&day.cluster, "work");
+        Kind::Plain.make(&day.cluster, "theirs");
+        day.cluster.shell("cd theirs; mv a o; trunkline track o; trunkline land -m Theirs").ok();
+        day.cluster.shell("cd work; mv a o; echo w-ours >> o").ok();
+        day.trunk_at(1);
+
+        let before = Seen::now(&day.cluster);
+        let run = day.cluster.run_in("work", "pull");
+        assert_eq!(Seen::now(&day.cluster).waiting_edits, ["o"]);
+        assert!(!day.cluster.read("work/o").contains("w-ours"));
+        day.check("pull", &run, &before);
+        assert!(words_under(&day.work).contains("w-ours"));
+    }
 }
 
 #[test]
