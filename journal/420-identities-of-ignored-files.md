@@ -1,6 +1,6 @@
 # 420. Recognizing an ignored file after a move
 
-**Today.** Each scan records the identities of the topmost ignored files and folders in `.trunkline/seen-ignored`. Each operation adds the files that it keeps hidden.
+**Today.** Each scan records the identities of the topmost ignored files and folders in `.trunkline/seen-ignored`, and of up to 2,000 entries beneath them. Each operation adds the files that it keeps hidden.
 A commit refuses a new file if that file, or a folder above it, has left a recorded path. A file must have kept its own name.
 
 ## The problem
@@ -17,7 +17,7 @@ Only the renames of tracked files showed that a folder had moved away from its i
 | The inode of a mount's upper layer | Not built. It needs a new request to the node cache |
 | The name, size and mtime | Chosen for mounts and for file systems without birth times. It survives the move of a folder above, but no edit or rename of the entry itself |
 
-The record is a cache beside the state, so the state's format is unchanged and `status` syncs nothing. An ignored folder is one entry, however many files it holds.
+The record is a cache beside the state, so the state's format is unchanged and `status` syncs nothing. An ignored folder adds at most 200 entries to its own, however many files it holds.
 
 ## What the first version got wrong
 
@@ -31,6 +31,6 @@ That test also took the old name of an uncovered file to have no change. With th
 
 ## What remains
 
-A file that no command has seen ignored, in a folder whose move no tracked file shows, looks like any new file. In a mount, so does one that has changed since the last command.
+A file that no command has seen ignored, in a folder whose move no tracked file shows, looks like any new file. In a mount, so does one that has changed since the last command. So does one that leaves a large ignored folder, if it was not among the recorded entries.
 
 A copy of an edited file passes for a move if its folder is older than the original's. An overlay makes a folder anew at the first write in it, so that is likelier there. The cost is a refusal, and only if the copy's folder has a new file that a rule would hide beside the original.

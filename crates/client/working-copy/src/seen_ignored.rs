@@ -1,7 +1,8 @@
 //! Recognizes an ignored file or folder after it has moved to a place where no rule hides it.
 //!
-//! Each scan records the identities of the topmost ignored entries. The record is a cache: without it,
-//! only the tracked files of a folder show that the folder has moved.
+//! Each scan records the identities of the topmost ignored entries, and of a bounded number beneath
+//! them. The record is a cache: without it, only the tracked files of a folder show that the folder has
+//! moved.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs;
@@ -12,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::disk::{Disk, DiskEntry, folders_above};
 use crate::error::DoubtfulMove;
 use crate::files::FileEdit;
+use crate::limits::{INNER_IGNORED_MAX, INNER_IGNORED_PER_FOLDER};
 use crate::state::Layout;
 use crate::state::file::{encode, read_cache};
 
@@ -43,7 +45,30 @@ impl<'a> SeenIgnored<'a> {
             Some(edits) => self.moved_entries(&added(edits)).into_values().cloned().collect(),
             None => self.entries.clone(),
         };
-        self.save(kept, ignored);
+        self.save(kept, ignored.iter().chain(&self.inner_paths(ignored)));
+    }
+
+    /// Some of the paths beneath the `ignored` folders, shallowest first. Each folder has its own share,
+    /// so that a build folder does not crowd out a folder of keys.
+    fn inner_paths(&self, ignored: &[RepoPath]) -> Vec<RepoPath> {
+        let is_folder = |path: &&RepoPath| matches!(self.disk.folder(path), Ok(Some(_)));
+        let mut folders = Vec::from_iter(ignored.iter().filter(is_folder));
+        folders.sort_by_cached_key(|path| path.elements().count());
+        let (share_min, share_max) = INNER_IGNORED_PER_FOLDER.into_inner();
+        let share = (INNER_IGNORED_MAX / folders.len().max(1)).clamp(share_min, share_max);
+        let mut all = Vec::new();
+        for folder in folders {
+            let (mut next, end) = (all.len(), INNER_IGNORED_MAX.min(all.len() + share));
+            if next == end {
+                break;
+            }
+            all.extend(self.disk.first_paths_in(folder, end - next));
+            while next < all.len() && all.len() < end {
+                all.extend(self.disk.first_paths_in(&all[next], end - all.len()));
+                next += 1;
+            }
+        }
+        all
     }
 
     /// Records the files that an operation keeps `hidden`, since the user may move them before the next

@@ -212,6 +212,22 @@ fn a_secret_that_a_command_has_seen_is_recognized_without_a_renamed_file() {
 }
 
 #[test]
+fn a_secret_is_recognized_after_it_has_left_an_ignored_folder() {
+    for kind in Kind::all() {
+        for steps in ["mv private/keys new", "mkdir new; mv private/keys/key new"] {
+            let files = r"printf '/build\n/private\n' > .gitignore";
+            let script = format!(
+                "set -e; mkdir -p build private/keys; (cd build; seq 2100 | xargs touch)
+                echo secret > private/keys/key; echo 1 > build/made; quietly status
+                cp build/made copied; quietly land -m Copied; {steps}
+                code land -m Other; code commit -m Meant new/key"
+            );
+            assert_eq!(printed(&kind.in_new_cluster(files), &script), "1\n0\n", "{steps}");
+        }
+    }
+}
+
+#[test]
 fn a_moved_secret_is_in_doubt_although_its_folder_has_a_similar_successor() {
     for kind in Kind::all() {
         let files = "echo /app/key > .gitignore; mkdir app; seq 20 > app/main";

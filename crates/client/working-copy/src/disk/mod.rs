@@ -159,6 +159,15 @@ impl Disk {
         names.iter().flatten().flat_map(|name| path.join(name)).collect()
     }
 
+    /// At most `count_max` of the paths in the folder at `path`, as far as they can be listed.
+    pub(crate) fn first_paths_in(&self, path: &RepoPath, count_max: usize) -> Vec<RepoPath> {
+        let folder = self.folder(path).ok().flatten();
+        let listing = folder.and_then(|it| it.reopen().and_then(fs::Dir::new).ok());
+        let entries = listing.into_iter().flatten().map_while(Result::ok);
+        let names = entries.flat_map(|entry| Name::new(entry.file_name().to_bytes()));
+        names.take(count_max).flat_map(|name| path.join(&name)).collect()
+    }
+
     /// What the folder at `path` holds. That is nothing if it is no folder.
     pub(crate) fn entries(&self, path: &RepoPath) -> Result<Vec<(RepoPath, Option<DiskEntry>)>> {
         let Some(folder) = self.folder(path)? else { return Ok(Vec::new()) };
