@@ -23,7 +23,7 @@ The record is a cache beside the state, so the state's format is unchanged and `
 
 - It refused a file that had been renamed, as a download is from `data.part` to `data`. A later commit of another file then hid it. A file must now keep its name.
 - It refused a copy with the same mtime in a mount, and a hard link in a checkout. The old path must now have lost that identity.
-- After the user had confirmed a moved folder, it went on refusing each new file there. A commit now forgets the moves that it confirms.
+- After the user had confirmed a moved folder, it went on refusing each new file there. A commit now sets aside the moves that it confirms, and `undo` brings them back.
 - It missed a secret that no command had seen. So the search by renames now also counts a similar successor as a move if its folder is new. In a checkout, that folder is no older than the moved one. A mount knows which folders the user has made.
 
 The random test of a day's work took every hidden file to have the name of its one rule. A command may hide an uncovered file at any path, so the test now follows such files by the warnings of `status`.

@@ -14,10 +14,13 @@ use crate::disk::{Disk, DiskEntry, folders_above};
 use crate::error::DoubtfulMove;
 use crate::files::FileEdit;
 use crate::limits::{INNER_IGNORED_MAX, INNER_IGNORED_PER_FOLDER};
-use crate::state::Layout;
 use crate::state::file::{encode, read_cache};
+use crate::state::{Command, Layout, LogEntry};
 
 const RECORD_FILE: &str = "seen-ignored";
+
+/// Holds the entries that commits have confirmed, each with the number of its operation.
+const CONFIRMED_FILE: &str = "confirmed-moves";
 
 /// An inode number and a birth time, or else a hash of the name and size, and an mtime.
 type Identity = (u64, i64);
@@ -71,12 +74,30 @@ impl<'a> SeenIgnored<'a> {
         all
     }
 
-    /// Records the files that an operation keeps `hidden`, since the user may move them before the next
-    /// scan. Forgets the moves that the user has confirmed by committing the new files `confirmed`.
-    pub(crate) fn note_operation(self, hidden: &BTreeSet<RepoPath>, confirmed: &[&RepoPath]) {
+    /// Records the files that the newest operation of the `log` keeps `hidden`, since the user may move
+    /// them before the next scan. Sets aside the moves that the user has confirmed by committing the new
+    /// files `confirmed`, and brings back those whose commits the operation takes back.
+    pub(crate) fn note_operation(
+        self,
+        log: &[LogEntry],
+        hidden: &BTreeSet<RepoPath>,
+        confirmed: &[&RepoPath],
+    ) {
+        let (Some(oldest), Some(newest)) = (log.first(), log.last()) else { return };
+        let confirmed_since = |first: u64| {
+            let all =
+                read_cache::<Vec<(u64, Entry)>>(&self.disk.state_folder().join(CONFIRMED_FILE));
+            all.into_iter().flatten().filter(move |(number, _)| *number >= first)
+        };
         let mut kept = self.entries.clone();
-        for entry in self.moved_entries(confirmed).into_values() {
-            kept.remove(entry);
+        if let Command::Undo(first) | Command::Restore(first) = newest.command {
+            kept.extend(confirmed_since(first).map(|(_, entry)| entry));
+        }
+        let moved = self.moved_entries(confirmed);
+        if !moved.is_empty() {
+            let taken = moved.into_values().filter_map(|it| Some((newest.number, kept.take(it)?)));
+            let all = Vec::from_iter(confirmed_since(oldest.number).chain(taken));
+            self.write(CONFIRMED_FILE, &encode(&all));
         }
         self.save(kept, hidden);
     }
@@ -100,11 +121,15 @@ impl<'a> SeenIgnored<'a> {
     fn save<'p>(&self, mut all: BTreeSet<Entry>, more: impl IntoIterator<Item = &'p RepoPath>) {
         all.extend(more.into_iter().filter_map(|it| Some((self.identity(it)?, it.clone()))));
         if all != self.entries {
-            let path = self.disk.state_folder().join(RECORD_FILE);
-            let next = path.with_extension("next");
-            // Failures are ignored, so that `status` works in a folder that cannot be written.
-            let _ = fs::write(&next, encode(&all)).and_then(|()| fs::rename(&next, &path));
+            self.write(RECORD_FILE, &encode(&all));
         }
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) {
+        let path = self.disk.state_folder().join(name);
+        let next = path.with_extension("next");
+        // Failures are ignored, so that `status` works in a folder that cannot be written.
+        let _ = fs::write(&next, bytes).and_then(|()| fs::rename(&next, &path));
     }
 
     /// The entries that have moved to one of the new `files`, or to a folder above one.

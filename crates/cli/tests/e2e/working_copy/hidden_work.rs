@@ -228,6 +228,18 @@ fn a_secret_is_recognized_after_it_has_left_an_ignored_folder() {
 }
 
 #[test]
+fn a_moved_secret_is_in_doubt_again_once_its_commit_is_undone() {
+    for kind in Kind::all() {
+        let script = "set -e; mkdir private; echo secret > private/key; quietly status
+            mv private new; quietly commit -m Mistake new/key
+            echo 1 > other; quietly commit -m Other; quietly undo; quietly status; quietly undo
+            code land -m Other; quietly commit -m Meant new/key
+            echo 2 > new/later; quietly commit -m Later; quietly undo; code land -m Later";
+        assert_eq!(printed(&kind.in_new_cluster("echo /private > .gitignore"), script), "1\n0\n");
+    }
+}
+
+#[test]
 fn a_moved_secret_is_in_doubt_although_its_folder_has_a_similar_successor() {
     for kind in Kind::all() {
         let files = "echo /app/key > .gitignore; mkdir app; seq 20 > app/main";

@@ -362,7 +362,8 @@ impl WorkingCopy<'_> {
         )?;
         self.listed = (!is_mount).then_some(bases.new).map(Into::into).unwrap_or_default();
         let committed = Vec::from_iter(&committed);
-        self.seen_ignored().note_operation(&self.state.head.formerly_ignored, &committed);
+        let head = &self.state.head;
+        self.seen_ignored().note_operation(&head.log, &head.formerly_ignored, &committed);
         self.just_left_out.extend(purged);
         notices.into_iter().for_each(|notice| self.host.tell(notice));
         self.owes_snapshot = false;
