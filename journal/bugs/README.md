@@ -8,6 +8,7 @@ story is in that decision.
 
 - [An old node's refusal ended a call that a new node was still working on](mix-old-nodes-refusal-ends-a-call-to-a-slow-new-node.md)
 - [The random day took a waiting ignored file for lost](model-takes-a-waiting-ignored-file-for-lost.md)
+- [A new file is refused in a folder that was moved away and back](wc-new-file-is-refused-in-a-folder-that-was-moved-away-and-back.md)
 - [A moved secret landed after its commit had been undone](wc-moved-secret-lands-after-its-commit-is-undone.md)
 - [A secret landed after its folder had left an ignored folder](wc-secret-lands-when-its-folder-leaves-an-ignored-folder.md)
 - [An empty folder that replaced a store during a comparison was refused](log-folder-replaced-during-a-comparison-is-refused.md)
