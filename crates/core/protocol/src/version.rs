@@ -19,8 +19,8 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// This program's range. Release 0.2.0 has version 6, and release 0.3.0 has version 7.
-    pub const SUPPORTED: VersionRange = VersionRange { oldest: 6, newest: 7 };
+    /// This program's range. Release 0.3.0 has version 7, and release 0.4.0 has version 8.
+    pub const SUPPORTED: VersionRange = VersionRange { oldest: 7, newest: 8 };
 
     /// Reads a [`VERSION_HEADER`](crate::wire::VERSION_HEADER).
     pub fn parse(header: &str) -> Result<Self> {

@@ -13,8 +13,8 @@ use trunkline_state::{Command, FEATURE_LEVEL};
 
 use crate::State;
 
-/// The level of release 0.2.0. A cluster is below it only until all its members have first answered.
-pub(crate) const BASE_LEVEL: u32 = 5;
+/// The level of release 0.3.0. A cluster is below it only until all its members have first answered.
+pub(crate) const BASE_LEVEL: u32 = 6;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -15,8 +15,8 @@ use std::io;
 ///
 /// Raise this constant when you add a command, add a field that affects a command's outcome, or
 /// change what a command writes. A new field of a row must stay absent below the new level, because
-/// replicas compare digests of the bytes that they write.
-pub const FEATURE_LEVEL: u32 = 6;
+/// replicas compare digests of the bytes that they write. One level serves a whole release.
+pub const FEATURE_LEVEL: u32 = 7;
 
 /// From this level on, every replica looks for contents in the blob store's staging area.
 pub const STAGING_FEATURE_LEVEL: u32 = 2;
