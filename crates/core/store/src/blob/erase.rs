@@ -123,9 +123,10 @@ impl BlobStore {
     /// The part of [`Self::delete_purged`] whose success no read can check: unfinished uploads and old versions.
     pub async fn delete_hidden_copies(&self, tombstones: &Tombstones) -> Result<(), Error> {
         let doomed = given_up_by_all(&[tombstones]);
-        for member in self.members.iter() {
-            hidden_copies::abort_uploads(&member.store.bucket_clients, &doomed).await?;
-            hidden_copies::delete_versions(&member.store.bucket_clients, &doomed).await?;
+        for store in self.members.iter().map(|member| &member.store) {
+            let (clients, areas) = (&store.bucket_clients, store.areas().await?);
+            hidden_copies::abort_uploads(clients, &areas, &doomed).await?;
+            hidden_copies::delete_versions(clients, &doomed).await?;
         }
         Ok(())
     }
@@ -195,11 +196,12 @@ impl SingleStore {
         if *self.puts_under_way.read().await != sets[0].len() {
             *self.puts_under_way.write().await = sets[0].len();
         }
-        let keys = hidden_copies::keys_in(&self.areas().await?, &doomed);
+        let areas = self.areas().await?;
+        let keys = hidden_copies::keys_in(&areas, &doomed);
         let Some(folder) = &self.folder else {
             let delete = |key: String| async move { self.delete_named(&key).await };
             // A missing right for the hidden copies must not keep the visible ones.
-            let aborted = hidden_copies::abort_uploads(&self.bucket_clients, &doomed).await;
+            let aborted = hidden_copies::abort_uploads(&self.bucket_clients, &areas, &doomed).await;
             stream::iter(keys).map(Ok).try_for_each_concurrent(DELETES_AT_ONCE, delete).await?;
             return aborted
                 .and(hidden_copies::delete_versions(&self.bucket_clients, &doomed).await);

@@ -1,5 +1,8 @@
 //! Erases the copies that a bucket keeps although their key is deleted: the parts of unfinished
 //! multipart uploads, and old versions. The crate `object_store` has no calls for listing those.
+//!
+//! No read can check this work. So a copy counts as gone only once a whole listing lacks it, and any
+//! answer that is not understood fails the erasure.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +27,27 @@ const KEYS_AT_ONCE: usize = 16;
 const RETRY_PAUSES_MS: [u64; 7] = [50, 100, 200, 400, 800, 1600, 3200];
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
+const UPLOADS: Listing = Listing {
+    call: "uploads",
+    root: "ListMultipartUploadsResult",
+    id: "uploadId",
+    id_marker: "upload-id-marker",
+};
+const VERSIONS: Listing = Listing {
+    call: "versions",
+    root: "ListVersionsResult",
+    id: "versionId",
+    id_marker: "version-id-marker",
+};
+
+/// The names with which S3 lists and deletes one kind of hidden copy.
+struct Listing {
+    call: &'static str,
+    root: &'static str,
+    id: &'static str,
+    id_marker: &'static str,
+}
+
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// One endpoint of a bucket.
@@ -38,11 +62,11 @@ pub(super) struct BucketClient {
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
 struct Page {
-    upload: Vec<HiddenCopy>,
-    version: Vec<HiddenCopy>,
+    #[serde(rename = "Upload", alias = "Version")]
+    copies: Vec<HiddenCopy>,
     common_prefixes: Vec<CommonPrefix>,
     status: String,
-    is_truncated: bool,
+    is_truncated: Option<bool>,
     next_key_marker: String,
     #[serde(rename = "NextUploadIdMarker", alias = "NextVersionIdMarker")]
     next_id_marker: String,
@@ -65,21 +89,23 @@ struct HiddenCopy {
 /// Objects, each with the generation of a key that it has had.
 pub(super) type Generations = BTreeSet<(ObjectId, u32)>;
 
-/// Aborts the uploads of these objects, even in a week of staging that has no key yet. Call this
+/// Aborts the uploads of these objects, in `areas` and in any other that the bucket shows. Call this
 /// before deleting the keys, because an upload may still be completed.
 pub(super) async fn abort_uploads(
     clients: &[Arc<BucketClient>],
+    areas: &[Area],
     doomed: &Generations,
 ) -> Result<(), Error> {
-    let object_of = |key: &str| keys::parse_name(key.rsplit('/').next()?);
+    let is_doomed = |key: &String| {
+        let object = key.rsplit('/').next().and_then(keys::parse_name);
+        object.is_some_and(|object| doomed.contains(&object))
+    };
     let abort = |client: Arc<BucketClient>| async move {
-        let root = "ListMultipartUploadsResult";
-        for upload in client.list(&[("uploads", "")], root, "upload-id-marker").await?.upload {
-            if object_of(&upload.key).is_some_and(|object| doomed.contains(&object)) {
-                client.delete(&upload, "uploadId").await?;
-            }
-        }
-        Ok(())
+        let Some(all) = client.list_if_offered(&UPLOADS, &[]).await? else { return Ok(()) };
+        // After a restart, MinIO lists an upload only if the prefix is its whole key.
+        let mut keys = BTreeSet::from_iter(keys_in(areas, doomed));
+        keys.extend(all.copies.into_iter().map(|upload| upload.key).filter(is_doomed));
+        client.erase_all(&UPLOADS, Vec::from_iter(keys)).await
     };
     let purpose = "abort unfinished uploads, which takes s3:ListBucketMultipartUploads and \
                    s3:AbortMultipartUpload";
@@ -92,23 +118,11 @@ pub(super) async fn delete_versions(
     doomed: &Generations,
 ) -> Result<(), Error> {
     let delete = |client: Arc<BucketClient>| async move {
-        let client = &*client;
-        if client.page(&[("versioning", "")], "VersioningConfiguration").await?.status.is_empty() {
+        let versioning = client.page(&[("versioning", "")], "VersioningConfiguration").await?;
+        if versioning.is_none_or(|it| it.status.is_empty()) {
             return Ok(());
         }
-        let delete_all_of = |key: String| async move {
-            for it in client.list_versions(&[("prefix", &key)]).await?.version {
-                // The prefix also matches the keys of later generations.
-                if it.key == key {
-                    client.delete(&it, "versionId").await?;
-                }
-            }
-            Ok(())
-        };
-        stream::iter(keys_in(&client.areas_with_versions().await?, doomed))
-            .map(Ok)
-            .try_for_each_concurrent(KEYS_AT_ONCE, delete_all_of)
-            .await
+        client.erase_all(&VERSIONS, keys_in(&client.areas_with_versions().await?, doomed)).await
     };
     let purpose = "delete old versions, which takes s3:GetBucketVersioning, s3:ListBucketVersions \
                    and s3:DeleteObjectVersion";
@@ -140,59 +154,94 @@ impl BucketClient {
     /// A plain listing leaves out each week whose keys have all been deleted.
     async fn areas_with_versions(&self) -> Result<Vec<Area>, String> {
         let prefix = format!("{}/", staging::PREFIX);
-        let found = self.list_versions(&[("delimiter", "/"), ("prefix", &prefix)]).await?;
+        let found = self.list(&VERSIONS, &[("delimiter", "/"), ("prefix", &prefix)]).await?;
         // A server that ignores the delimiter lists the versions themselves.
         let folders = found.common_prefixes.iter().map(|it| &it.prefix);
-        let names = folders.chain(found.version.iter().map(|it| &it.key));
+        let names = folders.chain(found.copies.iter().map(|it| &it.key));
         let weeks: BTreeSet<u64> =
             names.filter_map(|name| name.split('/').nth(1)?.parse().ok()).collect();
         Ok(weeks.into_iter().map(Area::Staging).chain([Area::Permanent]).collect())
     }
 
-    async fn list_versions(&self, filter: &[(&str, &str)]) -> Result<Page, String> {
-        let query = [filter, &[("versions", "")]].concat();
-        self.list(&query, "ListVersionsResult", "version-id-marker").await
+    async fn erase_all(&self, kind: &Listing, keys: Vec<String>) -> Result<(), String> {
+        let erase = |key: String| async move { self.erase(kind, &key).await };
+        stream::iter(keys).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, erase).await
     }
 
-    /// Joins all pages of a listing.
-    async fn list(
+    async fn erase(&self, kind: &Listing, key: &str) -> Result<(), String> {
+        let copies = async || {
+            let mut copies = self.list(kind, &[("prefix", key)]).await?.copies;
+            // The prefix also matches the keys of later generations.
+            copies.retain(|copy| copy.key == key);
+            Ok::<_, String>(copies)
+        };
+        let found = copies().await?;
+        for copy in &found {
+            self.delete(copy, kind.id).await?;
+        }
+        // A server that ignores the id in a deletion also answers with success.
+        if !found.is_empty() && !copies().await?.is_empty() {
+            return Err(format!(
+                "the bucket still lists {} of {key} after their deletion",
+                kind.call
+            ));
+        }
+        Ok(())
+    }
+
+    async fn list(&self, kind: &Listing, filter: &[(&str, &str)]) -> Result<Page, String> {
+        self.list_if_offered(kind, filter).await?.ok_or_else(|| {
+            format!(
+                "the bucket has {}, but does not list them in a {} as Amazon S3 does; move to a \
+                 bucket that does, or that has never had versioning",
+                kind.call, kind.root
+            )
+        })
+    }
+
+    /// Joins all pages of a listing. Gives `None` if the server lacks the call.
+    async fn list_if_offered(
         &self,
-        query: &[(&str, &str)],
-        root: &str,
-        id_marker: &str,
-    ) -> Result<Page, String> {
-        let (mut copies, mut after) = (Page::default(), (String::new(), String::new()));
+        kind: &Listing,
+        filter: &[(&str, &str)],
+    ) -> Result<Option<Page>, String> {
+        const CUT_OFF: &str = "a listing is cut off";
+        let (mut whole, mut after) = (Page::default(), (String::new(), String::new()));
         loop {
-            let mut markers = vec![("key-marker", after.0.as_str()), (id_marker, &after.1)];
+            let mut markers = vec![("key-marker", after.0.as_str()), (kind.id_marker, &after.1)];
             markers.retain(|(_, value)| !value.is_empty());
-            let page = self.page(&[&markers, query].concat(), root).await?;
-            copies.upload.extend(page.upload);
-            copies.version.extend(page.version);
-            copies.common_prefixes.extend(page.common_prefixes);
+            let query = [&markers, filter, &[(kind.call, "")]].concat();
+            let Some(page) = self.page(&query, kind.root).await? else {
+                return if markers.is_empty() { Ok(None) } else { Err(CUT_OFF.into()) };
+            };
+            whole.copies.extend(page.copies);
+            whole.common_prefixes.extend(page.common_prefixes);
             let next = (page.next_key_marker, page.next_id_marker);
-            match page.is_truncated {
-                false => return Ok(copies),
-                true if next == after || next.0.is_empty() => {
-                    return Err("a listing is cut off".into());
-                }
+            match page.is_truncated.unwrap_or(!next.0.is_empty()) {
+                false => return Ok(Some(whole)),
+                true if next == after || next.0.is_empty() => return Err(CUT_OFF.into()),
                 true => after = next,
             }
         }
     }
 
-    /// A server that does not know the request gives an empty page.
-    async fn page(&self, query: &[(&str, &str)], root: &str) -> Result<Page, String> {
+    /// Gives `None` if the server lacks the call.
+    async fn page(&self, query: &[(&str, &str)], root: &str) -> Result<Option<Page>, String> {
         let (status, body) = self.send(Method::GET, "", query).await?;
-        match root_of(&body).filter(|_| status.is_success()) {
-            Some(found) if found == root => {
-                quick_xml::de::from_reader(&body[..]).map_err(|cause| cause.to_string())
+        match (status, root_of(&body).as_deref()) {
+            (StatusCode::OK, Some(found)) if found == root => {
+                quick_xml::de::from_reader(&body[..]).map(Some).map_err(|cause| cause.to_string())
             }
-            // The server has ignored the query, and has answered another request of S3.
-            Some(other) if other.ends_with("Result") => Ok(Page::default()),
-            _ if status == StatusCode::NOT_IMPLEMENTED || says(&body, "NoSuchKey") => {
-                Ok(Page::default())
+            (StatusCode::NOT_IMPLEMENTED, _) => Ok(None),
+            // Other servers take the request for the one that it resembles: for a read of the empty key,
+            // a listing of keys, or the start of an upload.
+            (StatusCode::NOT_FOUND, _) if says(&body, "NoSuchKey") => Ok(None),
+            (StatusCode::OK, Some("ListBucketResult" | "InitiateMultipartUploadResult"))
+                if !names_hidden_copy(&body) =>
+            {
+                Ok(None)
             }
-            _ => Err(refusal(status, &body)),
+            _ => Err(unexpected(status, &body)),
         }
     }
 
@@ -202,7 +251,7 @@ impl BucketClient {
         // Another replica may have been quicker.
         let is_gone =
             ["NoSuchUpload", "NoSuchVersion", "NoSuchKey"].iter().any(|it| says(&body, it));
-        if status.is_success() || is_gone { Ok(()) } else { Err(refusal(status, &body)) }
+        if status.is_success() || is_gone { Ok(()) } else { Err(unexpected(status, &body)) }
     }
 
     async fn send(
@@ -261,10 +310,14 @@ fn root_of(body: &[u8]) -> Option<String> {
     }
 }
 
+fn names_hidden_copy(body: &[u8]) -> bool {
+    !quick_xml::de::from_reader(body).is_ok_and(|page: Page| page.copies.is_empty())
+}
+
 fn says(body: &[u8], code: &str) -> bool {
     String::from_utf8_lossy(body).contains(&format!("<Code>{code}<"))
 }
 
-fn refusal(status: StatusCode, body: &[u8]) -> String {
-    format!("{status}: {:.300}", String::from_utf8_lossy(body))
+fn unexpected(status: StatusCode, body: &[u8]) -> String {
+    format!("the bucket answers {status}: {:.300}", String::from_utf8_lossy(body))
 }

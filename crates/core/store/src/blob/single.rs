@@ -19,7 +19,7 @@ use super::keys::KnownTombstones;
 use super::transfer::{FIRST_WINDOW, SOLE_ENDPOINT_HEDGE_AFTER, Transfer};
 use super::upload_budget::UploadBudget;
 use super::window::Window;
-use super::{Area, Error, S3Config, failure};
+use super::{Area, Error, S3Config, failure, staging};
 
 /// Clones share the concurrency limits. Requests beyond those
 /// limits wait in order.
@@ -45,6 +45,8 @@ pub(super) struct SingleStore {
     pub(super) puts_under_way: Arc<tokio::sync::RwLock<usize>>,
     /// Which weeks of staging are [reopened](super::reopened). That is settled before a trunk's first put.
     pub(super) reopened_weeks: Arc<parking_lot::Mutex<BTreeMap<u64, bool>>>,
+    /// The week that this connection has last marked as [begun](staging::BEGUN).
+    begun_week: Arc<parking_lot::Mutex<Option<u64>>>,
     pub(super) location: u64,
     plain_put_bytes_max: usize,
     /// Only a transfer has one.
@@ -129,6 +131,7 @@ impl SingleStore {
             reads_older_keys: false,
             puts_under_way: Arc::default(),
             reopened_weeks: Arc::default(),
+            begun_week: Arc::default(),
             plain_put_bytes_max: backend.plain_put_bytes_max,
             upload_budget: is_transfer.then(Arc::default),
         }
@@ -230,6 +233,14 @@ impl SingleStore {
             let files = Vec::from_iter(objects.iter().filter_map(file));
             let (count, bytes) = (files.len(), files.iter().map(|(_, bytes)| bytes.len()).sum());
             return folder.put_all(area, files).await.inspect(|()| count_written(count, bytes));
+        }
+        if let Area::Staging(week) = area
+            && *self.begun_week.lock() != Some(week)
+            && objects.iter().any(|object| object.packed().len() > self.plain_put_bytes_max)
+        {
+            let mark = format!("{}/{week}/{}", staging::PREFIX, staging::BEGUN);
+            self.put_named(&mark, Bytes::new()).await?;
+            *self.begun_week.lock() = Some(week);
         }
         let puts = stream::iter(objects)
             .map(|object| async move { self.put_in(area, &object, is_urgent).await });

@@ -16,6 +16,9 @@ use super::single::SingleStore;
 use super::{Area, BlobStore, Error};
 
 pub(super) const PREFIX: &str = "staging";
+/// An empty value in a week of a bucket, which makes listings show the week before its first multipart
+/// upload has finished. A purge looks for unfinished uploads in the weeks that are listed.
+pub(super) const BEGUN: &str = "begun";
 /// One request deletes this many objects, so that it ends well within its time limit.
 const DELETE_BATCH_OBJECTS: usize = 256;
 
@@ -123,7 +126,7 @@ pub(super) fn names_object(name: &str) -> bool {
 async fn list_batch(store: Arc<dyn ObjectStore>, prefix: &Path) -> object_store::Result<Vec<Path>> {
     let is_staged = |key: &Path| {
         key.parts().count() == prefix.parts().count() + 1
-            && key.filename().is_some_and(names_object)
+            && key.filename().is_some_and(|name| names_object(name) || name == BEGUN)
     };
     let keys = store.list(Some(prefix)).map_ok(|listed| listed.location);
     let keys = keys.try_filter(|key| ready(is_staged(key))).take(DELETE_BATCH_OBJECTS);

@@ -2,7 +2,9 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
 
+use trunkline_model::{ContentId, Mode, ObjectId, Tombstone, Tombstones, pack_content};
 use trunkline_store::{BlobStore, Config, Error};
 
 /// An endpoint that gives these statuses and error codes in turn, and then repeats the last.
@@ -27,7 +29,7 @@ fn serve(answer: impl Fn(usize, &str) -> (u16, String) + Send + 'static) -> Stri
                 head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
             reader.read_exact(&mut vec![0; length.unwrap_or(0)]).ok();
             let (status, body) = answer(number, head.first().map_or("", String::as_str));
-            let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+            let headers = format!("Connection: close\r\nETag: e\r\nContent-Length: {}", body.len());
             write!(link, "HTTP/1.1 {status} Refused\r\n{headers}\r\n\r\n{body}").ok();
         }
     });
@@ -47,7 +49,7 @@ fn bucket(endpoints: &[String]) -> BlobStore {
 #[tokio::test]
 async fn an_endpoint_without_the_bucket_says_nothing_about_a_key() {
     let (bad, good) = (endpoint(vec![(404, "NoSuchBucket")]), endpoint(vec![(404, "NoSuchKey")]));
-    let id = trunkline_model::ObjectId([1; 32]);
+    let id = ObjectId([1; 32]);
     assert!(matches!(bucket(std::slice::from_ref(&bad)).get(id).await, Err(Error::Unavailable(_))));
     assert!(bucket(std::slice::from_ref(&bad)).get_named("name").await.is_err());
     assert!(bucket(&[bad, good]).get(id).await.unwrap().is_none());
@@ -92,63 +94,152 @@ async fn a_404_without_a_reason_counts_only_if_a_listing_lacks_the_key_too() {
     assert!(without_route.delete_named("notes/present").await.is_err());
 }
 
-#[tokio::test]
-async fn a_purge_aborts_the_unfinished_uploads_and_deletes_the_old_versions_of_its_keys_only() {
-    use trunkline_model::{ContentId, ObjectId, Tombstone, Tombstones};
-    let [purged, other] = [1, 2].map(|byte| BlobStore::key(ObjectId([byte; 32])));
-    let expected =
-        ["uploadId", "versionId"].map(|id| format!("DELETE /b/{purged}?{id}=7 HTTP/1.1"));
-    let (sender, deletions) = std::sync::mpsc::channel();
-    let store = bucket(&[serve(move |_, request| {
-        let item = |kind, key| format!("<{kind}><Key>{key}</Key><{kind}Id>7</{kind}Id></{kind}>");
-        let next_page = "<IsTruncated>true</IsTruncated><NextKeyMarker>next</NextKeyMarker>";
-        let answers = [
-            ("list-type", "ListBucketResult", String::new()),
-            ("key-marker=next", "ListMultipartUploadsResult", item("Upload", &purged)),
-            ("uploads", "ListMultipartUploadsResult", item("Upload", &other) + next_page),
-            ("versioning", "VersioningConfiguration", "<Status>Enabled</Status>".into()),
-            ("versions", "ListVersionsResult", item("Version", &purged) + &item("Version", &other)),
-            ("", "DeleteResult", format!("<Deleted><Key>{purged}</Key></Deleted>")),
-        ];
-        if request.starts_with("DELETE") {
-            sender.send(request.to_owned()).unwrap();
+const SECRET: ContentId = ContentId([1; 32]);
+
+fn purge_of(content: ContentId) -> Tombstones {
+    Tombstones::from_iter([Tombstone::new(content, "key".parse().unwrap())])
+}
+
+/// A hidden copy: `Upload` or `Version`, and its key.
+type Hidden = Arc<Mutex<Vec<(&'static str, String)>>>;
+
+fn parameter(request: &str, name: &str) -> Option<String> {
+    let value =
+        request.split(['?', '&', ' ']).find_map(|it| it.strip_prefix(name)?.strip_prefix('='));
+    value.map(|value| value.replace("%2F", "/"))
+}
+
+fn xml(root: &str, inner: &str) -> (u16, String) {
+    (200, format!("<{root}>{inner}</{root}>"))
+}
+
+/// A bucket with versioning, which lists one hidden copy on each page. `quirk` may answer in its place.
+fn bucket_with(
+    hidden: &Hidden,
+    quirk: impl Fn(usize, &str) -> Option<(u16, String)> + Send + 'static,
+) -> BlobStore {
+    let hidden = hidden.clone();
+    let list = |hidden: &[(&str, String)], kind: &str, root, request: &str| {
+        let [prefix, after] = ["prefix", "key-marker"].map(|it| parameter(request, it));
+        let is_wanted = |key: &String| {
+            key.starts_with(prefix.as_deref().unwrap_or("")) && Some(key) > after.as_ref()
+        };
+        let keys = hidden.iter().filter(|it| it.0 == kind).map(|it| &it.1);
+        let page = keys.filter(|key| is_wanted(key)).min().map(|key| {
+            format!(
+                "<{kind}><Key>{key}</Key><{kind}Id>7</{kind}Id></{kind}>\
+                 <IsTruncated>true</IsTruncated><NextKeyMarker>{key}</NextKeyMarker>"
+            )
+        });
+        xml(root, &page.unwrap_or_default())
+    };
+    bucket(&[serve(move |number, request| {
+        if let Some(answer) = quirk(number, request) {
+            return answer;
         }
-        let (_, root, inner) = answers.into_iter().find(|it| request.contains(it.0)).unwrap();
-        (200, format!("<{root}>{inner}</{root}>"))
-    })]);
-    let tombstone = Tombstone::new(ContentId([1; 32]), "key".parse().unwrap());
-    store.delete_purged(&Tombstones::from_iter([tombstone])).await.unwrap();
-    assert_eq!(Vec::from_iter(deletions.try_iter()), expected);
+        let (mut hidden, has) = (hidden.lock().unwrap(), |name| parameter(request, name).is_some());
+        if request.starts_with("DELETE") {
+            let kind = if has("uploadId") { "Upload" } else { "Version" };
+            hidden.retain(|it| it.0 != kind || !request.contains(&format!("/b/{}?", it.1)));
+            (204, String::new())
+        } else if has("list-type") {
+            xml("ListBucketResult", "")
+        } else if has("uploads") {
+            list(&hidden, "Upload", "ListMultipartUploadsResult", request)
+        } else if has("versioning") {
+            xml("VersioningConfiguration", "<Status>Enabled</Status>")
+        } else if has("versions") {
+            list(&hidden, "Version", "ListVersionsResult", request)
+        } else {
+            xml("DeleteResult", "<Deleted><Key>any</Key></Deleted>")
+        }
+    })])
+}
+
+fn copies_of(keys: &[String]) -> Hidden {
+    let both = |key: &String| ["Upload", "Version"].map(|kind| (kind, key.clone()));
+    Arc::new(Mutex::new(keys.iter().flat_map(both).collect()))
 }
 
 #[tokio::test]
-async fn a_purge_finds_the_old_versions_of_a_collected_week_in_a_busy_bucket() {
-    use trunkline_model::{ContentId, Tombstone, Tombstones};
-    let content = ContentId([1; 32]);
-    let key = format!("staging/4/{content}");
-    let expected = format!("DELETE /b/{key}?versionId=7 HTTP/1.1");
-    let (sender, deletions) = std::sync::mpsc::channel();
-    let store = bucket(&[serve(move |number, request| {
-        if request.contains("version") && number % 2 == 0 {
-            return (503, "<Error><Code>SlowDown</Code></Error>".into());
-        } else if request.contains("versionId") {
-            sender.send(request.to_owned()).unwrap();
+async fn a_purge_aborts_the_unfinished_uploads_and_deletes_the_old_versions_of_its_keys_only() {
+    let secret = BlobStore::key(SECRET.into());
+    let others = [BlobStore::key(ObjectId([0; 32])), format!("{secret}.1")];
+    let hidden = copies_of(&[&others[..], &[secret]].concat());
+    bucket_with(&hidden, |_, _| None).delete_purged(&purge_of(SECRET)).await.unwrap();
+    assert_eq!(*hidden.lock().unwrap(), *copies_of(&others).lock().unwrap());
+}
+
+#[tokio::test]
+async fn a_purge_finds_the_hidden_copies_of_a_collected_week_in_a_busy_bucket() {
+    for is_whole_purge in [true, false] {
+        let hidden = copies_of(&[format!("staging/4/{SECRET}")]);
+        let store = bucket_with(&hidden, |number, request| {
+            let slow_down = (503, "<Error><Code>SlowDown</Code></Error>".into());
+            (request.contains("version") && number % 2 == 0).then_some(slow_down)
+        });
+        match is_whole_purge {
+            true => store.delete_purged(&purge_of(SECRET)).await.unwrap(),
+            false => store.delete_hidden_copies(&purge_of(SECRET)).await.unwrap(),
         }
+        assert_eq!(*hidden.lock().unwrap(), []);
+    }
+}
+
+/// The upload is the first write of its week, and is cut off.
+#[tokio::test]
+async fn a_purge_aborts_the_uploads_that_are_listed_only_by_their_whole_key() {
+    let noise = Vec::from_iter((0..9000).map(|_| rand::random::<u8>()));
+    let object = pack_content(&noise, Mode::File).1.remove(0);
+    let hidden = copies_of(&[BlobStore::key(object.id()), format!("staging/4/{}", object.id())]);
+    let has_week = Mutex::new(false);
+    let store = bucket_with(&hidden, move |_, request| {
+        let mut has_week = has_week.lock().unwrap();
+        *has_week |= request.starts_with("PUT /b/staging/4/");
         let week = "<CommonPrefixes><Prefix>staging/4/</Prefix></CommonPrefixes>";
-        let version = format!("<Version><Key>{key}</Key><VersionId>7</VersionId></Version>");
-        let answers = [
-            ("list-type", "ListBucketResult", ""),
-            ("uploads", "ListMultipartUploadsResult", ""),
-            ("versioning", "VersioningConfiguration", "<Status>Enabled</Status>"),
-            ("delimiter", "ListVersionsResult", week),
-            ("versions", "ListVersionsResult", &version),
-            ("", "DeleteResult", "<Deleted><Key>any</Key></Deleted>"),
-        ];
-        let (_, root, inner) = answers.into_iter().find(|it| request.contains(it.0)).unwrap();
-        (200, format!("<{root}>{inner}</{root}>"))
-    })]);
-    let tombstones = Tombstones::from_iter([Tombstone::new(content, "key".parse().unwrap())]);
-    store.delete_purged(&tombstones).await.unwrap();
-    store.delete_hidden_copies(&tombstones).await.unwrap();
-    assert_eq!(Vec::from_iter(deletions.try_iter()), [expected.as_str(); 2]);
+        match request.split(' ').next().unwrap() {
+            "PUT" => Some((200, String::new())),
+            "POST" if request.contains("uploads") => Some((403, String::new())),
+            "GET" if request.contains("reopened") => Some((404, "NoSuchKey".into())),
+            "GET" if request.contains("list-type") && *has_week => {
+                Some(xml("ListBucketResult", week))
+            }
+            "GET" if request.contains("uploads") && !request.contains("prefix") => {
+                Some(xml("ListMultipartUploadsResult", ""))
+            }
+            _ => None,
+        }
+    });
+    assert!(store.stage_all(4, vec![object.clone()]).await.is_err());
+    store.delete_purged(&purge_of(ContentId(object.id().0))).await.unwrap();
+    assert_eq!(*hidden.lock().unwrap(), []);
+}
+
+#[tokio::test]
+async fn an_answer_that_is_not_understood_fails_a_purge() {
+    let key = BlobStore::key(SECRET.into());
+    let generation = format!("<Version><Key>{key}</Key><Generation>7</Generation></Version>");
+    let error = |status, code| (status, format!("<Error><Code>{code}</Code></Error>"));
+    for (request_with, answer) in [
+        ("versions=", xml("ListBucketResult", &generation)),
+        ("versions=", xml("ListBucketResult", "")),
+        ("versions=", xml("ListVersionsResult", &generation)),
+        ("versions=", xml("ListVersionsResult", "<IsTruncated>true</IsTruncated>")),
+        ("versions=", xml("ListVersionsResult", "<NextKeyMarker>next</NextKeyMarker>")),
+        ("versions=", (200, "<ListVersionsResult><Name>b</Name>".into())),
+        ("versions=", error(501, "NotImplemented")),
+        ("versioning=", xml("VersioningResult", "<Status>Enabled</Status>")),
+        ("versioning=", error(200, "NoSuchKey")),
+        ("uploads=", xml("ListUploadsResult", "")),
+        ("key-marker=", error(404, "NoSuchKey")),
+        ("uploadId=", (204, String::new())),
+        ("versionId=", (204, String::new())),
+    ] {
+        let case = format!("{request_with} {answer:?}");
+        let store = bucket_with(&copies_of(std::slice::from_ref(&key)), move |_, request| {
+            request.contains(request_with).then(|| answer.clone())
+        });
+        assert!(store.delete_purged(&purge_of(SECRET)).await.is_err(), "{case}");
+        assert!(store.delete_hidden_copies(&purge_of(SECRET)).await.is_err(), "{case}");
+    }
 }
