@@ -28,11 +28,6 @@ def replace_folder(folder, source):
     run("cp", "-a", source, folder)
 
 
-def wait_for_feature_level(cluster):
-    is_raised = lambda node: node.get("feature_level") == node.get("supported_feature_level")
-    until(lambda: all(map(is_raised, cluster.json("cluster", "status", "--dir", cluster.dir)["nodes"])), "the feature level")
-
-
 def try_land(cluster, node, path, text, base=0, **options):
     body = {"change_id": os.urandom(8).hex(), "base": base, "message": "A change", "changes": [{"path": path, "text": text}]}
     return cluster.ask(node, "/v1/land", body, **options)
@@ -62,22 +57,6 @@ def draft_request(cluster, method, path, body, token):
         return int(status) not in (0, 429, 503) and (int(status), json.loads(text))
 
     return until(answer, f"an answer to {method} {path}")
-
-
-def old_cluster(tmp, **size):
-    """A cluster that runs the oldest supported program, until `upgrade`."""
-    old, new = os.environ.get("TRUNKLINE_OLD_BIN", ""), binary()
-    need(os.access(old, os.X_OK), "set TRUNKLINE_OLD_BIN to what scripts/build-oldest-supported prints")
-    os.environ["TRUNKLINE_BIN"] = old
-    cluster = Cluster(tmp, **size)
-    os.environ["TRUNKLINE_BIN"] = new
-    return cluster
-
-
-def upgrade(cluster):
-    stop(cluster)
-    cluster.program = binary()
-    cluster.up()
 
 
 def git_as_ada(repo, *args):

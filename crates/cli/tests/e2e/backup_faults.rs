@@ -285,24 +285,3 @@ fn no_replica_starts_with_a_backup_as_its_second_store() {
     let refusal = cluster.run("up --dir cluster --detach");
     assert!(refusal.to_string().contains("holds a backup"), "{refusal}");
 }
-
-#[test]
-fn a_cluster_of_the_oldest_release_deletes_no_draft_of_one_that_was_restored_beside_it() {
-    let Some(old) = crate::upgrades::version::Version::oldest() else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    let restored = Person::admin(&cluster).save("fix", &[("a", "restored")]);
-    cluster.run("backup backup").ok();
-    let second = crate::purge::sharing::restore_beside(&cluster);
-    let later = Person::admin(&second).save("later", &[("a", "saved later")]);
-    let staged = || cluster.shell("find cluster/blobs/staging -type f ! -name '*#*' | wc -l").ok();
-    wait_until("both contents are staged", || staged().trim() == "2");
-    cluster.stop("replica-1", rustix::process::Signal::TERM);
-    cluster.configure("replica-1", "week_s", 1);
-    old.start_node(&cluster, "replica-1");
-    wait_until("the week is deleted", || !cluster.path("cluster/blobs/staging/0").exists());
-    for (version, text) in [(restored, "restored"), (later, "saved later")] {
-        assert_eq!(second.run(&format!("cat a --at {version}")).ok(), text);
-        // The log still has the later content, so only the store can show that it is safe.
-        cluster.shell(&format!("grep -rq '{text}' cluster/blobs/??")).ok();
-    }
-}

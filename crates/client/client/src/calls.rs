@@ -276,12 +276,8 @@ impl Client {
     }
 
     /// See [`ConfirmRevocationsCall`].
-    pub async fn confirm_revocations(
-        &self,
-        known: Arc<Revocations>,
-        cache_level: u32,
-    ) -> Result<bool> {
-        self.call(ConfirmRevocationsCall(known, Some(cache_level))).await
+    pub async fn confirm_revocations(&self, known: Arc<Revocations>) -> Result<bool> {
+        self.call(ConfirmRevocationsCall(known)).await
     }
 
     /// Makes an administrator's request.

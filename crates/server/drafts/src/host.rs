@@ -58,9 +58,6 @@ pub trait Host: TreeSource + Send + Sync {
     /// Waits until the state meets a condition.
     async fn reach_state(&self, condition: Condition) -> StateInfo;
 
-    /// Waits briefly until a new cluster has the feature level that drafts and policies need.
-    async fn reach_base_level(&self) -> Result<StateInfo>;
-
     /// Runs `work` on a worker thread, which is charged to `budget`.
     async fn run(&self, budget: &Budget, work: Work) -> Result<()>;
 

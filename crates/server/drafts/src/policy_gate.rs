@@ -117,9 +117,6 @@ impl PolicyGate {
     ) -> Result<Arc<Self>> {
         let caller = context.caller();
         validate_conditions(&request.unchanged, request.override_reason.as_deref(), &caller.grant)?;
-        if !request.unchanged.is_empty() || host.info().drafts.is_some() {
-            host.reach_base_level().await?;
-        }
         let direct = |changeset: &NewChangeset| Subject::Direct {
             id: changeset.change_id.clone(),
             files: changeset.changes.iter().map(touched_file).collect(),
@@ -286,7 +283,7 @@ impl PolicyGate {
             && !self.has_landed_id(host, budget).await?
         {
             // The level may rise before another copy is judged.
-            let by_name = self.attempt_in_log(host).filter(|named| *named == attempt);
+            let by_name = self.attempt_in_log().filter(|named| *named == attempt);
             for attempt in by_name.into_iter().chain(self.secret_attempt) {
                 refuse_for_good(host, budget, attempt).await?;
             }
@@ -298,8 +295,8 @@ impl PolicyGate {
         Ok(judgement)
     }
 
-    fn attempt_in_log(&self, host: &dyn Host) -> Option<RetryId> {
-        self.secret_attempt.filter(|_| can_withdraw_lands(host)).or(self.attempt)
+    fn attempt_in_log(&self) -> Option<RetryId> {
+        self.secret_attempt.or(self.attempt)
     }
 
     async fn judge_now(
@@ -309,12 +306,7 @@ impl PolicyGate {
         reads_drafts: bool,
     ) -> Result<(Judgement, Result<()>)> {
         let (policy_version, policies) = host.policies();
-        // Until a land can be withdrawn, the log records its refusal only if a policy has refused it.
-        let may_be_withdrawn = can_withdraw_lands(host);
-        let is_direct = matches!(self.subjects[..], [Subject::Direct { .. }, ..]);
-        let attempt = self
-            .attempt_in_log(host)
-            .filter(|_| may_be_withdrawn || policy_version.is_some() || !is_direct);
+        let attempt = self.attempt_in_log();
         if !reads_drafts && self.is_quick_to_judge(&policies) {
             let judgement = Judgement { policy_version, drafts_revision: None, attempt };
             return Ok((judgement, self.verdict(&policies, &DraftsOfLand::new())));
@@ -508,22 +500,13 @@ pub async fn refuse_for_good(host: &dyn Host, budget: &Budget, attempt: RetryId)
     host.confirm().await
 }
 
-/// From this level on, the entry of every land names its attempt, so that the attempt can be refused.
-const WITHDRAWALS_FEATURE_LEVEL: u32 = 6;
-
-fn can_withdraw_lands(host: &dyn Host) -> bool {
-    host.info().feature_level >= WITHDRAWALS_FEATURE_LEVEL
-}
-
 /// Refuses the later copies of the land with this `retry_id`. Says whether that is sure to stop them all.
 pub async fn withdraw_land(
     host: &dyn Host,
     context: &RequestContext,
     retry_id: RetryId,
 ) -> Result<bool> {
-    // Another replica may know of a higher level already.
-    host.confirm().await?;
-    let is_sure = retry_id.is_secret() && can_withdraw_lands(host);
+    let is_sure = retry_id.is_secret();
     let attempt = if is_sure { retry_id } else { attempt_of(context.caller(), retry_id) };
     refuse_for_good(host, &context.budget, attempt).await.map(|()| is_sure)
 }
@@ -560,8 +543,6 @@ pub(crate) async fn read_edits(
     }
     let Caller { grant, .. } = context.caller();
     host.validate_stack(stack, grant)?;
-    // Below that level the file would land as an ordinary file, and protect nothing.
-    host.reach_base_level().await?;
     let writer = (!grant.is_full_admin()).then(|| context.caller().account().to_string());
     let can_be_policy = |file: &FileEntry| {
         matches!(file.mode, Mode::File | Mode::Exec) && file.size <= POLICY_BYTES_MAX

@@ -35,8 +35,7 @@ pub(crate) async fn begin_write(host: &dyn Host, context: &RequestContext) -> Re
     if context.caller().grant.role < Role::Land {
         return Err(Error::forbidden("this token may only read; ask for one with the role land"));
     }
-    host.confirm().await?;
-    host.reach_base_level().await.map(drop)
+    host.confirm().await
 }
 
 pub(crate) async fn find_receipt(

@@ -3,9 +3,7 @@
 use trunkline_model::{Change, Changes, DraftVersion, RetryId, codec};
 use trunkline_protocol::{Error, ErrorCode, NewChangeset, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{
-    DraftOperation, KEPT_PARTS_FEATURE_LEVEL, Refusal, Tables, Week, refusal_error,
-};
+use trunkline_state::{DraftOperation, Refusal, Tables, Week, refusal_error};
 
 use crate::Host;
 use crate::records::{keeps_changing, read_changes, read_record, record};
@@ -19,9 +17,6 @@ pub(crate) async fn keep_versions(
     versions: Vec<DraftVersion>,
     week: Week,
 ) -> Result<()> {
-    if host.info().feature_level < KEPT_PARTS_FEATURE_LEVEL {
-        return Ok(());
-    }
     for version in versions.into_iter().filter(|version| version.week < week) {
         let (id, number, budget) = (version.draft.clone(), version.number, context.budget.clone());
         let read = move |host: &dyn Host, live: &dyn Tables| {

@@ -6,19 +6,19 @@ use trunkline_model::{RetryId, codec};
 use trunkline_policy::{Exemptions, TouchedFile};
 use trunkline_protocol::{Need, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{DraftOperation, LAST_RESULT_FEATURE_LEVEL, Reporters};
+use trunkline_state::{DraftOperation, Reporters};
 
 use crate::Host;
 use crate::records::record;
 use crate::stack::Stack;
 
-/// Who may report these checks of the files now. The result is `None` while the log cannot record that.
+/// Who may report these checks of the files now. The result is `None` if no check is named.
 pub(crate) fn reporters(
     host: &dyn Host,
     files: &[TouchedFile],
     names: &[String],
 ) -> Option<Reporters> {
-    if names.is_empty() || host.info().feature_level < LAST_RESULT_FEATURE_LEVEL {
+    if names.is_empty() {
         return None;
     }
     let (_, policies) = host.policies();

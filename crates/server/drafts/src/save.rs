@@ -11,7 +11,6 @@ use trunkline_model::{
 use trunkline_policy::Exemptions;
 use trunkline_protocol::{Caller, Error, ErrorCode, NewChangeset, Result, SaveRequest};
 use trunkline_repo::RequestContext;
-use trunkline_state::git_layers::{GIT_LAYERS_FEATURE_LEVEL, may_have_old_gateways};
 use trunkline_state::{
     DraftOperation, DraftReceipt, DraftRecord, InvalidProposal, NewVersion, Refusal, Tables, Tip,
     Week, branch_name, changeset_id_at, disk_error, find_change, proposal_error, refusal_error,
@@ -22,7 +21,6 @@ use crate::cancel::refuse_to_end_submits;
 use crate::evidence::{carry_approvals, drop_lapsed_results};
 use crate::policy_gate::read_edits;
 use crate::queue::refuse_save_of_queued_draft;
-use crate::queue::trees::are_new_fields_known;
 use crate::records::{
     ATTEMPTS_MAX, MESSAGE_BYTES_MAX, STACK_DRAFTS_MAX, ancestry, begin_write, expired,
     has_lost_contents, keeps_changing, read_changes, read_existing_version, record,
@@ -507,22 +505,15 @@ impl Unsaved<'_> {
             digest: self.changeset.changes.digest(),
             week: self.week,
             merged_authors,
-            omits_landed_parents: None,
-            marks_git_commit: None,
+            omits_landed_parents: self.parent.map(|_| true),
+            marks_git_commit: Some(true),
             pushed_commit: None,
         };
-        if host.info().feature_level >= GIT_LAYERS_FEATURE_LEVEL
-            && let Some(Ok(commit)) = self.changeset.git_commit.as_deref().map(GitCommit::parse)
-        {
+        if let Some(Ok(commit)) = self.changeset.git_commit.as_deref().map(GitCommit::parse) {
             version.pushed_commit = Some(commit.lasting_id().0.into());
         }
         let tombstone_count = self.tombstone_count;
         let prepare = move |host: &dyn Host, live: &dyn Tables| {
-            if are_new_fields_known(host, live)? {
-                version.omits_landed_parents = version.parent.map(|_| true);
-                version.marks_git_commit =
-                    (!may_have_old_gateways(live).map_err(disk_error)?).then_some(true);
-            }
             let (_, policies) = host.policies();
             let files = Vec::from_iter(changes.iter().map(|it| touched_file(&it.change)));
             let mut results = Vec::new();

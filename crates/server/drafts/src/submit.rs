@@ -7,8 +7,8 @@ use trunkline_model::{
 use trunkline_protocol::{Error, ErrorCode, LandRequest, Need, Result, SubmitRequest, Submitted};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    DraftOperation, DraftRecord, LASTING_REFUSALS_FEATURE_LEVEL, Refusal, Tables, WaitingSubmit,
-    disk_error, is_attempt_refused, read_draft_event, refusal_error, token_id,
+    DraftOperation, DraftRecord, Refusal, Tables, WaitingSubmit, disk_error, is_attempt_refused,
+    read_draft_event, refusal_error, token_id,
 };
 
 use crate::Host;
@@ -76,7 +76,6 @@ pub async fn submit(
     refuse_for_good(host, &context.budget, attempt_of(caller, land_retry_id)).await?;
     let mut waits = false;
     if let Some(retry_id) = wait_retry_id
-        && host.info().feature_level >= LASTING_REFUSALS_FEATURE_LEVEL
         && record(host, context, &target.id, retry_id, DraftOperation::Refuse).await?.is_ok()
     {
         refuse_if_cancelled(host, context, &target.id, retry_id).await?;

@@ -4,8 +4,7 @@ use trunkline_drafts::{Host, refuse_patterns};
 use trunkline_protocol::{Error, Hook, HookChange, HookList, HookSettings, Result};
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    AUTHORITY_FEATURE_LEVEL, Command, HookCommand, disk_error, is_hook_holder, read_hooks,
-    refusal_error, token_id,
+    Command, HookCommand, disk_error, is_hook_holder, read_hooks, refusal_error, token_id,
 };
 
 use crate::limits::{HOOKS_MAX, PATHS_MAX};
@@ -35,13 +34,10 @@ pub async fn change(
         }
         _ => None,
     };
-    let mut has_proposed = false;
     // A round fails only if another administrator's change has succeeded.
     loop {
         let list = list(host, context).await?;
-        if is_in_effect(&change, &list.hooks)?
-            && !must_take_over(host, context, &change, has_proposed).await?
-        {
+        if is_in_effect(&change, &list.hooks)? && !must_take_over(host, context, &change).await? {
             return Ok(list);
         }
         let (token, time) = (token_id(context.caller()), trunkline_auth::now());
@@ -55,7 +51,6 @@ pub async fn change(
         let entry = Command::ChangeHooks(Box::new(command)).encode();
         host.propose_entry(&context.budget, entry).await?.map_err(refusal_error)?;
         host.confirm().await?;
-        has_proposed = true;
     }
 }
 
@@ -64,13 +59,8 @@ async fn must_take_over(
     host: &dyn Host,
     context: &RequestContext,
     change: &HookChange,
-    has_proposed: bool,
 ) -> Result<bool> {
     let HookChange::Resume(id) = change.clone() else { return Ok(false) };
-    if host.info().feature_level < AUTHORITY_FEATURE_LEVEL {
-        // The holder will be taken from the audit event.
-        return Ok(!has_proposed);
-    }
     let token = token_id(context.caller());
     let is_holder = host.compute(&context.budget, move |_, live| {
         is_hook_holder(live, &id, token).map_err(disk_error)

@@ -178,8 +178,8 @@ pub(crate) fn routes(app: &Arc<App>) -> Router {
         })
         .write(
             RoutePolicy::READ.prompt(),
-            |node, context, ConfirmRevocationsCall(known, cache_level)| async move {
-                node.confirm_revocations(&context, &known, cache_level).await
+            |node, context, ConfirmRevocationsCall(known)| async move {
+                node.confirm_revocations(&context, &known).await
             },
         )
         .call(RoutePolicy::READ, |repo, TombstonesCall| async move { repo.tombstones() })

@@ -11,9 +11,7 @@ use trunkline_store::StoredRevocations;
 use crate::limits::{CONFIRMATION_INTERVAL, REVOCATIONS_WAIT};
 use crate::trunk::TrunkState;
 
-/// The feature level whose rules for reads this cache knows.
-const CACHE_LEVEL: u32 = 6;
-/// The replicas can record that level only once they have been upgraded too.
+/// A cache confirms a list again at this interval, in case the replicas have lost its record.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Asks the blob store, and otherwise each of `upstreams`. News from another node keeps its age, so
@@ -67,10 +65,13 @@ pub(crate) async fn keep_confirming(trunk: Arc<TrunkState>, replicas: Client) {
             continue;
         }
         confirmed_at = Instant::now();
-        let is_current = match replicas.confirm_revocations(known.clone(), CACHE_LEVEL).await {
+        let is_current = match replicas.confirm_revocations(known.clone()).await {
             Ok(is_current) => is_current,
-            // Until a new cluster has reached its feature level, `token revoke` waits for no node, and says so.
-            Err(error) if error.code == ErrorCode::Unsupported => false,
+            Err(error) if error.code == ErrorCode::Unsupported => {
+                tracing::error!(%error, "this cache cannot serve; upgrade the replicas first");
+                sleep(REPEAT_INTERVAL).await;
+                continue;
+            }
             Err(_) => continue,
         };
         trunk.admit_callers();

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use trunkline_consensus::{Duties, Member};
 use trunkline_model::TrunkId;
 use trunkline_protocol::{AuditEntry, AuditKind};
-use trunkline_state::{AUDIT_FEATURE_LEVEL, BatchNumber, Command};
+use trunkline_state::{BatchNumber, Command};
 use trunkline_store::{self as store, BlobStore};
 
 use crate::State;
@@ -119,7 +119,7 @@ impl Duties for LeaderDuties {
         let kind = AuditKind::ReplicaAdditionRequested { name, address };
         let entry = AuditEntry { time: trunkline_auth::now(), by: MOVER.into(), kind }.into();
         let command = Command::Audited { entry, command: Command::Noop.encode(), retry_id: None };
-        (self.state.info().feature_level >= AUDIT_FEATURE_LEVEL).then(|| command.encode())
+        Some(command.encode())
     }
 
     async fn probe_threads(&self) {

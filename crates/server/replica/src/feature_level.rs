@@ -2,21 +2,24 @@
 //!
 //! [`trunkline_state::FEATURE_LEVEL`] explains what the level is for. A replica cannot follow the
 //! log above its own level, so the raise waits for every member: learners, and members that are
-//! down or have been added but never started.
+//! down or have been added but never started. Only the raise to [`BASE_LEVEL`] waits for no silent
+//! member, because the cluster could not even remove that member below it.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use trunkline_consensus::{Consensus, Role, Software};
 use trunkline_state::{Command, FEATURE_LEVEL};
 
 use crate::State;
 
-/// The level of release 0.3.0. A cluster is below it only until all its members have first answered.
+/// The lowest level at which a replica proposes a command. A new cluster and older data start below it.
 pub(crate) const BASE_LEVEL: u32 = 6;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// Below the base level every write waits for the raise.
+const FIRST_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What this version of the program tells its peers about itself.
 pub fn software() -> Software {
@@ -31,8 +34,9 @@ pub fn software() -> Software {
 pub(crate) async fn keep_raising(log: Consensus, state: State) {
     let own_level = log.software().feature_level;
     loop {
-        state.reach(move |info| info.feature_level < own_level).await;
-        sleep(SURVEY_INTERVAL).await;
+        let info = state.reach(move |info| info.feature_level < own_level).await;
+        let is_below_base = info.feature_level < BASE_LEVEL;
+        sleep(if is_below_base { FIRST_SURVEY_INTERVAL } else { SURVEY_INTERVAL }).await;
         let is_leader = log.status().borrow().role == Role::Leader;
         if is_leader
             && let Some(level) = level_supported_by_all(&log).await
@@ -46,27 +50,15 @@ pub(crate) async fn keep_raising(log: Consensus, state: State) {
     }
 }
 
-/// Whether the cluster is at `level`. If every member supports that level, the cluster is raised at
-/// once, so that a new cluster need not wait for the leader's next survey. It is raised as far as it
-/// can go, or it would run under older rules until that survey.
-pub(crate) async fn is_enabled(log: &Consensus, state: &State, level: u32) -> bool {
-    if state.info().feature_level >= level {
-        return true;
-    }
-    match timeout(SURVEY_INTERVAL, level_supported_by_all(log)).await {
-        Ok(Some(supported)) if supported >= level => {
-            log.propose(Command::RaiseFeatureLevel(supported).encode()).await.is_ok()
-        }
-        _ => false,
-    }
-}
-
-/// Returns `None` if any member does not answer.
+/// A member that does not answer counts as having the base level. The result is `None` unless most
+/// members answer, so that one upgraded replica never shuts out a majority that is older still.
 async fn level_supported_by_all(log: &Consensus) -> Option<u32> {
     let members = log.members();
     let answers = join_all(members.iter().map(|status| log.software_of(&status.member))).await;
-    let answers: Vec<Software> = answers.into_iter().collect::<Option<_>>()?;
-    answers.iter().map(|software| software.feature_level).min()
+    let has_majority = 2 * answers.iter().flatten().count() > members.len();
+    let level_of =
+        |answer: &Option<Software>| answer.as_ref().map_or(BASE_LEVEL, |it| it.feature_level);
+    answers.iter().map(level_of).min().filter(|_| has_majority)
 }
 
 #[cfg(test)]
@@ -133,7 +125,7 @@ mod tests {
         let absent = Member { name: "new".into(), address: "127.0.0.1:1".into() };
         until(async || log.add_member(absent.clone()).await.is_ok()).await;
         until(async || log.members().len() == 4).await;
-        assert_eq!(level_supported_by_all(log).await, None);
+        assert!(level_supported_by_all(log).await <= Some(BASE_LEVEL));
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,9 +8,7 @@ use std::time::Duration;
 use metrics::{counter, gauge};
 use tokio::time::{sleep, timeout};
 use trunkline_consensus::Role;
-use trunkline_state::{
-    AUTHORITY_FEATURE_LEVEL, Command, STAGING_FEATURE_LEVEL, StateInfo, TICKS_PER_WEEK,
-};
+use trunkline_state::{AUTHORITY_FEATURE_LEVEL, Command, StateInfo, TICKS_PER_WEEK};
 
 use crate::service::Replica;
 
@@ -18,7 +16,6 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_collecting(replica: Replica) {
-    replica.state.reach(move |info| info.feature_level >= STAGING_FEATURE_LEVEL).await;
     tokio::join!(count_ticks(&replica), delete_closed_weeks(&replica), announce(&replica));
 }
 

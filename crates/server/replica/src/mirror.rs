@@ -23,8 +23,7 @@ use tokio::time::sleep;
 use trunkline_model::ObjectId;
 use trunkline_protocol::{Error, Result, new_retry_id};
 use trunkline_state::{
-    Command, RETENTION_FEATURE_LEVEL, RetainedNumber, StagedReceipt, StateInfo, Tables, disk_error,
-    unstored_object,
+    Command, RetainedNumber, StagedReceipt, StateInfo, Tables, disk_error, unstored_object,
 };
 use trunkline_store::{self as store, Area, BlobStore, FOUNDERS, Section};
 
@@ -72,7 +71,6 @@ pub(crate) async fn keep_matching(replica: &Replica) {
     while replica.confirm().await.is_err() {
         sleep(RETRY_PAUSE).await;
     }
-    replica.state.reach(|info| info.feature_level >= RETENTION_FEATURE_LEVEL).await;
     loop {
         let batch = replica.state.info().retained().last_single_copy();
         let is_outdated = move |now: &StateInfo| now.retained().last_single_copy() != batch;
@@ -404,7 +402,7 @@ mod tests {
         };
         assert_eq!(
             to_copy_after(&[
-                Command::RaiseFeatureLevel(RETENTION_FEATURE_LEVEL),
+                Command::RaiseFeatureLevel(trunkline_state::RETENTION_FEATURE_LEVEL),
                 upload.clone(),
                 upload
             ]),

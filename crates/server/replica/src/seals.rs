@@ -25,7 +25,7 @@ use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use trunkline_protocol::Seal;
-use trunkline_state::{Command, RETENTION_FEATURE_LEVEL, STORE_LOCATIONS_FEATURE_LEVEL, StateInfo};
+use trunkline_state::{Command, StateInfo};
 use trunkline_store::{self as store, BlobStore, FOUNDERS};
 
 use crate::service::Replica;
@@ -94,10 +94,7 @@ pub(crate) struct Sealer {
 
 impl Sealer {
     pub(crate) async fn keep_sealing(&self, replica: &Replica) {
-        let record_stores = async {
-            replica.state.reach(records_locations).await;
-            until_done("record the blob stores", || self.record_stores(replica)).await;
-        };
+        let record_stores = until_done("record the blob stores", || self.record_stores(replica));
         tokio::join!(self.keep_sealing_folders(replica), record_stores);
     }
 
@@ -115,9 +112,7 @@ impl Sealer {
             wait_until_trusted(replica).await;
             let (has_sealed, info) = (self.sealed_at.lock().await.is_some(), replica.state.info());
             let recorded = info.seal.and_then(|seal| seal.locations);
-            if !records_locations(&info)
-                || has_sealed && recorded == Some(replica.store.locations())
-            {
+            if has_sealed && recorded == Some(replica.store.locations()) {
                 return Ok(());
             }
             self.seal_after(replica, Instant::now()).await?;
@@ -130,8 +125,7 @@ impl Sealer {
         let activity =
             |info: &StateInfo| (info.retained().last, info.head, info.revocations_version);
         while replica.store.each().iter().any(BlobStore::is_folder) {
-            let can_seal = |info: &StateInfo| info.feature_level >= RETENTION_FEATURE_LEVEL;
-            let (info, now) = (replica.state.reach(can_seal).await, Instant::now());
+            let (info, now) = (replica.state.info(), Instant::now());
             until_done("seal the folder", || self.seal_after(replica, now)).await;
             sleep(SEAL_INTERVAL).await;
             let is_due = move |now: &StateInfo| {
@@ -154,7 +148,7 @@ impl Sealer {
 
     /// If the only store is a bucket, gives it a seal that is newer than every put so far.
     pub(crate) async fn seal_round(&self, replica: &Replica) -> Option<u64> {
-        if !has_only_a_bucket(replica) || !records_locations(&replica.state.info()) {
+        if !has_only_a_bucket(replica) {
             return None;
         }
         let put = || async {
@@ -206,10 +200,6 @@ pub(crate) fn has_only_a_bucket(replica: &Replica) -> bool {
     matches!(&replica.store.each()[..], [only] if !only.is_folder())
 }
 
-fn records_locations(info: &StateInfo) -> bool {
-    info.feature_level >= STORE_LOCATIONS_FEATURE_LEVEL
-}
-
 /// A new leader may not have applied the newest seal yet, and would take an older copy or a retired store.
 async fn catch_up(replica: &Replica) {
     while replica.confirm().await.is_err() {
@@ -243,7 +233,7 @@ async fn put_next_seal(replica: &Replica) -> Result<Seal, store::Error> {
     }
     let locations = match replica.store.is_half_of_pair(trunk, info.seal).await? {
         true => info.seal.and_then(|seal| seal.locations),
-        false => records_locations(&info).then(|| replica.store.locations()),
+        false => Some(replica.store.locations()),
     };
     let number = first_number_of_term(replica).max(previous + 1);
     let read_back = read_back_number(replica, &info).filter(|_| has_only_a_bucket(replica));

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::{Member, Position, Takeover, Witness};
 use trunkline_model::TrunkId;
 use trunkline_protocol::{AuditEntry, AuditKind, Revocations};
-use trunkline_state::{AUDIT_FEATURE_LEVEL, Command, PURGE_FEATURE_LEVEL};
+use trunkline_state::{Command, PURGE_FEATURE_LEVEL};
 use trunkline_store::{BlobStore, StoredRevocations};
 
 use crate::feature_level::BASE_LEVEL;
@@ -43,16 +43,14 @@ impl TrunkTakeover {
         TrunkTakeover { earlier_trunks, members, state, store, runtime: Handle::current() }
     }
 
-    /// The event is of a kind that release 0.2.0 can read, since its caches and backups pass the stream on.
     fn audit_event(&self) -> Option<Command> {
         let kind = AuditKind::TrunkForgotten { trunk: self.earlier_trunks.last()?.to_string() };
         let entry = AuditEntry { time: trunkline_auth::now(), by: ACTOR.into(), kind };
-        let command = Command::Audited {
+        Some(Command::Audited {
             entry: entry.into(),
             command: Command::Noop.encode(),
             retry_id: None,
-        };
-        (self.state.info().feature_level >= AUDIT_FEATURE_LEVEL).then_some(command)
+        })
     }
 
     async fn close(self) -> io::Result<Vec<Bytes>> {

@@ -16,18 +16,18 @@ use futures::future::{join, join_all, ready, try_join5};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use metrics::counter;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_consensus::Role;
 use trunkline_database::damaged;
 use trunkline_model::{Object, ObjectId};
 use trunkline_state::{
-    BacklogBatch, BatchNumber, Command, InlineObject, RETENTION_FEATURE_LEVEL,
-    STAGING_FEATURE_LEVEL, StateInfo, Tables, Upload, UploadNumber, UploadStatus, backlog_object,
-    staged_object, uploaded_object,
+    BacklogBatch, BatchNumber, Command, InlineObject, StateInfo, Tables, Upload, UploadNumber,
+    UploadStatus, backlog_object, staged_object, uploaded_object,
 };
 use trunkline_store::Area;
 
+use crate::feature_level::BASE_LEVEL;
 use crate::service::{Replica, stage_overflow, stored_revocations};
 use crate::state::LiveState;
 use crate::{mirror, read_back, scrub, seals};
@@ -54,7 +54,6 @@ const MARK_DELAY: Duration = Duration::from_millis(500);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A put that still fails after this long makes the leader look for a replica that does better.
 const PUT_PATIENCE: Duration = Duration::from_secs(20);
-const NEW_CLUSTER_WAIT: Duration = Duration::from_secs(5);
 /// How many named uploads are chosen at a time. The store idles briefly between two choices.
 const NAMED_UPLOADS_AT_ONCE: usize = 1024;
 /// Likewise for uploads that move to staging to make room.
@@ -70,9 +69,8 @@ struct Group {
 
 /// Runs for as long as it is polled.
 pub(crate) async fn keep_storing(replica: Replica) {
-    // Below this level nothing is retained, and a new cluster reaches it in about a second.
-    let can_retain = replica.state.reach(|info| info.feature_level >= RETENTION_FEATURE_LEVEL);
-    timeout(NEW_CLUSTER_WAIT, can_retain).await.ok();
+    // Below this level the log can record nothing of this work.
+    replica.state.reach(|info| info.feature_level >= BASE_LEVEL).await;
     let mut status = replica.log.status();
     while status.wait_for(|status| status.role == Role::Leader).await.is_ok() {
         let deposed = async { status.wait_for(|status| status.role != Role::Leader).await.is_ok() };
@@ -151,10 +149,7 @@ async fn store_uploads(replica: &Replica) -> io::Result<()> {
     let held_bytes_max = held_bytes_max(replica);
     let mut staged_through = 0;
     loop {
-        let is_crowded = move |info: &StateInfo| {
-            info.uploads.unstored_bytes > held_bytes_max
-                && info.feature_level >= STAGING_FEATURE_LEVEL
-        };
+        let is_crowded = move |info: &StateInfo| info.uploads.unstored_bytes > held_bytes_max;
         replica.state.reach(move |info| info.uploads.named_objects > 0 || is_crowded(info)).await;
         let named = replica.state.read(|live| Upload::oldest_named(live, NAMED_UPLOADS_AT_ONCE));
         let (named, before) = (named.await?, replica.state.info());

@@ -325,12 +325,7 @@ pub trait AdminService: Send + Sync + 'static {
 
     /// Records that the calling regional cache knows these revocations, unless they are out of date.
     /// Only a replica does that.
-    async fn confirm_revocations(
-        &self,
-        _: &RequestContext,
-        _: &Revocations,
-        _cache_level: Option<u32>,
-    ) -> Result<bool> {
+    async fn confirm_revocations(&self, _: &RequestContext, _: &Revocations) -> Result<bool> {
         Ok(false)
     }
 }

@@ -22,6 +22,7 @@ const RING_SLOTS: u64 = 1 << 20;
 /// A job with a fixed date and subject gives all its commits the same hash.
 const VERSIONS_PER_COMMIT_MAX: usize = 64;
 
+/// Nothing reads this row. Entries still write it, so that they replay as they always did.
 const OLD_GATEWAYS_KEY: &[u8] = b"git-layer/g";
 
 /// Gives the layer and the slot.
@@ -73,12 +74,6 @@ pub fn find_pushed(tables: &dyn Tables, id: [u8; 20]) -> io::Result<Vec<LayerObj
     Ok(found)
 }
 
-/// Whether a gateway of release 0.2.0 has served this cluster, and no newer one has recorded an
-/// object yet. All gateways are upgraded together.
-pub fn may_have_old_gateways(tables: &dyn Tables) -> io::Result<bool> {
-    Ok(read(tables, Table::Metadata, OLD_GATEWAYS_KEY)?.unwrap_or(false))
-}
-
 pub(crate) fn note_old_gateways(state: &mut Transaction<'_>, level_before: u32) -> io::Result<()> {
     if (level_before + 1..=state.info.feature_level).contains(&GIT_LAYERS_FEATURE_LEVEL)
         && crate::git_heads::has_offers(state)?
@@ -89,7 +84,7 @@ pub(crate) fn note_old_gateways(state: &mut Transaction<'_>, level_before: u32) 
 }
 
 pub(crate) fn add(state: &mut Transaction<'_>, objects: &[LayerObject]) -> io::Result<()> {
-    if may_have_old_gateways(state)? {
+    if state.get(Table::Metadata, OLD_GATEWAYS_KEY)?.is_some() {
         state.set(Table::Metadata, OLD_GATEWAYS_KEY, None);
     }
     for &LayerObject { id, role, layer } in objects {

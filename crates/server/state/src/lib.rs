@@ -135,7 +135,7 @@ pub use staged_contents::{StagedReceipt, staged_object};
 pub use staging::{LandEntries, StagedLand, staged_lands};
 pub use tables::{KeyRange, Rows, Table, Tables, Writes};
 pub use tip::{Tip, changeset_id_at, land_at};
-pub use tokens::{cache_levels, informed_nodes, revocations, token_records};
+pub use tokens::{informed_nodes, revocations, token_records};
 pub use uploads::{Upload, UploadEvent, UploadReceipt, UploadStatus, uploaded_object};
 pub use weeks::{Week, oldest_live_week};
 pub use written_files::written_files;

@@ -137,15 +137,6 @@ pub fn informed_nodes(tables: &dyn Tables) -> io::Result<BTreeMap<String, u64>> 
     Ok(informed_rows(tables)?.into_iter().map(|row| (row.token.name, row.version)).collect())
 }
 
-/// For each regional cache among the [`informed_nodes`], the feature level whose rules it knows.
-/// A cache of release 0.2.0 states none.
-pub fn cache_levels(tables: &dyn Tables) -> io::Result<BTreeMap<String, Option<u32>>> {
-    let levels = informed_rows(tables)?.into_iter().map(|row| (row.token.name, row.cache_level));
-    Ok(levels
-        .filter(|(name, _)| name.starts_with(trunkline_protocol::Grant::CACHE_PREFIX))
-        .collect())
-}
-
 fn informed_rows(tables: &dyn Tables) -> io::Result<Vec<InformedRow>> {
     let mut rows = Vec::new();
     for row in tables.scan(Table::Metadata, &KeyRange::prefix(INFORMED_PREFIX)) {

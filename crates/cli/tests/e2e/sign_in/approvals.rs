@@ -7,7 +7,6 @@ use super::workloads::{exchange, identity_token, token_in};
 use super::{expect_text, start};
 use crate::harness::Cluster;
 use crate::review::{NONE, Person};
-use crate::upgrades::version::Version;
 
 fn signed_in<'a>(cluster: &'a Cluster, subject: &str, name: &str) -> Person<'a> {
     sign_in(cluster, subject, name).ok();
@@ -291,15 +290,6 @@ fn a_full_restore_knows_the_person_of_a_trust_rule() {
     assert_eq!(Person::named(&cluster, "olga").vote("fix", &version, "approve"), NONE);
 }
 
-#[test]
-fn the_serial_of_an_unknown_sign_in_voids_the_restored_approvals_of_an_earlier_release() {
-    let Some((cluster, _provider)) = start_oldest() else { return };
-    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
-    signed_in(&cluster, "1", "ada").vote("fix", &version, "approve");
-    let cluster = revoke_first_sign_in_after_a_restore(cluster);
-    assert_eq!(Person::admin(&cluster).draft("fix")["reviews"], json!([]));
-}
-
 /// Sam has the subject 1. After these steps, his block must hold under the name `king` until he lifts it.
 fn expect_block_of_king_after(steps: &str) {
     let Some((mut cluster, _provider)) = start_with_lifetime("12h") else { return };
@@ -387,94 +377,12 @@ fn a_second_restore_keeps_a_holder_whom_the_audit_stream_shows_as_a_corrected_mi
     Person::admin(&cluster).submit("own").refused(409, "policy");
 }
 
-fn start_oldest() -> Option<(Cluster, crate::harness::Running)> {
-    let (sandbox, provider) = super::sandbox_with_provider(&super::people::settings("12h"))?;
-    let flags = "--sign-in sign-in.toml --replicas 1 --caches 1";
-    Some((Version::oldest()?.start_cluster_in(sandbox, flags), provider))
-}
-
-fn upgrade(cluster: &Cluster) {
-    Version::newest().shell(cluster, "trunkline cluster restart --dir cluster");
-    crate::review::evidence::wait_for_strict_rules(cluster);
-}
-
 fn restore_a_readers_backup(cluster: Cluster) -> Cluster {
     back_up_as_a_reader(&cluster);
     let cluster = restore(cluster);
     // Names are in doubt only once the cluster knows that people sign in.
     signed_in(&cluster, "9", "newcomer");
     cluster
-}
-
-#[test]
-fn a_restore_without_a_summary_doubts_the_names_that_acted_after_its_audit_stream() {
-    let Some((mut cluster, _provider)) = start_oldest() else { return };
-    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
-    cluster.run("token bind king --subject mistyped").ok();
-    let own = signed_in(&cluster, "1", "ada").save("own", &[("a", "a")]);
-    cluster.shell("trunkline backup safe; trunkline token bind king --subject 1").ok();
-    signed_in(&cluster, "1", "ada").vote("own", &own, "approve");
-    for _ in 0..2 {
-        cluster = restore_a_readers_backup(cluster);
-        let refusal = Person::admin(&cluster).submit("own").refused(409, "policy");
-        expect_text(refusal, "who had the name king before the restore");
-    }
-    cluster
-        .shell("trunkline token bind ada --subject 1; trunkline token bind king --subject 2")
-        .ok();
-    Person::admin(&cluster).submit("own").ok();
-}
-
-#[test]
-fn a_full_backup_of_an_old_cluster_leaves_no_name_in_doubt() {
-    let Some((cluster, _provider)) = start_oldest() else { return };
-    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
-    assert!(is_approved(
-        "fix",
-        &signed_in(&cluster, "1", "ada"),
-        &[&signed_in(&cluster, "2", "bob")]
-    ));
-    cluster.run("backup safe").ok();
-    Person::admin(&restore(cluster)).submit("fix").ok();
-}
-
-#[test]
-fn a_block_whose_account_a_restore_has_lost_holds_until_its_name_is_given_out() {
-    let Some((cluster, _provider)) = start_oldest() else { return };
-    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
-    signed_in(&cluster, "1", "sam").vote("fix", &version, "block");
-    upgrade(&cluster);
-    let cluster = restore_a_readers_backup(cluster);
-    cluster.run("token bind king --subject 1").ok();
-    list_owner(&cluster, "king");
-    let pat = Person::named(&cluster, "pat");
-    assert_eq!(pat.submit("fix").needs(), ["unblock of a from sam"]);
-    cluster
-        .shell("trunkline token bind sam --subject 1; trunkline token bind king --subject 1")
-        .ok();
-    assert_eq!(pat.submit("fix").needs(), ["unblock of a from king"]);
-    assert_eq!(signed_in(&cluster, "1", "sam").vote("fix", &version, "withdraw"), NONE);
-}
-
-#[test]
-fn a_block_whose_account_a_restore_has_lost_outlasts_the_passing_of_its_name_to_another_person() {
-    let Some((cluster, _provider)) = start_oldest() else { return };
-    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
-    signed_in(&cluster, "1", "sam").vote("fix", &version, "block");
-    upgrade(&cluster);
-    let cluster = restore_a_readers_backup(cluster);
-    cluster
-        .shell("trunkline token bind king --subject 1; trunkline token bind sam --subject 2")
-        .ok();
-    list_owner(&cluster, "king");
-    assert_eq!(Person::named(&cluster, "pat").submit("fix").needs(), ["unblock of a from sam"]);
-
-    cluster.run("backup safe").ok();
-    let cluster = restore(cluster);
-    let (sam, pat) = (signed_in(&cluster, "2", "sam"), Person::named(&cluster, "pat"));
-    assert_eq!(pat.submit("fix").needs(), ["unblock of a from sam"]);
-    assert_eq!(sam.vote("fix", &version, "withdraw"), NONE);
-    pat.submit("fix").ok();
 }
 
 #[test]
@@ -517,42 +425,4 @@ fn a_slow_backup_that_ends_last_does_not_drop_the_rename_that_a_later_one_has_sa
         let cluster = restore(cluster);
         Person::admin(&cluster).submit("own").refused(409, "policy");
     }
-}
-
-#[test]
-fn the_later_of_two_runs_at_one_position_counts_in_the_backup_of_an_old_cluster() {
-    let (Some((cluster, _provider)), Some(old)) = (start_oldest(), Version::oldest()) else {
-        return;
-    };
-    cluster.land("Rules", &[("POLICY", "approvals = 1")]);
-    let (ada, bob) = (signed_in(&cluster, "1", "ada"), signed_in(&cluster, "2", "bob"));
-    assert!(is_approved("fix", &ada, &[&bob]));
-    // A run deletes the earlier index unless that has the greater checksum.
-    let do_both_stay = (0..60).any(|_| {
-        old.shell(&cluster, "rm -rf safe; trunkline backup safe");
-        cluster.shell("trunkline backup safe >&2; ls safe/index").ok().lines().count() == 2
-    });
-    assert!(do_both_stay);
-    let cluster = restore(cluster);
-    signed_in(&cluster, "9", "newcomer");
-    Person::admin(&cluster).submit("fix").ok();
-}
-
-#[test]
-fn a_restore_gives_no_block_to_an_account_that_had_lost_the_name_by_then() {
-    let Some((cluster, _provider)) = start_oldest() else { return };
-    signed_in(&cluster, "1", "sam");
-    cluster
-        .shell("trunkline token bind king --subject 1; trunkline token bind sam --subject 2")
-        .ok();
-    let second = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let bound = second();
-    crate::harness::wait_until("events get a later time than the binding", || second() > bound);
-    list_owner(&cluster, "king");
-    let version = Person::admin(&cluster).save("fix", &[("a", "a")]);
-    let sam = signed_in(&cluster, "2", "sam");
-    sam.vote("fix", &version, "block");
-    upgrade(&cluster);
-    assert_eq!(sam.vote("fix", &version, "withdraw"), NONE);
-    Person::named(&restore_a_readers_backup(cluster), "pat").submit("fix").ok();
 }

@@ -98,7 +98,7 @@ fn an_entry_stays_outside_the_queue_while_the_provider_is_down() {
 fn upgraded_with_a_waiting_submit(lifetime: &str) -> Option<(Cluster, Running)> {
     let (sandbox, provider) = sandbox_with_provider(&settings(lifetime))?;
     let flags = "--sign-in sign-in.toml --replicas 1 --caches 1";
-    let cluster = Version::oldest()?.start_cluster_in(sandbox, flags);
+    let cluster = Version::second_release()?.start_cluster_in(sandbox, flags);
     set_names(&cluster, &[("1", "ada"), ("2", "bob")]);
     leave_submits(&cluster, "queue = true", &["one"]);
     cluster.run("down --dir cluster").ok();

@@ -1,7 +1,5 @@
 //! Commits of drafts that Git has fetched from release 0.2.0, which recorded no fetch.
 
-use rustix::process::Signal;
-
 use super::version::Version;
 use crate::git_gateway::{expect_refusal, for_git};
 use crate::harness::wait_until;
@@ -43,36 +41,6 @@ fn a_push_does_not_land_a_draft_that_was_fetched_before_the_upgrade() {
         "git switch -q second; git commit -q --amend -m Why --author 'bob <ada@example.com>'
         save b 1; git push origin HEAD:main";
     expect_refusal(cluster.in_app(without_subject), "of a draft");
-}
-
-#[test]
-fn a_drafts_commit_keeps_its_id_when_the_gateway_is_upgraded_last() {
-    let Some(old) = Version::of_commit("128a5779") else { return };
-    let cluster = for_git(old.start_cluster("--replicas 1 --caches 1"));
-    let upgrade = |name| {
-        cluster.stop(name, Signal::TERM);
-        Version::newest().start_node(&cluster, name);
-    };
-    wait_until("the old level is in force", || {
-        cluster.run("cluster status --json").json()["feature_level"] == 5
-    });
-    cluster.clone_app();
-    upgrade("replica-1");
-    cluster.wait_for_newest_feature_level();
-    upgrade("cache-1");
-    let served = |version: &str| {
-        let fetch = format!("git fetch -q origin refs/drafts/{version}");
-        wait_until("the gateway serves", || cluster.in_app(&fetch).code() == 0);
-        cluster.in_app("git log -1 --format='%H %ae' FETCH_HEAD").ok()
-    };
-    cluster
-        .shell("trunkline checkout work; cd work; echo 1 > app/a; trunkline draft save -m Try")
-        .ok();
-    let before = served("d1");
-    upgrade("git-1");
-    assert_eq!(served("d1"), before);
-    cluster.shell("cd work; echo 2 > app/a; trunkline draft save").ok();
-    assert!(served("d2").contains("d2@draft"));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::harness::{Cluster, Load, wait_until};
 use crate::operations::wait_for_voters;
 use crate::review::Person;
 
-/// Upgrades a cache, each replica, then the other cache. Writers and CI jobs run throughout, and
+/// Upgrades each replica, and then the caches. Writers and CI jobs run throughout, and
 /// none may fail. `place_of_leader` says when the replica that leads at first is upgraded.
 fn upgrade_under_load(place_of_leader: usize) {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
@@ -32,7 +32,6 @@ fn upgrade_under_load(place_of_leader: usize) {
             new.start_node(&cluster, name);
             check(load);
         };
-        upgrade("cache-1");
         upgrade(&replicas[0]);
         // An empty disk needs a snapshot, which here must come from the other version.
         cluster.wipe(&replicas[0]);
@@ -43,6 +42,7 @@ fn upgrade_under_load(place_of_leader: usize) {
         old.start_node(&cluster, &replicas[2]);
         wait_for_voters(&cluster, &["replica-1", "replica-2", "replica-3"]);
         upgrade(&replicas[2]);
+        upgrade("cache-1");
         upgrade("cache-2");
         cluster.wait_for_newest_feature_level();
     });
@@ -86,12 +86,6 @@ fn an_old_client_works_with_new_servers() {
 }
 
 #[test]
-fn a_new_client_works_with_old_servers() {
-    let Some(old) = Version::oldest() else { return };
-    client_works_with(&Version::newest(), &old);
-}
-
-#[test]
 fn a_new_command_uses_an_old_daemon_and_an_old_working_copy_with_local_commits() {
     let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
     let cluster = Cluster::small();
@@ -114,22 +108,6 @@ fn a_new_command_uses_an_old_daemon_and_an_old_working_copy_with_local_commits()
     assert_eq!(files, "one\nfirst\nuncommitted\nchanged\nsecond\n");
     new.shell(&cluster, "trunkline release job; trunkline release work");
     assert_eq!(daemon(), old_daemon);
-}
-
-#[test]
-fn a_git_gateway_is_added_to_an_old_cluster() {
-    let Some(old) = Version::oldest() else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    cluster.land("First", &[("app/a", "one\n")]);
-    let script = format!(
-        "export no_proxy='*' GIT_{{AUTHOR,COMMITTER}}_{{NAME,EMAIL}}=ada
-         trunkline cluster add-git-gateway added --port {} --dir cluster >&2
-         git clone -q $(trunkline git-url app); cd app
-         echo two > a; git commit -qam Second; git push -q; git pull -q --rebase
-         git status -sb; trunkline cat app/a",
-        cluster.port(9)
-    );
-    assert_eq!(Version::newest().shell(&cluster, &script), "## main...origin/main\ntwo\n");
 }
 
 #[test]
@@ -178,27 +156,6 @@ fn an_old_cache_refuses_a_token_that_is_revoked_by_its_serial() {
     }
 }
 
-#[test]
-fn an_old_purge_is_repeated_only_after_the_upgrade_and_hides_no_file_that_shares_chunks() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 3 --caches 1 --git-gateways 0");
-    let leak = "trunkline checkout work --method plain; cd work; seq 400000 | tee ../copy > large
-        seq 400001 > other; trunkline land -m Leak; rm large; trunkline land -m Remove";
-    old.shell(&cluster, leak);
-    let sharing = cluster.purge("large", 1)["sharing_chunks"].take();
-    for name in ["cache-1", "replica-1", "replica-2", "replica-3"] {
-        if matches!(name, "cache-1" | "replica-3") {
-            assert_eq!(cluster.run("purge large --at 1 --reason again").code(), 75);
-        }
-        cluster.stop(name, Signal::TERM);
-        new.start_node(&cluster, name);
-    }
-    let by_copy = "purge large --local copy --reason again --json";
-    wait_until("the purge can be repeated", || cluster.run(by_copy).code() == 0);
-    assert_eq!(cluster.run(by_copy).json()["sharing_chunks"], sharing);
-    assert_eq!(cluster.purge("large", 1)["has_unknown_chunks"], true);
-}
-
 /// A job of release 0.1.0 saved no tombstones.
 #[test]
 fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones() {
@@ -214,37 +171,6 @@ fn an_upgraded_backup_job_keeps_the_cleaned_file_in_a_backup_without_tombstones(
         rm -r safe/tombstones";
     old.shell(&cluster, clean);
     new.shell(&cluster, "trunkline backup safe; trunkline restore safe --dir restored");
-}
-
-#[test]
-fn an_old_job_is_refused_by_an_upgraded_cluster_and_a_new_job_continues_its_backup() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
-    let leak = "trunkline checkout work --method plain; cd work; (seq 900000; echo secret) > large
-        trunkline land -m Leak; seq 900000 > large; trunkline land -m Clean; cd ..
-        trunkline backup safe; cp -r safe before";
-    old.shell(&cluster, leak);
-    let is_refused = |job: &Version, node: &str| {
-        let url = cluster.node(node).url;
-        let said = job.shell(&cluster, &format!("! trunkline backup safe --url {url} 2>&1"));
-        assert!(said.contains("upgrade trunkline on the machine that runs `backup`"), "{said}");
-    };
-    cluster.stop("replica-1", Signal::TERM);
-    new.start_node(&cluster, "replica-1");
-    crate::review::evidence::wait_for_strict_rules(&cluster);
-    is_refused(&old, "replica-1");
-    is_refused(&new, "cache-1");
-    cluster.stop("cache-1", Signal::TERM);
-    new.start_node(&cluster, "cache-1");
-    is_refused(&old, "cache-1");
-    cluster.shell("diff -r before safe").ok();
-
-    let [first, _] = [(); 2].map(|()| cluster.purge("large", 1));
-    new.shell(&cluster, "trunkline backup safe");
-    let cluster = crate::backups::destroy_and_restore(cluster, "safe");
-    assert_eq!(cluster.run("purge status --json").json()["purges"].as_array().unwrap().len(), 1);
-    crate::review::evidence::wait_for_strict_rules(&cluster);
-    assert_eq!(cluster.purge("large", 1), first);
 }
 
 /// It reads the drafts with the same calls as a backup.
@@ -311,61 +237,4 @@ fn old_and_new_replicas_agree_on_the_state_after_audited_commands() {
         count("rebuilds") > 0 || count("audits") > audits_before + 1
     });
     assert_eq!(count("rebuilds"), 0);
-}
-
-#[test]
-fn an_import_stops_before_an_old_cache_drops_what_a_merge_brings_in() {
-    let (Some(old), new) = (Version::of_commit("128a5779"), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 1");
-    let history =
-        "git init -q -b main old; cd old; git config user.name Ada; git config user.email a@b
-        save() { echo 1 > $1; git add -A; git commit -qm $1; }
-        save start; git branch stable; save early; git switch -qc topic; save topic
-        git switch -q stable; git merge -q --no-ff -m Merge topic; git tag v1
-        git switch -q main; save late; git tag v2";
-    new.shell(&cluster, history);
-    for (upgraded, is_refused) in [("replica-1", true), ("cache-1", false)] {
-        cluster.stop(upgraded, Signal::TERM);
-        new.start_node(&cluster, upgraded);
-        cluster.wait_for_newest_feature_level();
-        let import = "trunkline import git old --ref main --branches stable --tags 2>&1 || true";
-        let said = new.shell(&cluster, import);
-        assert_eq!(said.contains("would lose"), is_refused, "{said}");
-    }
-    assert_eq!(new.shell(&cluster, "trunkline log --oneline v1..v2 | wc -l"), "1\n");
-}
-
-#[test]
-fn a_backup_takes_no_record_from_an_old_cache_beside_a_new_one() {
-    let (Some(old), new) = (Version::oldest(), Version::newest()) else { return };
-    let cluster = old.start_cluster("--replicas 1 --caches 2 --git-gateways 0");
-    for node in ["replica-1", "cache-1"] {
-        cluster.stop(node, Signal::TERM);
-        new.start_node(&cluster, node);
-    }
-    cluster.wait_for_newest_feature_level();
-    let version = Person::admin(&cluster).save("fix", &[("a", "1")]);
-    Person::named(&cluster, "olga").vote("fix", &version, "block");
-    let drafts_through = |place: &str, nodes: &[&str]| {
-        let urls = Vec::from_iter(nodes.iter().map(|node| cluster.node(node).url)).join(",");
-        new.shell(&cluster, &format!("trunkline backup {place} --url {urls}"));
-        let index = cluster.read(&format!("{place}/backup.json"));
-        serde_json::from_str::<serde_json::Value>(&index).unwrap()["drafts"].take()
-    };
-    let whole = drafts_through("direct", &["replica-1"]);
-    // Each run prefers a random node.
-    for run in 0..12 {
-        assert_eq!(drafts_through(&format!("safe-{run}"), &["cache-1", "cache-2"]), whole);
-    }
-    // The old cache's refusal must not end a call that the new one is only slow to answer. A call
-    // that never goes to the new cache, because that already counts as down, is still refused.
-    let urls = ["cache-1", "cache-2"].map(|node| cluster.node(node).url).join(",");
-    let pid = cluster.node("cache-1").pid.unwrap();
-    for run in 0..4 {
-        let paused = cluster.shell(&format!(
-            "kill -STOP {pid}; (sleep 1; kill -CONT {pid}) &
-            trunkline backup paused-{run} --url {urls} 2>&1 || true; wait"
-        ));
-        assert!(!paused.ok().contains("another node is unresponsive"), "{paused}");
-    }
 }

@@ -5,7 +5,7 @@ use crate::harness::Cluster;
 
 #[test]
 fn an_old_shelf_does_not_revert_the_later_versions_of_its_draft() {
-    let Some(old) = Version::oldest() else { return };
+    let Some(old) = Version::second_release() else { return };
     let cluster = Cluster::small();
     let script = "set -e; trunkline checkout work; cd work; seq 1 20 > a; trunkline land -m Start
         sed -i 's/^3$/feature/; s/^10$/debug/' a; trunkline draft save -m Feature

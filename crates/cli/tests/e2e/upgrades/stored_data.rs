@@ -125,6 +125,11 @@ fn the_data_of_the_second_release_opens() {
 }
 
 #[test]
+fn the_data_of_the_third_release_opens() {
+    data_opens("f20210f3", 6);
+}
+
+#[test]
 fn a_pull_that_the_first_release_has_stopped_can_be_undone_or_finished() {
     let Some(old) = Version::first_release() else { return };
     let cluster = old.start_cluster("--caches 1");
@@ -161,7 +166,7 @@ fn a_pull_that_the_first_release_was_killed_in_is_finished(kind: &str) {
         return;
     };
     // Only servers of the release in between serve both commands.
-    let Some(servers) = Version::oldest() else { return };
+    let Some(servers) = Version::second_release() else { return };
     let cluster = servers.start_cluster("--replicas 1 --caches 1 --git-gateways 0");
     let history =
         "trunkline checkout theirs; cd theirs; seq 9 | tee a b c > gone; trunkline land -m First

@@ -29,6 +29,11 @@ impl Version {
         Self::of_commit("b393457")
     }
 
+    /// Release 0.2.0, whose data must open although its programs are refused.
+    pub fn second_release() -> Option<Self> {
+        Self::of_commit("128a5779")
+    }
+
     fn build(arguments: &[&str]) -> Option<Self> {
         let script = repository().join("scripts/build-oldest-supported");
         let target = Self::newest().0.ancestors().nth(2).unwrap().to_owned();

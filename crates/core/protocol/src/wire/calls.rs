@@ -89,10 +89,15 @@ pub struct RevocationNews {
 #[derive(Debug, Encode, Decode)]
 pub struct ConfirmRevocationsCall(
     #[cbor(n(0), with = "trunkline_model::codec::foreign")] pub std::sync::Arc<crate::Revocations>,
-    /// The feature level whose rules the cache knows.
-    #[n(1)]
-    pub Option<u32>,
+    // 1 was the feature level whose rules the cache knows.
 );
+
+impl ConfirmRevocationsCall {
+    /// A regional cache serves only after this call, so no cache is ever newer than all replicas.
+    fn needed_version(&self) -> u32 {
+        crate::VersionRange::SUPPORTED.newest
+    }
+}
 
 /// Asks a node for the tombstones that it knows.
 #[derive(Debug, Encode, Decode)]
@@ -258,7 +263,7 @@ calls! {
     "blame": BlameRequest => Blame;
     "changes": ChangesCall => Page<Change, RepoPath>;
     "compressed-manifest": CompressedManifestCall => Manifest, up to ManifestRequest::BYTES_MAX;
-    "confirm-revocations": ConfirmRevocationsCall => bool, up to 4 << 20;
+    "confirm-revocations": ConfirmRevocationsCall => bool, up to 4 << 20, version ConfirmRevocationsCall::needed_version;
     "content-rules": ContentRulesCall => Vec<PolicyText>, up to 4 << 20;
     "counted-jobs": CountedJobsCall => u64;
     "draft": DraftCall => Draft;

@@ -9,21 +9,12 @@ use trunkline_model::{
     Seq, TreeSource, VersionNumber, View,
 };
 use trunkline_protocol::{Error, Result};
-use trunkline_state::{Tables, Week, cache_levels, disk_error, read_branch, read_candidate};
+use trunkline_state::{Tables, Week, disk_error, read_branch, read_candidate};
 
 use crate::Host;
 use crate::base_tree::{find_all, with_changes};
 use crate::queue_limits::NAMED_CAUSES_MAX;
 use crate::records::{ancestry, read_changes, read_existing_version, read_record};
-
-const LANDED_PARENTS_FEATURE_LEVEL: u32 = 6;
-
-/// Whether all replicas and regional caches know the fields that release 0.3.0 has added to a version.
-pub(crate) fn are_new_fields_known(host: &dyn Host, live: &dyn Tables) -> Result<bool> {
-    let caches = cache_levels(live).map_err(disk_error)?;
-    Ok(host.info().feature_level >= LANDED_PARENTS_FEATURE_LEVEL
-        && caches.values().all(|level| *level >= Some(LANDED_PARENTS_FEATURE_LEVEL)))
-}
 
 fn read_existing_candidate(live: &dyn Tables, number: CandidateNumber) -> Result<Candidate> {
     let unknown = || Error::not_found(format!("there is no candidate {number}"));

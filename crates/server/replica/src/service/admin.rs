@@ -10,7 +10,7 @@ use trunkline_protocol::{
 };
 use trunkline_repo::{ReadService, RequestContext};
 use trunkline_sign_in::check_name;
-use trunkline_state::{AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, Outcome, TokenId};
+use trunkline_state::{Command, Outcome, TokenId};
 
 use super::informed_nodes::list_uninformed;
 use super::token_names::names_taken_by_binding;
@@ -44,7 +44,7 @@ pub(super) async fn admin(
     }
     context.token.check_revocation(&replica.state.progress().revocations)?;
     let done = |outcome: Result<(), _>| outcome.map(|()| AdminReply::Done).map_err(log_error);
-    let retry_id = audit::id_of(replica, caller, &request).await;
+    let retry_id = audit::id_of(caller, &request);
     match request {
         AdminRequest::CreateToken { grant, lifetime_s, .. } => {
             create_token(replica, context, grant, lifetime_s, false, retry_id).await
@@ -58,7 +58,6 @@ pub(super) async fn admin(
                 .map(|()| AdminReply::Done)
         }
         AdminRequest::RevokeSerial(serial, _) => {
-            replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
             let holder = match Caller::RANDOM_SERIALS.contains(&serial) {
                 true => super::token_names::holder_of_sign_in(replica, context, serial).await?,
                 false => token_list::name_with_serial(replica, context, serial).await?,
@@ -90,7 +89,6 @@ pub(super) async fn admin(
             trunkline_hooks::list(replica, context).await.map(AdminReply::Hooks)
         }
         AdminRequest::ChangeHooks(change) => {
-            replica.reach_feature_level(trunkline_state::HOOKS_FEATURE_LEVEL).await?;
             trunkline_hooks::change(replica, context, change).await.map(AdminReply::Hooks)
         }
         AdminRequest::Purge(request) => super::purges::answer(replica, context, *request).await,
@@ -169,15 +167,13 @@ async fn bind_name(
 ) -> Result<AdminReply> {
     let people = replica.sign_in.people.as_ref().ok_or_else(SignInReply::not_offered)?;
     let identity = Identity { issuer: people.issuer_url().to_owned(), subject };
-    replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
     let (caller, time) = (context.caller(), trunkline_auth::now());
     let kind = AuditKind::NameBound { name: name.clone(), identity: identity.clone() };
-    let has_retry_ids = replica.state.info().feature_level >= AUTHORITY_FEATURE_LEVEL;
     let command = Command::Audited {
         entry: AuditEntry { time, by: caller.actor().name, kind }.into(),
         // This makes the log refuse the binding if the caller's token has just been revoked.
         command: Command::TakeSerial(token_id(caller)).encode(),
-        retry_id: has_retry_ids.then(|| retry_id.unwrap_or_else(new_retry_id)),
+        retry_id: Some(retry_id.unwrap_or_else(new_retry_id)),
     };
     replica.propose(command.encode()).await?;
     replica.confirm().await?;

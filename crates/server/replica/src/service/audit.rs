@@ -3,19 +3,15 @@
 use trunkline_model::{RetryId, codec};
 use trunkline_protocol::{AdminRequest, AuditEntry, AuditEvent, AuditKind, Caller, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{
-    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, audit_event_of_request,
-    audit_events_after,
-};
+use trunkline_state::{Command, audit_event_of_request, audit_events_after};
 
 use super::{Replica, disk_error};
-use crate::feature_level;
 use crate::state::LiveState;
 
 /// An event takes about 100 bytes, and at most 64 KiB.
 const PAGE_EVENTS: usize = 512;
 
-/// Proposes a command together with its event. The stream begins once every replica can keep it.
+/// Proposes a command together with its event.
 pub(super) async fn propose(
     replica: &Replica,
     caller: &Caller,
@@ -25,12 +21,8 @@ pub(super) async fn propose(
     propose_once(replica, caller, kind, command, None).await
 }
 
-/// The id by which the log knows all copies of this very request, if the log can keep such an id.
-pub(super) async fn id_of(
-    replica: &Replica,
-    caller: &Caller,
-    request: &AdminRequest,
-) -> Option<RetryId> {
+/// The id by which the log knows all copies of this very request.
+pub(super) fn id_of(caller: &Caller, request: &AdminRequest) -> Option<RetryId> {
     let (AdminRequest::CreateToken { retry_id, .. }
     | AdminRequest::CreateOfflineToken { retry_id, .. }
     | AdminRequest::RevokeTokenAndWait { retry_id, .. }
@@ -39,10 +31,7 @@ pub(super) async fn id_of(
         return None;
     };
     // Otherwise a caller who reused an id would get a token with other rights than its event shows.
-    let id = (*retry_id)?.step(codec::encode(&(request, caller.own_serial(), caller.expires)));
-    let has_stream =
-        feature_level::is_enabled(&replica.log, &replica.state, AUDIT_FEATURE_LEVEL).await;
-    (has_stream && replica.state.info().feature_level >= AUTHORITY_FEATURE_LEVEL).then_some(id)
+    Some((*retry_id)?.step(codec::encode(&(request, caller.own_serial(), caller.expires))))
 }
 
 /// Like [`propose`], but only the first command with a [retry id](id_of) takes effect.
@@ -50,13 +39,11 @@ pub(super) async fn propose_once(
     replica: &Replica,
     caller: &Caller,
     kind: AuditKind,
-    mut command: Command,
+    command: Command,
     retry_id: Option<RetryId>,
 ) -> Result<()> {
-    if feature_level::is_enabled(&replica.log, &replica.state, AUDIT_FEATURE_LEVEL).await {
-        let entry = AuditEntry { time: trunkline_auth::now(), by: caller.actor().name, kind };
-        command = Command::Audited { entry: entry.into(), command: command.encode(), retry_id };
-    }
+    let entry = AuditEntry { time: trunkline_auth::now(), by: caller.actor().name, kind };
+    let command = Command::Audited { entry: entry.into(), command: command.encode(), retry_id };
     replica.propose(command.encode()).await.map(drop)
 }
 

@@ -144,10 +144,6 @@ impl Host for Replica {
         self.state.reach(condition).await
     }
 
-    async fn reach_base_level(&self) -> Result<StateInfo> {
-        Replica::reach_base_level(self).await
-    }
-
     async fn run(&self, budget: &Budget, work: Work) -> Result<()> {
         self.compute(budget, move |replica, live| {
             work(replica, live);

@@ -3,7 +3,7 @@
 use trunkline_model::Seq;
 use trunkline_protocol::{Error, GitHeadOffer, Result};
 use trunkline_repo::RequestContext;
-use trunkline_state::{Command, GIT_HEADS_FEATURE_LEVEL, offered_git_head};
+use trunkline_state::{Command, offered_git_head};
 
 use super::{Replica, disk_error};
 use crate::state::LiveState;
@@ -15,9 +15,6 @@ pub(super) async fn offer(
 ) -> Result<Option<Seq>> {
     check_is_gateway(context)?;
     replica.confirm().await?;
-    if replica.state.info().feature_level < GIT_HEADS_FEATURE_LEVEL {
-        return Ok(None);
-    }
     let read = move |_: &Replica, live: &LiveState| {
         offered_git_head(live, &repository).map_err(disk_error)
     };

@@ -7,14 +7,12 @@ use trunkline_admission::Budget;
 use trunkline_git_format::commit::{name_of_person, person};
 use trunkline_model::{VersionNumber, codec};
 use trunkline_protocol::{
-    Error, ErrorCode, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary, VersionSearch,
+    Error, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary, VersionSearch,
 };
 use trunkline_repo::RequestContext;
-use trunkline_state::git_boundaries::{self, GIT_BOUNDARIES_FEATURE_LEVEL};
-use trunkline_state::git_layers::{self, GIT_LAYERS_FEATURE_LEVEL};
-use trunkline_state::{
-    Command, GIT_HEADS_FEATURE_LEVEL, LandRecord, git_index, summary, versions_from,
-};
+use trunkline_state::git_boundaries::{self};
+use trunkline_state::git_layers::{self};
+use trunkline_state::{Command, LandRecord, git_index, summary, versions_from};
 
 use super::git_heads::check_is_gateway;
 use super::{Replica, disk_error};
@@ -30,18 +28,13 @@ pub(super) async fn answer(
 ) -> Result<GitIndexReply> {
     // A gateway takes a commit that is missing for a loss, so no answer may be old.
     replica.confirm().await?;
-    let (level, object_count) = match &request {
-        GitIndexRequest::AddLayerObjects(objects) => (GIT_LAYERS_FEATURE_LEVEL, objects.len()),
-        GitIndexRequest::FindLayerObjects(ids) => (GIT_LAYERS_FEATURE_LEVEL, ids.len()),
-        GitIndexRequest::SetKnownBoundaries(..) => (GIT_BOUNDARIES_FEATURE_LEVEL, 0),
-        _ => (GIT_HEADS_FEATURE_LEVEL, 0),
+    let object_count = match &request {
+        GitIndexRequest::AddLayerObjects(objects) => objects.len(),
+        GitIndexRequest::FindLayerObjects(ids) => ids.len(),
+        _ => 0,
     };
     if object_count > GitIndexRequest::LAYER_OBJECTS_MAX {
         return Err(Error::too_large("the call names too many objects; send it in parts"));
-    }
-    if replica.state.info().feature_level < level {
-        let message = "there is no Git index until all replicas have been upgraded";
-        return Err(Error::new(ErrorCode::Unsupported, message));
     }
     let command = match request {
         GitIndexRequest::Add(page) => Command::AddToGitIndex(Box::new(page)),

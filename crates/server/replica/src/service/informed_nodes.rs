@@ -6,23 +6,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
-use trunkline_protocol::{AdminReply, Caller, Error, ErrorCode, Result, Revocations};
+use tokio::time::{Instant, sleep};
+use trunkline_protocol::{AdminReply, Caller, Error, Result, Revocations};
 use trunkline_repo::RequestContext;
-use trunkline_state::{
-    AUTHORITY_FEATURE_LEVEL, Command, INFORMED_NODES_FEATURE_LEVEL, StateInfo, TokenId,
-    cache_levels, informed_nodes,
-};
+use trunkline_state::{Command, StateInfo, TokenId, informed_nodes};
 
 use super::{Replica, disk_error};
+use crate::feature_level::BASE_LEVEL;
 use crate::state::token_id;
 
 /// A connected node confirms within a few tenths of a second.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 /// A caller who has revoked their own token must get the answer before their connection is closed.
 const REVOKED_CALLER_WAIT: Duration = Duration::from_millis(500);
-/// A new cluster raises its feature level about a second after it starts.
-const NEW_CLUSTER_WAIT: Duration = Duration::from_secs(3);
 pub(super) const REPLICA_PREFIX: &str = "replica:";
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -49,12 +45,9 @@ pub(super) fn match_members<T: Default>(replica: &Replica, rows: &mut BTreeMap<S
 pub(super) async fn keep_confirming(replica: Replica) {
     let mut confirmed = 0;
     loop {
-        let is_due = move |info: &StateInfo| {
-            info.feature_level >= INFORMED_NODES_FEATURE_LEVEL
-                && info.revocations_version > confirmed
-        };
+        let is_due = move |info: &StateInfo| info.revocations_version > confirmed;
         let version = replica.state.reach(is_due).await.revocations_version;
-        match record(&replica, own_token(&replica), version, None).await {
+        match record(&replica, own_token(&replica), version).await {
             Ok(()) => confirmed = version,
             Err(_) => sleep(RETRY_PAUSE).await,
         }
@@ -67,50 +60,23 @@ pub(super) async fn confirm(
     replica: &Replica,
     caller: &Caller,
     known: &Revocations,
-    cache_level: Option<u32>,
 ) -> Result<bool> {
     if !caller.grant.is_regional_cache() {
         return Err(Error::forbidden("only a regional cache confirms revocations"));
     }
-    let can_record = replica.state.reach(|info| info.feature_level >= INFORMED_NODES_FEATURE_LEVEL);
-    if timeout(NEW_CLUSTER_WAIT, can_record).await.is_err() {
-        return Err(Error::new(ErrorCode::Unsupported, "the replicas are still being upgraded"));
-    }
     let progress = replica.state.progress();
     let is_current = progress.revocations.0.iter().all(|(name, serial)| known.voids(name, *serial))
         && known.1.includes(&progress.revocations.1);
-    let cache_level =
-        cache_level.filter(|_| progress.info.feature_level >= AUTHORITY_FEATURE_LEVEL);
     // This writes nothing for a cache that the log knows, so such a cache restarts without a majority.
-    record(replica, token_id(caller), 0, cache_level).await?;
-    note_cache_level(replica, token_id(caller), cache_level).await?;
+    record(replica, token_id(caller), 0).await?;
     let version = progress.info.revocations_version;
-    Ok(is_current && record(replica, token_id(caller), version, cache_level).await.is_ok())
+    Ok(is_current && record(replica, token_id(caller), version).await.is_ok())
 }
 
-/// Records that a cache has changed its program. The cache does not wait for that, and says it again soon.
-async fn note_cache_level(
-    replica: &Replica,
-    token: TokenId,
-    cache_level: Option<u32>,
-) -> Result<()> {
-    let recorded = replica.state.read(|live| cache_levels(live)).await.map_err(disk_error)?;
-    if recorded.get(&token.name).is_some_and(|level| *level != cache_level) {
-        let (replica, command) =
-            (replica.clone(), Command::RecordInformed { token, version: 0, cache_level });
-        tokio::spawn(async move { replica.propose(command.encode()).await });
-    }
-    Ok(())
-}
-
-async fn record(
-    replica: &Replica,
-    token: TokenId,
-    version: u64,
-    cache_level: Option<u32>,
-) -> Result<()> {
+async fn record(replica: &Replica, token: TokenId, version: u64) -> Result<()> {
     let recorded = replica.state.read(|live| informed_nodes(live)).await.map_err(disk_error)?;
     if recorded.get(&token.name) < Some(&version) {
+        let cache_level = Some(BASE_LEVEL);
         replica.propose(Command::RecordInformed { token, version, cache_level }.encode()).await?;
     }
     Ok(())
@@ -122,9 +88,6 @@ pub(super) async fn list_uninformed(
     context: &RequestContext,
     version: u64,
 ) -> Result<AdminReply> {
-    if replica.state.info().feature_level < INFORMED_NODES_FEATURE_LEVEL {
-        return Ok(AdminReply::Done);
-    }
     let deadline = match context.token.check_revocation(&replica.state.progress().revocations) {
         Ok(()) => Instant::now() + CONFIRMATION_WAIT,
         Err(_) => Instant::now() + REVOKED_CALLER_WAIT,

@@ -361,11 +361,7 @@ impl Replica {
         Ok(admission.admit(&caller.account().into(), workload, caller.grant.is_full_admin())?)
     }
 
-    /// Waits briefly for the rules of release 0.2.0, on which drafts, policies and staging rely.
-    async fn reach_base_level(&self) -> Result<StateInfo> {
-        self.reach_feature_level(feature_level::BASE_LEVEL).await
-    }
-
+    /// Waits briefly for a feature level, and otherwise fails as retryable.
     async fn reach_feature_level(&self, level: u32) -> Result<StateInfo> {
         let enabled = self.state.reach(move |info| info.feature_level >= level);
         let too_old = |_| refusal_error(Refusal::FeatureNotEnabled(level));
@@ -395,6 +391,9 @@ impl Replica {
 
     /// Proposes a command that may take as long as `work` to apply. A refusal is in the reply.
     async fn propose_slow(&self, command: Bytes, work: Duration) -> Result<Reply> {
+        if self.state.info().feature_level < feature_level::BASE_LEVEL {
+            Box::pin(self.reach_feature_level(feature_level::BASE_LEVEL)).await?;
+        }
         // Boxed, because the nested futures of a land would otherwise exceed the compiler's limit.
         let reply = Box::pin(self.log.propose_slow(command, work)).await.map_err(log_error)?;
         decode_reply(&reply).map_err(disk_error)
@@ -670,8 +669,7 @@ impl AdminService for Replica {
         &self,
         context: &RequestContext,
         known: &Revocations,
-        cache_level: Option<u32>,
     ) -> Result<bool> {
-        informed_nodes::confirm(self, context.caller(), known, cache_level).await
+        informed_nodes::confirm(self, context.caller(), known).await
     }
 }

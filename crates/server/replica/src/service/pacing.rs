@@ -67,9 +67,6 @@ pub(super) async fn propose_verdict(
 /// Has every replica load a land's rows beside the log, and waits until this replica has done so.
 async fn preload(replica: &Replica, budget: &Budget, entry: &Bytes) -> Result<()> {
     let announcement = Command::AnnounceLand(entry.clone());
-    if replica.state.info().feature_level < announcement.feature_level() {
-        return Ok(());
-    }
     replica
         .propose_for(budget, announcement.encode(), Duration::ZERO)
         .await?

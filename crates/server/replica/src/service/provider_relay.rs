@@ -15,7 +15,7 @@ use trunkline_sign_in::{People, Renewal};
 
 use super::Replica;
 use super::renewal_turns::take_local_turn;
-use super::renewals::{keeps_sign_ins, provider};
+use super::renewals::provider;
 
 /// A renewal follows. Without one, the question is only whether the replica reaches the provider.
 pub(super) const QUESTION_PREFIX: &[u8] = b"relay:";
@@ -48,7 +48,7 @@ pub(super) async fn refresh(
 /// The address of the first other replica that reaches the provider.
 async fn find_relay(replica: &Replica) -> Option<String> {
     let others = replica.log.members().into_iter().map(|status| status.member);
-    let others = others.filter(|member| member.name != replica.name && keeps_sign_ins(replica));
+    let others = others.filter(|member| member.name != replica.name);
     let mut probes = FuturesUnordered::from_iter(others.map(|member| async move {
         ask(replica, &member.address, "", PROBE_WAIT).await.map(|_| member.address)
     }));

@@ -12,8 +12,8 @@ use trunkline_protocol::{
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, ErasureReport, PURGE_FEATURE_LEVEL, PurgeTotals, TokenId, disk_error, erasure_reports,
-    informed_nodes, token_id, tombstones, written_files,
+    Command, ErasureReport, PurgeTotals, TokenId, disk_error, erasure_reports, informed_nodes,
+    token_id, tombstones, written_files,
 };
 
 use super::informed_nodes::{REPLICA_PREFIX, list_uninformed, match_members};
@@ -23,9 +23,6 @@ use crate::state::LiveState;
 
 /// One page of a scan reads about this many changes, in well under a second.
 pub(super) const SCAN_ROWS: u64 = 50_000;
-
-/// From this level on, a tombstone names the chunks that it keeps, and a purge can be repeated.
-pub(super) const REPETITION_FEATURE_LEVEL: u32 = 6;
 
 const REASON_BYTES_MAX: usize = 1024;
 
@@ -150,10 +147,7 @@ async fn record(
              files; replace the secret instead",
         ));
     }
-    let level = if is_repeated { REPETITION_FEATURE_LEVEL } else { PURGE_FEATURE_LEVEL };
-    if replica.reach_feature_level(level).await?.feature_level < REPETITION_FEATURE_LEVEL {
-        purge.tombstone.kept_chunks = None;
-    } else if is_repeated {
+    if is_repeated {
         purge.tombstone = purge.tombstone.into_repetition(purge.earlier_count);
     }
     let content = purge.tombstone.content;

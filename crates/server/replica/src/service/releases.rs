@@ -13,9 +13,8 @@ use trunkline_protocol::{
 };
 use trunkline_repo::RequestContext;
 use trunkline_state::{
-    Command, Named, RELEASES_FEATURE_LEVEL, Refusal, ReleaseCommand, StateInfo, Tip, branch_name,
-    branches_after, deleted_tags, find_change, find_name, has_release_receipt,
-    release_events_after, tags_after,
+    Command, Named, Refusal, ReleaseCommand, StateInfo, Tip, branch_name, branches_after,
+    deleted_tags, find_change, find_name, has_release_receipt, release_events_after, tags_after,
 };
 
 use super::{Replica, branches, disk_error};
@@ -131,7 +130,6 @@ pub(super) async fn update(
     let (ReleaseUpdate { retry_id, action }, caller, budget) =
         (update, context.caller(), &context.budget);
     replica.confirm().await?;
-    replica.reach_feature_level(RELEASES_FEATURE_LEVEL).await?;
     let (verb, name) = match &action {
         ReleaseAction::CreateBranch(name, _) => ("create a branch", name.clone()),
         ReleaseAction::CloseBranch(name) => ("close a branch", name.clone()),

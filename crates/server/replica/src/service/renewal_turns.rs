@@ -17,7 +17,7 @@ use trunkline_protocol::{Error, Result};
 use trunkline_sign_in::{People, Renewal};
 
 use super::Replica;
-use super::renewals::{Renewed, keeps_sign_ins, provider, renew_here};
+use super::renewals::{Renewed, provider, renew_here};
 
 /// Tells a renewal from the other questions between replicas.
 pub(super) const QUESTION_PREFIX: &[u8] = b"renew:";
@@ -79,8 +79,7 @@ pub(super) async fn take_local_turn(replica: &Replica, name: &str) -> Result<Tur
 pub(super) async fn take_turn(replica: &Replica, name: &str) -> Result<Arc<Turn>> {
     let turn = take_local_turn(replica, name).await?;
     replica.confirm().await?;
-    let may_renew = replica.log.status().borrow().role == Role::Leader || !keeps_sign_ins(replica);
-    if !may_renew {
+    if replica.log.status().borrow().role != Role::Leader {
         return Err(leader_is_changing());
     }
     Ok(Arc::new(turn))
@@ -94,8 +93,7 @@ fn leader_is_changing() -> Error {
 pub(super) async fn renew(replica: &Replica, people: &People, renewal: Renewal) -> Result<Renewed> {
     let mut status = replica.log.status();
     let leader = status.borrow().leader.clone();
-    let Some(leader) = leader.filter(|it| it.name != replica.name && keeps_sign_ins(replica))
-    else {
+    let Some(leader) = leader.filter(|it| it.name != replica.name) else {
         return renew_here(replica, renewal).await;
     };
     let question = [QUESTION_PREFIX, people.seal(&renewal).as_bytes()].concat();

@@ -12,7 +12,7 @@ use trunkline_model::Timestamp;
 use trunkline_protocol::{Caller, Error, ErrorCode, Result};
 use trunkline_repo::ReadService;
 use trunkline_sign_in::{People, Renewal};
-use trunkline_state::{AUTHORITY_FEATURE_LEVEL, Command, NameHistory, SignInRecord, sign_ins_of};
+use trunkline_state::{Command, NameHistory, SignInRecord, sign_ins_of};
 
 use super::renewal_turns::{Turn, take_turn};
 use super::{Replica, disk_error};
@@ -24,15 +24,6 @@ const ANSWER_WAIT: Duration = Duration::from_secs(2);
 
 /// The next renewal in encrypted form, and the end of the provider's agreement.
 pub(super) type Renewed = (String, Timestamp);
-
-/// The command that records that the provider has vouched for a sign-in.
-pub(super) fn vouched(replica: &Replica, record: SignInRecord) -> Option<Command> {
-    keeps_sign_ins(replica).then(|| Command::RecordSignIn(Box::new(record)))
-}
-
-pub(super) fn keeps_sign_ins(replica: &Replica) -> bool {
-    replica.state.info().feature_level >= AUTHORITY_FEATURE_LEVEL
-}
 
 async fn records_of(replica: &Replica, name: String) -> Result<Vec<SignInRecord>> {
     replica.state.read(move |live| sign_ins_of(live, &name)).await.map_err(disk_error)
@@ -88,9 +79,8 @@ async fn refresh(replica: &Replica, renewal: Renewal, turn: Arc<Turn>) -> Result
         let earlier = earlier.iter().filter(|it| it.serial == serial);
         record.time = earlier.fold(record.time, |time, it| time.max(it.time));
         let expires = record.expires;
-        if let Some(command) = vouched(&replica, record)
-            && let Err(cause) = replica.propose(command.encode()).await
-        {
+        let command = Command::RecordSignIn(Box::new(record));
+        if let Err(cause) = replica.propose(command.encode()).await {
             tracing::warn!(%cause, "cannot record the renewal of a sign-in");
         }
         Ok((next, expires))
@@ -119,7 +109,7 @@ pub(super) async fn confirm_submitter(replica: &Replica, submitter: &Caller) -> 
     let token_left_s = token_expiry(submitter).map(|expiry| expiry.0 - now().0);
     let has_token =
         token_left_s.is_some_and(|left_s| (0..Caller::WAITING_SUBMIT_GRACE_S).contains(&left_s));
-    if submitter.random_serial.is_none() || has_token || !keeps_sign_ins(replica) {
+    if submitter.random_serial.is_none() || has_token {
         return Ok(());
     }
     replica.confirm().await?;

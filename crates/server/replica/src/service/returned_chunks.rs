@@ -23,7 +23,7 @@ use trunkline_store as store;
 use super::Replica;
 use super::informed_nodes::own_token;
 use super::own_store::confirm_absence;
-use super::purges::{RECORDS_BYTES_MAX, REPETITION_FEATURE_LEVEL, SCAN_ROWS};
+use super::purges::{RECORDS_BYTES_MAX, SCAN_ROWS};
 use super::waivers::StoreKey;
 use crate::state::LiveState;
 
@@ -109,7 +109,6 @@ impl Search<'_> {
         if page.is_complete {
             if self.has_read_all
                 && Instant::now() >= erase_at
-                && info.feature_level >= REPETITION_FEATURE_LEVEL
                 && self.replica.log.status().borrow().role == Role::Leader
             {
                 self.repeat_purge().await?;

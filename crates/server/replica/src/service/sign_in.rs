@@ -12,8 +12,8 @@ use trunkline_protocol::{
 use trunkline_repo::ReadService;
 use trunkline_sign_in::{ClaimedName, People, Person, Renewal, check_name, is_look_alike};
 use trunkline_state::{
-    AUDIT_FEATURE_LEVEL, AUTHORITY_FEATURE_LEVEL, Command, NameHistory, Refusal, SignInRecord,
-    TokenId, has_people, is_name_free, name_last_given, name_of_person,
+    Command, NameHistory, Refusal, SignInRecord, TokenId, has_people, is_name_free,
+    name_last_given, name_of_person,
 };
 
 use super::admin::check_subject;
@@ -46,11 +46,13 @@ pub(super) async fn step(replica: &Replica, request: SignInRequest) -> Result<Si
     };
     Ok(SignInReply::Session(session))
 }
+use crate::feature_level::BASE_LEVEL;
 
 /// Records in the log that this replica has a provider, and the names of its trust rules. Both outlast the settings.
 pub(super) async fn record_settings(replica: Replica) {
+    // The raise to this level fills in the rows that are read below.
+    replica.state.reach(|info| info.feature_level >= BASE_LEVEL).await;
     if let Some(people) = &replica.sign_in.people {
-        replica.state.reach(|info| info.feature_level >= AUTHORITY_FEATURE_LEVEL).await;
         while !replica.state.read(|live| has_people(live)).await.unwrap_or(false)
             && replica.propose(Command::RecordProvider.encode()).await.is_err()
         {
@@ -62,7 +64,6 @@ pub(super) async fn record_settings(replica: Replica) {
     }
     let grants = replica.sign_in.workloads.grants();
     for name in Vec::from_iter(grants.map(|grant| grant.name.clone())) {
-        replica.state.reach(|info| info.feature_level >= AUTHORITY_FEATURE_LEVEL).await;
         while record_workload_name(&replica, name.clone()).await.is_err() {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
@@ -110,13 +111,8 @@ async fn finish(replica: &Replica, people: &People, pending: &str, query: &str) 
         expires: session.expires,
         renewal: session.renewal.clone(),
     };
-    let record = renewals::vouched(replica, record);
-    let command = Command::Audited {
-        entry,
-        command: record.unwrap_or(Command::Noop).encode(),
-        retry_id: None,
-    }
-    .encode();
+    let command = Command::RecordSignIn(Box::new(record)).encode();
+    let command = Command::Audited { entry, command, retry_id: None }.encode();
     match replica.propose_slow(command, Default::default()).await? {
         Ok(_) => {}
         Err(Refusal::NameHeld) => return Err(refused_name(&name, IS_HELD, &subject)),
@@ -152,7 +148,6 @@ async fn terms_of_person(replica: &Replica, people: &People, name: &str) -> Resu
 }
 
 async fn new_terms(replica: &Replica, grant: Grant, lifetime_s: u64) -> Result<TokenTerms> {
-    replica.reach_feature_level(AUDIT_FEATURE_LEVEL).await?;
     let revocations = replica.known_revocations()?;
     let mut deployment_marks =
         Vec::from_iter(revocations.deployment_marks().map(|(mark, _)| mark.clone()));

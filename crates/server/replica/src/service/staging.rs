@@ -24,9 +24,9 @@ use crate::state::{LiveState, refusal_error};
 /// cache gives up on it.
 const COPY_TIME_SLICE: Duration = Duration::from_secs(2);
 
-async fn current_week(replica: &Replica) -> Result<Week> {
+fn current_week(replica: &Replica) -> Result<Week> {
     replica.check_ready()?;
-    Ok(replica.reach_base_level().await?.week())
+    Ok(replica.state.info().week())
 }
 
 /// Ends a request that has copied contents for a while. Each batch leaves a record, so the same
@@ -64,7 +64,7 @@ pub(super) async fn missing_blobs(
     context: &RequestContext,
     blobs: Vec<Chunk>,
 ) -> Result<Vec<ObjectId>> {
-    let week = current_week(replica).await?;
+    let week = current_week(replica)?;
     let mut missing = uploads::missing_blobs(replica, context, blobs).await?;
     let intact = find_fresh(replica, &context.budget, week, missing.clone()).await?;
     missing.retain(|id| !intact.contains(id));
@@ -78,7 +78,7 @@ pub(super) async fn upload(
     objects: Vec<PackedObject>,
 ) -> Result<()> {
     let objects = uploads::check_upload(replica, context, objects).await?;
-    put(replica, context, current_week(replica).await?, objects).await
+    put(replica, context, current_week(replica)?, objects).await
 }
 
 /// Stages the objects that have no fresh and intact copy yet, and charges them to the caller's quota.
@@ -109,7 +109,7 @@ pub(super) async fn stage(
     stack: &[NewChangeset],
     objects: Vec<PackedObject>,
 ) -> Result<Week> {
-    let (week, budget) = (current_week(replica).await?, &context.budget);
+    let (week, budget) = (current_week(replica)?, &context.budget);
     let (files, own_budget) = (Contents::files_of(stack), budget.clone());
     let verify = move |_: &Replica, _: &LiveState| Contents::of_files(files, objects, &own_budget);
     let mut contents = replica.compute(budget, verify).await?;

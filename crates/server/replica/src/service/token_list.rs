@@ -3,32 +3,25 @@
 use trunkline_auth::TokenTerms;
 use trunkline_model::{Actor, Page, RetryId, Timestamp, codec};
 use trunkline_protocol::{
-    AuditKind, Caller, Error, ErrorCode, Grant, Result, Revocations, TokenCursor, TokenInfo,
+    AuditKind, Caller, Error, Grant, Result, Revocations, TokenCursor, TokenInfo,
 };
 use trunkline_repo::RequestContext;
-use trunkline_state::{AUTHORITY_FEATURE_LEVEL, Command, Tables, TokenRecord, token_records};
+use trunkline_state::{Command, Tables, TokenRecord, token_records};
 
 use super::{Replica, audit, disk_error};
-use crate::feature_level;
 use crate::state::LiveState;
 
 /// A token's paths may have 8 KiB, so a page has at most about 2 MiB.
 const PAGE_TOKENS: usize = 256;
 
-/// Lists a new token before anyone gets it. A new cluster creates no token until all its replicas
-/// have started. Gives the terms that were listed, which for a repeated request are those of its first copy.
+/// Lists a new token before anyone gets it. Gives the terms that were listed, which for a repeated
+/// request are those of its first copy.
 pub(super) async fn record(
     replica: &Replica,
     creator: &Caller,
     terms: TokenTerms,
     retry_id: Option<RetryId>,
 ) -> Result<TokenTerms> {
-    if !feature_level::is_enabled(&replica.log, &replica.state, feature_level::BASE_LEVEL).await {
-        return Err(Error::unavailable(
-            "the cluster can record tokens only after all its replicas have been up together; \
-             start the others, and try again",
-        ));
-    }
     let TokenTerms { grant, serial, issuer, expires, is_offline, .. } = terms.clone();
     let created = trunkline_auth::now();
     let info = TokenInfo {
@@ -76,12 +69,6 @@ pub(super) async fn audit_founding(
     grant: Grant,
     expires: Timestamp,
 ) -> Result<()> {
-    if !feature_level::is_enabled(&replica.log, &replica.state, AUTHORITY_FEATURE_LEVEL).await {
-        return Err(Error::new(
-            ErrorCode::Unsupported,
-            "a replica is down or too old; try again later",
-        ));
-    }
     let retry_id = RetryId::of(&grant.name).step(replica.key.trunk().0);
     let terms = TokenTerms { expires, ..TokenTerms::new(grant, replica.first_serial, 0) };
     audit::propose_once(replica, caller, event_for(&terms), Command::Noop, Some(retry_id)).await

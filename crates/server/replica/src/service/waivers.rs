@@ -23,9 +23,6 @@ use super::Replica;
 use super::purges::{RECORDS_BYTES_MAX, awaited_reports};
 use crate::state::LiveState;
 
-/// From this level on, every replica reads a waived chunk under its new key.
-const REKEYING_FEATURE_LEVEL: u32 = 6;
-
 /// A node that is up confirms a record within about a second.
 const SPREAD_TIME: Duration = Duration::from_secs(3);
 /// A sender that is told of progress asks again at once, so its answer is delayed by this much.
@@ -37,10 +34,6 @@ pub(super) type StoreKey = (ObjectId, u32);
 impl Replica {
     pub(super) fn store_key(&self, id: ObjectId) -> StoreKey {
         (id, self.state.tombstones().generation(id))
-    }
-
-    fn can_rekey(&self) -> bool {
-        self.state.info().feature_level >= REKEYING_FEATURE_LEVEL
     }
 }
 
@@ -100,10 +93,7 @@ pub(super) async fn admit(
         if chunks.is_empty() || tombstone.waives.is_some() {
             continue;
         }
-        let waiver = match replica.can_rekey() {
-            true => tombstone.rekeying_waiver(chunks),
-            false => tombstone.waiver(chunks),
-        };
+        let waiver = tombstone.rekeying_waiver(chunks);
         // Waivers have some room beyond the tombstones' own.
         if codec::encoded_len(&known) + codec::encoded_len(&waiver) > RECORDS_BYTES_MAX {
             return Err(Error::too_large(
@@ -132,8 +122,7 @@ fn split_by_confirmation(replica: &Replica, live: &LiveState) -> Result<[Vec<Tom
     let count = reports.values().map(|erased| erased.tombstones).min().unwrap_or(0);
     let mut confirmed = tombstones(live).map_err(disk_error)?;
     let spread = replica.spread_tombstones.load(Ordering::Relaxed) as usize;
-    let needs_no_node =
-        |it: &&Tombstone| replica.can_rekey() && (it.waives.is_none() || it.rekeys());
+    let needs_no_node = |it: &&Tombstone| it.waives.is_none() || it.rekeys();
     let further =
         confirmed.iter().take(spread).skip(count as usize).take_while(needs_no_node).count();
     let others = confirmed.split_off(confirmed.len().min(count as usize + further));

@@ -362,7 +362,7 @@ pub enum Command {
         /// A [`revocations_version`](crate::StateInfo::revocations_version).
         #[n(1)]
         version: u64,
-        /// The feature level whose rules a regional cache knows. It is recorded from level 6 on.
+        /// Always 6 in a new entry. A replica of level 6 takes a cache without it for an older program.
         #[n(2)]
         cache_level: Option<u32>,
     },
