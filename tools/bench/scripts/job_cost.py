@@ -179,7 +179,9 @@ def main():
     parser = flags(__doc__)
     parser.add_argument("--job-files", type=int, nargs="+", default=[4_000, 60_000])
     parser.add_argument("--repeats", type=int, default=20)
-    parser.add_argument("--methods", nargs="+", default=["auto"], help="of checking out; each gets every test but `scattered`")
+    parser.add_argument(
+        "--methods", nargs="+", default=["volatile"], help="of checking out; each gets every test but `scattered`"
+    )
     parser.add_argument("--tests", nargs="+", help="only these")
     args = parser.parse_args()
     with contextlib.ExitStack() as stack:

@@ -279,7 +279,6 @@ class Trunkline:
         "one-node-cache",
         "one-node-cache-plain",
         "one-node-cache-overlay",
-        "one-node-cache-memory",
         "node-cache-each",
     ]
     landers: ClassVar = ["connection", "process"]
@@ -334,8 +333,8 @@ class Trunkline:
         """The regional caches were filled after the import."""
 
     def checkout(self, how, client, where, folders):
-        method = [f"--method={name}" for name in ("plain", "overlay", "memory") if how.endswith(name)]
-        return self.cli(self.cache_of(how, client), "checkout", *method, where, *folders)["method"]
+        method = next((name for name in ("plain", "overlay") if how.endswith(name)), "volatile")
+        return self.cli(self.cache_of(how, client), "checkout", f"--method={method}", where, *folders)["method"]
 
     def update(self, how, client, where):
         self.cli(self.cache_of(how, client), "pull", cwd=where)
@@ -383,7 +382,7 @@ class Trunkline:
 
 
 class Baseline(Trunkline):
-    """An older Trunkline, with its default checkout method."""
+    """An older Trunkline."""
 
     name = "baseline"
     checkouts: ClassVar = ["one-node-cache", "node-cache-each"]

@@ -17,6 +17,7 @@ pub mod age;
 pub mod check;
 pub mod cluster;
 pub mod content;
+pub mod control_group;
 pub mod cores;
 pub mod drafts;
 pub mod folder;

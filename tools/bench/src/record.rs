@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::cores::CoreTimes;
 use crate::folder::Fingerprint;
 use crate::trace::Mode;
 
@@ -38,6 +39,10 @@ pub struct Record {
     pub writers_connected: usize,
     /// What the servers, node caches and processes that it watched used while the run was scored.
     pub usage: Vec<Usage>,
+    /// At the real size, what the hosts of its CI machines did while the run was scored.
+    pub hosts: Vec<HostActivity>,
+    /// The inodes that the kernel held when the scored part began, and when it ended.
+    pub kernel_inodes: [u64; 2],
     /// The trunk after the run. One record of a run has this.
     pub audit: Option<Audit>,
     /// How the blob store caught up after the run. The record with the audit has this.
@@ -88,6 +93,31 @@ pub struct Host {
     pub cores: usize,
     /// The memory, in whole GiB.
     pub memory_gib: u64,
+    /// The buckets of the kernel's table of inodes, if the kernel was started with `ihash_entries`.
+    /// Otherwise their number follows from the memory.
+    pub ihash_entries: Option<u64>,
+}
+
+/// One host of CI machines over time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HostActivity {
+    /// The numbers of the machines that ran on it.
+    pub machines: Vec<usize>,
+    /// Its counters, oldest first.
+    pub samples: Vec<HostSample>,
+}
+
+/// A host's counters at one moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HostSample {
+    /// When.
+    pub at_us: u64,
+    /// What its cores had done by then.
+    pub times: CoreTimes,
+    /// The most that one of its machines held and the kernel could not reclaim, if they have a limit.
+    pub unreclaimable_bytes: Option<u64>,
+    /// The evicted pages that those machines had read again by then.
+    pub refaulted_pages: u64,
 }
 
 /// The fate of one land.
@@ -176,6 +206,8 @@ pub struct JobRead {
     pub method: String,
     /// What the reader found.
     pub found: Fingerprint,
+    /// If the folder shows the whole revision, what was found at some paths beyond the job's list.
+    pub sample: Option<PathSample>,
     /// From the due time until the number to read was known.
     pub wait_us: u64,
     /// From then until `trunkline checkout` had exited.
@@ -187,6 +219,15 @@ pub struct JobRead {
     /// The CPU time of its processes.
     #[serde(default)]
     pub cpu: JobCpu,
+}
+
+/// Paths that were read after a job's clock had stopped.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PathSample {
+    /// The paths. Some of them name nothing.
+    pub paths: Vec<String>,
+    /// What the reader found there.
+    pub found: Fingerprint,
 }
 
 /// The CPU time of a job's own processes, without the node cache. Jobs in containers have zeros.

@@ -13,7 +13,7 @@ use super::lands::History;
 use super::model::File;
 use super::{Kind, Run, Wrong};
 use crate::folder::Fingerprint;
-use crate::record::{JobRead, JobRecord, ProbeRead, Target};
+use crate::record::{JobRead, JobRecord, PathSample, ProbeRead, Target};
 use crate::trace::{Job, Mode};
 
 /// A warm machine lacks at most this share of a job's bytes.
@@ -96,7 +96,9 @@ impl<'a> Reads<'a> {
         reads.held.iter().chain(&reads.landed).copied().for_each(want);
         reads.probes().filter_map(|(_, _, file)| file).for_each(|file| want(file.source));
         reads.finished.par_iter().for_each(|(job, _, read)| {
-            reads.files(job, read.seq).values().for_each(|file| want(file.source));
+            let sampled = read.sample.iter().flat_map(|it| reads.files_at(&it.paths, read.seq));
+            let files = reads.files(job, read.seq).into_iter().chain(sampled);
+            files.for_each(|(_, file)| want(file.source));
         });
         let wanted: Vec<_> = wanted.into_iter().map(AtomicBool::into_inner).collect();
         reads.measured = measure(&model.sources, &wanted, repo)?;
@@ -105,10 +107,14 @@ impl<'a> Reads<'a> {
 
     /// What a checkout of the job's paths at `seq` must hold.
     fn files(&self, job: &'a Job, seq: u64) -> BTreeMap<&'a [u8], File> {
+        static EVERYTHING: [String; 1] = [String::new()];
+        self.files_at(if job.paths.is_empty() { &EVERYTHING } else { &job.paths }, seq)
+    }
+
+    fn files_at(&self, paths: &'a [String], seq: u64) -> BTreeMap<&'a [u8], File> {
         let model = &self.history.model;
-        let named = job.paths.iter().map(|path| path.strip_suffix('/').unwrap_or(path).as_bytes());
-        let everything = job.paths.is_empty().then_some(&b""[..]);
-        let files = named.chain(everything).flat_map(|path| {
+        let named = paths.iter().map(|path| path.strip_suffix('/').unwrap_or(path).as_bytes());
+        let files = named.flat_map(|path| {
             let itself = model.file(seq, path).map(|file| (path, file));
             itself.into_iter().chain(model.files_below(seq, path))
         });
@@ -140,7 +146,7 @@ impl<'a> Reads<'a> {
         jobs.collect::<Vec<_>>().into_iter().chain(probes).collect()
     }
 
-    fn objection(&self, job: &'a Job, target: Target, read: &JobRead) -> Option<(Kind, String)> {
+    fn objection(&self, job: &'a Job, target: Target, read: &'a JobRead) -> Option<(Kind, String)> {
         let allowed = match target {
             Target::At(seq) => {
                 seq == read.seq && job.at.or(self.number_of_land_before(job)) == Some(seq)
@@ -150,19 +156,26 @@ impl<'a> Reads<'a> {
         if !allowed {
             return Some((Kind::WrongNumber, format!("it asked for {target:?}")));
         }
+        self.difference(self.files(job, read.seq), read.found).or_else(|| {
+            let PathSample { paths, found } = read.sample.as_ref()?;
+            let (kind, why) = self.difference(self.files_at(paths, read.seq), *found)?;
+            Some((kind, format!("beyond its list, {why}")))
+        })
+    }
+
+    fn difference(
+        &self,
+        files: BTreeMap<&[u8], File>,
+        found: Fingerprint,
+    ) -> Option<(Kind, String)> {
         let mut expected = Fingerprint::default();
-        for (path, file) in self.files(job, read.seq) {
+        for (path, file) in files {
             expected.add(path, file.mode, file.size, self.measured[file.source].hash);
         }
-        let Fingerprint { files, bytes, names, .. } = read.found;
-        let kind = if names == expected.names { Kind::WrongBytes } else { Kind::WrongFiles };
-        (read.found != expected).then(|| {
-            let found = format!("its {files} files of {bytes} bytes");
-            (
-                kind,
-                format!("{found} are not the {} files of {} bytes", expected.files, expected.bytes),
-            )
-        })
+        let kind = if found.names == expected.names { Kind::WrongBytes } else { Kind::WrongFiles };
+        let amount = |of: Fingerprint| format!("{} files of {} bytes", of.files, of.bytes);
+        (found != expected)
+            .then(|| (kind, format!("its {} are not the {}", amount(found), amount(expected))))
     }
 
     fn number_of_land_before(&self, job: &Job) -> Option<u64> {

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 
-use crate::cores::{Cores, command_on, cpu_seconds};
+use crate::cores::{Confinement, cpu_seconds};
 
 /// The `trunkline` program.
 #[derive(Clone, Debug, clap::Args)]
@@ -29,12 +29,12 @@ impl Trunkline {
 
     /// The program with `--json`, ready for a subcommand.
     pub fn command(&self) -> Command {
-        self.command_on(None)
+        self.command_in(&Confinement::default())
     }
 
-    /// Like [`Trunkline::command`], but pinned to the given cores.
-    pub fn command_on(&self, cores: Option<&Cores>) -> Command {
-        let mut command = command_on(cores, self.program());
+    /// Like [`Trunkline::command`], but on a CI machine.
+    pub fn command_in(&self, confinement: &Confinement) -> Command {
+        let mut command = confinement.command(self.program());
         command.arg("--json");
         command
     }

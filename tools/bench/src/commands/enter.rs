@@ -31,9 +31,11 @@ pub struct Args {
 }
 
 impl Args {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(mut self) -> Result<()> {
         let prepared = Prepared::open(&self.prepared)?;
-        let Some(scratch) = enter_namespaces(&self.limits).await? else { return Ok(()) };
+        let Some(scratch) = enter_namespaces(&prepared, &mut self.limits).await? else {
+            return Ok(());
+        };
         let cluster = prepared.start_copy(&scratch, self.trunkline, &self.copy, !self.cold).await?;
         let mut command = command_on(self.limits.job_cores.as_ref(), &self.command[0]);
         let cache_dir = self.copy.machines_folder(&scratch).await?.join("node-cache");

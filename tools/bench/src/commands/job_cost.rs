@@ -54,7 +54,9 @@ enum Kind {
 impl Args {
     pub async fn run(mut self) -> Result<()> {
         let prepared = Prepared::open(&self.prepared)?;
-        let Some(scratch) = enter_namespaces(&self.limits).await? else { return Ok(()) };
+        let Some(scratch) = enter_namespaces(&prepared, &mut self.limits).await? else {
+            return Ok(());
+        };
         self.limits.work_dir = Some(self.copy.machines_folder(&scratch).await?);
         let seed = self.seed.unwrap_or_else(new_seed);
         progress(format!("starting the cluster, for jobs from seed {seed}"));

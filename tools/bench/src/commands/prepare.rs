@@ -2,12 +2,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use trunkline_bench::cluster::Trunkline;
+use trunkline_bench::control_group::ControlGroup;
 use trunkline_bench::generate::Repository;
 use trunkline_bench::prepared::Prepared;
 
 use super::{new_seed, progress};
 
-/// Generates and imports the repository of the real-size workloads once, for `run --prepared`
+/// Generates and imports the repository of the real-size workloads once, for `run --prepared`. It needs root
 #[derive(clap::Args)]
 pub struct Args {
     /// A new folder. 3 million files need about 26 GB
@@ -29,7 +30,14 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let repository = Repository { files: self.files, seed: self.seed.unwrap_or_else(new_seed) };
         progress(format!("preparing {} files from seed {}", repository.files, repository.seed));
-        Prepared::create(&self.dir, repository, self.replicas, self.trunkline, progress).await?;
+        // The blob store's inodes would stay in the kernel, and slow the jobs of every later run.
+        let top = ControlGroup::top()?;
+        let group = top.child(&format!("trunkline-bench-{}", std::process::id()))?;
+        group.enter()?;
+        let created =
+            Prepared::create(&self.dir, repository, self.replicas, self.trunkline, progress).await;
+        top.enter()?;
+        created.and(group.drop_caches()).and(group.remove())?;
         progress("prepared");
         Ok(())
     }

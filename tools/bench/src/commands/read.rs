@@ -11,11 +11,18 @@ pub struct Args {
     /// The folder at the top to leave out, which holds the working copy's own state
     #[arg(long, value_name = "NAME", default_value = ".trunkline")]
     skip: String,
+    /// Read only the files and folders that this file names, each ended by a zero byte
+    #[arg(long, value_name = "FILE")]
+    only: Option<PathBuf>,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        println!("{}", serde_json::to_string(&folder::read(&self.dir, &self.skip)?)?);
+        let found = match &self.only {
+            Some(list) => folder::read_listed(&self.dir, &std::fs::read(list)?)?,
+            None => folder::read(&self.dir, &self.skip)?,
+        };
+        println!("{}", serde_json::to_string(&found)?);
         Ok(())
     }
 }

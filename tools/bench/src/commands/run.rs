@@ -17,6 +17,9 @@ use super::generate::WorkloadFlags;
 use super::replay::replay_and_check;
 use super::{ReportFlags, progress};
 
+/// What a CI machine of the real size gives to checkouts, reading and clean-up.
+const MACHINE_MEMORY_GIB: u64 = 16;
+
 /// Runs a workload on a fresh cluster on this machine: up, generate, import, replay, check, down
 #[derive(clap::Args)]
 pub struct Args {
@@ -74,13 +77,18 @@ impl Args {
 
     async fn run_prepared(mut self, prepared: Prepared) -> Result<()> {
         self.workload.use_repository(prepared.repository)?;
-        if let (None, Some(count)) = (&self.limits.job_cores, self.workload.workload()?.job_cores())
-        {
+        let job_cores = self.workload.workload()?.job_cores();
+        if job_cores.is_some() && !self.copy.machines_in_memory {
+            self.limits.machine_memory_gib.get_or_insert(MACHINE_MEMORY_GIB);
+        }
+        if let (None, Some(count)) = (&self.limits.job_cores, job_cores) {
             self.limits.job_cores = Some(Cores::own()?.last(count).with_context(|| {
                 format!("the CI machines need {count} cores, and the servers more; lower --machines, or give --job-cores")
             })?);
         }
-        let Some(scratch) = enter_namespaces(&self.limits).await? else { return Ok(()) };
+        let Some(scratch) = enter_namespaces(&prepared, &mut self.limits).await? else {
+            return Ok(());
+        };
         self.limits.work_dir = Some(self.copy.machines_folder(&scratch).await?);
         let manifest = self.workload.generate(&scratch, false)?;
         progress("starting the cluster, and filling its regional cache");

@@ -12,13 +12,17 @@ use tokio::process::Command;
 
 use super::Prepared;
 use crate::cluster::{Cluster, LocalCluster, Trunkline};
+use crate::control_group::ControlGroup;
 use crate::cores::{Cores, command_on};
 use crate::replay::{JOB_CORES_VARIABLE, Limits};
 
 /// Names the scratch folder, and tells the program that it is inside the namespaces.
 const SCRATCH_VARIABLE: &str = "TRUNKLINE_BENCH_SCRATCH";
-/// A regional cache of 0.1.0 stops warming once the files' uncompressed sizes reach its limit. So the limit
-/// must exceed those sizes, although the compressed head takes only a third of that memory.
+/// Names the folder of the run's control group.
+const GROUP_VARIABLE: &str = "TRUNKLINE_BENCH_CONTROL_GROUP";
+/// The group beneath it for the servers and the replayer.
+const SERVERS_GROUP: &str = "servers";
+/// The regional cache's limit is ample: the compressed head takes about a third of it.
 const CACHE_BYTES_FOR_EACH_FILE: u64 = 12_000;
 
 /// The resources of a private copy.
@@ -32,8 +36,11 @@ pub struct CopyOptions {
     #[arg(long, value_name = "B", default_value_t = 256 << 20)]
     cache_disk_bytes: u64,
     /// Give the CI machines an ext4 file system in memory, for a host whose disk is too small for them
+    #[arg(long, conflicts_with = "machine_memory_gib")]
+    pub machines_in_memory: bool,
+    /// Leave the blob store's inodes in the kernel's table, which the CI machines share on one host
     #[arg(long)]
-    machines_in_memory: bool,
+    crowded_inodes: bool,
 }
 
 impl CopyOptions {
@@ -60,14 +67,27 @@ impl CopyOptions {
 /// the program again inside new ones, and returns `None` when that run has succeeded.
 ///
 /// The servers and the replayer keep off the jobs' cores, unless they have no others.
-pub async fn enter_namespaces(limits: &Limits) -> Result<Option<PathBuf>> {
+pub async fn enter_namespaces(prepared: &Prepared, limits: &mut Limits) -> Result<Option<PathBuf>> {
     if let Some(scratch) = std::env::var_os(SCRATCH_VARIABLE) {
+        run_group()?.child(SERVERS_GROUP)?.enter()?;
+        limits.control_group = Some(run_group()?);
         return Ok(Some(scratch.into()));
     }
     ensure!(
         rustix::process::geteuid().is_root(),
         "a prepared cluster runs in an overlay, which needs root"
     );
+    prepared.read_replicas_files()?;
+    let group = ControlGroup::top()?.child(&format!("trunkline-bench-{}", std::process::id()))?;
+    let outcome = run_in_namespaces(limits, &group).await;
+    outcome.and(group.remove()).map(|()| None)
+}
+
+fn run_group() -> Result<ControlGroup> {
+    Ok(ControlGroup::at(std::env::var_os(GROUP_VARIABLE).context("the run has no control group")?))
+}
+
+async fn run_in_namespaces(limits: &Limits, group: &ControlGroup) -> Result<()> {
     let (scratch, own_cores) = (limits.scratch()?, Cores::own()?);
     let server_cores = limits.job_cores.as_ref().and_then(|job_cores| own_cores.without(job_cores));
     let mut command = command_on(server_cores.as_ref(), "unshare");
@@ -75,7 +95,7 @@ pub async fn enter_namespaces(limits: &Limits) -> Result<Option<PathBuf>> {
     // The shell stays as process 1, which must reap the node caches that commands leave running.
     command.args(["sh", "-c", r#"ip link set lo up && "$@"; exit $?"#, "sh"]);
     command.arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
-    command.env(SCRATCH_VARIABLE, scratch.path());
+    command.env(SCRATCH_VARIABLE, scratch.path()).env(GROUP_VARIABLE, group.folder());
     command.envs(limits.job_cores.iter().map(|cores| (JOB_CORES_VARIABLE, cores.to_string())));
     // An interrupt reaches the inner program too. This one must live on to delete the scratch folder.
     let _interrupts = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::interrupt())?;
@@ -90,10 +110,33 @@ pub async fn enter_namespaces(limits: &Limits) -> Result<Option<PathBuf>> {
         }
     };
     ensure!(status.success(), "the run ended with {status}");
-    Ok(None)
+    Ok(())
+}
+
+/// Brings the files at or below `path` into the page cache.
+fn read_all(path: &Path) -> std::io::Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| read_all(&entry?.path()));
+    }
+    if path.is_file() {
+        std::io::copy(&mut fs::File::open(path)?, &mut std::io::sink())?;
+    }
+    Ok(())
 }
 
 impl Prepared {
+    /// A replica that has run for a while has its tables in the page cache. They are read outside the
+    /// servers' control group, so that they stay when that group's caches are dropped.
+    fn read_replicas_files(&self) -> Result<()> {
+        for entry in fs::read_dir(self.cluster_dir())? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with("replica-") {
+                read_all(&entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Starts a private copy of the cluster in the namespaces whose scratch folder is given. It ends
     /// with the namespaces. If `is_warm`, this waits until the regional cache holds the head.
     pub async fn start_copy(
@@ -134,6 +177,11 @@ impl Prepared {
         let cluster = LocalCluster::new(dir, trunkline).up_with(Vec::new()).await?;
         if is_warm {
             cluster.wait_until_warm().await?;
+        }
+        // In a fleet, the blob store's millions of inodes are not in a CI machine's kernel.
+        if !options.crowded_inodes {
+            let servers = run_group()?.child(SERVERS_GROUP)?;
+            tokio::task::spawn_blocking(move || servers.drop_caches()).await??;
         }
         Ok(cluster)
     }

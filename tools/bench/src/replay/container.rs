@@ -21,7 +21,7 @@ const NOBODY: u32 = 65_534;
 /// that asked for it. Each timed step prints one line after its process has ended.
 const SCRIPT: &str = r#"
 set -e
-until checkout=$(trunkline --json checkout /work/job "$@"); do
+until checkout=$(trunkline --json checkout --method=volatile /work/job "$@"); do
   [ $? = 75 ] || { echo "$checkout" >&2; exit 1; }
   sleep 0.01
 done

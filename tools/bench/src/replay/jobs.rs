@@ -7,21 +7,27 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::{OnceCell, Semaphore};
 
 use super::container::Containers;
+use super::hosts::confine_machines;
 use super::machine::{CLEAN_UP_TIMEOUT, Checkout, Machine, Setup};
 use super::news::News;
 use super::{Stage, clock, now_us};
-use crate::cluster::run_json_with_cpu;
-use crate::folder::{Fingerprint, damage_a_file};
-use crate::record::{JobCpu, JobRead, JobRecord, Target, Usage};
+use crate::cores::Confinement;
+use crate::folder::{damage_a_file, is_in_a_revision, write_list};
+use crate::random::Random;
+use crate::record::{JobCpu, JobRead, JobRecord, PathSample, Target, Usage};
+use crate::trace::Trace;
 
 /// One job in this many damages a file of its own afterwards, which no later job may see.
 const DAMAGE_EVERY: usize = 8;
+/// In a folder that shows the whole revision, this many paths of three kinds are checked after the job.
+const SAMPLED_PATHS_OF_EACH_KIND: usize = 8;
 /// At the real size, a machine's warm-up jobs are all due at once, and run this many at a time.
 const WARM_UP_JOBS_AT_ONCE: usize = 2;
 /// Node caches get this long for the work that they put off, so that it counts where it belongs.
@@ -41,8 +47,6 @@ struct Hosted {
 pub struct Jobs {
     stage: Arc<Stage>,
     scratch: TempDir,
-    /// This program, whose `read` command is the jobs' reader.
-    reader: PathBuf,
     /// `None` if the jobs run directly on the machine.
     containers: Option<Containers>,
     machines: BTreeMap<usize, Hosted>,
@@ -56,13 +60,7 @@ impl Jobs {
         let Stage { cluster, trace, plan, .. } = &**stage;
         let scratch = plan.limits.scratch()?;
         let limits = &plan.limits;
-        let host_of =
-            |machine: usize| limits.machine_stride.map_or(machine, |stride| machine % stride);
-        let hosts = BTreeSet::from_iter(plan.jobs(trace).map(|(_, job)| host_of(job.machine)));
-        let shares =
-            limits.job_cores.as_ref().map(|cores| cores.divide(hosts.len().max(1))).transpose()?;
-        let cores_of_host =
-            BTreeMap::from_iter(hosts.into_iter().zip(shares.into_iter().flatten()));
+        let confinements = confine_machines(stage)?;
         let (mut machines, mut last_arrival_ms) = (BTreeMap::new(), 0);
         for (_, job) in plan.jobs(trace) {
             let hosted = machines.entry(job.machine).or_insert_with(|| {
@@ -72,7 +70,8 @@ impl Jobs {
                 let dir = kept_in.unwrap_or(scratch.path()).join(format!("machine{}", job.machine));
                 let region = job.machine % cluster.regions();
                 let setup = Setup {
-                    cores: cores_of_host.get(&host_of(job.machine)).cloned(),
+                    confinement: confinements[&job.machine].clone(),
+                    method: limits.method,
                     cache_bytes: limits.node_cache_bytes,
                     cache_memory_bytes: limits.node_cache_memory_bytes,
                     keeps_cache: kept_in.is_some(),
@@ -92,16 +91,19 @@ impl Jobs {
         let needs_containers = plan.limits.containers && !machines.is_empty();
         let containers = needs_containers.then(|| Containers::new(cluster, scratch.path()));
         let containers = containers.transpose()?;
-        let (stage, reader) = (Arc::clone(stage), std::env::current_exe()?);
         Ok(Self {
-            stage,
+            stage: Arc::clone(stage),
             scratch,
-            reader,
             containers,
             machines,
             last_arrival_ms,
             retired: Mutex::default(),
         })
+    }
+
+    pub fn confinements(&self) -> BTreeMap<usize, Confinement> {
+        let machines = self.machines.iter();
+        machines.map(|(&number, hosted)| (number, hosted.machine.confinement().clone())).collect()
     }
 
     pub fn regions(&self) -> BTreeSet<usize> {
@@ -194,6 +196,7 @@ impl Jobs {
         let target = news.target(job, due_us).await;
         let timeout = plan.job_timeout(job);
         let (damages_a_file, mut container) = (index.is_multiple_of(DAMAGE_EVERY), None);
+        let is_selective = plan.limits.method.shows_whole_revision() && !job.paths.is_empty();
         let timed = async {
             self.start_machine(job.machine).await?;
             let known_at_us = now_us().max(due_us);
@@ -209,16 +212,24 @@ impl Jobs {
             let checked_out_at_us = now_us();
             let (found, read_s) = match &mut container {
                 Some(container) => (container.next_step().await?, 0.0),
-                None => self.read(machine, &dir).await?,
+                None if is_selective => {
+                    let list = write_list(&job.paths, self.scratch.path())?;
+                    machine.read(&dir, Some(list.path())).await?
+                }
+                None => machine.read(&dir, None).await?,
             };
+            let read_us = now_us() - checked_out_at_us;
+            let sample =
+                OptionFuture::from(is_selective.then(|| self.sample(index, machine, &dir)));
             Ok(JobRead {
                 seq: checkout.seq,
                 fetched_bytes: checkout.fetched_bytes,
                 method: checkout.method,
                 found,
+                sample: sample.await.transpose()?,
                 wait_us: known_at_us - due_us,
                 checkout_us: checked_out_at_us - known_at_us,
-                read_us: now_us() - checked_out_at_us,
+                read_us,
                 release_us: 0,
                 cpu: JobCpu { checkout_s: checkout.cpu_s, read_s, release_s: 0.0 },
             })
@@ -227,8 +238,10 @@ impl Jobs {
         let mut outcome = read.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
 
         if damages_a_file && outcome.is_ok() && container.is_none() {
-            let folder = dir.clone();
-            let damaged = tokio::task::spawn_blocking(move || damage_a_file(&folder)).await;
+            // Later jobs are most likely to read a file that this job has read.
+            let own = job.paths.last().filter(|_| is_selective);
+            let place = own.map_or(dir.clone(), |path| dir.join(path));
+            let damaged = tokio::task::spawn_blocking(move || damage_a_file(&place)).await;
             let damaged = damaged.unwrap_or_else(|error| Err(error.into()));
             outcome = damaged.context("the job's folder is not writable").and(outcome);
         }
@@ -259,10 +272,22 @@ impl Jobs {
         JobRecord { job: index, due_us, target, outcome: outcome.map_err(|it| format!("{it:#}")) }
     }
 
-    async fn read(&self, machine: &Machine, dir: &Path) -> Result<(Fingerprint, f64)> {
-        let mut reader = machine.program(&self.reader);
-        // The allocator would clear a huge page for the few kilobytes that the reader needs.
-        reader.arg("read").arg(dir).env("MIMALLOC_ALLOW_THP", "0");
-        run_json_with_cpu(reader).await
+    /// Reads some paths that the job did not name: files of another job, paths that the trace's lands
+    /// write or delete before or after the job's number, and names that nothing has.
+    async fn sample(&self, index: usize, machine: &Machine, dir: &Path) -> Result<PathSample> {
+        let Trace { jobs, lands, digest, .. } = &*self.stage.trace;
+        let mut random = Random::stream(*digest, "sample", index);
+        let mut paths = Vec::new();
+        for _ in 0..SAMPLED_PATHS_OF_EACH_KIND {
+            let landed = random.pick(lands).and_then(|land| random.pick(&land.changes));
+            paths.extend(landed.map(|change| change.path.clone()));
+            let listed = random.pick(jobs).and_then(|job| random.pick(&job.paths));
+            paths.extend(listed.filter(|path| !path.ends_with('/')).cloned());
+            paths.extend(listed.map(|path| format!("{path}.absent")));
+        }
+        // Some lands have invalid paths, so that they are refused.
+        paths.retain(|path| is_in_a_revision(path));
+        let list = write_list(&paths, self.scratch.path())?;
+        Ok(PathSample { found: machine.read(dir, Some(list.path())).await?.0, paths })
     }
 }

@@ -16,16 +16,19 @@ use tokio::process::Command;
 use tokio::sync::OnceCell;
 
 use super::now_us;
+use super::plan::{METHOD_VARIABLE, Method};
 use crate::cluster::{Backoff, Cluster, Exited, Tally, peak_resident_bytes, run_json_with_cpu};
-use crate::cores::{Cores, command_on};
+use crate::cores::Confinement;
+use crate::folder::Fingerprint;
 use crate::record::Usage;
 
 pub const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// What `trunkline checkout` prints.
+/// What `trunkline checkout` or `trunkline mount` prints.
 #[derive(Deserialize)]
 pub struct Checkout {
     pub seq: u64,
+    #[serde(default)]
     pub fetched_bytes: u64,
     #[serde(default)]
     pub method: String,
@@ -36,7 +39,8 @@ pub struct Checkout {
 /// How a machine differs from the defaults.
 #[derive(Default)]
 pub struct Setup {
-    pub cores: Option<Cores>,
+    pub confinement: Confinement,
+    pub method: Method,
     pub cache_bytes: Option<u64>,
     pub cache_memory_bytes: Option<u64>,
     /// Whether the node cache's folder outlasts the run.
@@ -83,9 +87,13 @@ impl Machine {
         Self { cluster, region, cache_dir: dir, setup, tally, shared: OnceCell::new() }
     }
 
-    /// Any program, on the machine's cores.
+    pub fn confinement(&self) -> &Confinement {
+        &self.setup.confinement
+    }
+
+    /// Any program, on the machine's cores and in its memory.
     pub fn program(&self, program: impl AsRef<OsStr>) -> Command {
-        command_on(self.setup.cores.as_ref(), program)
+        self.confinement().command(program)
     }
 
     fn configure(&self, command: &mut Command) {
@@ -114,7 +122,7 @@ impl Machine {
     }
 
     fn command(&self, words: &[&str]) -> Command {
-        let mut command = self.cluster.trunkline.command_on(self.setup.cores.as_ref());
+        let mut command = self.cluster.trunkline.command_in(self.confinement());
         self.configure(&mut command);
         command.envs(self.shared.get().map(|daemon| ("TRUNKLINE_DAEMON", &daemon.socket)));
         command.args(words);
@@ -167,12 +175,15 @@ impl Machine {
         at: Option<u64>,
         paths: &[String],
     ) -> Result<Checkout> {
-        let (arguments, listed) = split_paths(paths);
+        let method = self.setup.method;
+        let (name, method_name) = method.command();
+        let (arguments, listed) = split_paths(if method == Method::Mount { &[] } else { paths });
         let list = tempfile::NamedTempFile::new_in(dir.parent().context("a job has a parent")?)?;
         std::fs::write(&list, listed.join("\n"))?;
         let mut backoff = Backoff::default();
         loop {
-            let mut command = self.command(&["checkout"]);
+            let mut command = self.command(&[name]);
+            command.env(METHOD_VARIABLE, method_name);
             command.arg(dir).args(at.map(|seq| format!("--at={seq}")));
             command.args(&self.setup.checkout_flags);
             if !listed.is_empty() {
@@ -184,6 +195,16 @@ impl Machine {
                 outcome => return outcome.map(|(checkout, cpu_s)| Checkout { cpu_s, ..checkout }),
             }
         }
+    }
+
+    /// Reads every byte in `dir` in a new process, and returns that process's CPU seconds too. With
+    /// a list from [`crate::folder::write_list`], it reads only those paths.
+    pub async fn read(&self, dir: &Path, list: Option<&Path>) -> Result<(Fingerprint, f64)> {
+        let mut reader = self.program(std::env::current_exe()?);
+        // The allocator would clear a huge page for the few kilobytes that the reader needs.
+        reader.arg("read").arg(dir).env("MIMALLOC_ALLOW_THP", "0");
+        reader.args(list.into_iter().flat_map(|list| ["--only".as_ref(), list.as_os_str()]));
+        run_json_with_cpu(reader).await
     }
 
     /// Removes a job's folder, which may be a mount. Returns the command's CPU seconds.

@@ -11,6 +11,7 @@ mod bodies;
 mod bulk;
 mod clock;
 mod container;
+mod hosts;
 mod jobs;
 mod machine;
 mod news;
@@ -28,7 +29,7 @@ use anyhow::{Result, ensure};
 use tokio::task::JoinHandle;
 
 pub use self::clock::now_us;
-pub use self::plan::{JOB_CORES_VARIABLE, LargeLands, Limits, Plan, Share};
+pub use self::plan::{JOB_CORES_VARIABLE, LargeLands, Limits, Method, Plan, Share};
 pub use self::warm::warm_regions;
 use self::{jobs::Jobs, news::News, usage::Meter, writers::Writers};
 use crate::cluster::Cluster;
@@ -112,7 +113,7 @@ impl Player {
             }
         }
         self.jobs.start_counting().await;
-        let meter = Meter::start(&self.stage).await?;
+        let meter = Meter::start(&self.stage, self.jobs.confinements()).await?;
         let origin_us = plan.start_at_us.unwrap_or_else(|| now_us() - warm_up_us);
         running.extend(self.launch(scored, origin_us).await?);
         played.extend(finish(running).await?);
@@ -136,14 +137,12 @@ impl Player {
         let (probes, stream_faults) = self.news.finish().await;
         let mut record = Record {
             trace_digest: trace.digest,
-            host: usage::host(),
             regions: cluster.regions(),
             warm_up_ms: plan.warm_up_ms,
             probes,
             stream_faults,
             writers_connected: self.writers.connected(),
-            usage: meter.finish().await?,
-            ..Record::default()
+            ..meter.finish().await?
         };
         record.usage.extend(self.jobs.retire_all().await);
         for event in played {

@@ -4,12 +4,15 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use crate::control_group::ControlGroup;
 use crate::cores::Cores;
 use crate::generate::Manifest;
 use crate::trace::{Job, Land, Trace, size_allowance};
 
 /// Stands for `--job-cores`.
 pub const JOB_CORES_VARIABLE: &str = "TRUNKLINE_BENCH_JOB_CORES";
+/// Stands for `--method`, in the product too.
+pub(super) const METHOD_VARIABLE: &str = "TRUNKLINE_CHECKOUT_METHOD";
 
 /// The machines or writers whose number leaves this remainder, written `remainder/modulus`.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +57,37 @@ pub enum LargeLands {
     Only,
 }
 
+/// How a job gets its files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Method {
+    /// `checkout --method volatile`, as the guide to CI advises
+    #[default]
+    Volatile,
+    /// `checkout --method overlay`
+    Overlay,
+    /// `checkout --method plain`
+    Plain,
+    /// `mount`, which shows the whole revision and gets no list. The job reads only its own paths
+    Mount,
+}
+
+impl Method {
+    /// The command, and its value of [`METHOD_VARIABLE`], which any `--checkout-flag` may override.
+    pub(super) fn command(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Volatile => ("checkout", "volatile"),
+            Self::Overlay => ("checkout", "overlay"),
+            Self::Plain => ("checkout", "plain"),
+            Self::Mount => ("mount", "auto"),
+        }
+    }
+
+    /// Whether the job's folder shows more than the job's paths.
+    pub(super) fn shows_whole_revision(self) -> bool {
+        self == Self::Mount
+    }
+}
+
 /// What a replay may use, and how long it waits.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Replay")]
@@ -68,7 +102,17 @@ pub struct Limits {
     /// `run single-use`: the last 4 cores for each machine]
     #[arg(long, env = JOB_CORES_VARIABLE, value_name = "LIST", conflicts_with = "containers")]
     pub job_cores: Option<Cores>,
-    /// A flag for every `trunkline checkout`, as in --checkout-flag=--method=volatile. It may be repeated
+    /// Limit each CI machine to this much memory, with its page cache. It needs --prepared [default for
+    /// `run halyard` and `run single-use`: 16, unless the machines' disks are in memory]
+    #[arg(long, value_name = "GIB", conflicts_with = "containers", value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+    pub machine_memory_gib: Option<u64>,
+    /// The control group beneath which the machines get theirs.
+    #[arg(skip)]
+    pub(crate) control_group: Option<ControlGroup>,
+    /// How jobs get their files
+    #[arg(long, env = METHOD_VARIABLE, value_enum, default_value_t, conflicts_with = "containers")]
+    pub method: Method,
+    /// A flag for every `trunkline checkout`, as in --checkout-flag=--reuse. It may be repeated
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true, conflicts_with = "containers")]
     pub checkout_flag: Vec<String>,
     /// Check out into an earlier job's folder where one is idle, and release the folders only with their machine
@@ -121,9 +165,10 @@ impl Limits {
         let containers = self.containers || manifest.is_some_and(|it| it.containers);
         Self {
             node_cache_bytes,
-            node_cache_memory_bytes: self
-                .node_cache_memory_bytes
-                .or_else(|| manifest?.node_cache_memory_bytes),
+            // A node cache finds a real limit by itself.
+            node_cache_memory_bytes: self.node_cache_memory_bytes.or_else(|| {
+                manifest?.node_cache_memory_bytes.filter(|_| self.machine_memory_gib.is_none())
+            }),
             containers,
             machine_stride: manifest.map(|manifest| manifest.machine_stride),
             is_real_size: manifest.is_some_and(|manifest| manifest.repository.is_some()),

@@ -1,18 +1,19 @@
 //! Measures what the servers, the jobs' processes and the replayer itself use during a run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::OptionFuture;
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
 use super::wire::WireMeter;
-use super::{Stage, now_us};
+use super::{Stage, hosts, now_us};
 use crate::cluster::{Pool, Tally, names, peak_resident_bytes};
-use crate::cores::{Cores, cpu_seconds};
-use crate::record::{Host, Usage};
+use crate::cores::{Confinement, Cores, cpu_seconds};
+use crate::record::{Host, HostActivity, Record, Usage};
 
 /// Nodes are read all along, so that one which dies is counted up to about its death.
 const READ_EVERY: Duration = Duration::from_secs(1);
@@ -26,10 +27,13 @@ pub struct Meter {
     machines: Option<(MachineCores, f64)>,
     /// At the real size: the bytes that the regional caches on this machine send.
     wire: Option<JoinHandle<Result<u64>>>,
+    /// At the real size: what the CI machines' hosts do.
+    hosts: Option<JoinHandle<Result<Vec<HostActivity>>>>,
+    kernel_inodes: u64,
 }
 
 impl Meter {
-    pub async fn start(stage: &Stage) -> Result<Self> {
+    pub async fn start(stage: &Stage, confinements: BTreeMap<usize, Confinement>) -> Result<Self> {
         let (stop, mut nodes) = (watch::Sender::new(false), JoinSet::new());
         let address = &stage.cluster.address;
         let urls =
@@ -45,7 +49,7 @@ impl Meter {
         {
             nodes.spawn(keep_reading(pool, tally, stop.subscribe()));
         }
-        let (mut machines, mut wire) = (None, None);
+        let (mut machines, mut wire, mut hosts) = (None, None, None);
         if stage.plan.limits.is_real_size {
             let local =
                 address.nodes.iter().filter(|node| node.role == "cache" && node.pid.is_some());
@@ -58,13 +62,16 @@ impl Meter {
                 let cores = MachineCores::new(stage)?;
                 let cpu_s = cores.cpu_s();
                 machines = Some((cores, cpu_s));
+                hosts = Some(tokio::spawn(hosts::sample_until(confinements, stop.subscribe())));
             }
         }
         let (own_cpu_s, children_cpu_s) = cpu_seconds(std::process::id());
-        Ok(Self { own_cpu_s, children_cpu_s, stop, nodes, machines, wire })
+        let kernel_inodes = kernel_inodes();
+        Ok(Self { own_cpu_s, children_cpu_s, stop, nodes, machines, wire, hosts, kernel_inodes })
     }
 
-    pub async fn finish(self) -> Result<Vec<Usage>> {
+    /// Returns a record that holds only what the meter has measured.
+    pub async fn finish(self) -> Result<Record> {
         let (own_cpu_s, children_cpu_s) = cpu_seconds(std::process::id());
         let process = |role: &str, cpu_s: f64| {
             let counters = [(names::CPU.to_owned(), cpu_s)].into();
@@ -83,7 +90,17 @@ impl Meter {
             let counters = [(names::SENT_BYTES.to_owned(), wire.await?? as f64)].into();
             usage.push(Usage { role: "wire".into(), counters, ..Usage::default() });
         }
-        Ok(usage)
+        Ok(Record {
+            host: host(),
+            usage,
+            hosts: OptionFuture::from(self.hosts)
+                .await
+                .transpose()?
+                .transpose()?
+                .unwrap_or_default(),
+            kernel_inodes: [self.kernel_inodes, kernel_inodes()],
+            ..Record::default()
+        })
     }
 }
 
@@ -140,11 +157,20 @@ impl MachineCores {
     }
 
     fn cpu_s(&self) -> f64 {
-        self.cores.busy_s() - self.guests.iter().map(|&pid| cpu_seconds(pid).0).sum::<f64>()
+        self.cores.times().busy_s() - self.guests.iter().map(|&pid| cpu_seconds(pid).0).sum::<f64>()
     }
 }
 
-pub fn host() -> Host {
+fn kernel_inodes() -> u64 {
+    let counts = std::fs::read_to_string("/proc/sys/fs/inode-nr").unwrap_or_default();
+    counts.split_whitespace().next().and_then(|count| count.parse().ok()).unwrap_or(0)
+}
+
+fn host() -> Host {
+    let arguments = std::fs::read_to_string("/proc/cmdline").unwrap_or_default();
+    let ihash_entries = arguments
+        .split_whitespace()
+        .find_map(|argument| argument.strip_prefix("ihash_entries=")?.parse().ok());
     let field = |file: &str, name: &str| {
         let text = std::fs::read_to_string(file).ok()?;
         let line = text.lines().find(|line| line.starts_with(name))?;
@@ -156,5 +182,6 @@ pub fn host() -> Host {
         processor: field("/proc/cpuinfo", "model name").unwrap_or_default(),
         cores: std::thread::available_parallelism().map_or(0, usize::from),
         memory_gib: memory_kib.unwrap_or(0).div_ceil(1 << 20),
+        ihash_entries,
     }
 }

@@ -36,6 +36,8 @@ pub struct Latency {
     pub count: usize,
     /// The median.
     pub p50_ms: Millis,
+    /// The 90th percentile.
+    pub p90_ms: Millis,
     /// The 99th percentile.
     pub p99_ms: Millis,
     /// The longest.
@@ -51,13 +53,14 @@ impl FromIterator<Took> for Latency {
         let percentile = |percent: usize| {
             Millis((count * percent).div_ceil(100).checked_sub(1).map(|rank| sorted[rank]))
         };
-        Self { count, p50_ms: percentile(50), p99_ms: percentile(99), worst_ms: percentile(100) }
+        let [p50_ms, p90_ms, p99_ms, worst_ms] = [50, 90, 99, 100].map(percentile);
+        Self { count, p50_ms, p90_ms, p99_ms, worst_ms }
     }
 }
 
 impl fmt::Display for Latency {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { count, p50_ms, p99_ms, worst_ms } = self;
+        let Self { count, p50_ms, p99_ms, worst_ms, .. } = self;
         write!(formatter, "count={count} p50_ms={p50_ms} p99_ms={p99_ms} worst_ms={worst_ms}")
     }
 }

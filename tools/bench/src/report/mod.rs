@@ -5,6 +5,7 @@ mod costs;
 mod latency;
 mod real_size;
 mod summary;
+mod time_spent;
 mod timings;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use self::bursts::{Bursts, Rate};
 use self::costs::{Role, Store, Traffic};
 pub use self::latency::Latency;
 pub use self::real_size::RealSize;
+use self::time_spent::TimeSpent;
 use self::timings::{Jobs, Lands, Second, Timings};
 use crate::check::{self, Run, Start, Wrong};
 use crate::drafts::DraftTimings;
@@ -60,7 +62,11 @@ pub struct Report {
     /// The figures of the real size's targets.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub real_size: Option<RealSize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time_spent: Option<TimeSpent>,
     machines: Vec<Machines>,
+    /// The most inodes that any replayer's kernel held when the scored part began, and when it ended.
+    kernel_inodes: [u64; 2],
     /// Lands of earlier runs on the same cluster, which the checker took on trust.
     inherited_lands: u64,
     lands: Lands,
@@ -143,6 +149,9 @@ impl Report {
             import: None,
             drafts: None,
             real_size,
+            time_spent: TimeSpent::new(&timings).filter(|_| is_real_size),
+            kernel_inodes: [0, 1]
+                .map(|when| records.iter().map(|it| it.kernel_inodes[when]).max().unwrap_or(0)),
             machines: hosts.into_iter().map(machines).collect(),
             inherited_lands: run.audit.start - run.audit.imported,
             traffic: Traffic::new(records, &findings.demand),

@@ -61,7 +61,11 @@ impl Report {
         let origin = &self.traffic.origin.reads;
         let (reads, ratio) = (shown(origin.all), shown(origin.contents_over_lacked));
         writeln!(out, "real.origin reads={reads} contents_ratio={ratio}")?;
-        writeln!(out, "real.lands {}", self.lands.all)
+        writeln!(out, "real.lands {}", self.lands.all)?;
+        let buckets = shown(self.machines.iter().filter_map(|it| it.host.ihash_entries).min());
+        let [before, after] = self.kernel_inodes;
+        writeln!(out, "real.kernel ihash_entries={buckets} inodes={before}..{after}")?;
+        self.time_spent.iter().try_for_each(|time_spent| write!(out, "{time_spent}"))
     }
 
     fn costs(&self, out: &mut Formatter) -> fmt::Result {

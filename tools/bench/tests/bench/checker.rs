@@ -282,6 +282,39 @@ fn a_missing_or_extra_file() {
     });
 }
 
+/// Makes the job read only its list, and then a sample, in a folder that shows all of number 3.
+fn job_finds_in_the_whole_revision(story: &mut Story, tamper: impl FnOnce(&Path)) {
+    let (dir, lists) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    for (path, seed) in [("a/x", 5), ("a/y", 2), ("a/z", 12), ("b", 6), ("c/d", 7)] {
+        fs::create_dir_all(dir.path().join(path).parent().unwrap()).unwrap();
+        fs::write(dir.path().join(path), content(seed).bytes()).unwrap();
+    }
+    tamper(dir.path());
+    let read = |paths: &[String]| {
+        let list = folder::write_list(paths, lists.path()).unwrap();
+        folder::read_listed(dir.path(), &fs::read(list).unwrap()).unwrap()
+    };
+    story.job().found = read(&story.trace.jobs[0].paths);
+    let paths = Vec::from(["c/d", "late", "b/under", "c/d"].map(String::from));
+    story.job().sample = Some(PathSample { found: read(&paths), paths });
+}
+
+#[test]
+fn a_wrong_file_beyond_the_list_of_a_job_that_sees_the_whole_revision() {
+    assert_caught(&[], |story| job_finds_in_the_whole_revision(story, |_| {}));
+    assert_caught(&[Kind::WrongFiles], |story| {
+        job_finds_in_the_whole_revision(story, |dir| fs::write(dir.join("late"), "").unwrap());
+    });
+    assert_caught(&[Kind::WrongFiles], |story| {
+        job_finds_in_the_whole_revision(story, |dir| fs::remove_file(dir.join("c/d")).unwrap());
+    });
+    for path in ["c/d", "a/y"] {
+        assert_caught(&[Kind::WrongBytes], |story| {
+            job_finds_in_the_whole_revision(story, |dir| fs::write(dir.join(path), "").unwrap());
+        });
+    }
+}
+
 #[test]
 fn a_read_of_the_wrong_number() {
     assert_caught(&[Kind::WrongNumber], |story| story.job().seq = 4);

@@ -51,12 +51,20 @@ fn assert_all_played_and_right(report: &Path) -> Value {
     report
 }
 
+/// Lists a test as skipped. In CI it fails instead.
+fn skip(what: &str, need: &str) {
+    assert!(std::env::var_os("CI").is_none(), "this test needs {need}");
+    if let Some(list) = std::env::var_os("SKIPPED_TESTS_FILE") {
+        let mut list = OpenOptions::new().append(true).open(list).unwrap();
+        writeln!(list, "SKIPPED {what}, for want of {need}").unwrap();
+    }
+}
+
 #[test]
 fn runs_share_a_prepared_cluster_and_leave_it_unchanged() {
     let mut probe = Command::new("unshare");
     if !probe.args(["--net", "--mount", "true"]).status().is_ok_and(|status| status.success()) {
-        assert!(std::env::var_os("CI").is_none(), "this test needs root and namespaces");
-        return;
+        return skip("the benchmark's prepared clusters", "root and namespaces");
     }
     let dir = tempfile::tempdir().unwrap();
     bench(dir.path(), "prepare prepared --files 2000 --replicas 1 --seed 1");
@@ -70,7 +78,7 @@ fn runs_share_a_prepared_cluster_and_leave_it_unchanged() {
     let cost = start(BENCH, dir.path(), &format!("job-cost {common} --held 65 --kinds graphs"));
     let dense = format!(
         "run dense {common} --bursts 1 --burst-jobs 4 --past-jobs 14 --seconds 2 --writers 5 \
-         --report report.json"
+         --machine-memory-gib 2 --report report.json"
     );
     let summary = bench(dir.path(), &dense);
     let cost = succeed(cost.wait_with_output().unwrap());
@@ -80,6 +88,9 @@ fn runs_share_a_prepared_cluster_and_leave_it_unchanged() {
         serde_json::from_slice(&std::fs::read(dir.path().join("report.json")).unwrap()).unwrap();
     assert_eq!(report["real_size"]["groups"][0]["measured"]["count"], 4);
     assert!(report["real_size"]["per_job"]["regional_mb"].as_f64() > Some(0.0), "{report:#}");
+    let time_spent = &report["time_spent"];
+    assert_eq!(time_spent["phases"][2]["jobs"]["count"], 4, "{time_spent:#}");
+    assert!((1..2048).contains(&time_spent["unreclaimable_peak_mib"].as_u64().unwrap()));
     assert_eq!(listing(), before);
 }
 
@@ -105,17 +116,22 @@ fn smoke_runs_with_no_wrong_answer_and_a_full_report() {
 }
 
 #[test]
+fn jobs_in_mounts_read_their_own_paths_and_a_sample_of_others() {
+    if OpenOptions::new().write(true).open("/dev/fuse").is_err() {
+        return skip("the benchmark's jobs in mounts", "FUSE");
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--method mount --replicas 1 --caches 1 --report report.json";
+    bench(dir.path(), &format!("run smoke --seed 6 {flags}"));
+    assert_all_played_and_right(&dir.path().join("report.json"));
+}
+
+#[test]
 fn jobs_in_containers_share_their_machines_node_cache() {
     let sandbox =
         Command::new("bwrap").args(["--unshare-all", "--ro-bind", "/", "/", "true"]).output();
     if !sandbox.is_ok_and(|output| output.status.success()) {
-        assert!(std::env::var_os("CI").is_none(), "this test needs bubblewrap and user namespaces");
-        if let Some(list) = std::env::var_os("SKIPPED_TESTS_FILE") {
-            let mut list = OpenOptions::new().append(true).open(list).unwrap();
-            writeln!(list, "SKIPPED the benchmark's jobs in containers, for want of bubblewrap")
-                .unwrap();
-        }
-        return;
+        return skip("the benchmark's jobs in containers", "bubblewrap and user namespaces");
     }
     let dir = tempfile::tempdir().unwrap();
     bench(
