@@ -41,11 +41,13 @@ def read_tree(root: Path, prefix: str = "") -> Tree:
     tree = {}
     for entry in list(os.scandir(root / prefix)):
         path = prefix + entry.name
+        if path in (".trunkline", ".git"):
+            continue
         if entry.is_symlink():
             tree[path] = File("symlink", os.readlink(entry).encode())
         elif entry.is_file():
             tree[path] = File("exec" if entry.stat().st_mode & 0o100 else "file", Path(entry).read_bytes())
-        elif path not in (".trunkline", BULK):
+        elif path != BULK:
             tree |= read_tree(root, path + "/")
     return tree
 

@@ -22,8 +22,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
+use trunkline_model::GIT_FOLDER;
 use trunkline_working_copy::{
     ChangedPaths, OpenFolder, Origin, STATE_FOLDER, Unsynced, WorkingCopyLock,
+    guard_covered_folder, guard_from_git,
 };
 
 use crate::attach::{has_readable_marks, is_in_memory, is_overlay};
@@ -58,9 +60,8 @@ fn open_folder(path: &Path) -> io::Result<OwnedFd> {
 
 /// Whether anything has been written or committed in the dormant checkout at `root`.
 pub(crate) fn may_hold_work(root: &Path) -> bool {
-    let is_file_of_the_user = |entry: fs::DirEntry| entry.file_name() != STATE_FOLDER;
     let (upper, nowhere) = (upper(root), ChangedPaths::Within(Vec::new().into()));
-    fs::read_dir(&upper).is_ok_and(|entries| entries.flatten().any(is_file_of_the_user))
+    remove::holds_files_of_the_user(&upper)
         || trunkline_working_copy::has_unlanded_work(&upper, &nowhere)
             .unwrap_or_else(|error| matches!(error, trunkline_working_copy::Error::NewerVersion(_)))
 }
@@ -95,6 +96,8 @@ pub(crate) fn prepare(
 pub(crate) fn undo_prepare(root: &Path) -> io::Result<()> {
     remove::written_files(root)?;
     let state = open_beneath(root, STATE_FOLDER)?;
+    // A plain checkout has a folder in the place of this file.
+    let _ = fs::remove_file(state.join(GIT_FOLDER));
     remove::tree(&state.join(LAYERS_NAME))
 }
 
@@ -120,8 +123,11 @@ pub(crate) fn mount(
     durability: Durability,
     supplier: &mut impl Supplier,
 ) -> Result<()> {
-    let upper = open_beneath(root, Path::new(LAYERS).join(UPPER));
-    upper.and_then(|upper| trunkline_working_copy::mark_as_overlay(&upper)).at(root)?;
+    let upper = Path::new(LAYERS).join(UPPER);
+    let open = open_beneath(root, &upper).at(root)?;
+    trunkline_working_copy::mark_as_overlay(&open).at(root)?;
+    // A full disk must not keep the user from the work.
+    let _ = guard_from_git(&open).and_then(|()| guard_covered_folder(root, &upper));
     supplier.wait_for_layers()?;
     attach(root, lock, durability, supplier)
 }

@@ -1,9 +1,9 @@
 //! Deciding whether a working copy may be removed, and taking it down in a safe order.
 
+use std::fs;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::{fs, io};
 
 use trunkline_working_copy::{
     MOUNT_UPPER, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
@@ -106,11 +106,7 @@ fn empty(path: &Path, force: bool, mut detach: impl FnMut(BorrowedFd) -> Result<
 /// So does the whole working copy, if it has taken in a file that the user has saved meanwhile.
 pub fn remove_state_only(root: &Path) -> Result<()> {
     let Some(_lock) = WorkingCopyLock::acquire(root)? else { return Ok(()) };
-    let upper = root.join(MOUNT_UPPER);
-    let is_users = |entry: io::Result<fs::DirEntry>| {
-        !entry.is_ok_and(|entry| entry.file_name() == STATE_FOLDER)
-    };
-    if fs::read_dir(upper).is_ok_and(|mut entries| entries.any(is_users)) {
+    if remove::holds_files_of_the_user(&root.join(MOUNT_UPPER)) {
         return Ok(());
     }
     remove::state_folder(root).at(root)

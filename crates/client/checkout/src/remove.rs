@@ -5,7 +5,9 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use trunkline_working_copy::{MOUNT_UPPER, RELEASED_MARKER, STATE_FOLDER, checked_at, is_released};
+use trunkline_working_copy::{
+    MOUNT_UPPER, RELEASED_MARKER, STATE_FOLDER, checked_at, is_git_guard, is_released,
+};
 
 use crate::error::At;
 use crate::layout::{
@@ -59,8 +61,21 @@ pub(crate) fn written_files(root: &Path) -> io::Result<Vec<PathBuf>> {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
         other => other?,
     }
+    git_guard(root)?;
     let written = if is_dormant(root) { readme_listing() } else { unfinished::files(root) };
     sweep(root, Removable::Written(&written), &[STATE_FOLDER])
+}
+
+/// Removes the file with which the working copy at `root` has kept Git out.
+pub(crate) fn git_guard(root: &Path) -> io::Result<()> {
+    let guard = fs::read_dir(root)?.flatten().find(is_git_guard);
+    guard.map_or(Ok(()), |guard| fs::remove_file(guard.path()))
+}
+
+/// Whether `folder` holds more than what every working copy has.
+pub(crate) fn holds_files_of_the_user(folder: &Path) -> bool {
+    let is_ours = |entry: fs::DirEntry| entry.file_name() == STATE_FOLDER || is_git_guard(&entry);
+    fs::read_dir(folder).is_ok_and(|mut entries| !entries.all(|entry| entry.is_ok_and(is_ours)))
 }
 
 /// Removes the state folder if no file had to be `kept`. Otherwise it stays, so that the removal

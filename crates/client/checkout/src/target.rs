@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, OFlags};
-use trunkline_model::RepoPath;
+use trunkline_model::{GIT_FOLDER, RepoPath};
 use trunkline_working_copy::{Mounted, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within};
 
 use crate::attach::{is_in_memory, is_overlay};
@@ -123,6 +123,13 @@ impl Target {
             true => Error::Dormant(path.to_owned()),
             false => Error::Occupied(path.to_owned()),
         };
+        // `rm -r * .trunkline` leaves the Git guard of an earlier working copy.
+        if path.join(GIT_FOLDER).exists()
+            && !state.exists()
+            && !remove::holds_files_of_the_user(path)
+        {
+            remove::git_guard(path).at(path)?;
+        }
         // Check this even for a folder that seemed missing, because `missing/..` names a folder that
         // already existed.
         if is_vacant(path) {

@@ -21,7 +21,9 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use trunkline_working_copy::{MOUNT_UPPER, STATE_FOLDER, WorkingCopyLock, is_released};
+use trunkline_working_copy::{
+    MOUNT_UPPER, STATE_FOLDER, WorkingCopyLock, guard_covered_folder, guard_from_git, is_released,
+};
 
 use crate::error::{Error, Result};
 use crate::limits::{SERVER_END_POLL_INTERVAL, SERVER_END_WAIT};
@@ -66,6 +68,9 @@ impl CoveredFolder {
         copies::refuse_copy(root)?;
         migration::finish(root, SERVING_LOCK)?;
         copies::mark_as_mounted(root);
+        // A full disk must not keep the user from the work.
+        let _ = guard_from_git(&root.join(MOUNT_UPPER))
+            .and_then(|()| guard_covered_folder(root, MOUNT_UPPER.as_ref()));
         Ok((covered, lock))
     }
 

@@ -26,6 +26,7 @@
 //! | `ignores`, `hash_cache` | Which files a scan looks at, and which it need not read again |
 //! | `state` | The operation log and the rest of `.trunkline`, with the formats of earlier releases |
 //! | `work` | Commits, edits and conflicts as plain values, and their replay on a base |
+//! | `git_guard` | Keeps Git from acting on the working copy |
 //! | `contents`, `lock` | File contents that have not landed; the lock that each command holds |
 //! | `disk`, `host`, `mount_table`, `open_folder` | The local file system, and everything outside the working copy |
 //! | `files`, `parallel`, `error`, `limits` | Plain data and helpers |
@@ -36,6 +37,7 @@ mod disk;
 mod disk_move;
 mod error;
 mod files;
+mod git_guard;
 mod hash_cache;
 mod held_open;
 mod host;
@@ -66,6 +68,7 @@ pub use contents::ContentStore;
 pub use disk::{STATE_FOLDER, SYNC_ATTRIBUTE};
 pub use error::{DoubtfulMove, Error, LaterChange, Result, UnfinishedPull, unless_purged};
 pub use files::{FileEdit, Rename};
+pub use git_guard::{guard_covered_folder, guard_from_git, is_git_guard};
 pub use host::{ChangedPaths, Notice, WorkingCopyHost, edits_between};
 pub use left_out::mark_left_out;
 pub use limits::TEXT_BYTES_MAX;

@@ -38,6 +38,9 @@ fn read_all(root: &Path, tops: &[String], is_mount: bool) -> io::Result<Vec<Seen
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
             let name = path.strip_prefix(root).unwrap_or(&path).to_string_lossy().into_owned();
+            if name == ".trunkline" || name == ".git" {
+                continue;
+            }
             let metadata = path.symlink_metadata()?;
             if metadata.is_symlink() {
                 files.push((name, Mode::Symlink, digest(path.read_link()?.as_os_str().as_bytes())));
@@ -45,7 +48,7 @@ fn read_all(root: &Path, tops: &[String], is_mount: bool) -> io::Result<Vec<Seen
                 let is_exec = metadata.permissions().mode() & 0o100 != 0;
                 let mode = if is_exec { Mode::Exec } else { Mode::File };
                 files.push((name, mode, digest(fs::read(&path)?)));
-            } else if name != ".trunkline" {
+            } else {
                 folders.push(path);
             }
         }

@@ -11,7 +11,7 @@ const WORK: &str = "trunkline mount work; cd work
     ln -s b link; ln b hard; chmod 555 new/locked; touch -d @1000 b new/locked; chmod 750 .";
 /// All that a user can see in the current folder.
 const SHOW: &str = "export LC_ALL=C; trunkline status; grep -r . * | sort
-    find . -name .trunkline -prune -o -type d -printf '%p %m\\n' -o -printf '%p %y %m %n %l\\n' | sort
+    find . -name .trunkline -prune -o -path ./.git -o -type d -printf '%p %m\\n' -o -printf '%p %y %m %n %l\\n' | sort
     stat -c %a .; stat -c %y b e new/locked";
 
 /// A cluster with a running mount of the old version in `work`, and what that mount shows.

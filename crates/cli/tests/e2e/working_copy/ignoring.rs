@@ -111,16 +111,6 @@ fn huge_ignore_rules_are_obeyed_within_bounded_memory_or_refused() {
     ");
 }
 
-#[test]
-fn git_in_the_same_folder_leaves_the_state_alone() {
-    if !needs::programs(&["git"]) {
-        return;
-    }
-    let script = "git init -q; git add -A; git ls-files; git clean -fdq; trunkline status";
-    let shown = in_every_kind("echo 1 > file", script);
-    assert!(shown.ends_with("status\nfile\nBased on trunk 1.\nNothing to commit.\n"), "{shown}");
-}
-
 /// The commit is stopped after it has seen the files, and before it has copied them.
 #[test]
 fn a_commit_goes_on_when_files_vanish_or_come_back_under_it() {
@@ -173,7 +163,7 @@ fn a_revert_spares_the_files_that_the_old_or_the_restored_rules_hide() {
         let script = "cd work; mkdir data sub; touch .env data/.gitignore data/x sub/.env new a.tmp
             echo '*.tmp' > .gitignore; echo '!.env' > sub/.gitignore
             trunkline revert --all >&2; trunkline revert --all >&2
-            find . -name .trunkline -prune -o -type f -print | LC_ALL=C sort | xargs";
+            find . -name .trunkline -prune -o -name .git -o -type f -print | LC_ALL=C sort | xargs";
         let left = "./.env ./.gitignore ./a.tmp ./data/.gitignore ./data/x ./sub/.env\n";
         assert_eq!(cluster.shell(script).ok(), left, "{kind:?}");
     }
@@ -317,7 +307,7 @@ fn a_revert_of_rules_that_is_killed_anywhere_spares_the_ignored_files() {
         cluster.shell(edits).ok();
         let was_killed = was_killed(&cluster, killer, "revert --all");
         let finish = "cd work; trunkline revert --all >&2
-            find . -name .trunkline -prune -o -type f -print | LC_ALL=C sort | xargs";
+            find . -name .trunkline -prune -o -name .git -o -type f -print | LC_ALL=C sort | xargs";
         let left = "./.env ./.gitignore ./a.tmp ./sub/.env ./sub/b.o\n";
         assert_eq!(cluster.shell(finish).ok(), left, "{killer}");
         // This pull forgets the hidden files, so that the next round must note them again.

@@ -3,6 +3,7 @@
 mod aborting;
 mod attributes;
 mod drafts;
+mod git_guard;
 mod git_habits;
 mod habits;
 mod hidden_work;

@@ -399,9 +399,11 @@ fn moving_files_and_landing_that_fetches_none_of_them() {
     assert!(cluster.run("log moved/large").ok().contains("Elsewhere"));
 
     in_both("echo -n 1 > other; mv moved again; echo more >> again/1");
-    cluster.shell("diff -r --no-dereference -x .trunkline model work; test -x work/again/2").ok();
+    cluster
+        .shell("diff -r --no-dereference -x .trunkline -x .git model work; test -x work/again/2")
+        .ok();
     cluster.shell("cd work; trunkline land -m Again; cd ..; trunkline checkout landed").ok();
-    cluster.shell("diff -r --no-dereference -x .trunkline model landed").ok();
+    cluster.shell("diff -r --no-dereference -x .trunkline -x .git model landed").ok();
 }
 
 #[test]

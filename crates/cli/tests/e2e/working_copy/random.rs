@@ -47,7 +47,7 @@ pub(super) fn snapshot(root: &Path) -> Snapshot {
     while let Some(folder) = folders.pop() {
         for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
             let about = path.symlink_metadata().unwrap();
-            let held = if path.ends_with(".trunkline") {
+            let held = if path.ends_with(".trunkline") || path == root.join(".git") {
                 continue;
             } else if about.is_dir() {
                 folders.push(path.clone());

@@ -252,7 +252,7 @@ fn a_checkout_can_be_run_again_at_once_after_a_late_interrupt() {
 fn release_keeps_a_git_repository_and_files_that_only_the_users_own_rules_hide() {
     assert_snapshot!(in_every_kind("echo build > .gitignore; mkdir src; touch src/main.c", r"
         release() { (cd ..; trunkline release work); }
-        mkdir .git; touch .git/HEAD; release
+        rm .git; mkdir .git; touch .git/HEAD; release
         mv .git src; release
         mkdir -p build/clone; mv src/.git build/clone; release
         rm -r build/clone/.git; mkdir -p ~/.config/git; echo .env > ~/.config/git/ignore
@@ -260,7 +260,7 @@ fn release_keeps_a_git_repository_and_files_that_only_the_users_own_rules_hide()
         rm src/.env; cd ..; trunkline release work
     "), @r"
     $ release() { (cd ..; trunkline release work); }
-    $ mkdir .git; touch .git/HEAD; release
+    $ rm .git; mkdir .git; touch .git/HEAD; release
     Error: there is a Git repository at $ROOT/work/.git
     Hint: it may hold commits that exist nowhere else; move or remove it, or pass --force
     [exit 1]

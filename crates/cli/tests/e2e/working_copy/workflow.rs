@@ -268,11 +268,11 @@ fn ignore_rules_work_as_in_git() {
     let files = "mkdir -p build sub; echo tracked > build/keep; trunkline commit -m Keep; \
                  printf 'build/\\n*.log\\n/top\\n' > .gitignore; echo '!wanted.log' > sub/.gitignore";
     assert_snapshot!(in_every_kind(files, r"
-        mkdir -p sub/build .git; touch build/new sub/build/x a.log sub/{a,wanted}.log top sub/top .git/HEAD
+        rm .git; mkdir -p sub/build .git; touch build/new sub/build/x a.log sub/{a,wanted}.log top sub/top .git/HEAD
         echo edited > build/keep; mkfifo pipe
         trunkline status
     "), @"
-    $ mkdir -p sub/build .git; touch build/new sub/build/x a.log sub/{a,wanted}.log top sub/top .git/HEAD
+    $ rm .git; mkdir -p sub/build .git; touch build/new sub/build/x a.log sub/{a,wanted}.log top sub/top .git/HEAD
     $ echo edited > build/keep; mkfifo pipe
     $ trunkline status
     Based on trunk 2.

@@ -306,7 +306,9 @@ pub fn read_tree(root: &Path) -> Tree {
         let file = if metadata.is_dir() {
             let before = unread.len();
             let entries = fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path());
-            unread.extend(entries.filter(|path| !path.ends_with(".trunkline")));
+            unread.extend(
+                entries.filter(|path| !path.ends_with(".trunkline") && !path.ends_with(".git")),
+            );
             if unread.len() > before {
                 continue;
             }

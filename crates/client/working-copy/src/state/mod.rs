@@ -31,6 +31,7 @@ use self::version_7::StoredState;
 use crate::OpenFolder;
 use crate::disk::{STATE_FOLDER, slot_folder};
 use crate::error::{Error, Result, WithPath, display_path};
+use crate::git_guard::guard_from_git;
 use crate::host::WorkingCopyHost;
 use crate::lock::is_released;
 use crate::work;
@@ -138,7 +139,7 @@ impl Unsynced {
 
 /// Makes `root` a working copy whose base holds `files`, given in path order.
 ///
-/// Every CI job waits for this, so it makes only one folder and three files, and syncs nothing.
+/// Every CI job waits for this, so it makes only a few small files, and syncs nothing.
 pub fn create<'a>(
     root: &Path,
     origin: Origin,
@@ -149,24 +150,14 @@ pub fn create<'a>(
     let write = |path: PathBuf, bytes: Vec<u8>| {
         File::create_new(path).and_then(|mut file| file.write_all(&bytes).map(|()| file))
     };
-    write(folder.join(GIT_RULES_FILE), GIT_RULES.into())?;
+    // A mount's state has yet to move to its upper folder, and gets the guard there.
+    if origin.layout == Layout::Checkout {
+        guard_from_git(root)?;
+    }
     let (base, list) = BaseFiles::of(files);
     let list = write(base.first_list(&folder).expect("a new base has its first list"), list)?;
     let state = write(folder.join(STATE_FILE), file::encode(&StoredState::new(origin, base)))?;
     Ok(Unsynced(vec![list, state, File::open(&*folder)?, File::open(root)?]))
-}
-
-const GIT_RULES_FILE: &str = ".gitignore";
-const GIT_RULES: &str = "*\n";
-
-/// Keeps a Git repository around the working copy from adding, stashing or cleaning the state.
-pub(crate) fn hide_from_git(state_folder: &Path) -> io::Result<()> {
-    let rules = state_folder.join(GIT_RULES_FILE);
-    if rules.metadata().is_ok_and(|file| file.len() > 0) {
-        Ok(())
-    } else {
-        fs::write(rules, GIT_RULES)
-    }
 }
 
 /// What the working copy at `root` is a copy of. The rest of the state is skipped, so a node cache

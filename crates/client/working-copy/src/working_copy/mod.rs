@@ -41,6 +41,7 @@ use crate::contents::{ContentStore, displaced_folder, sole_copy_folders};
 use crate::disk::{Disk, STATE_FOLDER};
 use crate::error::{DoubtfulMove, Error, Result, display_path};
 use crate::files::{FileEdit, FileList, Rename};
+use crate::git_guard::guard_from_git;
 use crate::held_open;
 use crate::host::{ChangedPaths, WorkingCopyHost};
 use crate::ignores::Ignores;
@@ -51,7 +52,7 @@ use crate::moves::MoveSearch;
 use crate::renames;
 use crate::scan::{Differences, compare};
 use crate::seen_ignored::SeenIgnored;
-use crate::state::{LandStatus, Layout, Origin, State, hide_from_git};
+use crate::state::{LandStatus, Layout, Origin, State};
 use crate::work::{Outcomes, short_id};
 
 pub use self::attributes::unobeyed_attributes;
@@ -211,9 +212,9 @@ impl<'a> WorkingCopy<'a> {
         }
         overlay_copy::refuse_upper_folder(&disk, &state)?;
         let may_be_upper_folder = overlay_copy::may_be_upper_folder(&disk, &state);
-        // An older version or a power cut may have left that file out. In a read-only folder this
+        // An older version or a power cut may have left the guard out. In a read-only folder this
         // fails, which does no harm.
-        let _ = hide_from_git(&disk.state_folder());
+        let _ = guard_from_git(disk.state_folder().parent().expect("it lies in the root"));
         let (contents, recovered) = (ContentStore::of(host, &disk), PowerCutRecovery::default());
         let mut working_copy = WorkingCopy {
             host,
