@@ -1,4 +1,5 @@
 # A shared node cache on every node of a Kubernetes cluster. See docs/guides/containers.md.
+# Jobs get overlays only if their own pods set TRUNKLINE_CHECKOUT_METHOD=volatile.
 #
 # Set `image` to where you pushed the image from deploy/Containerfile, and first run:
 #   kubectl create configmap trunkline --from-literal=url=https://CACHE:7400 --from-file=ca.pem

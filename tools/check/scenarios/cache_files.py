@@ -116,7 +116,8 @@ def node_cache_is_copied(actor: Actor) -> None:
         actor.do("daemon", "stop")
         actor.env["TRUNKLINE_CACHE_DIR"] = str(original := actor.rig.tmp / f"machine-{actor.mark()}")
         if number % 2:
-            command = actor.start(*actor.rng.choice([["prewarm"], ["checkout", actor.rig.tmp / actor.mark(), actor.folder]]))
+            checkout = ["checkout", actor.rig.tmp / actor.mark(), actor.folder, "--method", "volatile"]
+            command = actor.start(*actor.rng.choice([["prewarm"], checkout]))
             time.sleep(actor.rng.uniform(0, 0.6) ** 2)
             kill_node_cache(actor)
             command.wait()

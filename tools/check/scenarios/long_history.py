@@ -97,7 +97,7 @@ class History(Workload):
         # From 8,192 paths on, the node cache lists the files itself.
         paths += [f"{self.rng.choice(FOLDERS)}/missing{number}" for number in range(self.rng.choice([0, 8192]))]
         (listing := root.with_suffix(".list")).write_text("".join(f"{self.folder}/{path}\n" for path in paths))
-        method = self.rng.choice(["plain", "overlay", "memory", "memory"])
+        method = self.rng.choice(["plain", "overlay", "volatile", "volatile"])
         event = machine.cli("checkout", root, "--paths-from", listing, "--at", revision, "--method", method)[0]
         self.observe("P31", "whether a checkout of a long list succeeded or said to retry", event["code"] in (0, 75), True, event)
         if event["code"] == 0:

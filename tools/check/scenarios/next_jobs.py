@@ -74,19 +74,19 @@ def traces(top: Path) -> list[str]:
 def jobs_follow_each_other(actor: Actor) -> None:
     rng, revisions = actor.rng, []
     newest: Files = {}
-    (ballast := Actor(actor.rig, "ballast")).put(FILES)  # A checkout in memory needs 256 files.
+    (ballast := Actor(actor.rig, "ballast")).put(FILES)  # A volatile overlay needs 256 files.
     for _ in range(4):
         if newest:
             actor.put(dict.fromkeys(newest))
         revisions.append((actor.put(newest := random_files(rng)), newest))
-    for method in "overlay", "memory", "plain":
+    for method in "overlay", "volatile", "plain":
         root = actor.rig.tmp / actor.mark()
         with contextlib.ExitStack() as leftovers:
             held = []
             for _ in range(16):
                 (seq, files), folder = rng.choice(revisions), rng.choice(["", "", "d0", "d1"])
                 (built := actor.rig.tmp / "built").touch()
-                paths = [f"{actor.folder}/{folder}".rstrip("/"), *[ballast.folder] * (method == "memory")]
+                paths = [f"{actor.folder}/{folder}".rstrip("/"), *[ballast.folder] * (method == "volatile")]
                 used = actor.do("checkout", root, *paths, "--at", seq, "--method", method, "--reuse")["method"]
                 need(used == method, f"a checkout used {used}, and not {method}")
                 wanted = {path: (mode, text.encode()) for path, (mode, text) in files.items() if path.startswith(folder)}

@@ -105,7 +105,7 @@ def cache_disk_is_full(it):
     it.do("checkout", it.rig.tmp / it.mark(), f"{it.folder}/f0")
     run("sh", "-c", 'cat /dev/zero >"$0"', disk / "filler", code=None)
     for is_full in True, False:
-        for method in "plain", "overlay", "auto":
+        for method in "plain", "overlay", "volatile":
             code = it.cli("checkout", root := it.rig.tmp / it.mark(), it.folder, "--method", method)[0]["code"]
             is_right = {path: data for path, (_, data) in files_in(root / it.folder).items()} == files
             if is_full:
@@ -135,7 +135,8 @@ def shared_node_cache(it):
     until(socket.exists, "the shared node cache", 30)
 
     def check_out(who):
-        code = it.attempt("checkout", root := it.rig.tmp / it.mark(), it.folder, "--daemon", socket, who=who)[0]
+        root = it.rig.tmp / it.mark()
+        code = it.attempt("checkout", root, it.folder, "--daemon", socket, "--method", "volatile", who=who)[0]
         return code, root / it.folder
 
     need((first := check_out(thief))[0] == 0, "a checkout through the shared node cache failed")

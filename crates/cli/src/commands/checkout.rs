@@ -43,17 +43,17 @@ pub struct Args {
     paths_from: Option<PathBuf>,
     /// How the files are put in place
     ///
-    /// `auto` mounts an overlay if there are 256 or more files and the system allows it. An overlay
-    /// takes far less CPU than writing the files. `plain` always writes an ordinary folder.
-    /// `volatile` is `auto` for CI jobs: the overlay ignores fsync, and releasing it does not sync
-    /// the disk. `memory` is `volatile` with a tmpfs in place of the overlay: files are quicker
-    /// to read, but all that the job writes in the folder stays in memory.
+    /// `auto` and `plain` write an ordinary folder. `volatile` is for CI jobs: if there are 256 or
+    /// more files and the system allows it, it mounts an overlay that ignores fsync. An overlay takes
+    /// far less CPU than writing the files. `overlay` mounts one that obeys fsync, or fails.
+    /// `memory` is another name for `volatile`.
     #[arg(long, env = "TRUNKLINE_CHECKOUT_METHOD", default_value = "auto", value_parser = method())]
     method: Method,
     /// If DIR is a working copy, replace it, and discard all its changes and other files
     ///
-    /// This is for a CI runner that keeps its folder between jobs. DIR is emptied, and keeps its
-    /// owner, mode and attributes. The command refuses while a process of the last job uses DIR.
+    /// This is `release --force` followed by `checkout`, for a CI runner that keeps one path for
+    /// all jobs. DIR keeps its owner and mode. End the last job's processes first, because one that
+    /// opens DIR by its path would write into the new checkout.
     #[arg(long)]
     reuse: bool,
     /// Mount the overlay checkout in DIR again after a reboot, with all its local work
@@ -146,8 +146,7 @@ fn method() -> impl TypedValueParser<Value = Method> {
         match name.as_str() {
             "plain" => Method::Plain,
             "overlay" => Method::Overlay,
-            "volatile" => Method::Volatile,
-            "memory" => Method::Memory,
+            "volatile" | "memory" => Method::Volatile,
             _ => Method::Auto,
         }
     })

@@ -48,8 +48,10 @@ impl Victim {
                 paths += &format!(" folder-{folder}/");
                 expected.extend((folder..FILES).step_by(10).map(numbered));
             }
-            let run =
-                self.host.run(cluster, &format!("trunkline checkout {flags} --at {seq} {paths}"));
+            let run = self.host.run(
+                cluster,
+                &format!("trunkline checkout {flags} --method volatile --at {seq} {paths}"),
+            );
             if run.code() == 0 {
                 assert_eq!(files_in(cluster, job), expected, "{job} at {seq}");
                 self.host.run(cluster, &format!("trunkline release {flags}")).ok();

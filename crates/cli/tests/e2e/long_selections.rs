@@ -9,7 +9,7 @@ fn requests(cluster: &Cluster, route: &str) -> u64 {
 
 /// Checks out the paths in the file `list`, and compares the result with the writer's files.
 fn assert_job_matches(cluster: &Cluster) {
-    let job = r#"trunkline checkout job --paths-from list
+    let job = r#"trunkline checkout job --method volatile --paths-from list
         sums() { find "$@" -type f | sort | xargs cksum; }
         (cd work; sums $(cat ../list)) > expected; (cd job; sums *) > found
         cmp expected found; trunkline release job"#;

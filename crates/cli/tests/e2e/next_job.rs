@@ -17,15 +17,22 @@ fn large_cluster() -> Cluster {
 }
 
 #[test]
-fn a_reused_folder_stays_the_same_private_folder_by_whichever_path_it_is_named() {
+fn a_checkout_is_an_ordinary_folder_unless_another_method_is_named() {
     let cluster = large_cluster();
-    for method in ["plain", "auto", "memory"] {
+    assert_eq!(cluster.run("checkout job --json").json()["method"], "plain");
+    cluster.shell("mv job moved; rm -r moved").ok();
+}
+
+#[test]
+fn a_reused_folder_stays_private_by_whichever_path_it_is_named() {
+    let cluster = large_cluster();
+    for method in ["plain", "overlay", "volatile"] {
         let script = format!(
-            "export TRUNKLINE_CHECKOUT_METHOD={method}; mkdir -m 750 work; ln -s work link; exec 3< work
+            "export TRUNKLINE_CHECKOUT_METHOD={method}; mkdir -m 750 work; ln -s work link
             for path in work link link work/sources/..; do trunkline checkout $path --reuse >&2; done
             stat -c %a work; chmod 700 work; trunkline checkout work --reuse >&2; stat -c %a work
             trunkline release link >&2; trunkline checkout link >&2; cat link/sources/main.c
-            test $(stat -L -c %h /dev/fd/3) != 0; trunkline release work >&2; rm link"
+            trunkline release work >&2; rm link"
         );
         assert_eq!(cluster.shell(&script).ok(), "750\n700\ntext\n", "{method}");
     }
@@ -44,17 +51,6 @@ fn files_get_the_group_of_a_folder_with_the_set_group_id_bit() {
 }
 
 #[test]
-fn a_checkout_in_memory_has_a_file_system_of_its_own_and_leaves_no_mount() {
-    if !needs::root() {
-        return;
-    }
-    let script = "for job in first second; do trunkline checkout $job --method memory >&2; done
-        mount -o remount,ro first; echo built > second/output; trunkline release --force first >&2
-        rm -rf second || true; trunkline checkout second --method plain >&2; ! mountpoint -q second";
-    large_cluster().shell(script).ok();
-}
-
-#[test]
 fn a_checkout_that_gets_no_memory_waits_for_it_only_once() {
     if !(needs::root() && needs::overlays()) {
         return;
@@ -62,19 +58,9 @@ fn a_checkout_that_gets_no_memory_waits_for_it_only_once() {
     let script = "export TRUNKLINE_CACHE_MEMORY_BYTES=$((50 << 20))
         { trunkline checkout work --method plain; head -c 30M /dev/urandom | split -b 100k - work/
         (cd work; trunkline land -m Add)
-        for job in long next; do trunkline checkout $job --method memory; done; } >&2
+        for job in long next; do trunkline checkout $job --method volatile; done; } >&2
         find $TRUNKLINE_CACHE_DIR -name log -exec cat {} + | grep -c 'waited in vain for memory'";
     assert_eq!(Cluster::small().shell(script).ok(), "1\n");
-}
-
-#[test]
-fn releasing_a_bind_mount_of_a_checkout_in_memory_succeeds() {
-    if !needs::root() {
-        return;
-    }
-    let script = "trunkline checkout job --method memory; mkdir view; mount --bind job view
-        trunkline release view; trunkline release job; test ! -e view; test ! -e job";
-    large_cluster().shell(script).ok();
 }
 
 #[test]
@@ -83,7 +69,7 @@ fn an_overlay_checkout_whose_sync_fails_leaves_nothing() {
         return;
     }
     let script = "trunkline checkout starts-the-daemon >&2
-        strace -o /dev/null -e inject=fsync,fdatasync:error=ENOSPC trunkline checkout job || echo failed
+        strace -o /dev/null -e inject=fsync,fdatasync:error=ENOSPC trunkline checkout job --method overlay || echo failed
         test ! -e job; trunkline checkout job --reuse >&2; cat job/sources/main.c";
     assert_eq!(large_cluster().shell(script).ok(), "failed\ntext\n");
 }
@@ -142,6 +128,19 @@ fn a_file_that_is_purged_after_the_listing_is_left_out() {
         lock.unlock().unwrap();
         assert_eq!(job.join().unwrap().json()["purged"], json!(["key"]));
     });
+}
+
+#[test]
+fn a_path_whose_files_are_all_purged_is_not_called_absent() {
+    let cluster = Cluster::small();
+    let leak = cluster.land("Leak", &[("keys/key", "secret\n"), ("keys.txt", "text\n")]);
+    cluster.land("Clean", &[("keys/key", "clean\n")]);
+    cluster.purge("keys/key", leak);
+    for path in ["keys", "keys/key"] {
+        let made =
+            cluster.run(&format!("checkout job --reuse --at {leak} {path} key --json")).json();
+        assert_eq!([&made["purged"], &made["absent"]], [&json!(["keys/key"]), &json!(["key"])]);
+    }
 }
 
 #[test]
@@ -231,10 +230,10 @@ fn a_purged_file_that_revert_leaves_out_of_a_mount_is_not_a_deleted_one() {
 }
 
 #[test]
-fn a_folder_with_a_long_path_can_be_moved_in_a_default_checkout() {
+fn a_folder_with_a_long_path_can_be_moved_in_a_volatile_checkout() {
     let (cluster, deep) = (large_cluster(), ["a-long-package-name"; 14].join("/"));
     cluster.land("Deep", &[(&format!("{deep}/util/a"), "text\n")]);
-    cluster.run("checkout job --method auto").ok();
+    cluster.run("checkout job --method volatile").ok();
     fs::rename(cluster.path(&format!("job/{deep}/util")), cluster.path("job/util")).unwrap();
 }
 

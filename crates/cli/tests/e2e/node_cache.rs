@@ -18,7 +18,8 @@ fn text(number: usize) -> String {
 }
 
 fn cluster_with_files() -> Cluster {
-    let cluster = Cluster::small();
+    let mut cluster = Cluster::small();
+    cluster.set_variable("TRUNKLINE_CHECKOUT_METHOD", "volatile");
     let files: Vec<_> = (0..FILES).map(|n| (format!("src/{}/{n}", n % 7), text(n))).collect();
     let files: Vec<_> = files.iter().map(|(path, text)| (path.as_str(), text.as_str())).collect();
     cluster.land("Start", &files);
@@ -386,9 +387,9 @@ fn the_first_jobs_umask_limits_and_environment_govern_no_later_job() {
     assert!(!String::from_utf8_lossy(&environment.unwrap()).contains("SECRET"));
 
     let later = "umask 002; trunkline checkout plain --method plain > /dev/null
-        trunkline checkout auto > /dev/null; stat -c %a first/src/0/7 plain plain/src plain/src/0/7 auto";
+        trunkline checkout volatile > /dev/null; stat -c %a first/src/0/7 plain plain/src plain/src/0/7 volatile";
     assert_eq!(cluster.shell(later).ok(), "600\n775\n775\n664\n775\n");
-    ["plain", "auto"].into_iter().for_each(|job| expect_files(&cluster, job));
+    ["plain", "volatile"].into_iter().for_each(|job| expect_files(&cluster, job));
     let daemon = daemon_pid(&cluster);
     let nice = |process| rustix::process::getpriority_process(process).unwrap();
     assert_eq!(nice(daemon), nice(None));
@@ -409,35 +410,13 @@ fn an_overlay_runs_no_setuid_program_and_opens_no_device() {
 }
 
 #[test]
-fn a_checkout_in_memory_is_a_whole_working_copy_and_outlives_its_daemon() {
-    if !needs::root() {
-        return;
-    }
-    let cluster = cluster_with_files();
-    for kernel in ["", "setarch --uname-2.6"] {
-        let script = format!(
-            "trunkline daemon stop >&2; export TRUNKLINE_CHECKOUT_METHOD=memory
-            {kernel} trunkline checkout job src nowhere --json 2>&1 | grep -o 'has no nowhere\\|memory'
-            trunkline checkout job --reuse >&2; grep \" $PWD/job \" /proc/self/mounts | grep -o 'tmpfs rw,nosuid,nodev'
-            trunkline daemon stop >&2; echo edited >> job/src/1/1; trunkline release job || echo refused
-            (cd job; trunkline land -m Edit >&2); trunkline cat src/1/1 | tail -1; trunkline release job >&2
-            test ! -e job; trunkline checkout job >&2; umount job; trunkline checkout job >&2
-            trunkline checkout expected --method plain --reuse >&2; diff -r -x .trunkline job expected
-            trunkline release --force job >&2; test ! -e job"
-        );
-        let expected = "has no nowhere\nmemory\ntmpfs rw,nosuid,nodev\nrefused\nedited\n";
-        assert_eq!(cluster.shell(&script).ok(), expected);
-    }
-}
-
-#[test]
-fn the_first_command_in_a_checkout_in_memory_knows_which_files_were_checked_out() {
+fn the_first_command_in_an_overlay_knows_which_files_were_checked_out() {
     if !needs::root() {
         return;
     }
     let cluster = cluster_with_files();
     let leak = cluster.land("Leak", &[("key", "secret\n")]);
-    assert_eq!(cluster.run("checkout job --method memory --json").json()["method"], "memory");
+    assert_eq!(cluster.run("checkout job --method memory --json").json()["method"], "volatile");
     cluster.land("Clean", &[("key", "clean\n")]);
     cluster.purge("key", leak);
     let script = "trunkline daemon stop >&2; cd job; rm src/1/1
@@ -447,27 +426,13 @@ fn the_first_command_in_a_checkout_in_memory_knows_which_files_were_checked_out(
 }
 
 #[test]
-fn releasing_a_checkout_in_memory_deletes_nothing_from_a_folder_that_is_mounted_in_it() {
-    if !needs::root() {
-        return;
-    }
-    let cluster = cluster_with_files();
-    cluster.land("Ignore", &[(".gitignore", "out\n")]);
-    let script = "trunkline checkout job --method memory >&2
-        mkdir disk job/out; mount --bind disk job/out; echo built > job/out/program
-        trunkline release job || echo refused; head -1 job/src/1/1
-        trunkline release --force job >&2; cat disk/program";
-    assert_eq!(cluster.shell(script).ok(), "refused\nfile 1\nbuilt\n");
-}
-
-#[test]
 fn a_bind_mount_on_a_containers_host_reaches_no_file_of_the_containers_next_job() {
     if !needs::root() {
         return;
     }
     let cluster = cluster_with_files();
-    let container = "trunkline checkout job --method memory >&2; echo > ready; read line < bound
-        trunkline release --force job >&2; trunkline checkout next --method memory >&2
+    let container = "trunkline checkout job --method volatile >&2; echo > ready; read line < bound
+        trunkline release --force job >&2; trunkline checkout next --method volatile >&2
         echo > ready; read line < written; head -1 next/src/1/1";
     let host = "mkdir private; mkfifo ready bound written; exec 3<>ready
         mount --make-rshared /; mount -t tmpfs --make-private tmpfs private; mkdir private/view
@@ -478,6 +443,50 @@ fn a_bind_mount_on_a_containers_host_reaches_no_file_of_the_containers_next_job(
     fs::write(cluster.path("host"), host).unwrap();
     let script = "trunkline daemon stop >&2; unshare --mount sh -e host";
     assert_eq!(cluster.shell(script).ok(), "file 1\n");
+}
+
+/// Earlier releases had a method that put the whole working copy into a tmpfs, with this mark.
+#[test]
+fn a_checkout_that_is_a_tmpfs_is_released_only_once_it_holds_no_work() {
+    if !(needs::root() && needs::programs(&["python3"])) {
+        return;
+    }
+    let cluster = cluster_with_files();
+    cluster.land("Ignore", &[(".gitignore", "out\n")]);
+    let script = r#"make() {
+            mkdir -p job/.trunkline; mount -t tmpfs trunkline job; trunkline checkout job --method plain >&2
+            python3 -c 'import os; os.setxattr("job", "trusted.trunkline.owner", bytes(12))'
+        }
+        make; echo edited >> job/src/1/1; trunkline release job || echo refused
+        (cd job; trunkline land -m Edit >&2); mkdir disk job/out; mount --bind disk job/out
+        echo built > job/out/program; trunkline release job || echo refused
+        umount job/out; trunkline release job >&2; test ! -e job; cat disk/program
+        make; trunkline release --force job >&2; test ! -e job
+        make; trunkline checkout job --reuse --method plain >&2; ! mountpoint -q job"#;
+    assert_eq!(cluster.shell(script).ok(), "refused\nrefused\nbuilt\n");
+}
+
+#[test]
+fn the_files_of_an_overlay_differ_in_numbers_that_any_program_can_hold() {
+    if !needs::overlays() {
+        return;
+    }
+    let cluster = cluster_with_files();
+    // The second node cache has no memory, so it mounts an image.
+    for setting in ["", "export TRUNKLINE_CACHE_MEMORY_BYTES=0"] {
+        let script = format!(
+            "trunkline daemon stop >&2; {setting}
+            trunkline checkout job --method overlay --reuse >&2; cd job; echo more | tee -a src/1/1 > src/new
+            mkdir ../packed; tar c --one-file-system src | tar x -C ../packed; cp -ax src ../copied
+            diff -r src ../packed/src; diff -r src ../copied; rm -r ../packed ../copied
+            test $(find src | wc -l) = $(find src -xdev | wc -l); find src -printf '%D %i\\n'"
+        );
+        let listed = cluster.shell(&script).ok();
+        let identities = std::collections::HashSet::<_>::from_iter(listed.lines());
+        assert_eq!(identities.len(), listed.lines().count());
+        let inode = |line: &str| line.split(' ').nth(1).unwrap().parse::<u64>().unwrap();
+        assert!(listed.lines().all(|line| inode(line) <= u32::MAX.into()), "{listed}");
+    }
 }
 
 #[test]

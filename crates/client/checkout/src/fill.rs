@@ -21,8 +21,7 @@ impl Target {
         layers_modified: Option<SystemTime>,
         supplier: &mut impl Supplier,
     ) -> Result<Method> {
-        let (root, is_volatile) =
-            (self.root(), matches!(method, Method::Volatile | Method::Memory));
+        let (root, is_volatile) = (self.root(), method == Method::Volatile);
         if let Some(modified) = layers_modified {
             let durability = if is_volatile { Durability::Volatile } else { Durability::Synced };
             // All that can fail comes before the mount, which cannot be undone here.
@@ -40,14 +39,6 @@ impl Target {
         }
         self.write_files(origin, files, supplier)?;
         self.keep().map(|()| Method::Plain)
-    }
-
-    /// Covers the folder with the working copy that the supplier has made in its memory. Only an empty
-    /// state folder stays beneath it, which the next checkout or release there takes for nothing.
-    pub fn cover(self, supplier: &mut impl Supplier) -> Result<()> {
-        layers::attach(self.root(), self.lock(), Durability::Volatile, supplier)?;
-        self.keep_mounted();
-        Ok(())
     }
 
     /// Makes the folder a working copy with no files on disk, for a FUSE mount to cover.
@@ -76,11 +67,14 @@ impl Target {
     }
 }
 
-/// The selected paths at which a checkout of `files` has nothing.
-pub fn absent_paths(selection: &Selection, files: &Listing) -> Vec<RepoPath> {
+/// The selected paths at which a revision has nothing: none of a checkout's `files`, and none of the
+/// `purged` files that the checkout leaves out.
+pub fn absent_paths(selection: &Selection, files: &Listing, purged: &[RepoPath]) -> Vec<RepoPath> {
     let is_absent = |selected: &&RepoPath| {
         let first = files.get(files.partition_point(|(path, _)| path < *selected));
-        !selected.is_root() && first.is_none_or(|(path, _)| !selected.covers(path))
+        !selected.is_root()
+            && first.is_none_or(|(path, _)| !selected.covers(path))
+            && !purged.iter().any(|path| selected.covers(path))
     };
     selection.paths().iter().filter(is_absent).cloned().collect()
 }

@@ -41,7 +41,7 @@ const ORIGIN: &str = "origin";
 const IN_USE_WAIT_MAX: Duration = Duration::from_secs(5);
 const IN_USE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The root of the overlay or of the checkout in memory that is mounted exactly at `root`, if there is one.
+/// The root of the overlay, or of the tmpfs of an earlier release, that is mounted exactly at `root`.
 pub(crate) fn open_if_mounted(root: &Path) -> Option<OwnedFd> {
     open_folder(root)
         .ok()
@@ -129,16 +129,6 @@ pub(crate) fn mount(
     // A full disk must not keep the user from the work.
     let _ = guard_from_git(&open).and_then(|()| guard_covered_folder(root, &upper));
     supplier.wait_for_layers()?;
-    attach(root, lock, durability, supplier)
-}
-
-/// Has the supplier mount what it has made ready on `root`.
-pub(crate) fn attach(
-    root: &Path,
-    lock: &WorkingCopyLock,
-    durability: Durability,
-    supplier: &mut impl Supplier,
-) -> Result<()> {
     refuse_to_hide_files(root)?;
     let folder = open_folder(root).at(root)?;
     match supplier.attach(folder.as_fd(), lock.as_fd(), durability) {

@@ -1,13 +1,12 @@
 //! How files reach a folder, and leave it.
 //!
 //! A [`Target`] is an empty folder that one checkout has claimed. [`Target::fill`] makes it a working
-//! copy; if that fails, nothing is left behind. A [`Method`] picks one of three ways:
+//! copy; if that fails, nothing is left behind. A [`Method`] picks one of two ways:
 //!
 //! - *Plain* writes every file. Creating and removing the inodes costs several times as much as
 //!   reading them, but it needs no privileges and leaves an ordinary folder.
 //! - *Overlay* creates none. It mounts files that the node cache holds,
 //!   with overlayfs on top to take the writes. The daemon must be root, but the job need not be.
-//! - *Memory* mounts a tmpfs with a copy of those files, so the writes stay in memory. The job must be root.
 //!
 //! In each way the folder is writable, what is written there reaches neither the cache nor another
 //! checkout, and no symlink within it is ever followed.
@@ -35,9 +34,7 @@ mod target;
 mod unfinished;
 mod unlinked;
 
-pub use attach::{
-    DetachedOverlay, Durability, Ids, LookupBudget, MemoryCheckout, MountPoint, Overlays, Owner,
-};
+pub use attach::{DetachedOverlay, Durability, Ids, LookupBudget, MountPoint, Overlays, Owner};
 pub use child::EndingChild;
 pub use error::{Error, Result};
 pub use fill::absent_paths;
@@ -45,9 +42,9 @@ pub use layers::{DormantCheckout, UpperFolder};
 pub use layout::is_dormant;
 pub use method::Method;
 pub use overlay::LowerLayers;
-pub use plain::{PINNED_BYTES_MAX, send_contents, without_kept};
-pub use release::{EmptiedRoot, release, remove_state_only};
+pub use plain::{PINNED_BYTES_MAX, send_contents};
+pub use release::{EmptiedRoot, release, remove_state_only, renew_empty_folder};
 pub use rights::has_special_rights;
 pub use supplier::Supplier;
-pub use target::{Target, check_no_mounts_within, is_covered, is_emptied_memory, is_vacant};
+pub use target::{Target, check_no_mounts_within, is_covered, is_vacant};
 pub use trunkline_node_cache::Listing;

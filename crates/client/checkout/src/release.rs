@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use trunkline_working_copy::{
-    MOUNT_UPPER, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
+    MOUNT_UPPER, OpenFolder, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within,
 };
 
 use crate::attach::is_in_memory;
@@ -21,7 +21,7 @@ use crate::{Error, Result, layers, rights};
 pub enum EmptiedRoot {
     /// It goes too, if it can.
     Remove,
-    /// It stays for the next checkout, with its owner, mode and attributes.
+    /// It stays, so that the next checkout gets its owner and mode.
     Keep,
 }
 
@@ -57,7 +57,7 @@ fn empty(path: &Path, force: bool, mut detach: impl FnMut(BorrowedFd) -> Result<
     let (mut lock, mut was_detached) = (WorkingCopyLock::acquire(path)?, false);
     // A checkout may lie on the emptied mount of an earlier one.
     while let Some(overlay) = layers::open_if_mounted(path)
-        && (force || is_released(path) || target::is_emptied_memory(path))
+        && (force || is_released(path))
     {
         // The mark goes into the upper folder, where it keeps `resume` out once the lock has ended.
         // There is no lock and no mark if the user has removed the state folder, as `rm -rf` does.
@@ -100,6 +100,26 @@ fn empty(path: &Path, force: bool, mut detach: impl FnMut(BorrowedFd) -> Result<
     }
     lock.mark_released()?;
     remove::working_copy(&root, force)
+}
+
+/// Replaces the empty folder at the real path `root` by a new one with the same owner, mode and access
+/// control lists. A process that has the old folder open can then write nothing there.
+///
+/// A folder that is not empty stays. So does one that this user cannot replace, such as a volume.
+pub fn renew_empty_folder(root: &Path) {
+    let renew = || {
+        let (old, parent) = (root.symlink_metadata().ok()?, root.parent()?);
+        let new = tempfile::Builder::new().prefix(STATE_FOLDER).tempdir_in(parent).ok()?;
+        // Another user may own the parent, and could put a symlink in the new folder's place.
+        let open = OpenFolder::open(new.path()).ok()?;
+        rights::copy(root, &open).ok()?;
+        let owners = |folder: fs::Metadata| (folder.uid(), folder.gid());
+        (owners(open.metadata().ok()?) == owners(old)).then_some(())?;
+        fs::rename(new.path(), root).ok().map(|()| new.keep())
+    };
+    if crate::is_vacant(root) {
+        renew();
+    }
 }
 
 /// Undoes [`Target::fill_with_state_only`](crate::Target::fill_with_state_only). The root stays.

@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, OFlags};
 use trunkline_model::{GIT_FOLDER, RepoPath};
 use trunkline_working_copy::{Mounted, STATE_FOLDER, WorkingCopyLock, is_released, mounts_within};
 
-use crate::attach::{is_in_memory, is_overlay};
+use crate::attach::is_overlay;
 use crate::error::At;
 use crate::layout::{MARKER_FILES, UNFINISHED, is_dormant, upper};
 use crate::{Error, Result, layers, remove};
@@ -39,15 +39,9 @@ pub fn is_vacant(path: &Path) -> bool {
     }
 }
 
-/// Whether an overlay or a checkout in memory is mounted at `path`, even one that has been emptied.
+/// Whether a checkout is mounted at `path`, even one that has been emptied.
 pub fn is_covered(path: &Path) -> bool {
     layers::open_if_mounted(path).is_some()
-}
-
-/// Whether `path` is the mount of a checkout in memory that has lost all its files, as by `rm -rf`.
-pub fn is_emptied_memory(path: &Path) -> bool {
-    layers::open_if_mounted(path).is_some_and(|mount| is_in_memory(mount.as_fd()))
-        && remove::holds_no_files(path)
 }
 
 /// The real path of a working copy's root, finished or not.

@@ -77,8 +77,8 @@ calls! {
     10: BeginCheckout => CheckoutListing, or 110 with draft;
     11: FetchLayers => FetchedBytes;
     12: AttachOverlay => Done;
-    13: SendContents => ContentsPiece, or 113 with kept;
-    // The number 14 was used once, and must not be used again.
+    13: SendContents => ContentsPiece;
+    // The numbers 14 and 113 were used once, and must not be used again.
     15: DetachOverlay => Done;
     16: ProbeOverlay => OverlayUse;
 
@@ -167,16 +167,7 @@ messages! {
         #[n(9)] umask: Option<u32>,
         /// The modification time for the files of an overlay. The default is the present.
         #[n(10)] modified: Option<SystemTime>,
-        // Number 11 asked a node cache of 0.2.0 for a checkout in memory, which it does not isolate.
-        /// Whether to try a checkout in memory before `method`.
-        #[n(12)] prefers_memory: Option<bool>,
-    }
-    /// What a command learns of a working copy that the daemon has made in its memory.
-    MemorySummary {
-        /// How many files it holds.
-        #[n(0)] files: u64,
-        /// The selected paths at which the revision has nothing.
-        #[n(1)] absent: Vec<RepoPath>,
+        // Numbers 11 and 12 asked for a tmpfs in place of an overlay.
     }
     /// The files of a checkout.
     CheckoutListing {
@@ -190,14 +181,12 @@ messages! {
         #[n(3)] is_overlay: bool,
         /// What has crossed the wire for the checkout so far.
         #[n(4)] fetched_bytes: u64,
-        /// The umask that an overlay gets. A command of 0.1.0 expects to get it back.
-        #[n(5)] umask: Option<u32>,
+        // Number 5 gave the umask back.
         /// The attributes in and above the checkout that would make Git convert files.
         #[n(6)] conversions: Option<Vec<String>>,
-        /// Set if the working copy is in memory, and only needs attaching. The manifest is then empty.
-        #[n(8)] in_memory: Option<MemorySummary>,
         /// The release branch that `base` is on.
         #[n(7)] branch: Option<RefName>,
+        // Number 8 described a checkout in a tmpfs.
     }
     /// Waits until the layers of the overlay are ready.
     FetchLayers {}
@@ -217,11 +206,7 @@ messages! {
         #[n(2)] inner_gid: u32,
     }
     /// Asks for the bytes of all files, back to back. It has replies until one is the last.
-    SendContents {
-        /// For each file, whether the caller has it already, so that it is to be left out.
-        /// Only a command of 0.2.0 sets this.
-        #[n(0)] kept: Option<Vec<bool>>,
-    }
+    SendContents {}
     /// The next bytes of a plain checkout.
     ContentsPiece {
         /// They need not end where a file ends.

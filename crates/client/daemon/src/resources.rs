@@ -29,9 +29,8 @@ pub struct Resources {
     priority: i32,
     #[n(2)]
     cores: u32,
-    /// A command of 0.2.0 does not say.
     #[n(3)]
-    may_mount: Option<bool>,
+    may_mount: bool,
 }
 
 impl Resources {
@@ -41,14 +40,14 @@ impl Resources {
             hard_limits: LIMITS.map(|it| getrlimit(it).maximum.unwrap_or(u64::MAX)).into(),
             priority: -process::getpriority_process(None).unwrap_or(0).max(0),
             cores: rustix::thread::sched_getaffinity(None).map_or(0, |cores| cores.count()),
-            may_mount: Some(may_mount()),
+            may_mount: may_mount(),
         }
     }
 
     /// Whether a daemon with these resources would be better than one with the `other`. The order is
     /// total, so two daemons never replace each other in turn.
     pub(crate) fn exceed(&self, other: &Resources) -> bool {
-        (self.may_mount.or(other.may_mount), &self.hard_limits, self.priority, self.cores)
+        (self.may_mount, &self.hard_limits, self.priority, self.cores)
             > (other.may_mount, &other.hard_limits, other.priority, other.cores)
     }
 }

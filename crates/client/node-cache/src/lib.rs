@@ -47,4 +47,4 @@ pub use limits::{BLOCK_BYTES, SMALL_OBJECT_BYTES_MAX};
 pub use memory::{MemoryFile, MemoryFileName, default_memory_bytes};
 pub use pinned::{FileCopier, FileLocation, PinnedFiles};
 pub use prewarm::{PrewarmEnd, PrewarmLimits, Prewarmed};
-pub use tree::{FileSettings, FileTree, Listing, PrivateTree, PrivateTreeCharge, TreeReturn};
+pub use tree::{FileSettings, FileTree, Listing, TreeReturn};

@@ -45,13 +45,11 @@ fn accounts(payer: &Caller) -> [Account; 2] {
     [(payer.user.clone(), None), (payer.user.clone(), Some(payer.container.clone()))]
 }
 
-/// A new tmpfs that is attached nowhere, with room for more than `limit_bytes`.
-pub(crate) fn mount_tmpfs(limit_bytes: u64) -> io::Result<OwnedFd> {
+/// A new tmpfs that is attached nowhere.
+fn mount_tmpfs() -> io::Result<OwnedFd> {
     let context = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    // `MemoryStore::charge` enforces the limit, so that no write fails halfway through a file. With no size at all,
-    // a job in a private tree would be told that it has no free space.
-    let size = (limit_bytes.min(1 << 56) + default_memory_bytes() * MEMORY_DIVISOR).to_string();
-    let settings = [("source", "trunkline"), ("size", &size), ("nr_inodes", "0"), ("mode", "0700")];
+    // `MemoryStore::charge` enforces the limit, so that no write fails halfway through a file.
+    let settings = [("source", "trunkline"), ("size", "0"), ("nr_inodes", "0"), ("mode", "0700")];
     for (key, value) in settings {
         mount::fsconfig_set_string(&context, key, value)?;
     }
@@ -69,7 +67,7 @@ pub(crate) fn mount_tmpfs(limit_bytes: u64) -> io::Result<OwnedFd> {
 impl MemoryStore {
     /// Fails unless this process may mount.
     pub fn mount(limit_bytes: u64) -> io::Result<Arc<Self>> {
-        let root = Arc::new(mount_tmpfs(limit_bytes)?);
+        let root = Arc::new(mount_tmpfs()?);
         let (used_bytes, spare_bytes, charged_bytes, next_number) = Default::default();
         Ok(Arc::new(MemoryStore {
             root,

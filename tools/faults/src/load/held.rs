@@ -18,7 +18,7 @@ use crate::record::{Answer, Call, Phase, SeenFile};
 use crate::rig::{RECOVERY_TIMEOUT, disk};
 
 pub async fn run(machine: Machine, mut random: StdRng, stop: CancellationToken) {
-    let methods = [&machine.methods[..], &["auto", "volatile"]].concat();
+    let methods = [&machine.methods[..], &["volatile"; 2]].concat();
     while !stop.is_cancelled() {
         let method = methods[random.random_range(0..methods.len())];
         let folder = ["p0", "wide", "hot", developer::FOLDER][random.random_range(0..4)];

@@ -35,7 +35,7 @@ pub async fn run(machine: Machine, mut random: StdRng, stop: CancellationToken) 
 }
 
 async fn any_job(machine: &Machine, mut random: StdRng) {
-    let methods = [&machine.methods[..], &["auto"; 5]].concat();
+    let methods = [&machine.methods[..], &["volatile"; 5]].concat();
     let method = methods[random.random_range(0..methods.len())];
     let at = random.random::<bool>().then(|| paths::number(&mut random, machine.client.newest()));
     match random.random_range(0..4) {

@@ -67,7 +67,6 @@ fn begin(method: Method) -> BeginCheckout {
         draft: None,
         umask: None,
         modified: None,
-        prefers_memory: None,
     }
 }
 
@@ -163,10 +162,7 @@ fn cached_contents_need_a_token_that_the_cluster_accepts_now() {
     overlay.call(&FetchLayers {}, &[]).unwrap();
     machine.cluster.run("token revoke ci").ok();
     assert_eq!(everything(&machine.token), [Some(ErrorCode::Unauthenticated); 5]);
-    assert_eq!(
-        code(plain.call(&SendContents { kept: None }, &[])),
-        Some(ErrorCode::Unauthenticated)
-    );
+    assert_eq!(code(plain.call(&SendContents {}, &[])), Some(ErrorCode::Unauthenticated));
     let root = machine.folder_of(User::BOB);
     make_layers(User::BOB, &root);
     let call = AttachOverlay { is_volatile: true, inner_uid: 0, inner_gid: 0 };
@@ -361,7 +357,7 @@ fn a_quota_that_other_checkouts_hold_does_not_change_the_method() {
         .ok();
     machine.start_daemon();
 
-    let call = BeginCheckout { at: Some(Seq(2)), ..begin(Method::Auto) };
+    let call = BeginCheckout { at: Some(Seq(2)), ..begin(Method::Volatile) };
     let [mut first, mut second] = [(); 2].map(|()| connect(&machine, User::BOB, &machine.token));
     assert!(first.call(&call, &[]).unwrap().is_overlay);
     assert_eq!(code(second.call(&call, &[])), Some(ErrorCode::Overloaded));

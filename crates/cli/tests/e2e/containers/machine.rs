@@ -120,7 +120,7 @@ impl Machine {
         let (token, folder) = (&self.token, folder.display());
         let job = format!(
             "export PATH=$PWD/bin:$PATH TRUNKLINE_DAEMON=$PWD/run/socket TRUNKLINE_TOKEN={token}
-            export HOME=/missing; cd {folder}
+            export HOME=/missing TRUNKLINE_CHECKOUT_METHOD=volatile; cd {folder}
             setpriv --reuid {id} --regid {id} --clear-groups {wrapper} bash -ec '{script}'"
         );
         self.cluster.shell(&job).ok()
@@ -151,7 +151,7 @@ impl Machine {
                 "user": {"uid": 0, "gid": 0},
                 "args": ["bash", "-euo", "pipefail", "-c", script],
                 "env": ["PATH=/opt:/usr/bin", "HOME=/missing", "TRUNKLINE_DAEMON=/run/socket",
-                        format!("TRUNKLINE_TOKEN={}", self.token)],
+                        "TRUNKLINE_CHECKOUT_METHOD=volatile", format!("TRUNKLINE_TOKEN={}", self.token)],
                 "cwd": "/work",
                 "capabilities": {},
                 "noNewPrivileges": true,

@@ -39,7 +39,7 @@ fn a_job_without_privileges_or_network_gets_an_overlay_and_works_in_it() {
     job.create_file("landed");
     assert_snapshot!(job.finish(), @r#"
     CapEff:	0000000000000000
-    "method":"overlay"
+    "method":"volatile"
     rw,nosuid,nodev,noatime
     0
     At trunk 2; 1 file changed.
@@ -76,7 +76,7 @@ fn jobs_of_different_users_share_one_fetch_and_see_nothing_of_each_other() {
     let script = |method: &str, folder: &str| {
         format!(
             "umask 027; trunkline checkout {folder} --method {method} > /dev/null; cd {folder}
-            stat -c '%a %u' .; find . -type f ! -path './.trunkline/*' | wc -l
+            stat -c '%a %u' .; find . -type f ! -path './.trunkline/*' ! -name .git | wc -l
             cat {path}; echo mine > {path}; cd /; trunkline release --force {folder} > /dev/null"
         )
     };
@@ -164,11 +164,11 @@ fn a_job_checks_out_a_draft_through_the_shared_node_cache() {
         done
         trunkline check d1 test --at 1+d1 --pass | head -1"#;
     assert_snapshot!(machine.start_job(User::ALICE, script).finish(), @r#"
-    "method":"overlay"
+    "method":"volatile"
     "revision":"1+d1"
     draft
     Released src.
-    "method":"overlay"
+    "method":"volatile"
     "revision":"1+d1"
     draft
     Released src.

@@ -23,7 +23,8 @@ impl Cluster {
     /// Checks out all of `seq` on a new machine, which must then hold exactly these numbered files.
     #[track_caller]
     pub fn expect_checkout(&self, machine: &str, seq: u64, numbers: Range<u64>) {
-        let mut checkout = self.trunkline(&format!("checkout {machine} --at {seq} --json"));
+        let mut checkout =
+            self.trunkline(&format!("checkout {machine} --method volatile --at {seq} --json"));
         checkout.env("TRUNKLINE_CACHE_DIR", self.path(&format!("cache-of-{machine}")));
         assert_eq!(self.finish(&mut checkout).json()["files"], numbers.end - numbers.start);
         for (path, text) in numbers.map(numbered) {

@@ -79,7 +79,7 @@ impl Load {
                 thread::yield_now();
                 continue;
             };
-            cluster.run(&format!("checkout {flags} --at {seq} load/")).ok();
+            cluster.run(&format!("checkout {flags} --method volatile --at {seq} load/")).ok();
             assert_eq!(cluster.read(&format!("job{machine}/{path}")), text, "at {seq}");
             cluster.run(&format!("release {flags}")).ok();
             self.job_count.fetch_add(1, Relaxed);

@@ -22,7 +22,7 @@ fn purged_after(script: &str) -> Cluster {
 #[test]
 fn a_checkout_leaves_the_file_out_and_pulls_from_there() {
     let cluster = purged_after("trunkline checkout cached");
-    for method in ["plain", "overlay", "memory"]
+    for method in ["plain", "overlay", "volatile"]
         .into_iter()
         .filter(|method| *method == "plain" || needs::overlays())
     {

@@ -1,6 +1,5 @@
 //! Checkouts into a folder that holds a working copy already.
 
-use std::fs::File;
 use std::process::{Command, Stdio};
 
 use super::Kind;
@@ -73,60 +72,24 @@ fn a_killed_reuse_of_an_overlay_is_finished_by_the_next() {
 }
 
 #[test]
-fn reuse_is_refused_while_a_process_of_the_last_job_uses_the_folder() {
-    for kind in Kind::all() {
-        let cluster = kind.in_new_cluster(FILES);
-        let mut cases = [Command::new("cat"), Command::new("cat")];
-        cases[0].current_dir(cluster.path("work/old"));
-        cases[1].stdout(File::create(cluster.path("work/log")).unwrap());
-        for mut command in cases {
-            let mut leftover = command.stdin(Stdio::piped()).spawn().unwrap();
-            let run = cluster.run("checkout work --reuse");
-            leftover.wait().unwrap();
-            assert!(run.to_string().contains(&format!("{} (cat)", leftover.id())), "{run}");
-            assert_eq!(cluster.read("work/log"), "");
-        }
-        cluster.run("checkout work --reuse --method plain").ok();
-        // The next job's own processes do not count.
-        let said = cluster.shell("cd work; trunkline checkout . --reuse 2>&1 | cat | cat").ok();
-        assert!(said.starts_with("Checked out"), "{said}");
+fn a_process_that_has_the_last_checkout_open_cannot_write_into_the_next() {
+    for (earlier, next) in Kind::all().into_iter().zip([Kind::Plain, Kind::Overlay, Kind::Plain]) {
+        let cluster = earlier.in_new_cluster(FILES);
+        let mut leftovers = ["work", "work/old"].map(|folder| {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", "read line; echo late | tee late ../old/a old/a"]);
+            shell.current_dir(cluster.path(folder)).stdin(Stdio::piped()).stdout(Stdio::null());
+            shell.spawn().unwrap()
+        });
+        cluster.shell(&format!("{} work --reuse", next.command())).ok();
+        leftovers.iter_mut().for_each(|shell| drop(shell.wait()));
+        let status = cluster.run_in("work", "status").ok();
+        assert_eq!(status, "Based on trunk 1.\nNothing to commit.\n", "{earlier:?}");
     }
 }
 
 #[test]
-fn reuse_is_refused_while_a_process_of_the_last_job_has_the_folder_as_an_argument() {
+fn a_shell_that_reuses_its_current_folder_sees_the_new_files() {
     let cluster = Kind::Plain.in_new_cluster(FILES);
-    let mut command = Command::new("sh");
-    command.args(["-c", "read line"]).arg(cluster.path("work/output"));
-    let mut leftover = command.stdin(Stdio::piped()).spawn().unwrap();
-    let run = cluster.run("checkout work --reuse");
-    leftover.wait().unwrap();
-    assert!(run.to_string().contains(&format!("{} (sh)", leftover.id())), "{run}");
-    let pipeline = "trunkline checkout work --reuse 2>&1 | sh -c 'cat; true' $PWD/work";
-    assert!(cluster.shell(pipeline).ok().starts_with("Checked out"));
-}
-
-#[test]
-fn reuse_is_refused_while_a_process_names_the_folder_through_a_symlink() {
-    let cluster = Kind::Plain.in_new_cluster(FILES);
-    cluster.shell("ln -s . jobs").ok();
-    let mut command = Command::new("sh");
-    command.args(["-c", "read line"]).arg(cluster.path("jobs/work/output"));
-    let mut leftover = command.stdin(Stdio::piped()).spawn().unwrap();
-    let run = cluster.run("checkout work --reuse");
-    leftover.wait().unwrap();
-    assert!(run.to_string().contains(&format!("{} (sh)", leftover.id())), "{run}");
-}
-
-#[test]
-fn reuse_ignores_a_process_to_which_the_path_means_another_folder() {
-    let cluster = Kind::Plain.in_new_cluster(FILES);
-    let mut command = Command::new("unshare");
-    command.args(["-rm", "sh", "-c", "mount -t tmpfs own $0 && echo && read line"]);
-    command.arg(cluster.path("work")).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut stranger = command.spawn().unwrap();
-    std::io::Read::read_exact(stranger.stdout.as_mut().unwrap(), &mut [0]).unwrap();
-    let run = cluster.run("checkout work --reuse");
-    stranger.wait().unwrap();
-    run.ok();
+    assert_eq!(cluster.shell("cd work; trunkline checkout . new --reuse >&2; ls").ok(), "new\n");
 }

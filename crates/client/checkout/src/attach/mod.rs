@@ -20,7 +20,6 @@ mod flags;
 mod fuse;
 mod hidden;
 mod idmap;
-mod in_memory;
 mod mount;
 mod old_kernel;
 
@@ -37,7 +36,6 @@ use trunkline_node_cache::{FileTree, PinnedFiles, TreeReturn};
 
 pub use self::budget::LookupBudget;
 use self::idmap::IdMaps;
-pub use self::in_memory::MemoryCheckout;
 pub(crate) use self::mount::{has_readable_marks, is_in_memory, is_overlay};
 use self::old_kernel::{LayerNamespace, is_old_kernel};
 use crate::overlay::{Lease, path_of};
@@ -83,12 +81,7 @@ pub struct Owner {
 impl Owner {
     /// Whether this kernel has the calls with which such a job gets an overlay.
     pub fn can_have_overlay(&self) -> bool {
-        self.can_have_tree() || !is_old_kernel()
-    }
-
-    /// Whether such a job may have a tree in memory with no overlay.
-    pub fn can_have_tree(&self) -> bool {
-        self.is_trusted && self.process.is_none()
+        self.is_trusted && self.process.is_none() || !is_old_kernel()
     }
 }
 

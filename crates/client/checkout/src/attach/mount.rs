@@ -80,11 +80,13 @@ pub(super) fn create(
 
         let context = fsopen("overlay", FsOpenFlags::FSOPEN_CLOEXEC)?;
         fsconfig_set_string(&context, "source", SOURCE)?;
-        // Folders can be renamed, and all files have one device number. The upper folder holds whole
-        // files and no handles into the image, so it stays readable by itself and fits a new image.
+        // Folders can be renamed. The upper folder holds whole files and no handles into the image, so it
+        // stays readable by itself and fits a new image.
+        // With `xino`, inode numbers would start at 2^63, where Node.js rounds 2,048 of them to one.
+        // Without it, each layer's files have a device number of their own. See journal entry 536.
         // Without `metacopy`, overlayfs follows no redirect of a file except into the data-only layer.
         for (key, value) in
-            [("redirect_dir", "on"), ("xino", "on"), ("index", "off"), ("metacopy", "off")]
+            [("redirect_dir", "on"), ("xino", "off"), ("index", "off"), ("metacopy", "off")]
         {
             fsconfig_set_string(&context, key, value)?;
         }
@@ -125,19 +127,10 @@ pub(super) fn create(
     if may_remount && fs::fstatvfs(&place.root)?.f_flag.intersects(limits) {
         mount = flags::lock(mount)?;
     }
-    let id = mark_as_owners(mount.as_fd(), upper.as_fd(), owner)?;
+    // The mount's root shows the upper folder's attributes. This one lets the owner detach the mount.
+    let id = mount_id(mount.as_fd())?;
+    fs::fsetxattr(&upper, OWNER_ATTRIBUTE, &owner_mark(id, owner), XattrFlags::empty())?;
     Ok(NewOverlay { mount, id, scaffolding })
-}
-
-/// Lets the owner detach `mount`, whose root shows the attributes of `folder`. Gives the mount's id.
-pub(super) fn mark_as_owners(
-    mount: BorrowedFd,
-    folder: BorrowedFd,
-    owner: &Owner,
-) -> io::Result<u64> {
-    let id = mount_id(mount)?;
-    fs::fsetxattr(folder, OWNER_ATTRIBUTE, &owner_mark(id, owner), XattrFlags::empty())?;
-    Ok(id)
 }
 
 /// Fails if the owner could use an overlay on `root` to look beneath a mount.
@@ -235,7 +228,8 @@ pub(crate) fn is_overlay(folder: BorrowedFd) -> bool {
         && fs::fstatfs(folder).is_ok_and(|system| system.f_type as u32 == OVERLAYFS_MAGIC)
 }
 
-/// Whether `folder` is the root of a checkout that the node cache's memory holds. Only root can tell.
+/// Whether `folder` is the root of a checkout in a tmpfs of its own. Earlier releases made those, and one may
+/// still be mounted. Only root can tell.
 pub(crate) fn is_in_memory(folder: BorrowedFd) -> bool {
     is_mount_root(folder)
         && fs::fstatfs(folder).is_ok_and(|system| system.f_type as u32 == libc::TMPFS_MAGIC as u32)

@@ -46,7 +46,6 @@ pub struct LowerLayers {
 }
 
 /// What an attached overlay keeps in the node cache.
-#[derive(Default)]
 pub(crate) struct Lease {
     /// Ends when the job releases its checkout. Until then its files are outside the capacity.
     pub pins: Option<PinnedFiles>,
@@ -60,9 +59,9 @@ impl LowerLayers {
     /// Whether a checkout of these files should try an overlay.
     pub fn are_wanted(files: &Listing, method: Method, owner: &Owner) -> bool {
         match method {
-            Method::Plain => false,
+            Method::Auto | Method::Plain => false,
             Method::Overlay => true,
-            Method::Auto | Method::Volatile | Method::Memory => {
+            Method::Volatile => {
                 let is_movable = |path: &[u8]| {
                     path.get(MOVED_PATH_BYTES_MAX..).is_none_or(|rest| !rest.contains(&b'/'))
                 };
@@ -89,7 +88,7 @@ impl LowerLayers {
     }
 
     /// Like [`Self::fetch`], for files that have found no room in the memory.
-    pub async fn fetch_image(
+    async fn fetch_image(
         files: Listing,
         settings: FileSettings,
         contents: &CachedContents,

@@ -16,7 +16,7 @@ use trunkline_model::{FileEntry, RepoPath};
 pub use self::send::{PINNED_BYTES_MAX, send_contents};
 use self::writer::Writer;
 use crate::error::At;
-use crate::{Error, Listing, Result, Target};
+use crate::{Error, Result, Target};
 
 const THREADS_MAX: usize = 8;
 /// A batch is a run of neighbouring files. A long run keeps two threads out of one folder, where
@@ -30,15 +30,6 @@ type Files = [(RepoPath, FileEntry)];
 
 /// Some files, and their bytes back to back.
 type Batch<'a> = (&'a Files, Vec<u8>);
-
-/// The files that are not marked in `kept`, which may be shorter.
-pub fn without_kept(files: &Listing, kept: &[bool]) -> Listing {
-    if !kept.contains(&true) {
-        return files.clone();
-    }
-    let missing = files.iter().enumerate().filter(|(index, _)| kept.get(*index) != Some(&true));
-    missing.map(|(_, file)| file.clone()).collect()
-}
 
 pub(crate) fn write(target: &Target, files: &Files, contents: &mut dyn Read) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);

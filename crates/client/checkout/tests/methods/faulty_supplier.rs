@@ -9,7 +9,6 @@ use trunkline_checkout::{Durability, Error, Method, Result, Supplier, Target};
 use trunkline_model::Mode;
 
 use crate::fixture::{Machine, origin, read_tree};
-use crate::memory::machine_with_overlays;
 use crate::trees::tree;
 
 /// Sends these bytes as the contents, and dies before it mounts anything.
@@ -51,20 +50,6 @@ async fn only_a_stream_of_exactly_the_listed_size_makes_a_checkout() {
 }
 
 #[tokio::test]
-async fn an_emptied_mount_does_not_pass_for_the_new_one_and_goes_with_the_next_release() {
-    let Some(machine) = machine_with_overlays(1 << 30, 1 << 20).await else { return };
-    let (root, files) = (machine.path("job"), tree(&[("a", "one")]));
-    for _ in 0..2 {
-        machine.checkout(&root, &files, Method::Memory).await.unwrap();
-        fs::remove_dir_all(&root).unwrap_err();
-    }
-    assert!(Target::claim(&root).unwrap().cover(&mut Faulty(&[])).is_err());
-    machine.checkout(&root, &files, Method::Memory).await.unwrap();
-    machine.release(root.clone(), true).unwrap();
-    assert!(!root.exists());
-}
-
-#[tokio::test]
 async fn a_state_folder_that_is_swapped_for_a_symlink_leads_no_write_elsewhere() {
     let machine = Machine::new(1 << 30);
     let (listing, other) = (machine.list(&tree(&[("a", "one")])), machine.path("other"));
@@ -75,8 +60,13 @@ async fn a_state_folder_that_is_swapped_for_a_symlink_leads_no_write_elsewhere()
         let target = Target::claim(&root).unwrap();
         fs::rename(root.join(".trunkline"), root.with_extension("moved")).unwrap();
         std::os::unix::fs::symlink(&other, root.join(".trunkline")).unwrap();
-        let filled =
-            target.fill(&origin(), &listing, Method::Auto, layers_modified, &mut Faulty(b"one"));
+        let filled = target.fill(
+            &origin(),
+            &listing,
+            Method::Volatile,
+            layers_modified,
+            &mut Faulty(b"one"),
+        );
         assert_eq!(fs::read_dir(&other).unwrap().count(), 1, "{name}");
         assert_eq!(fs::read(other.join("state")).unwrap(), b"precious", "{name}");
         assert!(filled.is_err());

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use trunkline_checkout::{
     DormantCheckout, Durability, EmptiedRoot, Error, Ids, Listing, LookupBudget, LowerLayers,
-    MemoryCheckout, Method, MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents,
+    Method, MountPoint, Overlays, Owner, Result, Supplier, Target, send_contents,
 };
 use trunkline_model::{Mode, ObjectId, RepoPath, Selection, Seq, TrunkId, pack_content};
 use trunkline_node_cache::{CachedContents, NodeCache, Upstream};
@@ -139,11 +139,6 @@ impl Machine {
         let origin = origin();
         let modified = LowerLayers::are_wanted(&files, method, &owner()).then(SystemTime::now);
         let mut supplier = self.supplier(files.clone());
-        if method == Method::Memory {
-            let tree = self.contents.private_tree(&files, settings()).await?.unwrap();
-            supplier.in_memory = Some(MemoryCheckout::new(tree, origin, &files).unwrap());
-            return target.cover(&mut supplier).map(|()| method);
-        }
         let fill = move || target.fill(&origin, &files, method, modified, &mut supplier);
         tokio::task::spawn_blocking(fill).await.unwrap()
     }
@@ -184,7 +179,6 @@ impl Machine {
             contents: self.contents.clone(),
             files,
             layers: None,
-            in_memory: None,
             bytes: Cursor::default(),
         }
     }
@@ -220,7 +214,6 @@ struct InProcess {
     contents: CachedContents,
     files: Listing,
     layers: Option<LowerLayers>,
-    in_memory: Option<MemoryCheckout>,
     bytes: Cursor<Vec<u8>>,
 }
 
@@ -256,12 +249,6 @@ impl Supplier for InProcess {
     }
 
     fn attach(&mut self, root: BorrowedFd, _: BorrowedFd, durability: Durability) -> Result<()> {
-        if let Some(checkout) = self.in_memory.take() {
-            return self
-                .overlays
-                .attach_in_memory(checkout, root, &owner())
-                .map_err(Error::CannotMount);
-        }
         let place = MountPoint {
             root: root.try_clone_to_owned().unwrap(),
             durability,

@@ -4,7 +4,7 @@
 mod damage;
 mod faulty_supplier;
 mod fixture;
-mod in_memory;
+mod isolation;
 mod memory;
 mod reuse;
 mod similar;
@@ -82,14 +82,17 @@ fn shallow_awkward_tree() -> Tree {
 }
 
 #[tokio::test]
-async fn auto_takes_an_overlay_only_for_many_files_and_where_it_can() {
+async fn volatile_takes_an_overlay_only_for_many_files_and_where_it_can() {
     let (machine, many, deep) = (Machine::new(1 << 30), shallow_awkward_tree(), awkward_tree());
     let few: Tree = many.clone().into_iter().take(5).collect();
-    let best = *machine.methods().await.last().unwrap();
+    let has_overlays = machine.methods().await.contains(&Method::Overlay);
+    let best = if has_overlays { Method::Volatile } else { Method::Plain };
+    let by_default = machine.checkout(&machine.path("auto"), &many, Method::default()).await;
+    assert_eq!(by_default.unwrap(), Method::Plain);
     for (name, tree, expected) in
         [("few", &few, Method::Plain), ("many", &many, best), ("deep", &deep, Method::Plain)]
     {
-        let method = machine.checkout(&machine.path(name), tree, Method::Auto).await.unwrap();
+        let method = machine.checkout(&machine.path(name), tree, Method::Volatile).await.unwrap();
         assert_eq!(method, expected);
     }
     // No kernel takes an image from tmpfs, so this fails late, after the layers have been made.
@@ -97,7 +100,7 @@ async fn auto_takes_an_overlay_only_for_many_files_and_where_it_can() {
     let root = machine.path("job");
     let refusal = machine.checkout(&root, &many, Method::Overlay).await;
     assert!(matches!(refusal, Err(Error::CannotMount(_))) && !root.exists());
-    assert_eq!(machine.checkout(&root, &many, Method::Auto).await.unwrap(), Method::Plain);
+    assert_eq!(machine.checkout(&root, &many, Method::Volatile).await.unwrap(), Method::Plain);
     assert!(read_tree(&root) == many && !is_dormant(&root));
 }
 

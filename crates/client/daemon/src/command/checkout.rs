@@ -11,7 +11,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use trunkline_checkout::{
     DormantCheckout, Durability, EmptiedRoot, Error, Ids, Listing, Method, Supplier, Target,
-    absent_paths, has_special_rights, is_covered, is_emptied_memory, is_vacant,
+    absent_paths, has_special_rights, is_covered, is_vacant, renew_empty_folder,
 };
 use trunkline_model::{FileChange, Layer, RepoPath, Revision, RevisionName, Selection, Seq};
 use trunkline_protocol::ErrorCode;
@@ -20,7 +20,7 @@ use trunkline_working_copy::{Layout, Origin, STATE_FOLDER, mark_left_out};
 use super::{Connection, DaemonClient, offer_resources_once, real_path};
 use crate::calls::{
     AttachOverlay, BeginCheckout, Call, CheckoutListing, ContentsPiece, DetachOverlay, FetchLayers,
-    GetCluster, GetDraftBase, MemorySummary, ProbeOverlay, SendContents, StopMount,
+    GetCluster, GetDraftBase, ProbeOverlay, SendContents, StopMount,
 };
 use crate::limits::PURGE_RESTARTS_MAX;
 use crate::{Failure, Resources, Result};
@@ -51,7 +51,7 @@ pub struct CheckedOut {
 pub enum EarlierCheckout {
     /// It fails.
     Refuse,
-    /// It empties the folder first.
+    /// It removes that working copy first, as a forced release does.
     Reuse,
 }
 
@@ -71,14 +71,12 @@ impl DaemonClient {
         // The path may lead through a folder that is about to go, as `work/src/..` does.
         let real = real_path(folder);
         let folder = if earlier == EarlierCheckout::Reuse { &real } else { folder };
-        let is_current = || std::env::current_dir().is_ok_and(|current| current == real);
-        match earlier {
-            EarlierCheckout::Reuse => self.empty_for_reuse(folder, at, draft)?,
-            // The new checkout would lie in that mount's memory, or hide the mount and keep it alive.
-            EarlierCheckout::Refuse if is_emptied_memory(folder) && !is_current() => {
-                self.take_down(folder, false, EmptiedRoot::Keep)?;
+        if earlier == EarlierCheckout::Reuse {
+            self.empty_for_reuse(folder, at, draft)?;
+            // The caller's shell would stay behind in the old folder.
+            if std::env::current_dir().ok().as_ref() != Some(&real) {
+                renew_empty_folder(folder);
             }
-            EarlierCheckout::Refuse => {}
         }
         // A daemon that is killed while it waits for one of its own FUSE mounts never ends, so it
         // must not be given a folder or a file in one.
@@ -87,6 +85,7 @@ impl DaemonClient {
             Method::Overlay if is_on_fuse => {
                 return Err(Failure::NoOverlay("the folder is inside a FUSE mount".to_owned()));
             }
+            Method::Auto => method = Method::Plain,
             _ if is_on_fuse || has_special_rights(folder) => method = Method::Plain,
             _ => {}
         }
@@ -106,23 +105,13 @@ impl DaemonClient {
             let signals = DeferredSignals::new()?;
             let target = Target::claim(folder)?;
             let mut session = Session::new(connection, Some(signals.pending.as_fd()));
-            let mut reply = session.receive_listing()?;
+            let reply = session.receive_listing()?;
             let (revision, base) = (Revision::with_layer(reply.base, draft), reply.base);
-            let (files, absent, method) = match reply.in_memory.take() {
-                Some(MemorySummary { files, absent }) => {
-                    target.cover(&mut session)?;
-                    (files, absent, Method::Memory)
-                }
-                None => {
-                    let layers_modified = reply.is_overlay.then_some(modified);
-                    let (origin, files) = origin_and_files(call, reply)?;
-                    let absent = absent_paths(selection, &files);
-                    let used =
-                        target.fill(&origin, &files, method, layers_modified, &mut session)?;
-                    (files.len() as u64, absent, used)
-                }
-            };
+            let layers_modified = reply.is_overlay.then_some(modified);
+            let (origin, files) = origin_and_files(call, reply)?;
+            let method = target.fill(&origin, &files, method, layers_modified, &mut session)?;
             let Session { fetched_bytes, conversions, purged, .. } = session;
+            let (absent, files) = (absent_paths(selection, &files, &purged), files.len() as u64);
             // A process that a signal ended now would leave a checkout that it has not reported.
             std::mem::forget(signals);
             Ok(CheckedOut {
@@ -170,7 +159,6 @@ impl DaemonClient {
         // real one must follow the release, so that a new overlay inherits the old one's files.
         let nothing = Selection::from(Vec::new());
         self.call_with_resources(|resources| begin(at, draft, &nothing, Method::Plain, resources))?;
-        super::leftovers::refuse_if_any(root)?;
         self.take_down(root, true, EmptiedRoot::Keep)
     }
 
@@ -311,8 +299,7 @@ fn begin(
     BeginCheckout {
         at,
         selection: selection.clone(),
-        method: if method == Method::Memory { Method::Volatile } else { method },
-        prefers_memory: (method == Method::Memory).then_some(true),
+        method,
         resources,
         draft,
         umask: None,
@@ -441,7 +428,7 @@ impl Supplier for Session<'_> {
     }
 
     fn contents(&mut self) -> Result<&mut dyn Read, Error> {
-        self.connection.send(&SendContents { kept: None }, &[])?;
+        self.connection.send(&SendContents {}, &[])?;
         Ok(self)
     }
 

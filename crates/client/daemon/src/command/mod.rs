@@ -2,7 +2,6 @@
 
 mod checkout;
 mod connection;
-mod leftovers;
 mod proxy;
 
 use std::io;

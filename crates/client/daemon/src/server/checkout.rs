@@ -1,7 +1,6 @@
 //! The daemon's half of a checkout: listing its files, and then attaching an overlay or sending them.
 
 use std::io::{self, BufWriter, Write};
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -9,14 +8,13 @@ use bytes::Bytes;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 use trunkline_checkout::{
-    Durability, Ids, Listing, LowerLayers, MemoryCheckout, Method, MountPoint, Overlays,
-    PINNED_BYTES_MAX, absent_paths, send_contents, without_kept,
+    Durability, Ids, Listing, LowerLayers, Method, MountPoint, Overlays, PINNED_BYTES_MAX,
+    send_contents,
 };
 use trunkline_git_format::attributes::ATTRIBUTES_FILE;
 use trunkline_model::{FileChange, Name, Seq};
 use trunkline_node_cache::FileSettings;
 use trunkline_protocol::{Error, Freshness};
-use trunkline_working_copy::{Layout, Origin};
 
 use super::attributes::{attribute_files, conversions};
 use super::cluster::Remote;
@@ -24,8 +22,7 @@ use super::quota::Permit;
 use super::session::Request;
 use crate::calls::{
     AttachOverlay, BeginCheckout, CheckoutListing, ContentsPiece, DetachOverlay, Done, FetchLayers,
-    FetchedBytes, GetManifest, ManifestPages, MemorySummary, OverlayUse, ProbeOverlay,
-    SendContents,
+    FetchedBytes, GetManifest, OverlayUse, ProbeOverlay, SendContents,
 };
 use crate::limits::PIECE_BYTES;
 use crate::{Failure, Result, wire};
@@ -36,7 +33,6 @@ pub(super) struct PendingCheckout {
     files: Listing,
     /// With the quota that the overlay takes.
     overlay: Option<(Layers, [Permit; 2])>,
-    in_memory: Option<MemoryCheckout>,
     _memory: Permit,
 }
 
@@ -47,8 +43,7 @@ enum Layers {
 
 impl Request<'_> {
     pub async fn begin_checkout(&mut self, call: BeginCheckout) -> Result<CheckoutListing> {
-        let BeginCheckout { at, selection, method, draft, umask, modified, prefers_memory, .. } =
-            call;
+        let BeginCheckout { at, selection, method, draft, umask, modified, .. } = call;
         let remote = self.remote().await?;
         *self.checkout = None;
         // This runs beside the manifest, so that a cold machine's first fetch finds its connections
@@ -61,7 +56,7 @@ impl Request<'_> {
             // Ask the quorum: the highest number that the shared client has seen may be from before a restore.
             None => remote.client.quorum_head().await?,
         };
-        let everything = GetManifest::of_trunk(base, Seq::ZERO, selection.clone());
+        let everything = GetManifest::of_trunk(base, Seq::ZERO, selection);
         let everything = GetManifest { at_draft: draft, ..everything };
         let listed = self.list(&remote, everything, Name::new(ATTRIBUTES_FILE).ok()).await?;
         let attribute_files = attribute_files(listed.items().chain(&listed.outer_items));
@@ -73,29 +68,13 @@ impl Request<'_> {
         let modified = modified.unwrap_or_else(SystemTime::now);
         let settings = FileSettings::new(umask.unwrap_or(0), modified);
         let is_mount_wanted = LowerLayers::are_wanted(&files, method, &self.peer.owner);
-        let (mut in_memory, mut summary) = (None, None);
-        let tries_memory = is_mount_wanted
-            && prefers_memory == Some(true)
-            && self.peer.sees_same_folders
-            && self.peer.owner.can_have_tree();
-        if tries_memory && let Some(tree) = remote.contents.private_tree(&files, settings).await? {
-            let absent = absent_paths(&selection, &files);
-            let (layout, base_id, branch) =
-                (Layout::Checkout, listed.pages[0].at_id, branch.clone());
-            let origin = Origin { trunk, base, selection, layout, base_id, draft, branch };
-            let warn =
-                |cause: &io::Error| tracing::warn!(%cause, "cannot mount a checkout in memory");
-            in_memory = MemoryCheckout::new(tree, origin, &files).inspect_err(warn).ok();
-            summary =
-                in_memory.is_some().then_some(MemorySummary { files: files.len() as u64, absent });
-        }
 
         let quotas = &self.daemon.quotas;
         let take_permits = async || {
             let held = quotas.held_bytes.take(self.peer, total_bytes(&files)).await?;
             Ok::<_, Error>([quotas.overlays.take(self.peer, 1).await?, held])
         };
-        let permits = match is_mount_wanted && in_memory.is_none() {
+        let permits = match is_mount_wanted {
             false => None,
             true => match take_permits().await {
                 // The method may depend on the job's own size. It must not depend on other jobs, so
@@ -107,34 +86,22 @@ impl Request<'_> {
         // The contents are fetched while the command decodes the listing and writes its state.
         let overlay = permits.map(|permits| {
             let (files, contents) = (files.clone(), remote.contents.clone());
-            let fetch = async move {
-                match tries_memory {
-                    // This checkout has had its turn for the memory.
-                    true => LowerLayers::fetch_image(files, settings, &contents).await,
-                    false => LowerLayers::fetch(files, settings, &contents).await,
-                }
-            };
+            let fetch = async move { LowerLayers::fetch(files, settings, &contents).await };
             (Layers::Fetching(AbortOnDropHandle::new(tokio::spawn(fetch))), permits)
         });
         let conversions = Some(conversions(&attribute_files, &remote.contents).await?);
-        let manifest = match summary {
-            Some(_) => ManifestPages { pages: Vec::new(), purged: listed.purged },
-            None => listed.encode(),
-        };
         let is_overlay = overlay.is_some();
         let listing = CheckoutListing {
             trunk,
             base,
-            manifest,
+            manifest: listed.encode(),
             is_overlay,
             fetched_bytes: remote.fetched_bytes(),
-            umask,
             conversions,
-            in_memory: summary,
             branch,
         };
         let _memory = std::mem::replace(&mut self.memory, quotas.memory_bytes.permit(self.peer));
-        *self.checkout = Some(PendingCheckout { remote, files, overlay, in_memory, _memory });
+        *self.checkout = Some(PendingCheckout { remote, files, overlay, _memory });
         Ok(listing)
     }
 
@@ -162,13 +129,6 @@ impl Request<'_> {
     pub async fn attach_overlay(&mut self, call: AttachOverlay) -> Result<Done> {
         let root = self.descriptor()?;
         let checkout = self.checkout.as_mut().ok_or_else(out_of_order)?;
-        if let Some(in_memory) = checkout.in_memory.take() {
-            let attached =
-                self.daemon.overlays.attach_in_memory(in_memory, root.as_fd(), &self.peer.owner);
-            attached.map_err(trunkline_checkout::Error::CannotMount)?;
-            *self.checkout = None;
-            return Ok(Done {});
-        }
         let Some((Layers::Ready(layers), permits)) = checkout.overlay.take() else {
             return Err(out_of_order());
         };
@@ -188,11 +148,10 @@ impl Request<'_> {
         Ok(OverlayUse { is_in_use: Overlays::is_in_use(&self.descriptor()?, &self.peer.owner)? })
     }
 
-    pub async fn send_contents(&mut self, call: SendContents) -> Result<ContentsPiece> {
-        let PendingCheckout { remote, files, overlay, in_memory, _memory } =
+    pub async fn send_contents(&mut self, _: SendContents) -> Result<ContentsPiece> {
+        let PendingCheckout { remote, files, overlay, _memory } =
             self.checkout.take().ok_or_else(out_of_order)?;
-        drop((overlay, in_memory));
-        let files = without_kept(&files, &call.kept.unwrap_or_default());
+        drop(overlay);
         let largest_bytes = files.iter().map(|(_, file)| file.size).max().unwrap_or(0);
         let held_bytes = total_bytes(&files).min(PINNED_BYTES_MAX).max(largest_bytes);
         let _held = self.daemon.quotas.held_bytes.take(self.peer, held_bytes).await?;

@@ -3,13 +3,11 @@
 //! Every file belongs to one tree, so it has one link and no other job changes its times. A tree is
 //! never changed while an overlay uses it, and an overlay never writes to it. Once the kernel has freed
 //! the overlay, the tree is cut into [spare parts](spare). A new tree is [arranged](arrange) from those,
-//! and only the rest is unpacked. A job without an overlay gets a [private](private) tree instead. Journal
-//! entries 138 and 203 have the reasons.
+//! and only the rest is unpacked. Journal entries 138 and 203 have the reasons.
 
 mod arrange;
 mod node;
 mod preload;
-mod private;
 mod spare;
 mod turn;
 mod writer;
@@ -25,11 +23,9 @@ use trunkline_protocol::Result;
 
 use self::arrange::{Arranged, Arranger};
 use self::node::{Folder, tree_bytes};
-pub use self::private::{PrivateTree, PrivateTreeCharge};
 pub(crate) use self::spare::SpareParts;
 use self::spare::{Dismantler, Family, Shelf, Unarranged};
 pub use self::turn::TreeReturn;
-use self::turn::Turn;
 pub(crate) use self::turn::Turns;
 use self::writer::TreeWriter;
 pub use self::writer::{FileSettings, Listing};
@@ -95,19 +91,15 @@ impl CachedContents {
     /// Gives `None` if the cache's memory, or the caller's share of it, cannot hold the tree.
     pub async fn tree(&self, files: &Listing, settings: FileSettings) -> Result<Option<FileTree>> {
         let Some(memory) = self.cache.0.memory.clone() else { return Ok(None) };
-        unless_memory_failed(self.build_tree(memory, files.clone(), settings).await)
-    }
-
-    /// Waits for the memory that a tree of `files` takes. Also gives its size in bytes.
-    async fn charge_for_tree(
-        &self,
-        memory: &Arc<MemoryStore>,
-        files: &Listing,
-    ) -> Option<(u64, MemoryCharge, Turn<'_>)> {
-        let files = files.clone();
-        let bytes = compute(move || tree_bytes(&files)).await?;
-        let (charge, turn) = self.cache.charge_in_turn(memory, bytes, self.payer()).await?;
-        Some((bytes, charge, turn))
+        match self.build_tree(memory, files.clone(), settings).await {
+            Ok(tree) => Ok(tree),
+            // A checkout can do without a tree, but not without its contents.
+            Err(DeliveryError::Contents(error)) => Err(error),
+            Err(DeliveryError::Sink(cause)) => {
+                tracing::warn!(%cause, "cannot keep a checkout's files in memory");
+                Ok(None)
+            }
+        }
     }
 
     /// Writes the files at these positions of the writer's listing.
@@ -131,7 +123,10 @@ impl CachedContents {
         settings: FileSettings,
     ) -> Result<Option<FileTree>, DeliveryError> {
         let family = (self.trunk, settings.umask);
-        let Some((bytes, charge, _turn)) = self.charge_for_tree(&memory, &files).await else {
+        let listing = files.clone();
+        let Some(bytes) = compute(move || tree_bytes(&listing)).await else { return Ok(None) };
+        let Some((charge, _turn)) = self.cache.charge_in_turn(&memory, bytes, self.payer()).await
+        else {
             return Ok(None);
         };
         let unarranged = Unarranged::new(&memory, bytes);
@@ -168,18 +163,6 @@ impl CachedContents {
             _keep_list: memory.keep_list(&[folder.name]).map_err(DeliveryError::Sink)?,
             _folder: folder,
         }))
-    }
-}
-
-/// A checkout can do without a tree, but not without its contents.
-fn unless_memory_failed<T>(built: Result<Option<T>, DeliveryError>) -> Result<Option<T>> {
-    match built {
-        Ok(tree) => Ok(tree),
-        Err(DeliveryError::Contents(error)) => Err(error),
-        Err(DeliveryError::Sink(cause)) => {
-            tracing::warn!(%cause, "cannot keep a checkout's files in memory");
-            Ok(None)
-        }
     }
 }
 

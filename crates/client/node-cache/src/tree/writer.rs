@@ -56,7 +56,7 @@ pub(super) struct PathInListing {
 pub(super) struct TreeWriter {
     pub root: OwnedFd,
     /// The folder that holds the root. It is removed only once no worker thread writes to it.
-    _folder: Option<Arc<MemoryFile>>,
+    _folder: Arc<MemoryFile>,
     pub files: Listing,
     umask: u32,
     /// Whether this process's own umask takes away more rights than the job's.
@@ -69,26 +69,16 @@ impl TreeWriter {
     pub fn new(
         memory: &Arc<MemoryStore>,
         files: Listing,
-        settings: FileSettings,
+        FileSettings { umask, modified }: FileSettings,
     ) -> io::Result<(Self, Arc<MemoryFile>)> {
         let (outer, folder) = memory.create_folder()?;
-        let (folder, permissions) = (Arc::new(folder), fs::Mode::from(0o755 & !settings.umask));
+        let (folder, permissions) = (Arc::new(folder), fs::Mode::from(0o755 & !umask));
         fs::mkdirat(&outer, ROOT_NAME, permissions)?;
         let root = open_folder(&outer, ROOT_NAME)?;
         let must_chmod = fs::Mode::from_raw_mode(fs::fstat(&root)?.st_mode) != permissions;
-        let writer = TreeWriter::in_folder(root, files, settings)?;
-        Ok((TreeWriter { _folder: Some(folder.clone()), must_chmod, ..writer }, folder))
-    }
-
-    /// Starts a tree in the empty folder `root`.
-    pub fn in_folder(
-        root: OwnedFd,
-        files: Listing,
-        FileSettings { umask, modified }: FileSettings,
-    ) -> io::Result<Self> {
         let time = Timespec::try_from(modified).map_err(io::Error::other)?;
         let times = Timestamps { last_access: time, last_modification: time };
-        Ok(TreeWriter { root, _folder: None, files, umask, must_chmod: true, times })
+        Ok((TreeWriter { root, _folder: folder.clone(), files, umask, must_chmod, times }, folder))
     }
 
     fn permissions(&self, mode: Mode) -> fs::Mode {

@@ -1,4 +1,4 @@
-//! A checkout in memory is an ordinary folder, and nothing that its job does there reaches a later job.
+//! Nothing that a job does in its overlay reaches a later job, which may inherit its files.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -63,9 +63,9 @@ fn change(root: &Path, script: &str, file: &str) -> bool {
     shell(root, script).arg(file).arg(folder).output().unwrap().status.success()
 }
 
-async fn check_out(machine: &Machine, job: &str, files: &Tree, method: Method) {
+async fn check_out(machine: &Machine, job: &str, files: &Tree) {
     let (root, start) = (machine.path(job), SystemTime::now());
-    assert_eq!(machine.checkout(&root, files, method).await.unwrap(), method);
+    machine.checkout(&root, files, Method::Overlay).await.unwrap();
     assert_eq!(read_tree(&root), *files);
     let paths = files.keys().map(|path| root.join(str::from_utf8(path).unwrap()));
     for file in paths.filter(|path| !path.is_symlink()) {
@@ -86,11 +86,11 @@ fn files() -> Tree {
 #[tokio::test]
 async fn the_next_job_sees_no_kind_of_change() {
     let Some(machine) = machine().await else { return };
-    check_out(&machine, "job", &files(), Method::Memory).await;
+    check_out(&machine, "job", &files()).await;
     for script in CHANGES {
         assert!(change(&machine.path("job"), script, "a/a/x"), "{script}");
         release_all(&machine, &["job"]);
-        check_out(&machine, "job", &files(), Method::Memory).await;
+        check_out(&machine, "job", &files()).await;
     }
 
     machine.cache.forget_trees();
@@ -112,7 +112,7 @@ async fn a_process_that_a_job_left_behind_reaches_no_file_of_the_next_job() {
         format!("exec unshare -m sh -c '{bound}; exec 3>>x; cd ..; umount -l view; {later}'"),
         format!("exec unshare -m sh -c '{bound}; cd ..; exec python3 -c \"$WRITE_THROUGH_MAP\"'"),
     ] {
-        check_out(&machine, "job", &files(), Method::Memory).await;
+        check_out(&machine, "job", &files()).await;
         let mut command = shell(&machine.path("job"), &script);
         command.env("WRITE_THROUGH_MAP", WRITE_THROUGH_MAP);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
@@ -121,7 +121,7 @@ async fn a_process_that_a_job_left_behind_reaches_no_file_of_the_next_job() {
         assert_eq!(lines.next().unwrap().unwrap(), "ready");
         machine.release(machine.path("job"), true).unwrap();
 
-        check_out(&machine, "next", &files(), Method::Memory).await;
+        check_out(&machine, "next", &files()).await;
         fs::write(machine.path("next/a/a/secret"), "secret\n").unwrap();
         left_behind.wait().unwrap();
         assert!(lines.all(|line| line.unwrap() != "secret"), "{script}");
@@ -134,11 +134,11 @@ async fn a_process_that_a_job_left_behind_reaches_no_file_of_the_next_job() {
 #[tokio::test]
 async fn a_descriptor_of_a_process_that_is_older_than_the_job_reaches_no_file_of_the_next_job() {
     let Some(machine) = machine().await else { return };
-    check_out(&machine, "job", &files(), Method::Memory).await;
+    check_out(&machine, "job", &files()).await;
     let kept = File::open(machine.path("job/a/a/x")).unwrap();
     machine.release(machine.path("job"), true).unwrap();
-    check_out(&machine, "next", &files(), Method::Memory).await;
-    fs::write(format!("/proc/self/fd/{}", kept.as_raw_fd()), "scribble").unwrap();
+    check_out(&machine, "next", &files()).await;
+    let _ = fs::write(format!("/proc/self/fd/{}", kept.as_raw_fd()), "scribble");
     assert_eq!(read_tree(&machine.path("next")), files());
 
     let run = |script| assert!(shell(&machine.path("."), script).status().unwrap().success());
@@ -146,8 +146,8 @@ async fn a_descriptor_of_a_process_that_is_older_than_the_job_reaches_no_file_of
     let kept = File::open(machine.path("view/x")).unwrap();
     run("umount --lazy view");
     machine.release(machine.path("next"), true).unwrap();
-    check_out(&machine, "last", &files(), Method::Memory).await;
-    fs::write(format!("/proc/self/fd/{}", kept.as_raw_fd()), "scribble").unwrap();
+    check_out(&machine, "last", &files()).await;
+    let _ = fs::write(format!("/proc/self/fd/{}", kept.as_raw_fd()), "scribble");
     assert_eq!(read_tree(&machine.path("last")), files());
 }
 
@@ -155,15 +155,15 @@ async fn a_descriptor_of_a_process_that_is_older_than_the_job_reaches_no_file_of
 async fn a_mount_that_no_process_shows_keeps_only_its_own_files_and_their_memory() {
     use rustix::mount::{OpenTreeFlags, open_tree};
     let Some(machine) = machine().await else { return };
-    check_out(&machine, "job", &files(), Method::Memory).await;
+    check_out(&machine, "job", &files()).await;
     let bind = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
     let hidden = File::from(open_tree(rustix::fs::CWD, machine.path("job/a/a"), bind).unwrap());
     machine.release(machine.path("job"), true).unwrap();
     assert_ne!(machine.cache.running_memory_bytes(), 0);
 
-    check_out(&machine, "next", &files(), Method::Memory).await;
+    check_out(&machine, "next", &files()).await;
     assert_ne!(hidden.metadata().unwrap().dev(), machine.path("next").metadata().unwrap().dev());
-    fs::write(format!("/proc/self/fd/{}/x", hidden.as_raw_fd()), "scribble").unwrap();
+    let _ = fs::write(format!("/proc/self/fd/{}/x", hidden.as_raw_fd()), "scribble");
     assert_eq!(read_tree(&machine.path("next")), files());
     drop(hidden);
     release_all(&machine, &["next"]);
@@ -195,14 +195,13 @@ fn random_tree(random: &mut StdRng) -> Tree {
 }
 
 #[tokio::test]
-async fn overlapping_jobs_of_both_methods_that_change_their_files_each_get_exactly_their_own() {
+async fn overlapping_jobs_that_change_their_files_each_get_exactly_their_own() {
     let Some(machine) = machine().await else { return };
     let random = &mut StdRng::seed_from_u64(1);
     for _ in 0..40 {
         for job in ["one", "two"] {
             let files = random_tree(random);
-            let method = *[Method::Memory, Method::Overlay].choose(random).unwrap();
-            check_out(&machine, job, &files, method).await;
+            check_out(&machine, job, &files).await;
             let file = str::from_utf8(files.keys().choose(random).unwrap()).unwrap();
             change(&machine.path(job), CHANGES.choose(random).unwrap(), file);
         }
