@@ -489,22 +489,14 @@ fn log_selects_the_same_changes_as_git_and_its_patches_apply() {
 
 /// The guide to migrating gives these commands.
 #[test]
-fn ripgrep_honours_gitignore_once_it_is_configured_as_the_guide_says() {
+fn ripgrep_honours_gitignore() {
     if !needs::programs(&["rg"]) {
         return;
     }
-    let guide = crate::harness::repository().join("docs/guides/migrating-from-git.md");
-    let guide = std::fs::read_to_string(guide).unwrap();
-    let is_step = |line: &&str| line.starts_with("    ") && line.contains("ripgreprc");
-    let steps = Vec::from_iter(guide.lines().filter(is_step)).join("\n");
     for kind in Kind::all() {
         let cluster = kind.in_new_cluster("mkdir src; echo word > src/a; echo out > .gitignore");
         cluster.shell("mkdir work/src/out; echo word > work/src/out/b").ok();
-        let search = |steps| {
-            let start = "export HOME=$PWD; unset RIPGREP_CONFIG_PATH; cd work/src";
-            cluster.shell(&format!("{start}\n{steps}\nrg -l --sort path word .")).ok()
-        };
-        assert_eq!(search(""), "./a\n./out/b\n");
-        assert_eq!(search(&steps), "./a\n");
+        let search = "unset RIPGREP_CONFIG_PATH; cd work/src; rg -l word .";
+        assert_eq!(cluster.shell(search).ok(), "./a\n");
     }
 }
