@@ -8,8 +8,9 @@ from record import now
 
 
 class ReviewPusher(GitUser, Author):
-    """Pushes unrelated commits to `refs/for/main`, amends them, and pushes them again. Half have a `Change-Id:` line. Like a
-    script, it sometimes gives the commits one subject, one date and one file. Sometimes a colleague saves a version in between."""
+    """Pushes unrelated commits to `refs/for/main`, amends them, and pushes them again. Half are first pushed without their
+    `Change-Id:` line. Like a script, it sometimes gives the commits one subject, one date and one file. Sometimes a colleague
+    saves a version in between."""
 
     PAUSE = 1
 
@@ -27,15 +28,17 @@ class ReviewPusher(GitUser, Author):
             shutil.rmtree(self.home, ignore_errors=True)
 
     def propose_and_amend(self, subject, path):
-        has_id, colleagues_version = self.chance(0.5), None
+        lacks_id, colleagues_version = self.chance(0.5), None
         commit = f"I{self.rng.randbytes(20).hex()}"
         for round in range(self.rng.choice([1, 2, 3])):
-            if not has_id:  # Each amend is then a change of its own.
-                commit, colleagues_version = self.mark(), None
             self.write(path, file := ("file", self.edited()))
-            change = self.change({f"review/{path}": file}, f"{subject}\n\n{self.mark()}" + f"\n\nChange-Id: {commit}" * has_id)[0]
             self.git("add", "-A")
-            self.git("commit", *["--amend"] * bool(round), "-m", change["message"])
+            if lacks_id:
+                change = self.change({f"review/{path}": file}, f"{subject}\n\n{self.mark()}")[0]
+                self.git("commit", *["--amend"] * bool(round), "-m", change["message"])
+                self.push_for_review(None, change, None)
+            change = self.change({f"review/{path}": file}, f"{subject}\n\n{self.mark()}\n\nChange-Id: {commit}")[0]
+            self.git("commit", *["--amend"] * bool(round or lacks_id), "-m", change["message"])
             if not (id := self.push_for_review(commit, change, colleagues_version)):
                 return
             self.ids, self.files = [id], {id: {f"review/{path}": ("file", self.edited())}}
@@ -66,5 +69,5 @@ class ReviewPusher(GitUser, Author):
                 colleagues_version=colleagues_version,
                 said=event["said"] + output,
             )
-            if event["code"] == 0 or colleagues_version:
+            if event["code"] == 0 or colleagues_version or not commit:
                 return id

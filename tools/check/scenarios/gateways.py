@@ -35,10 +35,13 @@ def pushes_name_their_changes(actor: Actor) -> None:
         commit = git(actor, repo, "hash-object", "-w", "-t", "commit", "--stdin", stdin=body.encode())
         for _ in range(2):  # The same commit again is no new change.
             code, said = try_git(actor, repo, "push", "origin", f"{commit}:refs/for/main")
-            actor.observe("P89", "the exit code of a push for review", code, 0, said)
-        if not header + trailer:
+            actor.observe("P89", "the exit code of a push for review", code, 0 if header + trailer else 1, said)
+        if header + trailer:
+            wanted[header + trailer] = text
+            code, said = try_git(actor, repo, "push", "origin", f"{commit}:refs/heads/main")
+            actor.observe("P89", "the exit code of a push that would land a draft's commit", code, 1, said)
+        else:
             actor.observe("P89", "whether the push of a commit without an id mentions the hook", "hook" in said, True, said)
-        wanted[header + trailer or number] = text
     versions = [actor.newest_version(draft["id"]) for draft in actor.must("/v1/drafts")["drafts"]]
     texts = [actor.must(f"/v1/file/{version}/{actor.folder}/file").decode() for version in versions]
     actor.observe(

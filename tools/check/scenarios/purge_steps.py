@@ -184,8 +184,9 @@ def refused_contents_stay_out(actor: Actor) -> None:
     actor.clone = actor.rig.tmp / actor.mark()
     actor.git("clone", actor.url(actor.folder, who=author), actor.clone)
     (actor.clone / "key").write_bytes(contents["plain"])
-    for command in ["add", "key"], ["commit", "-m", "Add"], ["rm", "key"], ["commit", "-m", "Remove"]:
-        actor.git(*command)
+    for command in "add", "rm":
+        actor.git(command, "key")
+        actor.git("commit", "-m", f"Run {command}", "-m", f"Change-Id: I{command}")
     pushed = [ref for ref in ("main", "refs/for/main") if actor.git("push", "origin", f"HEAD:{ref}", limit=60)[0]["code"] == 0]
     actor.observe("P284", "the refs that took a refused content in a lower commit", pushed, [])
     actor.observe("P284", "the answer to a content that nearly matches", actor.try_put({"key": "KEY-1234567\n"}, author)[0], "ok")

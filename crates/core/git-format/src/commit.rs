@@ -89,47 +89,11 @@ impl<'a> GitCommit<'a> {
         String::from_utf8_lossy(self.body.get(1..).unwrap_or_default())
     }
 
-    /// The whole `author` line, with its date.
-    pub fn author_line(&self) -> &'a [u8] {
-        self.people.split_inclusive(|byte| *byte == b'\n').next().unwrap_or_default()
-    }
-
-    /// The author's name and time, if that time is in UTC, as it is in every commit that is built
-    /// from a land's header.
-    pub fn author_in_utc(&self) -> Option<(&'a str, Timestamp)> {
-        let line = take_line(&mut self.author_line(), b"author ")?;
-        let in_utc = str::from_utf8(line).ok()?.strip_suffix(" +0000")?;
-        Some((name_of_person(in_utc), time_of_person(line)?))
-    }
-
-    /// The date of the `author` line.
-    pub fn author_time(&self) -> Option<Timestamp> {
-        time_of_person(take_line(&mut self.author_line(), b"author ")?)
-    }
-
-    /// The hash of the author, the author's date and the subject, which a rebase keeps. Drafts
-    /// store it, so it can never change.
-    pub fn lasting_id(&self) -> GitId {
-        self.lasting_id_with(&self.message())
-    }
-
-    /// The [lasting id](Self::lasting_id) that the commit would have with another message.
-    pub fn lasting_id_with(&self, message: &str) -> GitId {
-        let subject = message.trim_start().lines().next().unwrap_or_default().trim_end();
-        let hash = blake3::hash(&[self.author_line(), subject.as_bytes()].concat());
-        GitId(*hash.as_bytes().first_chunk().expect("a hash is longer than a Git id"))
-    }
-
-    /// Whether the author and the committer have the same name and address.
-    pub fn is_committed_by_author(&self) -> bool {
-        let mut people = self.people;
-        let mut next = |role| take_line(&mut people, role)?.split(|byte| *byte == b'>').next();
-        next(b"author ") == next(b"committer ")
-    }
-
-    /// What stands between the brackets of the `author` line.
-    pub fn author_address(&self) -> &'a [u8] {
-        self.author_line().split(|byte| matches!(byte, b'<' | b'>')).nth(1).unwrap_or_default()
+    /// The author's name and address, if they are in UTF-8.
+    pub fn author(&self) -> Option<(&'a str, &'a str)> {
+        let line = take_line(&mut { self.people }, b"author ")?;
+        let (name, rest) = str::from_utf8(line).ok()?.split_once(" <")?;
+        Some((name, rest.split_once('>')?.0))
     }
 
     /// The value of a single-line header, such as Jujutsu's `change-id`.

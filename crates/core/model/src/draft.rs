@@ -100,12 +100,11 @@ pub struct DraftVersion {
     #[n(13)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub omits_landed_parents: Option<bool>,
-    /// Set if the version's Git commit names the version in its author's address. It is not set for a
-    /// version that was saved while a node ran release 0.2.0, whose commit must keep its id.
+    /// Tells a gateway of release 0.3.0 to mark the version's Git commit. Later gateways mark every commit.
     #[n(14)]
     #[serde(skip)]
     pub marks_git_commit: Option<bool>,
-    /// If a Git push has saved the version: the hash of that commit's author, date and subject.
+    /// A hash that release 0.3.0 stored for a Git push. Its log entries must still write the same bytes.
     #[n(15)]
     #[serde(skip)]
     pub pushed_commit: Option<minicbor::bytes::ByteArray<20>>,

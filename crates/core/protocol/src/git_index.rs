@@ -3,7 +3,7 @@
 
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
-use trunkline_model::{ChangesetId, Layer, RepoPath, Seq, Timestamp, VersionNumber};
+use trunkline_model::{ChangesetId, Layer, RepoPath, Seq};
 
 use crate::Summary;
 
@@ -94,14 +94,13 @@ pub struct LayerObject {
 /// What a Git object is to a draft or a candidate. The numbers are part of stored keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub enum LayerRole {
-    /// The commit as which a gateway has served the layer, or the hash of that commit's author, date
-    /// and subject.
+    /// The commit as which a gateway has served the layer.
     #[n(0)]
     ServedCommit = 0,
     /// A tree or a blob that such a commit brings, and that a partial clone may ask for later.
     #[n(1)]
     TreeOrBlob = 1,
-    /// The commit that was pushed for review, or a hash of it that survives a rebase.
+    /// A commit that was pushed for review. Only earlier releases record this.
     #[n(2)]
     PushedCommit = 2,
 }
@@ -131,52 +130,13 @@ pub enum GitIndexRequest {
     /// Gives the records of these ids.
     #[n(6)]
     FindLayerObjects(#[n(0)] Vec<ByteArray<20>>),
-    /// Gives the versions of drafts that a commit may stand for.
-    #[n(7)]
-    FindVersions(#[n(0)] VersionSearch),
+    // The number 7 was a search for versions by author, date and subject.
     /// Gives how many imported merges and purges the clones with this token's name know of.
     #[n(8)]
     KnownBoundaries(#[n(0)] String),
     /// Sets that count.
     #[n(9)]
     SetKnownBoundaries(#[n(0)] String, #[n(1)] u64),
-}
-
-/// What the commit of a version from release 0.2.0 tells about that version, even after a rebase.
-#[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
-pub struct VersionSearch {
-    /// The name in its commit's `Name <address>`. Jujutsu fills in an empty address when it rebases.
-    #[n(0)]
-    pub author: String,
-    /// The first line of its message that is not blank.
-    #[n(1)]
-    pub subject: String,
-    /// The earliest time at which it can have been saved.
-    #[n(2)]
-    pub earliest: Timestamp,
-    /// The latest such time.
-    #[n(3)]
-    pub latest: Timestamp,
-    /// Asks instead for the versions that release 0.2.0 has saved with any of these short subjects
-    /// since about `earliest`. Those versions hold no hash of the commit that was pushed for them.
-    #[n(4)]
-    pub pushed_subjects: Option<Vec<String>>,
-}
-
-impl VersionSearch {
-    /// Each replica dates the versions that it saves, so their times can be out of order by this much.
-    pub const CLOCK_SKEW_SECONDS: i64 = 900;
-
-    /// The start of a message's subject, which is short enough to be sent for every commit of a push.
-    pub fn short_subject_of(message: &str) -> &str {
-        let subject = Self::subject_of(message);
-        &subject[..subject.floor_char_boundary(80)]
-    }
-
-    /// The subject of a message. Git may strip the white space around it.
-    pub fn subject_of(message: &str) -> &str {
-        message.trim_start().lines().next().unwrap_or_default().trim_end()
-    }
 }
 
 impl GitIndexRequest {
@@ -201,9 +161,7 @@ pub struct GitIndexReply {
     /// The records that were found.
     #[n(3)]
     pub layer_objects: Option<Vec<LayerObject>>,
-    /// The versions that were found.
-    #[n(4)]
-    pub versions: Option<Vec<VersionNumber>>,
+    // The number 4 was a list of versions.
     /// The count of known boundaries, if one has been set.
     #[n(5)]
     pub known_boundaries: Option<u64>,

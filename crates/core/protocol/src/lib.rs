@@ -49,7 +49,6 @@ pub use feed::{
 pub use git_head::GitHeadOffer;
 pub use git_index::{
     GitIndexPage, GitIndexReply, GitIndexRequest, IndexedCommit, LayerObject, LayerRole,
-    VersionSearch,
 };
 pub use history::{Blame, BlameRequest, PathRevision};
 pub use history_name::HistoryName;

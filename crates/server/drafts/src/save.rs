@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 
 use trunkline_admission::Budget;
-use trunkline_git_format::commit::GitCommit;
 use trunkline_model::{
     Actor, Change, ChangeId, ChangesetId, DraftChange, DraftState, DraftVersion, FileEntry,
     LandCost, RetryId, Revision, Seq, VersionNumber, codec,
@@ -492,7 +491,7 @@ impl Unsaved<'_> {
                 (previous.clone(), merged_authors, for_submit)
             }
         };
-        let mut version = DraftVersion {
+        let version = DraftVersion {
             number: VersionNumber::default(),
             draft: id.clone(),
             base: self.base,
@@ -509,9 +508,6 @@ impl Unsaved<'_> {
             marks_git_commit: Some(true),
             pushed_commit: None,
         };
-        if let Some(Ok(commit)) = self.changeset.git_commit.as_deref().map(GitCommit::parse) {
-            version.pushed_commit = Some(commit.lasting_id().0.into());
-        }
         let tombstone_count = self.tombstone_count;
         let prepare = move |host: &dyn Host, live: &dyn Tables| {
             let (_, policies) = host.policies();

@@ -222,16 +222,14 @@ impl GitGateway {
     }
 
     async fn send_offer(&self, repository: &Repository, seq: Seq) -> Result<Option<Seq>> {
-        // Below feature level 5 there is no record, so every fetch waits for the head.
         let offer = GitHeadOffer { repository: repository.key, seq };
         answer_about_record(self.client.offer_git_head(offer).await)
     }
 }
 
-/// Takes the answer to a call with the gateway's own token. A cluster that is too old for the record has none.
-pub(crate) fn answer_about_record<T: Default>(answer: Result<T>) -> Result<T> {
+/// Takes the answer to a call with the gateway's own token.
+pub(crate) fn answer_about_record<T>(answer: Result<T>) -> Result<T> {
     match answer {
-        Err(error) if error.code == ErrorCode::Unsupported => Ok(T::default()),
         // Git would take this for a refusal of the user's token, and forget that token.
         Err(error) if error.code == ErrorCode::Unauthenticated => {
             Err(Error::unavailable(format!("the gateway's own token is refused: {error}")))

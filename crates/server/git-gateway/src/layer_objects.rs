@@ -7,15 +7,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use trunkline_git_format::GitId;
-use trunkline_git_format::commit::GitCommit;
 use trunkline_git_format::request::Filter;
-use trunkline_model::Layer;
-use trunkline_protocol::{
-    ErrorCode, GitIndexReply, GitIndexRequest, LayerObject, LayerRole, Result, VersionSearch,
-};
+use trunkline_protocol::{GitIndexRequest, LayerObject, LayerRole, Result};
 
 use crate::heads::answer_about_record;
-use crate::layers::marked_version;
 use crate::repository::Repository;
 use crate::{GitGateway, Payer};
 
@@ -45,17 +40,7 @@ impl GitGateway {
             for position in positions {
                 let commit = repository.commit(position)?;
                 let Some(layer) = repository.store.layer_of(&commit)? else { continue };
-                let served =
-                    |id: GitId| LayerObject { id: id.0, role: LayerRole::ServedCommit, layer };
-                objects.push(served(commit.id));
-                // A date that comes from the parent does not tell when the version was saved.
-                if matches!(layer, Layer::Draft(_))
-                    && repository.parent(&commit)?.is_some_and(|parent| parent.time == commit.time)
-                    && let Ok(parsed) = GitCommit::parse(&commit.bytes)
-                    && marked_version(&parsed).is_none()
-                {
-                    objects.extend(id_across_rebases(&parsed).map(served));
-                }
+                objects.push(LayerObject { id: commit.id.0, role: LayerRole::ServedCommit, layer });
                 if filter != Filter::default() {
                     let parent = repository.parent_tree(&commit)?;
                     let ids = repository.store.objects_added(parent, commit.tree)?;
@@ -76,38 +61,16 @@ impl GitGateway {
         repository: &Arc<Repository>,
         ids: &[GitId],
     ) -> Result<()> {
-        let objects = payer.find_layer_objects(ids).await?;
-        let layers: HashSet<_> = objects.iter().map(|object| object.layer).collect();
+        let mut layers = HashSet::new();
+        for ids in ids.chunks(GitIndexRequest::LAYER_OBJECTS_MAX) {
+            let request =
+                GitIndexRequest::FindLayerObjects(ids.iter().map(|id| id.0.into()).collect());
+            let objects = payer.client.git_index(request).await?.layer_objects;
+            layers.extend(objects.into_iter().flatten().map(|object| object.layer));
+        }
         for layer in layers {
             self.layer_commit(payer, repository, layer, u64::MAX).await?;
         }
         Ok(())
-    }
-}
-
-/// The hash of the author's name, the author's date and the subject, if that date is in UTC.
-pub(crate) fn id_across_rebases(commit: &GitCommit<'_>) -> Option<GitId> {
-    let ((name, time), message) = (commit.author_in_utc()?, commit.message());
-    let text = format!("{name}\0{}\0{}", time.0, VersionSearch::subject_of(&message));
-    blake3::hash(text.as_bytes()).as_bytes().first_chunk().copied().map(GitId)
-}
-
-impl Payer {
-    pub(crate) async fn find_layer_objects(&self, ids: &[GitId]) -> Result<Vec<LayerObject>> {
-        let mut found = Vec::new();
-        for ids in ids.chunks(GitIndexRequest::LAYER_OBJECTS_MAX) {
-            let request =
-                GitIndexRequest::FindLayerObjects(ids.iter().map(|id| id.0.into()).collect());
-            found.extend(self.ask_git_index(request).await?.layer_objects.unwrap_or_default());
-        }
-        Ok(found)
-    }
-
-    /// The reply is empty until the whole cluster has been upgraded.
-    pub(crate) async fn ask_git_index(&self, request: GitIndexRequest) -> Result<GitIndexReply> {
-        match self.client.git_index(request).await {
-            Err(error) if error.code == ErrorCode::Unsupported => Ok(GitIndexReply::default()),
-            reply => reply,
-        }
     }
 }

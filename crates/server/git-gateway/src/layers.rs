@@ -5,6 +5,7 @@
 //! thousands of them.
 
 use std::collections::{HashMap, HashSet};
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,16 +39,36 @@ const LAYERS_AT_ONCE: usize = 4;
 pub(crate) const LAYER_COMMITS_MAX: usize = 16_384;
 
 /// The author of a candidate's commit. It decides Git ids, so it can never change.
-pub(crate) const CANDIDATE_AUTHOR: &str = "merge queue";
+const CANDIDATE_AUTHOR: &str = "merge queue";
 /// The first word of that commit's message, which can never change either.
-pub(crate) const CANDIDATE_TITLE: &str = "Candidate";
-/// The address of a draft's author is the version's number and this. A rebase, a cherry-pick and an
-/// amend all keep that address, so it marks the commit for a later push. It can never change either.
+const CANDIDATE_TITLE: &str = "Candidate";
+/// The address of a draft's author is the version's number and this. It can never change either.
 const DRAFT_ADDRESS_SUFFIX: &str = "@draft.trunkline.invalid";
 
-/// The version that a commit's address names.
-pub(crate) fn marked_version(commit: &GitCommit<'_>) -> Option<VersionNumber> {
-    str::from_utf8(commit.author_address()).ok()?.strip_suffix(DRAFT_ADDRESS_SUFFIX)?.parse().ok()
+/// What the author of a layer's commit says about it. A rebase, a cherry-pick and an amend keep the author.
+#[derive(Clone, Copy)]
+pub(crate) enum Mark {
+    Draft(VersionNumber),
+    Candidate,
+}
+
+impl Mark {
+    pub(crate) fn of(commit: &GitCommit<'_>) -> Option<Self> {
+        let (name, address) = commit.author()?;
+        match address.strip_suffix(DRAFT_ADDRESS_SUFFIX) {
+            Some(number) => number.parse().ok().map(Mark::Draft),
+            None => (name == CANDIDATE_AUTHOR).then_some(Mark::Candidate),
+        }
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Mark::Draft(number) => write!(out, "version {number} of a draft"),
+            Mark::Candidate => write!(out, "a candidate of the queue"),
+        }
+    }
 }
 
 /// The commits that have been derived lately.
@@ -236,10 +257,8 @@ async fn summary(payer: &Payer, layer: Layer, base: Seq) -> Result<Summary> {
         ),
         Layer::Draft(number) => {
             let version = payer.client.draft_version(number).await?;
-            let mut author = person(&version.actor.name);
-            if version.marks_git_commit.is_some() {
-                author = format!("{} <{number}{DRAFT_ADDRESS_SUFFIX}>", name_of_person(&author));
-            }
+            let name = name_of_person(&person(&version.actor.name)).to_owned();
+            let author = format!("{name} <{number}{DRAFT_ADDRESS_SUFFIX}>");
             (author, version.actor.name, version.time, version.message)
         }
     };
@@ -251,7 +270,9 @@ async fn summary(payer: &Payer, layer: Layer, base: Seq) -> Result<Summary> {
         message,
         extensions: Default::default(),
     };
-    let id = ChangesetId(blake3::hash(layer.git_ref().as_bytes()).into());
+    // The database finds the commit by this id, and may hold an older one of this layer without a mark.
+    let id = blake3::hash(format!("{} {}", layer.git_ref(), header.author).as_bytes());
+    let id = ChangesetId(id.into());
     Ok(Summary { seq: base, id, header, change_count: 0 })
 }
 

@@ -106,11 +106,3 @@ pub(crate) const MEMORY_STEP_BYTES: usize = 256 << 10;
 pub(crate) const REF_LISTS_BYTES: u64 = 256 << 20;
 /// The memory of one branch or tag in such a list, and also in the answer to one request.
 pub(crate) const LISTED_REF_BYTES: usize = 256;
-
-/// Four versions of a file are compared to tell whether a pushed commit holds a lower draft's edit.
-/// If they are larger together, it is taken to do so.
-pub(crate) const STACK_COMPARED_BYTES_MAX: u64 = PUSH_UNPACKED_BYTES_MAX as u64;
-/// The same goes for an edit that needs a table of more lines than this.
-pub(crate) const COMPARED_LINES_MAX: usize = 400_000;
-/// The memory of that table while it grows.
-pub(crate) const COMPARISON_BYTES: usize = 72 * COMPARED_LINES_MAX;

@@ -9,7 +9,7 @@ use crate::transaction::Transaction;
 use crate::{Table, Tables};
 
 /// From this level on, the state has these counts.
-pub const GIT_BOUNDARIES_FEATURE_LEVEL: u32 = 6;
+pub(crate) const GIT_BOUNDARIES_FEATURE_LEVEL: u32 = 6;
 
 fn key(token_name: &str) -> Vec<u8> {
     [b"git-boundaries/", token_name.as_bytes()].concat()

@@ -1,28 +1,24 @@
 //! The [Git objects of drafts and candidates](LayerObject) that clients may hold.
 //!
 //! Any reader can cause such records, so each role has a ring of fixed size, in which a new record
-//! replaces the oldest. The index of the versions by their pushed commits is not in a ring, and a
-//! restore builds it again.
+//! replaces the oldest.
 
 use std::io;
 
 use trunkline_model::{DraftVersion, Layer};
 use trunkline_protocol::{LayerObject, LayerRole};
 
-use crate::tables::{decode, read};
+use crate::tables::read;
 use crate::transaction::Transaction;
-use crate::{KeyRange, Table, Tables};
+use crate::{Table, Tables};
 
 /// From this level on, the state has these records.
-pub const GIT_LAYERS_FEATURE_LEVEL: u32 = 6;
+pub(crate) const GIT_LAYERS_FEATURE_LEVEL: u32 = 6;
 
 /// At 20,000 versions a day, the record of a commit lasts as long as its version's contents.
 const RING_SLOTS: u64 = 1 << 20;
 
-/// A job with a fixed date and subject gives all its commits the same hash.
-const VERSIONS_PER_COMMIT_MAX: usize = 64;
-
-/// Nothing reads this row. Entries still write it, so that they replay as they always did.
+/// Nothing depends on this row. It is written because old log entries must replay as they did.
 const OLD_GATEWAYS_KEY: &[u8] = b"git-layer/g";
 
 /// Gives the layer and the slot.
@@ -51,27 +47,13 @@ pub fn find(tables: &dyn Tables, id: [u8; 20]) -> io::Result<Vec<LayerObject>> {
     Ok(found)
 }
 
-fn pushed_prefix(id: &[u8; 20]) -> Vec<u8> {
-    [b"git-layer/p".as_slice(), id].concat()
-}
-
+/// Nothing reads this row either, and no new version has such a hash.
 pub(crate) fn index_pushed_commit(state: &mut Transaction<'_>, version: &DraftVersion) {
     if let Some(id) = &version.pushed_commit {
         let newest_first = (!version.number.0).to_be_bytes();
-        let key = [&pushed_prefix(id)[..], &newest_first].concat();
+        let key = [b"git-layer/p", &id[..], &newest_first].concat();
         state.put(Table::Metadata, &key, &version.number);
     }
-}
-
-/// The newest versions that have this [`DraftVersion::pushed_commit`].
-pub fn find_pushed(tables: &dyn Tables, id: [u8; 20]) -> io::Result<Vec<LayerObject>> {
-    let mut found = Vec::new();
-    let keys = KeyRange::prefix(&pushed_prefix(&id));
-    for row in tables.scan(Table::Metadata, &keys).take(VERSIONS_PER_COMMIT_MAX) {
-        let layer = Layer::Draft(decode(&row?.1)?);
-        found.push(LayerObject { id, role: LayerRole::PushedCommit, layer });
-    }
-    Ok(found)
 }
 
 pub(crate) fn note_old_gateways(state: &mut Transaction<'_>, level_before: u32) -> io::Result<()> {

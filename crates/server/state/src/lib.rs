@@ -91,7 +91,7 @@ pub use drafts::queue::{EntryPlan, QUEUE_FEATURE_LEVEL, QueueEntry, QueueStep, Q
 pub use drafts::{
     DRAFT_KEY_PREFIX, DataLoss, DraftRecord, DraftRoom, DraftStanding, KeptNumbers,
     drafts_in_state, first_version_changes_under, read_candidate, read_draft_event, read_version,
-    records_after, version_changes, version_landed_as, versions_from, waiting_drafts,
+    records_after, version_changes, version_landed_as, waiting_drafts,
 };
 pub use git_heads::offered_git_head;
 pub use history::{LandRecord, changes_starting_with, find_change};

@@ -22,8 +22,7 @@ use tokio::task::block_in_place;
 use trunkline_client::Client;
 use trunkline_model::{ChangeId, ChangesetId, RepoPath, Seq};
 use trunkline_protocol::{
-    AdminReply, AdminRequest, Error, ErrorCode, Freshness, LandRequest, LogRequest, ReleaseQuery,
-    Resends,
+    AdminReply, AdminRequest, Error, Freshness, LandRequest, LogRequest, Resends,
 };
 
 use self::batch::Batcher;
@@ -273,9 +272,6 @@ impl Run<'_> {
             reader.merged_commits =
                 block_in_place(|| links.merged_commits(repository, history, start.commits))?;
         }
-        if let Some(merge) = reader.merged_commits.keys().next() {
-            check_keeps_merged_commits(client, merge).await?;
-        }
         let finders = sources::SourceFinders::new(repository, report.copy_search)?;
         let packers = packers::Packers::new(repository)?;
         let (mut base, start) = (start.seq, (ids, start));
@@ -301,21 +297,6 @@ impl Run<'_> {
         }
         batcher.finish(report);
         Ok(base)
-    }
-}
-
-/// Release 0.2.0 drops the record of what a merge brings in, and a changeset can never get it later.
-/// That release does not know this query either.
-async fn check_keeps_merged_commits(client: &Client, merge: &GitId) -> Result<(), Error> {
-    match client.releases(ReleaseQuery::FindImported(merge.to_string())).await {
-        Err(error) if error.code == ErrorCode::Unsupported => {
-            let message = format!(
-                "a node of release 0.2.0 would lose what the merge {merge} brings in; upgrade the \
-                 replicas and the regional caches, and run the import again"
-            );
-            Err(Error::new(ErrorCode::Unsupported, message))
-        }
-        answer => answer.map(drop),
     }
 }
 

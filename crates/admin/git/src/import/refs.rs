@@ -226,11 +226,7 @@ impl RefImporter<'_> {
         if start.commits < commits.len() {
             self.run.land_history(&commits, start, self.report).await.map_err(
                 |error| match error {
-                    GitError::Cluster(error)
-                        if error.is_retryable() || error.code == ErrorCode::Unsupported =>
-                    {
-                        error.into()
-                    }
+                    GitError::Cluster(error) if error.is_retryable() => error.into(),
                     error => refusal(format!(
                         "the branch {} lacks its newest commits: {error}",
                         branch.name

@@ -8,7 +8,7 @@ fn two_gateways() -> Cluster {
     let mut cluster = super::two_gateways();
     let url = cluster.git_url("git-2", &cluster.manifest().token);
     cluster.set_variable("OTHER", format!("{url}/trunk.git:/app.git"));
-    cluster.clone_app();
+    cluster.clone_app_for_review();
     cluster
 }
 
@@ -39,21 +39,6 @@ fn a_commit_that_landed_under_another_id_still_belongs_to_its_branch() {
         expect_refusal(push(other), "of another branch");
         push(own).ok();
     }
-    let reviewed = "git reset -q --hard start; save notes 1; git push -q origin HEAD:refs/for/rel
-        trunkline submit d1; save b fix; git push $OTHER HEAD:main";
-    expect_refusal(cluster.in_app(reviewed), "of another branch");
-}
-
-#[test]
-fn a_commit_under_review_belongs_to_the_branch_of_its_draft() {
-    let cluster = two_gateways();
-    let review = "git push -q origin HEAD:refs/heads/rel; save version 1
-        git push -q origin HEAD:refs/for/rel; save b fix";
-    cluster.in_app(review).ok();
-    let push = |to: &str| cluster.in_app(&format!("git push $OTHER HEAD:{to}"));
-    expect_refusal(push("main"), "of another branch");
-    expect_refusal(push("refs/for/main"), "of another branch");
-    push("refs/for/rel").ok();
 }
 
 #[test]
@@ -92,7 +77,7 @@ fn restore(cluster: Cluster) -> (Cluster, String) {
 #[test]
 fn a_draft_that_a_restore_has_lost_lands_only_as_the_pushers_own() {
     let cluster = super::small_cluster();
-    cluster.clone_app();
+    cluster.clone_app_for_review();
     cluster.run("backup backup").ok();
     let on_draft = "save a draft; git push -q origin HEAD:refs/for/main
         git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD; save b fixed";
@@ -100,31 +85,17 @@ fn a_draft_that_a_restore_has_lost_lands_only_as_the_pushers_own() {
     let (cluster, url) = restore(cluster);
     let push = |what: &str| cluster.in_app(&format!("git push {url} {what}"));
     expect_refusal(push("HEAD:main"), "of a draft");
-    expect_refusal(push("HEAD^:refs/heads/main"), "which this cluster does not have");
-    push("HEAD^:refs/for/main").ok();
+    expect_refusal(push("HEAD^:refs/heads/main"), "of a draft");
+    expect_refusal(push("HEAD^:refs/for/main"), "which this cluster does not have");
     cluster.in_app("git rebase -q HEAD~2 -x 'git commit -q --amend --no-edit --reset-author'").ok();
     push("HEAD:main").ok();
-}
-
-#[test]
-fn a_draft_with_a_future_date_is_known_after_a_restore_and_a_later_land() {
-    let cluster = super::small_cluster();
-    cluster.clone_app();
-    let on_draft = "GIT_COMMITTER_DATE=2090-01-01T00:00:00 save first 1; git push -q
-        save a draft; git push -q origin HEAD:refs/for/main; git reset -q --hard HEAD^
-        git pull -q --ff-only origin refs/drafts/d1; save b fixed; trunkline backup ../backup";
-    cluster.in_app(on_draft).ok();
-    let (cluster, url) = restore(cluster);
-    cluster.land("Later", &[("app/later", "1")]);
-    let push = format!("git pull -q --rebase {url} main; git push {url} HEAD:main");
-    expect_refusal(cluster.in_app(&push), "of a draft");
 }
 
 #[test]
 fn a_drafts_commit_is_known_after_a_restore_and_after_a_rebase() {
     for date in ["", "GIT_COMMITTER_DATE=2090-01-01T00:00:00"] {
         let cluster = super::small_cluster();
-        cluster.clone_app();
+        cluster.clone_app_for_review();
         let on_draft = format!(
             "{date} save first 1; git push -q; save a draft; git push -q origin HEAD:refs/for/main
              git fetch -q origin refs/drafts/d1; git reset -q --hard FETCH_HEAD; save b fixed"
@@ -161,27 +132,13 @@ fn the_lands_of_drafts_can_be_cherry_picked_together_from_a_detached_head() {
 #[test]
 fn the_rest_of_a_landed_drafts_commit_is_known_after_a_restore() {
     let cluster = super::small_cluster();
-    cluster.clone_app();
-    let script =
-        "trunkline git-hook; echo secret > stray; save a 1; git push -q origin HEAD:refs/for/main
+    cluster.clone_app_for_review();
+    let script = "echo secret > stray; save a 1; git push -q origin HEAD:refs/for/main
         git switch -q --detach; git rm -q stray; git commit -q --amend --no-edit
         git push -q origin HEAD:refs/for/main; trunkline submit d2
         git switch -q main; git pull -q --rebase; save b 1; trunkline backup ../backup";
     cluster.in_app(script).ok();
     let (cluster, url) = restore(cluster);
     let push = cluster.in_app(&format!("git push {url} HEAD:main"));
-    expect_refusal(push, "has landed with other changes");
-}
-
-#[test]
-fn the_rest_of_a_commit_without_a_change_id_is_known_after_a_restore() {
-    let cluster = super::small_cluster();
-    cluster.clone_app();
-    cluster.in_app("echo secret > stray; save a 1; git push -q origin HEAD:refs/for/main").ok();
-    let amend = "trunkline checkout bob; cd bob; trunkline draft take d1; rm app/stray
-        trunkline draft save; trunkline daemon stop; cd ..; trunkline submit d2; trunkline backup backup";
-    cluster.shell(amend).ok();
-    let (cluster, url) = restore(cluster);
-    let push = format!("git pull -q --rebase {url} main; git push {url} HEAD:main");
-    expect_refusal(cluster.in_app(&push), "has landed with other changes");
+    expect_refusal(push, "has landed as 2");
 }

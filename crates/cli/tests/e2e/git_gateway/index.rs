@@ -112,7 +112,7 @@ fn a_new_gateway_takes_pushes_that_rely_on_old_objects_and_finds_old_ids() {
         // With a bitmap, Git leaves out all that lies behind the advertised commits.
         "git checkout -q main; git repack -adbq; git checkout -q main~650 -- part-2; git commit -qm Back
          git push -q origin HEAD:main",
-        "git checkout -q main~600; touch draft; git add draft; git commit -qm Draft
+        "trunkline git-hook; git checkout -q main~600; touch draft; git add draft; git commit -qm Draft
          git push -q origin HEAD:refs/for/main",
 "git checkout -q release; touch more; git add more; git commit -qm More; git push -q origin HEAD:refs/for/release",
     ] {

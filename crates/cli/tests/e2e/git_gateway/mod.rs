@@ -2,6 +2,7 @@
 
 mod behind;
 mod boundaries;
+mod change_ids;
 mod fetching;
 mod forgetting;
 mod ids;
@@ -12,7 +13,6 @@ mod lookup;
 mod node;
 mod outer_rules;
 mod pushing;
-mod rebased_drafts;
 mod releases;
 mod reused_contents;
 mod review;
@@ -67,6 +67,12 @@ impl Cluster {
     pub(crate) fn clone_app(&self) {
         self.land("Start", &[("app/a", "a\n"), ("app/b", "b\n"), ("other/c", "c\n")]);
         self.shell("git clone -q $GIT/trunk.git:/app.git").ok();
+    }
+
+    /// Like [`Self::clone_app`], with the hook that gives each commit a change id.
+    fn clone_app_for_review(&self) {
+        self.clone_app();
+        self.in_app("trunkline git-hook").ok();
     }
 
     /// Runs a script in the clone `app`. `save FILE TEXT` commits one file.

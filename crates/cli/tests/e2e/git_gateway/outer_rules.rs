@@ -7,7 +7,7 @@ use crate::harness::Cluster;
 fn cluster_with(files: &[(&str, &str)]) -> Cluster {
     let cluster = small_cluster();
     cluster.land("Rules", &[&[("team/app/a", "a\n")], files].concat());
-    cluster.shell("git clone -q $GIT/trunk.git:/team/app.git").ok();
+    cluster.shell("git clone -q $GIT/trunk.git:/team/app.git; cd app; trunkline git-hook").ok();
     cluster
 }
 

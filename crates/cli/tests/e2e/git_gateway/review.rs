@@ -8,9 +8,6 @@ use crate::harness::{Cluster, Run, wait_until};
 /// The folder `app` needs the approval of `admin`, and its clone pushes as `ada`.
 fn cluster_with_policy() -> Cluster {
     let cluster = small_cluster();
-    wait_until("the cluster supports drafts", || {
-        cluster.run("cluster status --json").json()["feature_level"].as_u64() >= Some(2)
-    });
     cluster.land("Policy", &[("app/POLICY", "owners = [\"admin\"]\napprovals = 1\n")]);
     cluster.land("Start", &[("other/c", "c\n")]);
     let ada = cluster.git_url("git-1", &cluster.new_token("--name ada --role land"));
@@ -103,29 +100,25 @@ fn a_push_replaces_a_colleagues_version_only_if_it_names_that_version() {
 }
 
 const SAME_COMMIT: &str = "export GIT_AUTHOR_DATE='1700000000 +0000'
-    update() { echo $2 > $1; git add -A; git commit -qm Update ${3:-}; }";
+    update() { echo $2 > $1; git add -A; git commit -qm Update; }";
 
 #[test]
-fn a_commit_without_a_change_id_continues_a_draft_only_if_that_draft_is_named() {
+fn an_alike_commit_continues_a_draft_only_if_that_draft_is_named() {
     let cluster = cluster_with_policy();
     let push = |script: &str| push_for_review(&cluster, &format!("{SAME_COMMIT}; {script}"));
-    let first = push("update a 1 --no-verify");
+    let first = push("update a 1");
     assert_eq!(push("true"), first);
     let push_with =
         |flags: &str| cluster.in_app(&format!("git push {flags} origin HEAD:refs/for/main 2>&1"));
     let (id, version) = &first[0];
-    let said = push_with("").ok();
-    assert!(said.contains(&format!("Change-Id: {id}")) && said.contains("git-hook"), "{said}");
 
     // This is another change with the same author, date, subject and line.
-    let second = push("git reset -q --hard origin/main; update a 2 --no-verify");
+    let second = push("git reset -q --hard origin/main; update a 2");
     assert_ne!(second[0].0, *id);
     let both = format!("-o replace={version} -o replace=d999");
     expect_refusal(push_with(&both), "d999");
 
-    cluster
-        .in_app("git reset -q --hard origin/main; touch b; git add b; git commit -nqm Else")
-        .ok();
+    cluster.in_app("git reset -q --hard origin/main; save b 1").ok();
     for _ in 0..2 {
         let said = push_with(&format!("-o replace={version}")).ok();
         assert!(said.contains(&format!("Saved the draft {id} as version d3.")), "{said}");
@@ -199,7 +192,7 @@ fn a_commit_whose_draft_id_would_name_a_version_gets_the_next_id() {
 }
 
 #[test]
-fn a_clone_of_a_folder_does_not_push_a_candidate() {
+fn a_candidate_is_pushed_only_as_the_pushers_own() {
     let cluster = small_cluster();
     let files = [("POLICY", &*crate::queue::policy("")), ("app/old", "1")];
     let team = crate::queue::Team::start(&cluster, &files);
@@ -214,9 +207,13 @@ fn a_clone_of_a_folder_does_not_push_a_candidate() {
     cluster.shell(&fetch).ok();
     let review = "git push origin HEAD:refs/for/main";
     for push in ["git push", review] {
-        expect_refusal(cluster.in_app(push), "outside this clone's folder");
+        expect_refusal(cluster.in_app(push), "a candidate of the queue");
     }
-    cluster.in_app(&format!("git commit -q --amend --no-edit --reset-author; {review}")).ok();
+    cluster
+        .in_app(&format!(
+            "trunkline git-hook; git commit -q --amend --no-edit --reset-author; {review}"
+        ))
+        .ok();
 }
 
 #[test]
@@ -253,7 +250,7 @@ fn git_fetches_a_candidate_as_one_commit_on_its_base() {
 #[test]
 fn git_fetches_a_draft_as_one_commit_on_its_base() {
     let cluster = small_cluster();
-    cluster.clone_app();
+    cluster.clone_app_for_review();
     cluster.in_app("save a lower; save new upper; git push -q origin HEAD:refs/for/main").ok();
     cluster.land("Later", &[("app/later", "1\n")]);
     for version in [0, 2] {
@@ -280,7 +277,7 @@ fn git_fetches_a_draft_as_one_commit_on_its_base() {
 
     let push = "git push origin HEAD:refs/for/main";
     let on_top = format!("cd job; echo 2 > b; git commit -qam More; {push}");
-    expect_refusal(cluster.shell(&on_top), "amend that commit");
+    expect_refusal(cluster.shell(&on_top), "was fetched from version d2");
     let amend = "git fetch -q origin refs/drafts/d1; git checkout -q FETCH_HEAD
                  echo 2 > b; git commit -qa --amend --no-edit";
     cluster.shell(&format!("cd job; {amend}; {push} -o replace=d1")).ok();
@@ -293,7 +290,7 @@ fn git_fetches_a_draft_as_one_commit_on_its_base() {
 #[test]
 fn a_partial_clone_gets_an_open_drafts_files_from_a_gateway_that_has_never_listed_it() {
     let cluster = small_cluster();
-    cluster.clone_app();
+    cluster.clone_app_for_review();
     cluster.in_app("save new drafted; git push -q origin HEAD:refs/for/main").ok();
     for filter in ["blob:none", "tree:0"] {
         let fetch = format!(
@@ -312,7 +309,7 @@ fn a_partial_clone_gets_an_open_drafts_files_from_a_gateway_that_has_never_liste
 #[test]
 fn git_fetches_a_draft_for_a_release_branch() {
     let cluster = small_cluster();
-    cluster.clone_app();
+    cluster.clone_app_for_review();
     cluster.run("branch create release/1").ok();
     cluster.land("Later", &[("app/later", "1\n")]);
     cluster.in_app("save a 1; save a 2; git push -q origin HEAD:release/1").ok();
@@ -341,8 +338,8 @@ fn amend_fetched(cluster: &Cluster, version: &str, message: &str, flags: &str) -
 #[test]
 fn a_fetched_draft_neither_loses_files_in_other_folders_nor_takes_in_the_draft_beneath_it() {
     let cluster = small_cluster();
-    cluster.clone_app();
-    let drafts = "git clone -q $GIT/trunk.git ../whole; cd ../whole
+    cluster.clone_app_for_review();
+    let drafts = "git clone -q $GIT/trunk.git ../whole; cd ../whole; trunkline git-hook
         echo wide > app/a; save other/c wide; git push -q origin HEAD:refs/for/main; git reset -q --hard origin/main
         save other/c lower; save app/b upper; git push -q origin HEAD:refs/for/main; git reset -q --hard origin/main
         save app/a lower; save app/b upper; git push -q origin HEAD:refs/for/main";
@@ -350,125 +347,71 @@ fn a_fetched_draft_neither_loses_files_in_other_folders_nor_takes_in_the_draft_b
     let replace =
         |version| amend_fetched(&cluster, version, "Why", &format!("-o replace={version}"));
     expect_refusal(replace("d1"), "other/c");
-    expect_refusal(replace("d3"), "other/c");
+    expect_refusal(replace("d3"), "changes of version d2");
     expect_refusal(replace("d5"), "changes of version d4");
     replace("d4").ok();
-    cluster.run("submit d2").ok();
-    replace("d3").ok();
+    cluster.shell("trunkline submit d2; trunkline draft rebase d3").ok();
+    replace("d7").ok();
+    let unmarked =
+        "git checkout -q main; save a mine; git push origin HEAD:refs/for/main -o replace=d1";
+    expect_refusal(cluster.in_app(unmarked), "other/c");
 }
 
 #[test]
 fn the_advice_of_a_push_continues_a_draft_that_began_in_a_working_copy() {
     let cluster = small_cluster();
-    cluster.clone_app();
+    cluster.clone_app_for_review();
     cluster.shell("trunkline checkout work; cd work; echo 1 > app/a; trunkline commit -m Fix; trunkline draft save").ok();
     let said = amend_fetched(&cluster, "d1", "Why", "-o replace=d1").ok();
-    let line = said.split('`').find(|words| words.starts_with("Change-Id: ")).unwrap();
-    assert!(amend_fetched(&cluster, "d2", line, "").ok().contains("It replaces version d2."));
-    let said = amend_fetched(&cluster, "d3", "Change-Id: I1", "-o replace=d3").ok();
-    assert!(said.contains("`-o replace=d4`"), "{said}");
+    let flag = said.split('`').find(|words| words.starts_with("-o ")).unwrap();
+    let again = format!(
+        "echo 3 > a; git commit -qa --amend --no-edit; git push {flag} origin HEAD:refs/for/main 2>&1"
+    );
+    let said = cluster.in_app(&again).ok();
+    assert!(said.contains("It replaces version d2."), "{said}");
 }
 
 #[test]
 fn a_fetched_draft_does_not_take_in_what_was_withdrawn_beneath_it() {
     let cluster = small_cluster();
-    cluster.clone_app();
-    let stack = "trunkline git-hook; echo risky > a; save lib 1; git tag lower; save b upper";
+    cluster.clone_app_for_review();
+    let stack = "echo risky > a; save lib 1; git tag lower; save b upper";
     let drafts = push_for_review(&cluster, stack);
     let replace = |version| amend_fetched(&cluster, version, "Why", "-o replace=d2");
     post(&cluster, &drafts[0].0, "abandon", json!({}));
-    expect_refusal(replace("d2"), "withdrawn");
-    let ada = cluster.git_url("git-1", &cluster.new_token("--name ada --role land"));
-    let as_own = format!(
-        "git commit -q --amend --no-edit --reset-author
-         git push {ada}/trunk.git:/app.git HEAD:refs/for/main -o replace=d2"
-    );
-    expect_refusal(cluster.in_app(&as_own), "withdrawn");
+    expect_refusal(replace("d2"), "changes of version d1");
 
     let amend =
         "git checkout -q lower; git checkout origin/main a; git commit -q --amend --no-edit";
     push_for_review(&cluster, amend);
     cluster.run("submit d3").ok();
-    expect_refusal(replace("d2"), "withdrawn");
     cluster.run("draft rebase d2").ok();
-    expect_refusal(replace("d2"), "fetch refs/drafts/d4");
+    expect_refusal(replace("d2"), "changes of version d1");
     replace("d4").ok();
 }
 
 #[test]
 fn a_push_does_not_bring_back_an_abandoned_draft_beneath_its_commit() {
-    for hook in ["true", "trunkline git-hook"] {
-        let cluster = small_cluster();
-        cluster.clone_app();
-        let drafts = push_for_review(&cluster, &format!("{hook}; save a risky; save b upper"));
-        post(&cluster, &drafts[0].0, "abandon", json!({}));
-        cluster.in_app("git fetch -q origin refs/drafts/d2").ok();
-        for destination in ["refs/heads/main", "refs/for/main"] {
-            let push = |commit| cluster.in_app(&format!("git push origin {commit}:{destination}"));
-            expect_refusal(push("HEAD"), "whose draft was abandoned");
-            expect_refusal(push("FETCH_HEAD"), "changes of version d1");
-        }
-        let advice = "git push -q origin HEAD^:refs/for/main";
-        assert_eq!(push_for_review(&cluster, advice).len(), 2);
-    }
-}
-
-#[test]
-fn a_new_author_does_not_turn_a_fetched_stack_into_a_squash() {
     let cluster = small_cluster();
-    cluster.clone_app();
-    let stack = r#"save b "$(seq 20)"; git push -q; trunkline git-hook
-        save b "$(seq 0 20)"; save b "$(seq 0 21)""#;
-    push_for_review(&cluster, stack);
-    let push = |before: &str| {
-        cluster.in_app(&format!("{before}; git push origin HEAD:refs/for/main -o replace=d2"))
-    };
-    let reset = "git fetch -q origin refs/drafts/d2; git checkout -q FETCH_HEAD; echo 22 >> b
-        git commit -qa --amend --no-edit --reset-author";
-    expect_refusal(push(reset), "changes of version d1");
-    push(r#"git commit -q --amend -m "$(git log -2 --reverse --format=%B main)""#).ok();
-    push("git checkout -q main").ok();
-    push("git rebase -q --onto HEAD~2 HEAD^").ok();
-}
-
-#[test]
-fn a_squash_needs_only_the_subject_lines_of_both_drafts() {
-    let cluster = small_cluster();
-    cluster.clone_app();
-    for (upper, squashed) in [
-        ("Test it", "Add parser\n\nTest it"),
-        ("Add parser tests", "Add parser\n\nAdd parser tests"),
-        ("squash! Add parser", "Add parser"),
-    ] {
-        let stack = format!(
-            "trunkline git-hook; git reset -q --hard origin/main
-            echo 1 > a; git commit -qam 'Add parser'; echo 1 > b; git commit -qam '{upper}'"
-        );
-        let top = &push_for_review(&cluster, &stack)[1].1;
-        let squash = |message| {
-            cluster.in_app(&format!(
-                "git reset -q --soft origin/main; git commit -qm '{message}'
-                git push origin HEAD:refs/for/main -o replace={top}"
-            ))
-        };
-        expect_refusal(squash(upper), "also holds the changes");
-        squash(squashed).ok();
-    }
+    cluster.clone_app_for_review();
+    let drafts = push_for_review(&cluster, "save a risky; save b upper");
+    post(&cluster, &drafts[0].0, "abandon", json!({}));
+    let review = cluster.in_app("git push origin HEAD:refs/for/main");
+    expect_refusal(review, "whose draft was abandoned");
+    let advice = "git push -q origin HEAD^:refs/for/main";
+    assert_eq!(push_for_review(&cluster, advice).len(), 2);
 }
 
 #[test]
 fn an_upper_draft_is_rebased_onto_the_land_of_its_amended_lower_draft() {
     let cluster = small_cluster();
-    cluster.clone_app();
-    let stack = r#"save b "$(seq 40)"; git push -q; trunkline git-hook
+    cluster.clone_app_for_review();
+    let stack = r#"save b "$(seq 40)"; git push -q
         save b "$(sed '2a one\ntwo\nrisky' b)"; save b "$(sed '$a upper' b)""#;
     push_for_review(&cluster, stack);
     let amend = "git switch -q --detach HEAD^; sed -i /risky/d b; git commit -qa --amend --no-edit";
     push_for_review(&cluster, amend);
     cluster.run("submit d3").ok();
-    let with_withdrawn_line = "git fetch -q; git rebase -q --onto origin/main main^ main
-        git switch -q --detach; sed -i '4a risky' b; git commit -qa --amend --no-edit
-        git push origin HEAD:refs/for/main";
-    expect_refusal(cluster.in_app(with_withdrawn_line), "withdrawn");
-    assert_eq!(push_for_review(&cluster, "git switch -q main")[0].1, "d4");
+    let rebase = "git fetch -q; git rebase -q --onto origin/main main^ main";
+    assert_eq!(push_for_review(&cluster, rebase)[0].1, "d4");
 }

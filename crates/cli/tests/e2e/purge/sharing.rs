@@ -130,7 +130,7 @@ fn a_cleaned_copy_lands_after_its_large_file_was_deleted_and_purged() {
 #[test]
 fn several_cleaned_copies_are_accepted_at_the_first_attempt() {
     let cluster = Cluster::small();
-    let commit = "git add .; git -c user.name=A -c user.email=a@example.com commit -qm Cleaned";
+    let commit = "git add .; git -c user.name=A -c user.email=a@example.com commit -qm Cleaned -m \"Change-Id: $PWD\"";
     let clone = "git clone -q --depth 1 $(trunkline git-url)";
     let ways = [
         ("trunkline checkout --method plain", "trunkline draft save -m Cleaned".to_owned()),

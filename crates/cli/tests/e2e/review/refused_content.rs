@@ -51,7 +51,7 @@ fn a_large_file_a_branch_and_a_git_push_are_searched_too() {
          cp ../key .; trunkline commit -m Key; trunkline land".to_owned(),
         format!(
             "export no_proxy='*'; git clone -q {gateway}/trunk.git; cd trunk; cp ../key ../large/dump .; git add .
-             git -c user.name=A -c user.email=a@example.com commit -qm Key; git push"
+             git -c user.name=A -c user.email=a@example.com commit -qm Key -m 'Change-Id: I1'; git push"
         ),
         "cd trunk; no_proxy='*' git push origin HEAD:refs/for/main".to_owned(),
     ];

@@ -1,7 +1,7 @@
 //! Running different versions together, and bringing data over from older ones.
 
 mod earlier_loss;
-mod fetched_drafts;
+mod git_gateways;
 mod mounts;
 mod other_formats;
 mod path_history;

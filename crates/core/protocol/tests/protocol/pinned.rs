@@ -494,28 +494,14 @@ fn draft_samples(land: &LandRequest) -> Vec<Sample> {
             "PolicyTexts",
             vec![PolicyText { folder: "a".parse().unwrap(), text: "b".into(), is_imported: true }],
         ),
-        message(
-            "GitIndexRequest::FindVersions",
-            GitIndexRequest::FindVersions(VersionSearch {
-                author: "a".into(),
-                subject: "b".into(),
-                earliest: Timestamp(1),
-                latest: Timestamp(2),
-                pushed_subjects: None,
-            }),
-        ),
         message("GitIndexRequest::KnownBoundaries", GitIndexRequest::KnownBoundaries("a".into())),
         message(
             "GitIndexRequest::SetKnownBoundaries",
             GitIndexRequest::SetKnownBoundaries("a".into(), 1),
         ),
         message(
-            "GitIndexReply with versions",
-            GitIndexReply {
-                versions: Some(vec![VersionNumber(1)]),
-                known_boundaries: Some(2),
-                ..Default::default()
-            },
+            "GitIndexReply with boundaries",
+            GitIndexReply { known_boundaries: Some(2), ..Default::default() },
         ),
         message("VoidedEventsCall", VoidedEventsCall(Some(ChangeId::new("a").unwrap()))),
         message(

@@ -106,7 +106,7 @@ impl GitGateway {
 
 async fn known_boundaries(payer: &Payer, token_name: &str) -> Result<Option<u64>> {
     let request = GitIndexRequest::KnownBoundaries(token_name.to_owned());
-    Ok(payer.ask_git_index(request).await?.known_boundaries)
+    Ok(payer.client.git_index(request).await?.known_boundaries)
 }
 
 /// How many imported merges and purges may end a history.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use metrics::gauge;
 use tokio::time::sleep;
 use trunkline_model::codec;
-use trunkline_protocol::{ErrorCode, GitIndexPage, GitIndexRequest, IndexedCommit, Result};
+use trunkline_protocol::{GitIndexPage, GitIndexRequest, IndexedCommit, Result};
 
 use super::{IndexedTips, OldHistory, reject_index};
 use crate::GitGateway;
@@ -26,7 +26,9 @@ impl GitGateway {
         let (tip, mut indexed) = payer.compute(read).await?;
         match &tip {
             Some(tip) => self.trunk.check_landed(&payer.client, tip).await?,
-            None if indexed.is_none() && !self.derives_all => indexed = self.indexed_tips().await?,
+            None if indexed.is_none() && !self.derives_all => {
+                indexed = Some(self.indexed_tips().await?)
+            }
             None => {}
         }
         self.open_trunk(store, tip, indexed.filter(|tips| tips.main() > 0)).await
@@ -45,14 +47,10 @@ impl GitGateway {
         Ok(Repository::new(RepositoryName::Trunk, store.clone(), tip, old))
     }
 
-    /// The result is `None` until a new cluster has reached its feature level.
-    async fn indexed_tips(&self) -> Result<Option<IndexedTips>> {
-        let reply = match self.client.git_index(GitIndexRequest::Tips).await {
-            Err(error) if error.code == ErrorCode::Unsupported => return Ok(None),
-            reply => reply?,
-        };
+    async fn indexed_tips(&self) -> Result<IndexedTips> {
+        let reply = self.client.git_index(GitIndexRequest::Tips).await?;
         let positions = reply.positions.into_iter().map(|tip| (branch_bits(tip), tip)).collect();
-        Ok(Some(IndexedTips { epoch: reply.epoch, positions }))
+        Ok(IndexedTips { epoch: reply.epoch, positions })
     }
 
     /// Keeps the index current until this repository has too many trees, and then gives its successor.
@@ -77,7 +75,8 @@ impl GitGateway {
         compared: &mut HashMap<(u64, u64), u64>,
     ) -> Result<Option<Repository>> {
         let (payer, mut before) = (self.own_payer(), None);
-        while let Some(indexed) = self.indexed_tips().await? {
+        loop {
+            let indexed = self.indexed_tips().await?;
             repository.old_history.iter().try_for_each(|old| old.check_epoch(indexed.epoch))?;
             gauge!("trunkline_git_indexed_commits").set(indexed.main() as f64);
             let (own, mut has_added) = (repository.clone(), false);
@@ -102,10 +101,9 @@ impl GitGateway {
             }
             // The replicas ignore a page without saying so.
             if !has_added || before.replace(indexed.positions.clone()) == Some(indexed.positions) {
-                break;
+                return Ok(None);
             }
         }
-        Ok(None)
     }
 
     /// An id covers all earlier commits, so this compares a whole history.

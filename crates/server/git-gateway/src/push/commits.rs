@@ -7,21 +7,20 @@ use bytes::Bytes;
 use metrics::counter;
 use trunkline_admission::Budget;
 use trunkline_git_format::attributes::ATTRIBUTES_FILE;
-use trunkline_git_format::commit::{GitCommit, person};
+use trunkline_git_format::commit::GitCommit;
 use trunkline_git_format::ignore::IGNORE_FILE;
 use trunkline_git_format::pack::{self, PackObjects};
 use trunkline_git_format::request::RefUpdate;
 use trunkline_git_format::tree::{Entry, EntryKind, GitTree};
 use trunkline_git_format::{GitId, GitKind, Malformed};
 use trunkline_model::{
-    Change, ChangeId, Changes, ContentId, FileEntry, Header, LandCost, Mode, Name, Object,
-    RepoPath, VersionNumber, pack_content,
+    Change, ChangeId, Changes, ContentId, FileEntry, LandCost, Mode, Name, Object, RepoPath,
+    pack_content,
 };
 use trunkline_protocol::{Error, NewChangeset, Result};
 
-use super::foreign_commits::{builds_on_layer, builds_on_other_branch};
 use super::renames::{self, Unpaired};
-use crate::layers::{CANDIDATE_AUTHOR, CANDIDATE_TITLE, marked_version};
+use crate::layers::Mark;
 use crate::limits::{
     MEMORY_STEP_BYTES, PUSH_COMMITS_MAX, PUSH_COMPARED_BYTES_MAX, PUSH_UNPACKED_BYTES_MAX,
 };
@@ -59,33 +58,9 @@ pub(super) struct PushedCommit {
 }
 
 impl PushedCommit {
-    pub(super) fn parsed(&self) -> GitCommit<'_> {
-        GitCommit::parse(&self.raw).expect("the commit was parsed when it was found")
-    }
-
-    pub(super) fn paths(&self) -> Vec<&RepoPath> {
-        Vec::from_iter(self.changes.iter().map(|change| &change.path))
-    }
-
-    /// The version from whose commit this one was made, if that commit had a mark.
-    pub(super) fn marked_version(&self) -> Option<VersionNumber> {
-        marked_version(&self.parsed())
-    }
-
-    /// Whether the author is written as in a commit that the gateway derives for this token's name.
-    pub(super) fn has_author(&self, name: &str) -> bool {
-        let start = format!("author {} ", person(name));
-        self.parsed().author_line().starts_with(start.as_bytes())
-    }
-
-    /// Whether the author and the date are those of the commit that the gateway derives from this header.
-    pub(super) fn has_author_of(&self, header: &Header) -> bool {
-        self.has_author(&header.author) && self.parsed().author_time() == Some(header.time)
-    }
-
-    /// Whether this is the commit of a candidate, even after a rebase.
-    pub(super) fn is_candidate(&self) -> bool {
-        self.has_author(CANDIDATE_AUTHOR) && self.message.starts_with(CANDIDATE_TITLE)
+    /// Set if the commit was made from that of a draft or a candidate.
+    pub(super) fn mark(&self) -> Option<Mark> {
+        Mark::of(&GitCommit::parse(&self.raw).expect("the commit was parsed when it was found"))
     }
 
     pub(super) fn changeset(&self, change_id: ChangeId) -> NewChangeset {
@@ -121,12 +96,12 @@ pub(super) fn is_plain(file: &FileEntry) -> bool {
 }
 
 /// Jujutsu's change id, or else Gerrit's.
-pub(super) fn change_id<'a>(commit: &'a GitCommit<'_>, message: &'a str) -> Option<&'a [u8]> {
+fn change_id<'a>(commit: &'a GitCommit<'_>, message: &'a str) -> Option<&'a [u8]> {
     commit.header(b"change-id").or(change_id_line(message))
 }
 
 /// The id in a message's last `Change-Id:` line.
-pub(super) fn change_id_line(message: &str) -> Option<&[u8]> {
+fn change_id_line(message: &str) -> Option<&[u8]> {
     message.lines().rev().find_map(|line| {
         let (key, value) = line.split_once(':')?;
         Some(value.trim().as_bytes())
@@ -228,14 +203,15 @@ fn find_new_commits(
             base = Some(repository.commit(*position)?);
             break;
         }
-        if id != update.new && positions.first().is_some_and(|at| is_of_layer(*at)) {
-            return Err(builds_on_layer(id));
-        }
         // A fix that was written on `main` would otherwise bring along every land since the release was cut.
         let replacements = repository.store.replacements(repository.key, id)?;
         let is_rebased_elsewhere = !replacements.is_empty() && !replacements.iter().any(is_on_line);
-        if id != update.new && (!positions.is_empty() || is_rebased_elsewhere) {
-            return Err(builds_on_other_branch(id));
+        let has_landed_elsewhere = positions.iter().any(|at| !is_of_layer(*at));
+        if id != update.new && (has_landed_elsewhere || is_rebased_elsewhere) {
+            return Err(Error::invalid(format!(
+                "this push builds on commit {id} of another branch, and would bring that branch's changes \
+                 along; switch to the branch that you push to, and `git cherry-pick` the commits that you want"
+            )));
         }
         let raw = &match (objects.get(&id), positions.first()) {
             (Some((GitKind::Commit, raw)), _) => raw.clone(),

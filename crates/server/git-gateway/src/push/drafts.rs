@@ -1,6 +1,6 @@
 //! Saves the commits of a push as a stack of drafts, for review.
 //!
-//! A commit continues a draft only if it has that draft's change id, or if the push names the draft.
+//! Every commit needs a change id. It continues the draft of that id, or the draft that the push names.
 //! Nothing is guessed from its author, its subject or its files.
 
 use std::collections::HashMap;
@@ -8,10 +8,8 @@ use std::fmt::Write;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trunkline_client::Client;
-use trunkline_model::{ChangeId, DraftVersion, Layer, Seq, VersionNumber};
-use trunkline_protocol::{
-    Draft, Error, ErrorCode, LayerObject, LayerRole, Result, SaveRequest, new_retry_id,
-};
+use trunkline_model::{ChangeId, DraftState, DraftVersion, Seq, VersionNumber};
+use trunkline_protocol::{Draft, Error, ErrorCode, Result, SaveRequest, new_retry_id};
 
 use super::commits::PushedCommit;
 use super::land::PushInProgress;
@@ -25,7 +23,7 @@ struct Target {
     id: ChangeId,
     /// `None` if the draft is new.
     draft: Option<Draft>,
-    /// Whether only `-o replace` leads from the commit to the draft.
+    /// Whether it takes `-o replace` to lead from the commit to the draft.
     is_named_by_option: bool,
 }
 
@@ -35,18 +33,19 @@ impl Target {
         self.draft.as_ref().filter(|draft| draft.seq.is_none())
     }
 
+    fn is_abandoned(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.state == DraftState::Abandoned)
+    }
+
     fn replaced_version(&self) -> Option<VersionNumber> {
         self.unlanded().map(|draft| draft.newest().number)
     }
 }
 
 impl PushInProgress<'_> {
-    /// Saves one draft for each commit with the pusher's token, and gives their records and the text for the user.
+    /// Saves one draft for each commit with the pusher's token, and gives the text for the user.
     /// A version that somebody else saved is replaced only if it is in `replaceable`.
-    pub(super) async fn save_drafts(
-        &self,
-        replaceable: &[VersionNumber],
-    ) -> Result<(Vec<LayerObject>, String)> {
+    pub(super) async fn save_drafts(&self, replaceable: &[VersionNumber]) -> Result<String> {
         let commits = &self.chain.commits;
         let Some(first) = commits.first() else {
             return Err(Error::invalid("these commits have landed, so there is nothing to review"));
@@ -60,15 +59,20 @@ impl PushInProgress<'_> {
         self.check_related().await?;
         let (base, base_id) = self.base().await?;
         let targets = self.find_targets(base, replaceable).await?;
-        let saved_ids = Vec::from_iter(targets.iter().map(|target| &target.id));
         let pairs = || commits.iter().zip(&targets);
         for (commit, target) in pairs() {
             if let Some(draft) = target.unlanded() {
                 self.check_may_replace(draft, commit, replaceable)?;
-                self.check_keeps_stack(draft, commit, &saved_ids).await?;
-            } else {
-                self.check_is_one_whole_draft(commit).await?;
+                self.check_sees_all_files(draft.newest().number).await?;
             }
+        }
+        // The user has named only the last commit, and may have forgotten those beneath it.
+        if let Some((commit, _)) = pairs().rev().skip(1).find(|(_, target)| target.is_abandoned()) {
+            return Err(Error::invalid(format!(
+                "this push builds on commit {}, whose draft was abandoned; drop that commit with \
+                 `git rebase -i`, or first bring it back by pushing it alone for review",
+                commit.id
+            )));
         }
         let stack = pairs().map(|(commit, target)| commit.changeset(target.id.clone())).collect();
         let request = SaveRequest {
@@ -92,59 +96,39 @@ impl PushInProgress<'_> {
                 let _ = writeln!(text, "It replaces version {replaced}.");
             }
         }
-        let needs_line = |(commit, target): &(&PushedCommit, &Target)| {
-            commit.change_id.is_none() && fits_in_trailer(&target.id)
-        };
-        if let Some((commit, target)) = pairs().find(needs_line) {
-            let _ = writeln!(
-                text,
-                "Commit {:.12} has no `Change-Id:` line, so amending or rebasing it would start a \
-                 new draft.\nTo keep this draft, end the commit's message with the line \
-                 `Change-Id: {}`.\nRun `trunkline git-hook` to install a hook that gives new \
-                 commits such a line.",
-                commit.id.to_string(),
-                target.id
-            );
-        }
         let top =
             versions.last().ok_or_else(|| Error::unavailable("the replica named no version"))?;
-        if pairs().next_back().is_some_and(|last| last.1.is_named_by_option && !needs_line(&last)) {
+        if targets.last().is_some_and(|last| last.is_named_by_option) {
             let _ = writeln!(
                 text,
                 "To keep this draft, push its next version with `-o replace={top}`."
             );
         }
         let _ = writeln!(text, "Once it is approved, land it with `trunkline submit {top}`.");
-        // A commit with the same files and message as its draft makes no version to hold its hash.
-        let saved = commits.iter().zip(&versions).flat_map(|(commit, version)| {
-            let (role, layer) = (LayerRole::PushedCommit, Layer::Draft(*version));
-            [commit.id, commit.parsed().lasting_id()].map(|id| LayerObject {
-                id: id.0,
-                role,
-                layer,
-            })
-        });
-        Ok((saved.collect(), text))
+        Ok(text)
     }
 
     /// One target for each commit, in the order of the chain.
     async fn find_targets(&self, base: Seq, replaceable: &[VersionNumber]) -> Result<Vec<Target>> {
         let commits = &self.chain.commits;
+        let mut named = Vec::new();
+        for number in replaceable {
+            named.push(self.payer.client.draft_version(*number).await?.draft);
+        }
         let mut targets: Vec<Target> = stream::iter(0..commits.len())
-            .map(|place| self.find_target(&commits[place], base))
+            .map(|place| {
+                let may_replace = if place + 1 == commits.len() { &named[..] } else { &[] };
+                self.find_target(&commits[place], base, may_replace)
+            })
             .buffered(FILE_LISTS_AT_ONCE)
             .try_collect()
             .await?;
-        let mut named = Vec::new();
-        for number in replaceable {
-            let id = self.payer.client.draft_version(*number).await?.draft;
-            if targets.iter().all(|target| target.id != id) && !named.contains(&id) {
-                named.push(id);
-            }
-        }
-        if named.len() > 1 {
+        named.retain(|id| targets.iter().all(|target| target.id != *id));
+        named.dedup();
+        let is_last_marked = commits.last().is_some_and(|commit| commit.mark().is_some());
+        if named.len() > usize::from(!is_last_marked) {
             return Err(Error::invalid(
-                "`-o replace` can give a draft only to the last commit; end each other commit's \
+                "`-o replace` can give one draft to the last commit; end each other commit's \
                  message with the line `Change-Id: ID`, where ID is its draft's id",
             ));
         }
@@ -164,55 +148,68 @@ impl PushInProgress<'_> {
         Ok(targets)
     }
 
-    /// The draft of the commit's change id, or else the draft of this very commit.
-    async fn find_target(&self, commit: &PushedCommit, base: Seq) -> Result<Target> {
+    /// The draft of the commit's mark, which must be in `may_replace`, or else that of its change id.
+    async fn find_target(
+        &self,
+        commit: &PushedCommit,
+        base: Seq,
+        may_replace: &[ChangeId],
+    ) -> Result<Target> {
+        if let Some(id) = self.draft_of_mark(commit, may_replace).await? {
+            return Ok(Target { is_named_by_option: true, ..self.target(id).await? });
+        }
+        let Some(change_id) = &commit.change_id else {
+            let branch = self.branch.as_ref().map_or("main", |branch| branch.known.name.as_str());
+            return Err(Error::invalid(format!(
+                "commit {} has no change id, which a review needs; install the hook with `trunkline \
+                 git-hook`, and add the ids with `git rebase -x 'git commit --amend --no-edit' \
+                 origin/{branch}`",
+                commit.id
+            )));
+        };
         // If the pusher has built on a draft's land, this commit is a further change, such as a
         // cherry-pick that brings back a reverted one.
         let is_past = |draft: &Draft| draft.seq.is_some_and(|seq| seq <= base);
-        if let Some(id) = commit.change_id.as_deref().and_then(as_draft_id) {
-            let target = self.target(id).await?;
-            if target.draft.as_ref().is_some_and(|draft| {
-                !is_past(draft) && draft.newest().base.branch() == base.branch()
-            }) {
-                return Ok(target);
-            }
-        }
-        let identity = commit.change_id.as_deref().unwrap_or(&commit.id.0);
-        for occurrence in 1..=DRAFTS_PER_CHANGE_ID_MAX {
-            let id = self.draft_id(identity, occurrence);
-            if names_a_version(id.as_str()) {
-                continue;
-            }
-            let target = self.target(id).await?;
-            if !target.draft.as_ref().is_some_and(is_past) {
-                return Ok(target);
-            }
-        }
-        Err(Error::too_large(format!(
-            "{DRAFTS_PER_CHANGE_ID_MAX} drafts have landed with the change id of commit {}; give \
-             each commit a `Change-Id:` line of its own",
-            commit.id
-        )))
+        Ok(self.look_up(change_id, is_past).await?.1)
     }
 
-    /// The commit's draft for the branch that is pushed to.
-    pub(super) async fn draft_of(&self, commit: &PushedCommit, base: Seq) -> Result<Option<Draft>> {
-        Ok(self.find_target(commit, base).await?.draft)
+    /// The last draft for this branch that the commit's change id has led to, in whatever state.
+    pub(super) async fn newest_draft_of(&self, commit: &PushedCommit) -> Result<Option<Draft>> {
+        let Some(change_id) = &commit.change_id else { return Ok(None) };
+        let (landed, target) = self.look_up(change_id, |draft| draft.seq.is_some()).await?;
+        Ok(target.draft.or(landed))
     }
 
-    /// The drafts that the commit's change id names, or has ever led to on this branch.
-    pub(super) async fn drafts_of_change_id(&self, commit: &PushedCommit) -> Result<Vec<Draft>> {
-        let mut drafts = Vec::new();
-        let Some(change_id) = &commit.change_id else { return Ok(drafts) };
+    /// Goes through this branch's drafts that a change id names, for as long as they are past. Gives the
+    /// last of those, and the draft that follows it.
+    async fn look_up(
+        &self,
+        change_id: &[u8],
+        is_past: impl Fn(&Draft) -> bool,
+    ) -> Result<(Option<Draft>, Target)> {
+        let mut past = None;
         if let Some(id) = as_draft_id(change_id) {
-            drafts.extend(self.target(id).await?.draft);
+            let target = self.target(id).await?;
+            match &target.draft {
+                Some(draft) if draft.newest().base.branch() != self.branch_number() => {}
+                Some(draft) if is_past(draft) => past = target.draft,
+                Some(_) => return Ok((past, target)),
+                None => {}
+            }
         }
         let ids = (1..=DRAFTS_PER_CHANGE_ID_MAX).map(|it| self.draft_id(change_id, it));
         for id in ids.filter(|id| !names_a_version(id.as_str())) {
-            let Some(draft) = self.target(id).await?.draft else { break };
-            drafts.push(draft);
+            let target = self.target(id).await?;
+            if !target.draft.as_ref().is_some_and(&is_past) {
+                return Ok((past, target));
+            }
+            past = target.draft;
         }
-        Ok(drafts)
+        Err(Error::too_large(format!(
+            "{DRAFTS_PER_CHANGE_ID_MAX} drafts have landed with the change id {:.80?}; give each \
+             commit a `Change-Id:` line of its own",
+            String::from_utf8_lossy(change_id)
+        )))
     }
 
     async fn target(&self, id: ChangeId) -> Result<Target> {
@@ -269,11 +266,6 @@ fn names_a_version(id: &str) -> bool {
 fn as_draft_id(change_id: &[u8]) -> Option<ChangeId> {
     let id = str::from_utf8(change_id).ok()?;
     ChangeId::new(id).ok().filter(|_| !names_a_version(id))
-}
-
-/// Whether a `Change-Id:` line gives this id back unchanged.
-fn fits_in_trailer(id: &ChangeId) -> bool {
-    id.as_str().trim() == id.as_str() && !id.as_str().contains(char::is_control)
 }
 
 /// Whether the pusher has named this version, or one from which only the server's rebases lead to it.

@@ -4,17 +4,15 @@
 //! The gateway does not advertise any branch for a push. If it did, Git itself would refuse every push
 //! that is behind the head, and the land rule would never get to rebase one.
 
-mod amends;
 mod commits;
 mod drafts;
-mod foreign_commits;
+mod fetched_drafts;
 mod land;
 mod old_objects;
-mod old_versions;
 mod outer_rules;
 mod releases;
 mod renames;
-mod stacks;
+mod reviewed_commits;
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
@@ -194,17 +192,16 @@ impl GitGateway {
             chain,
             branch,
         };
-        push.check_commits_of_drafts(&update.name, is_for_review).await?;
+        if !is_for_review {
+            push.refuse_commits_of_drafts().await?;
+        }
         if options.iter().all(|option| option != SKIP_OPTION) {
             push.check_outer_rules().await?;
         }
         if is_for_review {
-            let (saved, text) = push.save_drafts(&replaceable).await?;
-            return self.record_layer_objects(&saved).await.map(|()| text);
+            return push.save_drafts(&replaceable).await;
         }
         let (seq, text) = push.land().await?;
-        // Without these records, a backport is only refused, so their loss does not fail a landed push.
-        let _ = self.record_layer_objects(&push.landed_marks()).await;
         // No gateway lists a release branch that is behind, so only `main` needs the record.
         if push.branch.is_none() {
             let unconfirmed =

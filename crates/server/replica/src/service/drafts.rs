@@ -65,7 +65,8 @@ impl DraftService for Replica {
         context: &RequestContext,
         number: VersionNumber,
     ) -> Result<DraftVersion> {
-        self.on_one_state(trunkline_drafts::version(self, context, number)).await
+        let version = self.on_one_state(trunkline_drafts::version(self, context, number)).await?;
+        Ok(DraftVersion { marks_git_commit: Some(true), ..version })
     }
 
     async fn draft_changes(

@@ -1,18 +1,11 @@
 //! Keeps the Git index, from which a new gateway starts.
 
-use std::collections::BTreeSet;
 use std::io;
 
-use trunkline_admission::Budget;
-use trunkline_git_format::commit::{name_of_person, person};
-use trunkline_model::{VersionNumber, codec};
-use trunkline_protocol::{
-    Error, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary, VersionSearch,
-};
+use trunkline_model::codec;
+use trunkline_protocol::{Error, GitIndexReply, GitIndexRequest, IndexedCommit, Result, Summary};
 use trunkline_repo::RequestContext;
-use trunkline_state::git_boundaries::{self};
-use trunkline_state::git_layers::{self};
-use trunkline_state::{Command, LandRecord, git_index, summary, versions_from};
+use trunkline_state::{Command, LandRecord, git_boundaries, git_index, git_layers, summary};
 
 use super::git_heads::check_is_gateway;
 use super::{Replica, disk_error};
@@ -60,12 +53,6 @@ pub(super) async fn answer(
         GitIndexRequest::SetKnownBoundaries(name, count) => {
             Command::SetKnownBoundaries(name, count)
         }
-        GitIndexRequest::FindVersions(search) => {
-            let budget = context.budget.clone();
-            let find = move |_: &Replica, live: &LiveState| find_versions(live, &search, &budget);
-            let versions = Some(replica.compute(&context.budget, find).await?);
-            return Ok(GitIndexReply { versions, ..GitIndexReply::default() });
-        }
         GitIndexRequest::Find(ranges) if ranges.len() > GitIndexRequest::RANGES_MAX => {
             return Err(Error::too_large("the search names too many objects; send it in parts"));
         }
@@ -97,9 +84,7 @@ fn read(live: &LiveState, query: GitIndexRequest) -> io::Result<GitIndexReply> {
         }
         GitIndexRequest::FindLayerObjects(ids) => {
             for id in ids {
-                let found = reply.layer_objects.get_or_insert_default();
-                found.extend(git_layers::find(live, *id)?);
-                found.extend(git_layers::find_pushed(live, *id)?);
+                reply.layer_objects.get_or_insert_default().extend(git_layers::find(live, *id)?);
             }
         }
         GitIndexRequest::KnownBoundaries(name) => {
@@ -108,54 +93,6 @@ fn read(live: &LiveState, query: GitIndexRequest) -> io::Result<GitIndexReply> {
         _ => reply.positions = git_index::tips(live)?,
     }
     Ok(reply)
-}
-
-fn find_versions(
-    live: &LiveState,
-    search: &VersionSearch,
-    budget: &Budget,
-) -> Result<Vec<VersionNumber>> {
-    let start = search.earliest.0.saturating_sub(VersionSearch::CLOCK_SKEW_SECONDS);
-    // The numbers have gaps, so each step of this binary search takes the next version that exists.
-    let (mut low, mut high) = (u64::MIN, u64::MAX);
-    while low < high {
-        let middle = low.midpoint(high);
-        match versions_from(live, VersionNumber(middle)).next().transpose().map_err(disk_error)? {
-            Some(version) if version.time.0 < start => low = version.number.0 + 1,
-            _ => high = middle,
-        }
-    }
-    let subjects = search.pushed_subjects.as_ref();
-    let subjects = subjects.map(|all| BTreeSet::from_iter(all.iter().map(String::as_str)));
-    let mut found = Vec::new();
-    for version in versions_from(live, VersionNumber(low)) {
-        budget.check_cancelled()?;
-        let version = version.map_err(disk_error)?;
-        let is_too_late = match subjects {
-            Some(_) => version.marks_git_commit.is_some() || version.pushed_commit.is_some(),
-            None => {
-                version.time.0 > search.latest.0.saturating_add(VersionSearch::CLOCK_SKEW_SECONDS)
-            }
-        };
-        if is_too_late || found.len() == GitIndexRequest::LAYER_OBJECTS_MAX {
-            break;
-        }
-        if let Some(subjects) = &subjects {
-            if subjects.contains(VersionSearch::short_subject_of(&version.message)) {
-                found.push(version.number);
-            }
-            continue;
-        }
-        let subject = VersionSearch::subject_of(&version.message);
-        if (search.earliest..=search.latest).contains(&version.time)
-            // After a conflict, Git removes such a line as a comment.
-            && (subject == search.subject || subject.starts_with('#'))
-            && name_of_person(&person(&version.actor.name)) == search.author
-        {
-            found.push(version.number);
-        }
-    }
-    Ok(found)
 }
 
 fn commit_with_context(

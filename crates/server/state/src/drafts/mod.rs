@@ -28,6 +28,6 @@ pub use room::DraftRoom;
 pub use rows::{
     DRAFT_KEY_PREFIX, DraftRecord, drafts_in_state, first_version_changes_under, read_candidate,
     read_draft_event, read_version, records_after, version_changes, version_landed_as,
-    versions_from, waiting_drafts,
+    waiting_drafts,
 };
 pub use standing::DraftStanding;

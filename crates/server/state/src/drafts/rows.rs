@@ -331,15 +331,6 @@ pub fn read_version(
     Ok(row.map(|row| row.version))
 }
 
-/// The versions of all drafts from this number on, in order.
-pub fn versions_from(
-    tables: &dyn Tables,
-    first: VersionNumber,
-) -> impl Iterator<Item = io::Result<DraftVersion>> + use<> {
-    let keys = KeyRange::between(&version_key(first), &version_key(VersionNumber(u64::MAX)));
-    tables.scan(Table::History, &keys).map(|row| Ok(decode::<VersionRow>(&row?.1)?.version))
-}
-
 /// The next changes of a version whose paths sort after `after`. Pass the root for the first page.
 pub fn version_changes(
     tables: &dyn Tables,

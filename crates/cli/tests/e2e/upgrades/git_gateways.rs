@@ -1,0 +1,62 @@
+//! Git users during and after an upgrade.
+
+use rustix::process::Signal;
+
+use super::version::Version;
+use crate::git_gateway::{expect_refusal, for_git};
+use crate::harness::wait_until;
+
+#[test]
+fn an_old_gateway_serves_git_from_upgraded_replicas_and_keeps_the_ids_of_drafts() {
+    let Some(old) = Version::oldest() else { return };
+    let cluster = for_git(old.start_cluster("--replicas 1 --caches 1"));
+    cluster.clone_app();
+    let review = "git push -q origin HEAD:refs/for/main";
+    let upgrade = |name| {
+        cluster.stop(name, Signal::TERM);
+        Version::newest().start_node(&cluster, name);
+        wait_until("the gateway serves", || cluster.in_app("git fetch").code() == 0);
+    };
+    let before = "git switch -qc topic; save a 1; git commit -q --amend -m One -m 'Change-Id: I1'";
+    cluster.in_app(&format!("{before}; {review}")).ok();
+    upgrade("replica-1");
+    cluster.wait_for_newest_feature_level();
+    cluster.in_app("git switch -q main; save b 1; save b 2; git push -q").ok();
+    upgrade("cache-1");
+    cluster.in_app("save b 3; save b 4; git push -q; git clone -q $GIT/trunk.git ../whole").ok();
+    assert_eq!(cluster.shell("cat whole/app/b").ok(), "4\n");
+
+    let amend =
+        format!("git switch -q topic; echo 2 > a; git commit -qa --amend --no-edit; {review}");
+    cluster.in_app(&amend).ok();
+    let fetch =
+        || cluster.in_app("git fetch -q origin refs/drafts/d2; git rev-parse FETCH_HEAD").ok();
+    let served = fetch();
+    let on_top = "git switch -q --detach FETCH_HEAD; save c 1; git rebase -q main; git push origin HEAD:refs/heads/main";
+    expect_refusal(cluster.in_app(on_top), "of a draft");
+
+    upgrade("git-1");
+    assert_eq!(fetch(), served);
+    expect_refusal(cluster.in_app("git push origin topic:main"), "trunkline submit d2");
+}
+
+#[test]
+fn a_draft_that_was_served_without_a_mark_gets_one() {
+    let Some(old) = Version::of_commit("128a5779") else { return };
+    let cluster = for_git(old.start_cluster("--replicas 1 --caches 1"));
+    let start = "git init -q -b main app; cd app; git remote add origin $GIT/trunk.git";
+    cluster.shell(start).ok();
+    wait_until("the gateway serves", || cluster.in_app("git fetch").code() == 0);
+    cluster.in_app("save a 0; git push -q origin main").ok();
+    let review = "save a 1; git push -q origin HEAD:refs/for/main";
+    wait_until("the cluster takes drafts", || {
+        cluster.in_app(&format!("git reset -q --hard origin/main; {review}")).code() == 0
+    });
+    let fetch = "git fetch -q origin refs/drafts/d1; git log -1 --format=%ae FETCH_HEAD";
+    assert_eq!(cluster.in_app(fetch).ok(), "\n");
+
+    old.shell(&cluster, "trunkline down --dir cluster");
+    Version::newest().start_node(&cluster, "git-1");
+    wait_until("the gateway serves", || cluster.in_app(fetch).code() == 0);
+    assert_eq!(cluster.in_app(fetch).ok(), "d1@draft.trunkline.invalid\n");
+}
